@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import re
 import time
 
 from .. import journal
@@ -88,7 +89,7 @@ def lose_all_history(rig: Rig) -> None:
     """An archive must wait for it, and go on only on its operator's word. Then a receipt brings one payment back.
 
     Both banks lose their disks. That payment's bank loses its mirror too, and the other must have forgotten nothing.
-    The first has lost its markers with the history, so it needs its operator's word, and may have paid that payment back.
+    The first has lost its markers too, so it needs its operator's word, and may have paid that payment back.
     """
     receipts, (archive, _) = receipts_of(rig), rig.named("archive")
     lost, kept = (next(r for r in receipts if r.payment.payee.bank == index) for index in (0, 1))

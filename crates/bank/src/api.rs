@@ -249,11 +249,11 @@ impl Api {
     /// What the books lack, the operator may not have repeated yet.
     fn check_complete(&self) -> Result<(), Problem> {
         let detail = "it was restored, and its operator has not yet said that its accounts are complete";
-        self.bank
-            .status
-            .borrow()
-            .incomplete_until
-            .map_or(Ok(()), |_| Err(Problem::unavailable("catching_up", detail)))
+        if self.bank.status.borrow().is_incomplete {
+            Err(Problem::unavailable("catching_up", detail))
+        } else {
+            Ok(())
+        }
     }
 
     /// An order is saved even while the bank catches up, so that a restore has its accounts back as soon as it can.
@@ -296,7 +296,7 @@ impl Api {
     async fn state(&self, key: PublicKey) -> Result<Json<AccountState>, Problem> {
         // Read first, since the books can only gain on it.
         let (horizon, absent) = (self.follower.horizon(), self.check_complete());
-        let horizon = horizon.max(self.bank.status.borrow().incomplete_until);
+        let horizon = horizon.max(absent.is_err().then(|| self.bank.status.borrow().time));
         let state = self.at_disk(move |bank| bank.state(key, horizon)).await?;
         state
             .map(Json)

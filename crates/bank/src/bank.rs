@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tallyline_protocol::{
-    Account, Allowance, BankIndex, Network, Offset, Payment, PublicKey, SecretKey, Timestamp,
+    Account, Allowance, BankIndex, MAX_ISSUED_AHEAD, Network, Offset, Payment, PublicKey, SecretKey,
+    Timestamp,
 };
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::AccountState;
@@ -38,8 +39,10 @@ pub enum Condition {
 pub struct Status {
     /// Whether it knows all that the bank did before it started.
     pub has_started: bool,
-    /// Accounts and deposits from before this time may be missing, until the operator says that they are complete.
-    pub incomplete_until: Option<Timestamp>,
+    /// Whether accounts and deposits may be missing, until the operator says that they are complete.
+    pub is_incomplete: bool,
+    /// Whatever was confirmed before its highest marker was issued by this time.
+    pub time: Timestamp,
     /// How many orders wait for a marker.
     pub waiting_orders: usize,
     /// The offset of the next marker.
@@ -216,7 +219,8 @@ impl Bank {
             let (outcome, pending) = (decide(&mut ledger)?, ledger.pending()?);
             let status = Status {
                 has_started: self.signer.lock().has_started(),
-                incomplete_until: pending.anchor.is_incomplete.then(|| pending.anchor.time()),
+                is_incomplete: pending.anchor.is_incomplete,
+                time: pending.anchor.time() + MAX_ISSUED_AHEAD,
                 waiting_orders: pending.orders.len(),
                 next: pending.anchor.next(),
             };

@@ -196,9 +196,7 @@ impl Messenger {
             sleep(PROMISED).await;
             let undecided = self.at_disk(Bank::undecided_markers).await?;
             let status = *self.bank.status.borrow();
-            if incomplete.set(status.incomplete_until.is_some().into()) == 0
-                && status.incomplete_until.is_some()
-            {
+            if incomplete.set(status.is_incomplete.into()) == 0 && status.is_incomplete {
                 tracing::warn!(
                     "the journal lacks orders that this bank once took: open every account and repeat every deposit, then POST /v1/recovery/complete"
                 );

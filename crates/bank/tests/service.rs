@@ -562,3 +562,35 @@ async fn a_bank_whose_markers_are_lost_waits_for_its_operator_and_then_holds_wha
     order(&rig, "complete").await.unwrap();
     assert_eq!(rig.state(3).await.unwrap().horizon, None);
 }
+
+#[tokio::test]
+async fn a_bank_that_has_heard_only_an_archive_which_hides_payments_says_that_credits_may_be_missing() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    rig.publish(1, (1, 0, 0, 30), 5);
+    rig.archives[1].lock().is_broken = true;
+    rig.restart_without(&[]).await;
+    let early = rig.state(0).await.unwrap();
+    assert_eq!((early.limit, early.horizon.is_some()), (1000, true));
+    rig.archives[1].lock().is_broken = false;
+    assert_eq!(rig.until(0, |state| state.horizon.is_none()).await.limit, 1030);
+}
+
+#[tokio::test]
+async fn a_page_with_more_items_or_bytes_than_an_honest_one_is_not_read() {
+    let rig = Rig::start().await;
+    let receipt =
+        rig.sample.receipt(&Bundle::new(&rig.sample.network, vec![rig.sample.payment(1, 0, 0, 500)]), 0);
+    let hidden = Base64(ProofFile::Receipt(receipt).encode(&rig.sample.network));
+    for (turn, padding) in
+        (0..).zip([vec![Base64(Default::default()); 1 << 16], vec![Base64(vec![0; 20 << 20].into())]])
+    {
+        rig.archives[0].lock().proofs = [padding, vec![hidden.clone()]].concat();
+        // The other archive is the slower, and three of its pages go by.
+        for number in 3 * turn..3 * turn + 3 {
+            rig.publish(1, (2, 0, number, 1), 5);
+            let received = rig.until(0, |state| state.received > u128::from(number)).await.received;
+            assert_eq!(received, u128::from(number) + 1);
+        }
+    }
+}

@@ -3,10 +3,10 @@
 //! A seal covers many bundles. For payments that are scattered over all of them, as one bank's are, sending
 //! each record once is much smaller than a sealed vote for each bundle, and has fewer signatures to check.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::bundle::Place;
+use crate::bundle::{MAX_BUNDLE_PAYMENTS, Place};
 use crate::hash::BundleRoot;
 use crate::network::Network;
 use crate::payment::{Payment, Terms};
@@ -32,6 +32,9 @@ impl Extract {
     }
 
     /// A verdict on each payment by the records that hold, after an error for each record that does not.
+    ///
+    /// A place counts only the first time that it is named, and a confirmed payment that comes again is not checked again. So
+    /// each stamp is looked at once at most for each payment of its bundle, however much is repeated.
     pub fn verify_each(self, network: &Network) -> Vec<Result<(Confirmation, Payment), ProofError>> {
         let (mut records, mut verdicts) = (Vec::new(), Vec::new());
         for record in Record::verify_each(network, self.records) {
@@ -46,18 +49,27 @@ impl Extract {
                 stamps.entry(stamp.bundle).or_default().push((record.header(), &stamp.exclusions));
             }
         }
+        let (mut named, mut confirmed) = (HashSet::default(), HashMap::default());
         let confirm = |(terms, places): (Terms, Vec<Place>)| {
             let id = terms.id(network);
+            if let Some(&verdict) = confirmed.get(&id) {
+                return Ok(verdict);
+            }
             let mut timestamps = vec![None; network.quorum().validators()];
             for place in &places {
-                for (seal, exclusions) in stamps.get(&place.bundle(&id)?).ok_or(ProofError::NoVotes)? {
+                let bundle = place.bundle(&id)?;
+                let stamps = stamps.get(&bundle).ok_or(ProofError::NoVotes)?;
+                if place.index() >= MAX_BUNDLE_PAYMENTS || !named.insert((bundle, place.index())) {
+                    continue;
+                }
+                for (seal, exclusions) in stamps {
                     if !exclusions.contains(place.index()) {
                         timestamps[seal.validator.as_usize()].get_or_insert(seal.timestamp);
                     }
                 }
             }
             let confirmation = Confirmation::from_checked_votes(network.quorum(), id, &timestamps)?;
-            Ok((confirmation, valid_copy(network, terms, &places)?))
+            Ok(*confirmed.entry(id).or_insert((confirmation, valid_copy(network, terms, &places)?)))
         };
         verdicts.extend(self.payments.into_iter().map(confirm));
         verdicts

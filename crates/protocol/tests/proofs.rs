@@ -157,3 +157,15 @@ fn an_extract_gives_the_valid_copy_of_a_payment_though_a_liar_stamped_a_forged_o
     let confirmed = Extract { records: (0..5).map(record).collect(), payments }.verify(&sample.network);
     assert_eq!(confirmed.unwrap()[0].1, payment);
 }
+
+/// If each place met each stamp, this would take 10¹¹ steps.
+#[test]
+fn an_extract_that_repeats_stamps_places_and_payments_takes_no_longer_than_to_read() {
+    let (sample, bundle) = setting();
+    let (payment, place) = (bundle.payments()[0], bundle.place(0));
+    let record = |voter| sample.record(voter, None, Sample::EPOCH, vec![stamp(&bundle, &[]); 1024]);
+    let records = (0..5).map(record).flat_map(|record| vec![record; 100]).collect();
+    let mut payments = vec![(payment.terms, vec![place.clone()]); 100_000];
+    payments[0].1 = vec![place; 100_000];
+    assert_eq!(Extract { records, payments }.verify(&sample.network).unwrap().len(), 100_000);
+}

@@ -175,7 +175,7 @@ impl Segment {
             }
             let whole = copy.read_extent(number, extent.start..extent.start + HEADER_BYTES as u64)?;
             self.file.read_at(extent.start, &mut own)?;
-            match read_header(&*self.file, extent.start, self.id.epoch, number)? {
+            match read_header(&*self.file, extent.start, self.id, number)? {
                 Some(_) if whole == own[..] => continue,
                 Some(_) => break,
                 None => self.file.write_at(extent.start, &whole)?,

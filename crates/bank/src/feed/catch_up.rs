@@ -2,7 +2,7 @@
 //!
 //! Nothing proves that a feed has ended, and a liar can say so at once. So the bank waits for every archive that
 //! it can reach. A liar can as well go on for ever, so that wait is bounded. Being wrong is safe: an allowance
-//! that is too low is raised when the honest feed arrives.
+//! that is too low is raised when the honest feed arrives, and until then every answer has a horizon.
 //!
 //! A feed that ends with a horizon admits that it may lack payments, so any other is waited for much longer. That
 //! wait is bounded too, since the history may be gone for good. The bank then states the horizon in its answers.
@@ -53,6 +53,11 @@ impl CatchUp {
     /// An archive is down, or has sent what proves nothing.
     pub fn handle_failure(&mut self, archive: &PublicKey, now: Instant) {
         self.awaited.entry(*archive).and_modify(|down_since| *down_since = down_since.or(Some(now)));
+    }
+
+    /// Whether some archive's feed has never ended.
+    pub fn awaits_any(&self) -> bool {
+        !self.awaited.is_empty()
     }
 
     pub fn is_done(&self, now: Instant) -> bool {

@@ -94,6 +94,10 @@ impl Health {
         self.catch_up.horizon()
     }
 
+    pub fn awaits_an_archive(&self) -> bool {
+        self.catch_up.awaits_any()
+    }
+
     pub fn check_caught_up(&self) -> Result<(), &'static str> {
         match self.horizon() {
             _ if !self.status.borrow().has_started => Err(

@@ -21,8 +21,8 @@ use prometheus_client::metrics::counter::Counter;
 use tallyline_link::Backoff;
 use tallyline_protocol::{ServiceInfo, Timestamp};
 use tallyline_service::Monitor;
-use tallyline_service::api::archive::{FeedPage, FeedQuery, MAX_CURSOR_BYTES};
-use tallyline_service::api::client::{CallError, call};
+use tallyline_service::api::archive::{FeedPage, FeedQuery, MAX_CURSOR_BYTES, MAX_FEED_PAGE_BYTES};
+use tallyline_service::api::client::{self, CallError};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
@@ -50,6 +50,8 @@ struct Subscription {
     follower: Follower,
     archive: ServiceInfo,
     kind: Kind,
+    /// Held while a page is checked. That goes on even if its cursor is dropped, which the archive can bring about.
+    at_work: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Follower {
@@ -72,7 +74,8 @@ impl Follower {
     pub fn start(&self, tasks: &mut JoinSet<Result<Infallible, Error>>) {
         for archive in &self.bank.network.file().archives {
             for kind in [Kind::Credits, Kind::Exceptions] {
-                tasks.spawn(Subscription { follower: self.clone(), archive: archive.clone(), kind }.run());
+                let (follower, archive) = (self.clone(), archive.clone());
+                tasks.spawn(Subscription { follower, archive, kind, at_work: Arc::default() }.run());
             }
         }
         let health = self.health.clone();
@@ -84,9 +87,11 @@ impl Follower {
         });
     }
 
-    /// The time at or below which payments may be missing from the books, if no archive has shown a whole history.
+    /// The time at or below which payments may be missing from the books, if no archive has shown a whole history, or if one
+    /// has not been read to its end since the start. That may be the only honest one, and the books may be an old copy.
     pub fn horizon(&self) -> Option<Timestamp> {
-        self.health.lock().horizon()
+        let (health, markers) = (self.health.lock(), *self.bank.status.borrow());
+        health.horizon().max(health.awaits_an_archive().then_some(markers.time))
     }
 
     /// Fails, with the reason, until the bank has caught up for the first time since it started.
@@ -148,7 +153,9 @@ impl Subscription {
             }
         };
         let (Follower { bank, credited, .. }, name) = (self.follower.clone(), self.name());
+        let turn = self.at_work.clone().lock_owned().await;
         let take = move || {
+            let _turn = turn;
             let (feed, errors) = page.verify_each(&bank.network);
             let resume = (saves_cursor && errors.is_empty()).then_some((&*name, &*page.cursor));
             credited.inc_by(bank.take_feed(&feed, resume)? as u64);
@@ -167,7 +174,8 @@ impl Subscription {
     async fn fetch(&self, query: FeedQuery) -> Result<FeedPage, CallError> {
         let url =
             format!("{}/v1/banks/{}/{}", self.archive.http, self.follower.bank.index, self.kind.route());
-        let page: FeedPage = call(self.follower.http.get(url).query(&query), REQUEST_TIMEOUT).await?;
+        let answer = client::open(self.follower.http.get(url).query(&query).timeout(REQUEST_TIMEOUT)).await?;
+        let page: FeedPage = client::read(answer, MAX_FEED_PAGE_BYTES).await?;
         let too_long = || CallError::Malformed("its cursor is too long".to_owned());
         (page.cursor.len() <= MAX_CURSOR_BYTES).then_some(page).ok_or_else(too_long)
     }

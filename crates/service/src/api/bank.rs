@@ -52,7 +52,8 @@ pub struct AccountState {
     /// If present, every archive that the bank has read to its end has lost history. Credits and releases for payments
     /// issued at or before this time may be missing, if the bank never heard of them. What it has once counted stays.
     ///
-    /// It is also present while a restored bank waits for its operator to repeat the deposits made by this time.
+    /// It is also present while some archive has not been read to its end since the bank started, and while a restored bank
+    /// waits for its operator to repeat its deposits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,

@@ -70,7 +70,8 @@ pub async fn body(mut response: Response, max_bytes: usize) -> Result<Vec<u8>, C
     Ok(body)
 }
 
-async fn read<T: DeserializeOwned>(response: Response, max_bytes: usize) -> Result<T, CallError> {
+/// Reads an answer's JSON, unless it is longer than `max_bytes`.
+pub async fn read<T: DeserializeOwned>(response: Response, max_bytes: usize) -> Result<T, CallError> {
     let body = body(response, max_bytes).await?;
     serde_json::from_slice(&body).map_err(|error| CallError::Malformed(error.to_string()))
 }

@@ -4,7 +4,8 @@
 //! can make many and large: votes for void payments, and receipts whose votes are spread over many bundles. Each has
 //! its own cursor, so no exception holds up an ordinary credit.
 
-use serde::{Deserialize, Serialize};
+use serde::de::{Error as _, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use tallyline_protocol::wire::DecodeError;
 use tallyline_protocol::{
     Confirmation, Extract, FileError, Network, Payment, ProofError, ProofFile, Timestamp, Void, VoidVotes,
@@ -13,6 +14,11 @@ use tallyline_protocol::{
 use utoipa::{IntoParams, ToSchema};
 
 use crate::api::text::Base64;
+
+/// No honest page comes near this length, in JSON.
+pub const MAX_FEED_PAGE_BYTES: usize = 24 << 20;
+/// Nor does any have this many proofs or void votes, each of which takes hundreds of bytes.
+const MAX_PROOFS: usize = 1 << 16;
 
 /// Asks for the next page of a bank's feed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -42,8 +48,10 @@ pub struct FeedPage {
     /// Most of the confirmed payments, as an extract in its wire encoding.
     pub extract: Base64,
     /// The receipts of the others, as proof files.
+    #[serde(deserialize_with = "bounded")]
     pub proofs: Vec<Base64>,
     /// Votes for dead payments and unconfirmed cancels, in their wire encoding. One that gains votes comes again.
+    #[serde(deserialize_with = "bounded")]
     pub void: Vec<Base64>,
 }
 
@@ -88,6 +96,30 @@ impl FeedPage {
         let void = |votes: &Base64| Ok::<_, FeedError>(wire::decode::<VoidVotes>(&votes.0)?.verify(network)?);
         (Feed { confirmed, void: keep(self.void.iter().map(void), &mut errors) }, errors)
     }
+}
+
+/// An empty item takes three bytes to send, and many times that to keep.
+fn bounded<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Base64>, D::Error> {
+    struct Bounded;
+    impl<'de> Visitor<'de> for Bounded {
+        type Value = Vec<Base64>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(f, "a list of at most {MAX_PROOFS} proofs")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
+            let mut kept = Vec::new();
+            while let Some(item) = items.next_element()? {
+                if kept.len() == MAX_PROOFS {
+                    return Err(A::Error::invalid_length(MAX_PROOFS + 1, &self));
+                }
+                kept.push(item);
+            }
+            Ok(kept)
+        }
+    }
+    input.deserialize_seq(Bounded)
 }
 
 fn keep<T>(

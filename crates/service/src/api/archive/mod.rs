@@ -33,7 +33,7 @@ mod status;
 
 pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, SearchQuery};
 pub use amendments::Amended;
-pub use feed::{Feed, FeedError, FeedPage, FeedQuery};
+pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
 pub use payments::{Endorsed, Lookup, PaymentStatus, Proof, ReceiptQuery, State, VoteEntry, Votes};
 pub use positions::{Position, Positions};
