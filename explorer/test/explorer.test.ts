@@ -83,7 +83,11 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await shows("Net positions", "+90,071,992,547,409.93 EUR");
     await shows("Net positions", "−90,071,992,547,409.93 EUR");
     const second = await wallet.pay({ payee: await shop(), amount: 7n });
-    await shows("Confirmed", /^2$/);
+    await page.locator(`a[href="#${second.id}"]`).waitFor();
+    // The two payments, and the banks' markers.
+    const { confirmed } = (await (await fetch(`${home}/v1/status`)).json()) as Status;
+    ok(confirmed >= 4);
+    await shows("Confirmed", new RegExp(`^${confirmed}$`));
     await page.locator(`a[href="#${second.id}"]`).click();
     await shows("Payment", "Receipt verified");
     await devnet.pausing("validator", [4], () => page.getByTitle("validator-4: away").waitFor());

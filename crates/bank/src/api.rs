@@ -28,8 +28,8 @@ const MAX_NAME_BYTES: usize = 64;
 const MAX_AT_DISK: usize = 8;
 /// How many orders may wait for a marker. Each new one rewrites the list.
 const MAX_WAITING_ORDERS: usize = 1024;
-/// How long an answer waits for its order's marker: for the one in flight, and then its own, with time to spare.
-const ORDER_PATIENCE: Duration = Duration::from_secs(3);
+/// How long an answer waits for its order's marker: for the one in flight, and then its own, even if that is split. Clients wait longer.
+const ORDER_PATIENCE: Duration = Duration::from_secs(8);
 
 struct Api {
     bank: Arc<Bank>,

@@ -18,9 +18,9 @@ fn payer_and_payee_each_verify_a_payment_alone() {
     assert_eq!((&receipt["amount"], &receipt["payee"]), (&100.into(), &bob.into()));
 
     let mut events = payee.events();
-    let seen = events.find(|event| event["event"] == "confirmed").unwrap();
+    let seen = events.find(|event| event["event"] == "confirmed" && event["id"] == receipt["id"]).unwrap();
     let time = |event: &serde_json::Value, field| event[field].as_u64().unwrap_or(u64::MAX);
-    assert_eq!(seen["id"], receipt["id"]);
+    rig.assert_audit(1);
     assert!((time(&receipt, "min")..=time(&receipt, "max")).contains(&time(&seen, "timestamp")));
     events.find(|event| {
         event["event"] == "past_perfect" && time(event, "timestamp") > time(&seen, "timestamp")

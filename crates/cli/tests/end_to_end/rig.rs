@@ -108,6 +108,19 @@ impl Rig {
         assert!(audit["evidence"] == 0 || audit["evidence"] == serde_json::json!([]), "{audit}");
     }
 
+    /// How many markers the banks have started with, once every validator has voted for each. Call it before any payment.
+    pub fn markers(&self) -> u64 {
+        let validators = self.devnet.network().quorum().validators();
+        eventually("every marker has every vote", || {
+            self.run("audit --network network.toml --jsonl audited.jsonl").expect(0);
+            let log = fs::read_to_string(self.devnet.dir().join("audited.jsonl")).unwrap();
+            let is_whole =
+                |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["votes"] == validators;
+            let count = log.lines().count();
+            (count >= self.devnet.plan().banks && log.lines().all(is_whole)).then_some(count as u64)
+        })
+    }
+
     /// An audit's summary, with the banks' markers taken out of its counts. Their number depends on timing.
     pub fn audit_without_markers(&self) -> serde_json::Value {
         let mut audit = self.run("audit --network network.toml --json --jsonl audited.jsonl").json();
