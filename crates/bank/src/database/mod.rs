@@ -102,11 +102,11 @@ impl Database {
         for (&(count, end), stretch) in &changes.stretches.written {
             batch.insert(STRETCHES, stretch_key(count, end), wire::encode(stretch));
         }
-        for (unclaimed @ Unclaimed { to, payer, credit, .. }, &waits) in &changes.unclaimed {
+        for (unclaimed @ Unclaimed { to, payer, number, .. }, &waits) in &changes.unclaimed {
             for (table, prefix) in
                 [(UNCLAIMED_BY_PAYEE, to.0.to_vec()), (UNCLAIMED_BY_PAYER, payer_key(payer))]
             {
-                let key = [prefix, credit_key(credit)].concat();
+                let key = [&prefix[..], &number.to_be_bytes()].concat();
                 if waits {
                     batch.insert(table, key, wire::encode(unclaimed))
                 } else {

@@ -29,7 +29,7 @@ pub trait Books {
     fn pending(&self) -> Result<Pending, Self::Error>;
     /// The payments that wait for an account to be opened.
     fn unclaimed_by(&self, account: &PublicKey) -> Result<Vec<Unclaimed>, Self::Error>;
-    /// The earliest issued payment that waits for any account, of the first payer after this one that has any.
+    /// The payment that has waited longest for any account, of the first payer after this one that has any.
     fn unclaimed_after(&self, payer: Account) -> Result<Option<Unclaimed>, Self::Error>;
 }
 
@@ -108,6 +108,6 @@ impl Books for Changes {
     }
 
     fn unclaimed_after(&self, payer: Account) -> Result<Option<Unclaimed>, Infallible> {
-        Ok(self.all_unclaimed().filter(|it| it.payer > payer).min_by_key(|it| (it.payer, it.credit)))
+        Ok(self.all_unclaimed().filter(|it| it.payer > payer).min_by_key(|it| (it.payer, it.number)))
     }
 }
