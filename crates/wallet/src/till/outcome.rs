@@ -51,7 +51,7 @@ impl Disposition {
 /// Names one unbroken run of a till.
 pub(super) type Run = u128;
 
-/// A payment with a request's reference and amount, and no proof that it was late.
+/// A payment with a request's reference and amount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Candidate {
     pub id: PaymentId,
@@ -59,7 +59,7 @@ pub(super) struct Candidate {
     is_timely: bool,
     /// The till saved a timely receipt before the expiry, so no later copy of this disk has called the request expired.
     was_saved_in_time: bool,
-    /// The account has signed its pay-back number 0.
+    /// The account has signed its pay-back number 0, or will, since it has a late receipt.
     is_returned: bool,
 }
 
@@ -225,7 +225,7 @@ impl Opened {
     /// Remembers a candidate for as long as it could matter.
     fn note(&mut self, quorum: Quorum, paid: &Paid) -> Option<&mut Candidate> {
         let (id, timeliness) = (paid.confirmation.id(), paid.receipt.timeliness(quorum, self.expires_at));
-        let is_right = paid.receipt.payment().terms.amount == self.amount && timeliness != Timeliness::Late;
+        let is_right = paid.receipt.payment().terms.amount == self.amount;
         if !is_right || (self.has_ended() && !self.has_expired_unwatched) {
             return None;
         }
@@ -240,6 +240,7 @@ impl Opened {
             });
         }
         let candidate = self.candidates.iter_mut().find(|it| it.id == id)?;
+        candidate.is_returned |= timeliness == Timeliness::Late;
         candidate.is_timely |= timeliness == Timeliness::Timely;
         Some(candidate)
     }

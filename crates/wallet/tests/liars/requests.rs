@@ -164,6 +164,18 @@ async fn a_payment_whose_votes_straddle_the_expiry_goes_back_only_if_the_till_ha
     }
 }
 
+/// The till returns it at once, so it must not be offered to the merchant as the sale.
+#[tokio::test]
+async fn a_payment_with_a_late_receipt_cannot_be_settled_as_the_sale_by_another_receipt() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    let (late, straddling) = (shop.pay(&request, 1), shop.pay(&request, 2));
+    assert_eq!(shop.requests().disposition(&late).await.unwrap(), Disposition::Late);
+    shop.show(0, &[&straddling.receipt]);
+    let settled = shop.requests().settle(request.reference, Some(late.confirmation.id())).await;
+    assert!(matches!(settled, Err(Error::CannotSettle)));
+}
+
 /// So neither a wrong clock at the till nor one at a validator decides.
 #[tokio::test]
 async fn only_a_timely_receipt_pays_a_request() {

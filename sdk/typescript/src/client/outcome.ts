@@ -16,14 +16,14 @@ export type Outcome =
 /** What a payment is to a till. The last three are paid back, and only `undecided` gives way to another. */
 export type Disposition = "unrequested" | "paid" | "undecided" | "late" | "duplicate" | "wrong_amount";
 
-/** A payment with a request's reference and amount, and no proof that it was late. */
+/** A payment with a request's reference and amount. */
 interface Candidate {
   id: Hex;
   timestamp: number;
   isTimely: boolean;
   /** The till saved a timely receipt before the expiry, so no later copy of this journal has called the request expired. */
   wasSavedInTime: boolean;
-  /** The account has signed its pay-back number 0. */
+  /** The account has signed its pay-back number 0, or will, since it has a late receipt. */
   isReturned: boolean;
 }
 
@@ -174,7 +174,7 @@ function note(
   { id, payment, timestamp, votes }: Paid,
 ): Candidate | undefined {
   const when = timeliness(quorum, votes, BigInt(request.expiresAt));
-  const isRight = String(payment.terms.amount) === request.amount && when !== "late";
+  const isRight = String(payment.terms.amount) === request.amount;
   if (!isRight || (hasEnded(request) && !request.hasExpiredUnwatched)) return undefined;
   let candidate = request.candidates.find((it) => it.id === id);
   if (!candidate) {
@@ -187,6 +187,7 @@ function note(
     };
     request.candidates.push(candidate);
   }
+  candidate.isReturned ||= when === "late";
   candidate.isTimely ||= when === "timely";
   return candidate;
 }
