@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** While a leap is being ignored, every seal declares a gap and the validator is not ready. An absence is also not over until the two clocks agree, which covers the case in which its own clock is the slow one.
 
-**Tests.** `an_outage_is_declared_whichever_clock_is_behind`. The script is `validator/witness-clock-hides-outage`.
+**Tests.** `an_outage_is_declared_whichever_clock_is_behind`. The script `validator/witness-clock-hides-outage` now passes. The test fails with the fix taken out.
 
 **Cost.** A validator with a wrong clock at either end may declare gaps for times in which it was running. It still votes.

@@ -9,6 +9,6 @@ Status: fixed
 **Fix.** A validator's or a witness's log gets a random 32-bit salt when it is made. The salt is in each file's name, where it cannot be torn, and starts each header's checksum.
 Other logs have no salt and keep their format. Their files are no longer searched, so no log takes contents for a header.
 
-**Tests.** `records_spelled_out_inside_a_damaged_one_are_not_taken_for_the_log_s_own`, for both kinds of log. The script is `validator/forged-record-frames-validator`.
+**Tests.** `records_spelled_out_inside_a_damaged_one_are_not_taken_for_the_log_s_own`, for both kinds of log. The script `validator/forged-record-frames-validator` now passes. The test fails with the fix taken out.
 
 **Cost.** The names and checksums of those two logs' files change. In a log with no salt, a damaged header hides the rest of its file until it is mended, in an old file as it already did in the newest.

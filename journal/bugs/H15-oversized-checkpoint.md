@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Fix.** Once a shard has about a million holes, its accounts are refused new holes beyond 1,024 each. Refusing is always safe, and a payer that fills its holes or raises its floor is still served.
 
-**Tests.** `accounts_that_fill_one_shard_with_holes_leave_it_small_enough_for_the_witness`. The script is `security/oversized-checkpoint`.
+**Tests.** `accounts_that_fill_one_shard_with_holes_leave_it_small_enough_for_the_witness`. The script `security/oversized-checkpoint` said `ok`, but on an overloaded machine it stopped sending after 1.2 of its 4.5 million payments, so that shows little.
 
 **Cost.** An honest payer with over 1,024 holes, in a shard that others have crowded, must fill holes at that validator before it makes more.
 

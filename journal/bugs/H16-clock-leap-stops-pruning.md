@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** An entry is also old once the process has run for the retention time since it was released.
 
-**Tests.** `the_log_ages_while_timestamps_stand_still_after_a_corrected_leap`. The script is `validator/clock-leap-stops-pruning`.
+**Tests.** `the_log_ages_while_timestamps_stand_still_after_a_corrected_leap`. The script `validator/clock-leap-stops-pruning` now passes. The test fails with the fix taken out.
 
 **Cost.** None. A restart begins that count again, but a disk that is nearly full is [pruned whatever the age](H2-archive-fills-validators.md).

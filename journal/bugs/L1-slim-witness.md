@@ -15,7 +15,9 @@ The lab had no excuse of its own.
 
 **Tests.** `every_body_outlives_each_disk_in_turn`, `a_rotten_body_is_repaired_and_is_called_lost_only_once_both_copies_are_gone`,
 `payments_outlive_every_validators_disk_however_large_their_bundles`, and the planted bug `witness-without-the-bodies`.
-The scripts are `validator/confirmed-payments-lost`, `validator/lost-body-strands-payment`, `promises/disks-in-turn` and `promises/lost-votes`.
+The scripts are `validator/confirmed-payments-lost`, `validator/lost-body-strands-payment`, `promises/disks-in-turn` and `promises/lost-votes`. The first three now pass.
+The last was run only on an overloaded machine, where about 10,000 payments were still queued at its 30 s. Given 100 s there, all 120,000 confirmed.
+The first two tests fail with the bodies left out again. Seeds 500,000 to 507,999 pass with no excuse.
 
 **Cost.** A witness's link and disk carry as much as its validator writes: about 35 MB/s at the peak, where they carried 7 to 13. Earlier runs at full size with whole
 entries moved 725 bytes a payment against 377. Each scrubber reads up to 45 MB/s at the peak. The witness's link and the entry's payload change format.

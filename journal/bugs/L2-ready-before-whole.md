@@ -16,7 +16,7 @@ and goes to the archives. It used to be hung up on for ever.
 **Tests.** `an_empty_or_old_disk_has_the_whole_log_before_anything_is_signed`, `damage_before_the_checkpoint_does_not_block_a_resync_of_either_copy` and
 `a_reader_is_sent_past_an_entry_that_is_damaged_on_both_disks`. The simulator has a new kind of scenario, `--disks`, in which the archive is away for many checkpoint cycles while both disks are lost
 in turn. With whole witnesses and the old resync, 28 of its first 100 seeds failed. The test `nothing_is_lost_with_both_disks_in_turn_while_the_archive_is_away` runs 40.
-The scripts are `validator/ready-before-whole` and `promises/ready-before-refilled`.
+The scripts are `validator/ready-before-whole` and `promises/ready-before-refilled`, and both now pass. The first test and the simulator's fail with the planted bug `resync-only-the-newest`.
 
 **Cost.** After a lost disk the validator is out for as long as the copy takes. At the peak, with the default retention, that is 130 GB, or about a quarter of an hour at 150 MB/s
 (by arithmetic). It counts among the n − α meanwhile. An ordinary restart takes no longer than before. The witness's link changes format.

@@ -9,6 +9,6 @@ Status: fixed
 **Fix.** The resync itself [copies everything](L2-ready-before-whole.md), while the log stands still. If pruning overtakes it, it starts again from the new beginning.
 For real damage, a copy gives whatever it can read of a stretch, and the scrubber's pass goes on after the stretch.
 
-**Tests.** `a_witness_gets_all_that_is_retained_though_the_validator_prunes_during_its_resync`, and the simulator's `--disks` scenarios, half of which prune. The script is `validator/resync-never-finishes`.
+**Tests.** `a_witness_gets_all_that_is_retained_though_the_validator_prunes_during_its_resync`, and the simulator's `--disks` scenarios, half of which prune. The script `validator/resync-never-finishes` now passes.
 
 **Cost.** That of L2.
