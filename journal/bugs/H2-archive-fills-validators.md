@@ -12,7 +12,7 @@ With less than the reserve on either disk, a validator makes no entry at all. It
 
 **Tests.** `one_archive_neither_brings_pruning_about_nor_holds_it_up_among_three`, `without_room_nothing_is_written_and_only_what_archives_hold_goes_early`,
 `one_of_three_archives_does_not_hold_up_pruning_and_is_filled_by_the_others` and `a_full_validator_starts_without_writing_and_prunes_once_both_archives_hold_its_log`.
-The scripts are `known/one-archive-halts-the-network`, which now has three archives, `known/one-of-two-archives-returns` and `validator/full-disk-wedges`.
+The scripts are `known/one-archive-halts-the-network`, which now has three archives, `known/one-of-two-archives-returns` and `validator/full-disk-wedges`. All three pass.
 
 **Cost.** With two archives and one down, payments still wait once the disks are full. That is by choice. A full validator signs no heartbeats, so readers see it as down.
 With three archives, one down and another lying, pruned history is in one archive only.
