@@ -24,7 +24,7 @@ use crate::writer::Input;
 const THREADS_PER_POOL: usize = 2;
 /// About a millisecond.
 const SHORT_SEARCH_ROWS: usize = 1024;
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Pool {
@@ -42,6 +42,8 @@ pub(crate) enum Pool {
     Searches,
     /// Waiting for the journal to be durable.
     Syncs,
+    /// Checking the signatures of amendments.
+    Amendments,
 }
 
 #[derive(Clone)]
@@ -51,7 +53,7 @@ pub(crate) struct Frontend {
     pub writer: SyncSender<Input>,
     /// Triggered when a read finds a block of the index that fails its checksum.
     pub index_damaged: Shutdown,
-    pools: Arc<[Semaphore; 7]>,
+    pools: Arc<[Semaphore; 8]>,
 }
 
 impl Frontend {

@@ -1,6 +1,8 @@
 //! Amendments, which an archive keeps for every node and client that missed them.
 
-use axum::extract::Path;
+use std::net::SocketAddr;
+
+use axum::extract::{ConnectInfo, FromRequest, Path, Request, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use tallyline_protocol::{BankIndex, Retry, SignedAmendment};
@@ -9,6 +11,8 @@ use tallyline_service::amendments::{Amendments, NotTaken};
 use tallyline_service::api::archive::Amended;
 
 use super::Answer;
+use super::turns::{Kind, Turns};
+use crate::frontend::{Frontend, Pool};
 
 /// The banks that have been added, suspended or resumed.
 #[utoipa::path(get, path = "/v1/amendments", operation_id = "amendments",
@@ -35,10 +39,22 @@ pub(super) async fn newest(
             body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn publish(
     Extension(amendments): Extension<Amendments>,
-    Json(signed): Json<SignedAmendment>,
-) -> Answer<Json<Amended>> {
+    State(frontend): State<Frontend>,
+    Extension(turns): Extension<Turns>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    request: Request,
+) -> axum::response::Result<Json<Amended>> {
+    // Anyone can post forgeries, so each waits for its turn unparsed, and is found out in a pool of their own.
+    let _turn = turns.take(client, Kind::Amendment).await?;
+    let Json(signed) = Json::<SignedAmendment>::from_request(request, &()).await?;
     let bank = signed.amendment.bank;
-    amendments.take(signed).await.map_err(|error| match error {
+    let checked =
+        frontend.read(Pool::Amendments, |_| Ok(amendments.network().is_superseded_by(&signed))).await?;
+    let taken = match checked {
+        Ok(_) => amendments.take(signed).await,
+        Err(reason) => Err(NotTaken::Refused(reason)),
+    };
+    taken.map_err(|error| match error {
         NotTaken::Refused(reason) => {
             Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_amendment", Retry::No, reason)
                 .with("reason", reason)

@@ -1,8 +1,9 @@
 //! Banks: their feeds and their positions.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use axum::extract::{Path, Query, State};
+use axum::extract::{ConnectInfo, Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use tallyline_protocol::BankIndex;
@@ -10,6 +11,7 @@ use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{FeedPage, FeedQuery, Position, Positions};
 
+use super::turns::{Kind, Turn, Turns};
 use super::{Answer, parse, parse_cursor};
 use crate::cursor::Cursor;
 use crate::error::Result;
@@ -26,11 +28,14 @@ const POLL: Duration = Duration::from_millis(50);
 pub(super) async fn feed(
     State(frontend): State<Frontend>,
     Extension(amendments): Extension<Amendments>,
+    Extension(turns): Extension<Turns>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
     Path(bank): Path<u16>,
     Query(query): Query<FeedQuery>,
 ) -> Answer<Response> {
     let bank = known_bank(&amendments, bank)?;
-    long_poll(&frontend, Pool::Feeds, bank, query, |context, bank, cursor| context.feed(bank, cursor)).await
+    let turn = || turns.take(client, Kind::Feed(bank));
+    long_poll(&frontend, Pool::Feeds, turn, query, |context, cursor| context.feed(bank, cursor)).await
 }
 
 /// Votes for dead payments and unconfirmed cancels from a bank's accounts, and confirmed payments to them whose votes
@@ -40,14 +45,15 @@ pub(super) async fn feed(
 pub(super) async fn exceptions(
     State(frontend): State<Frontend>,
     Extension(amendments): Extension<Amendments>,
+    Extension(turns): Extension<Turns>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
     Path(bank): Path<u16>,
     Query(query): Query<FeedQuery>,
 ) -> Answer<Response> {
     let bank = known_bank(&amendments, bank)?;
-    long_poll(&frontend, Pool::Exceptions, bank, query, |context, bank, cursor| {
-        context.exceptions(bank, cursor)
-    })
-    .await
+    let turn = || turns.take(client, Kind::Exceptions(bank));
+    long_poll(&frontend, Pool::Exceptions, turn, query, |context, cursor| context.exceptions(bank, cursor))
+        .await
 }
 
 fn known_bank(amendments: &Amendments, bank: u16) -> Answer<BankIndex> {
@@ -55,25 +61,26 @@ fn known_bank(amendments: &Amendments, bank: u16) -> Answer<BankIndex> {
     amendments.network().bank(BankIndex(bank)).map(|_| BankIndex(bank)).ok_or_else(unknown)
 }
 
-async fn long_poll(
+async fn long_poll<F: Future<Output = Answer<Turn>>>(
     frontend: &Frontend,
     pool: Pool,
-    bank: BankIndex,
+    turn: impl Fn() -> F,
     query: FeedQuery,
-    read: fn(&mut QueryContext, BankIndex, Cursor) -> Result<(FeedPage, bool)>,
+    read: impl Fn(&mut QueryContext, Cursor) -> Result<(FeedPage, bool)>,
 ) -> Answer<Response> {
     let mut cursor = parse_cursor(query.cursor.as_deref())?;
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS).into());
     let began = Instant::now();
     loop {
-        let readiness = frontend.require_ready();
-        let (page, has_news) = frontend.read_votes(pool, |context| read(context, bank, cursor)).await?;
+        let (turn, readiness) = (turn().await?, frontend.require_ready());
+        let (page, has_news) = frontend.read_votes(pool, |context| read(context, cursor)).await?;
         // A bank takes the feed's end to mean that it is up to date, so an archive that is not never shows one.
         if has_news || page.more {
             let page = FeedPage { more: page.more || readiness.is_err(), ..page };
             // Megabytes of JSON take milliseconds, for which no other request may wait.
-            return frontend.read(pool, |_| Ok(Json(page).into_response())).await;
+            return frontend.read(pool, |_| Ok(turn.answer(&page))).await;
         }
+        drop(turn);
         if began.elapsed() >= wait {
             return readiness.map(|()| Json(page).into_response());
         }

@@ -1,13 +1,17 @@
 //! What the validators signed: their logs, the bodies that those name, and evidence against them.
 
-use axum::Json;
-use axum::extract::{Path, Query, State};
+use std::net::SocketAddr;
+
+use axum::extract::{ConnectInfo, Path, Query, State};
 use axum::http::StatusCode;
+use axum::response::Response;
+use axum::{Extension, Json};
 use tallyline_protocol::{Retry, Sequence, ValidatorIndex, wire};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{Accusation, BundleBody, LogPage, LogQuery};
 use tallyline_service::api::text::Base64;
 
+use super::turns::{Kind, Turns};
 use super::{Answer, parse};
 use crate::frontend::{Frontend, Pool};
 use crate::store::Store;
@@ -19,15 +23,18 @@ const DEFAULT_PAGE: u32 = 100;
     responses((status = 200, body = BundleBody), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn bundle(
     State(frontend): State<Frontend>,
+    Extension(turns): Extension<Turns>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
     Path(root): Path<String>,
-) -> Answer<Json<BundleBody>> {
+) -> Answer<Response> {
+    let turn = turns.take(client, Kind::Bundle).await?;
     let (root, readiness) = (parse("root", &root)?, frontend.require_ready());
     let Some(body) = frontend.read(Pool::Bulk, move |store| store.body(&root)).await? else {
         readiness?;
         let detail = "this archive has seen no stamp for that bundle so far";
         return Err(Problem::new(StatusCode::NOT_FOUND, "unknown_bundle", Retry::Later, detail));
     };
-    Ok(Json(BundleBody { body: Base64(body.0) }))
+    Ok(turn.answer(&BundleBody { body: Base64(body.0) }))
 }
 
 /// Part of a validator's log.
@@ -35,9 +42,11 @@ pub(super) async fn bundle(
     responses((status = 200, body = LogPage), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn log(
     State(frontend): State<Frontend>,
+    Extension(turns): Extension<Turns>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
     Path(index): Path<u16>,
     Query(query): Query<LogQuery>,
-) -> Answer<Json<LogPage>> {
+) -> Answer<Response> {
     let (validator, from) = (ValidatorIndex(index), Sequence(query.from.unwrap_or(0)));
     if frontend.store.network.validator(validator).is_none() {
         return Err(Problem::not_found(
@@ -46,9 +55,13 @@ pub(super) async fn log(
         ));
     }
     let limit = query.limit.unwrap_or(DEFAULT_PAGE) as usize;
+    let turn = turns.take(client, Kind::Log).await?;
     let records = frontend.read(Pool::Bulk, move |store| store.records(validator, from, limit)).await?;
     let next = records.last().map_or(from, |last| last.seal.header.sequence.next());
-    Ok(Json(LogPage { records: records.iter().map(|record| Base64(wire::encode(record))).collect(), next }))
+    Ok(turn.answer(&LogPage {
+        records: records.iter().map(|record| Base64(wire::encode(record))).collect(),
+        next,
+    }))
 }
 
 /// The evidence that the archive has found.

@@ -5,6 +5,7 @@ mod amendments;
 mod banks;
 mod logs;
 mod payments;
+mod turns;
 
 use std::fmt::Display;
 use std::str::FromStr;
@@ -87,6 +88,7 @@ pub(crate) fn routes(frontend: Frontend, amendments: Amendments) -> Router {
         .route("/v1/evidence", get(logs::evidence))
         .with_state(frontend)
         .layer(Extension(amendments))
+        .layer(Extension(turns::Turns::default()))
         .merge(monitor)
         .merge(tallyline_service::http::openapi(Api::openapi()))
 }

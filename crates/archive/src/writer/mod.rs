@@ -25,7 +25,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 pub(crate) use salvage::Stall;
-use tallyline_protocol::{Bundle, BundleRoot, Evidence, Part, Receipt, Record};
+use tallyline_protocol::{Bundle, BundleRoot, Evidence, PROMISED, Part, Receipt, Record};
 use tallyline_reader::{Followed, Resender};
 pub(crate) use thread::Input;
 
@@ -42,6 +42,9 @@ use crate::tally::{Ballot, Tally};
 
 /// The most ballots that wait in memory for a checkpoint, at 48 bytes each.
 const MAX_CHANGED_BALLOTS: usize = 4 << 20;
+
+/// The most payments that may stay listed under their payers, unchecked, in bundles that only liars may have stamped.
+const MAX_UNVOUCHED_PAYMENTS: usize = 4096;
 
 pub(crate) struct Writer {
     pub store: Arc<Store>,
@@ -61,8 +64,10 @@ struct Indexer {
     doubts: Doubts,
     /// Bundles whose tally has changed, or that have gained a copy, since the review queue was last told.
     touched: BTreeSet<Address>,
-    /// The bundles since the last checkpoint that no honest validator is known to have stamped.
-    unvouched: BTreeSet<Address>,
+    /// The bundles since the last checkpoint that no honest validator is known to have stamped, with their sizes.
+    unvouched: BTreeMap<Address, usize>,
+    /// When those were last counted, and where the journal ended then.
+    counted: (Duration, Address),
     checkpoint_bytes: u64,
     checkpointed: Address,
     checkpointing: Option<JoinHandle<Result<()>>>,
@@ -113,6 +118,20 @@ impl Writer {
     /// Starts a checkpoint if one is due. If the last is still running, it waits, and so the follower does.
     pub fn checkpoint_if_due(&mut self) -> Result<()> {
         self.indexer.checkpoint_if_due()
+    }
+
+    /// A checkpoint takes forgeries out of accounts' histories. One is started early if many payments have had the
+    /// promised time to get an honest stamp, and have none.
+    pub fn checkpoint_if_padded(&mut self, now: Duration) -> Result<()> {
+        let indexer = &mut self.indexer;
+        if now < indexer.counted.0 + PROMISED || indexer.checkpointing.is_some() {
+            return Ok(());
+        }
+        let (_, end) = std::mem::replace(&mut indexer.counted, (now, self.appender.end()));
+        if indexer.unvouched.range(..end).map(|(_, size)| size).sum::<usize>() > MAX_UNVOUCHED_PAYMENTS {
+            indexer.start_checkpoint()?;
+        }
+        Ok(())
     }
 
     /// Makes everything durable, so that the next start has nothing to replay.
@@ -223,7 +242,7 @@ impl Indexer {
         index.add_payments(address, bundle.payments(), bundle.ids(), tally);
         index.add_root(&bundle.root(), address);
         index.mark_announced(&bundle.root(), address)?;
-        self.unvouched.insert(address);
+        self.unvouched.insert(address, bundle.ids().len());
         self.touched.extend(self.splits.handle_bundle(address, bundle.ids()));
         self.store.recent.write().push(address, bundle);
         Ok(())
@@ -328,7 +347,7 @@ impl Indexer {
             background::lower_priority();
             // First the journal, so that no row on disk ever points at an entry that a crash could take away.
             store.journal.sync()?;
-            store.drop_forgeries(unvouched);
+            store.drop_forgeries(unvouched.into_keys().collect());
             store.index.save(&Checkpoint { network: store.network.id(), summary, open })
         };
         self.checkpointing = Some(std::thread::Builder::new().name("checkpoint".into()).spawn(save)?);

@@ -15,7 +15,7 @@ use tallyline_protocol::{
 
 use super::searches::Searches;
 use crate::address::{Address, Bitmap, Location};
-use crate::disk::{Outcome, VoidReport, account_tag};
+use crate::disk::{Outcome, VoidReport, account_tag, id_tag};
 use crate::error::{Error, Result};
 use crate::known_payment::{KnownPayment, PaymentCopy, StoredVote};
 use crate::query::{Contents, Judgement, QueryContext};
@@ -91,6 +91,9 @@ impl<'a> Review<'a> {
             if self.decide_split(bundle.location(index))? {
                 continue;
             }
+            if self.is_liars_copy(tally.voters(index), &contents.id(index, &self.context.store.network))? {
+                continue;
+            }
             let known = self.context.with_votes(contents.payments()[index])?;
             // Liars can stamp a bundle that has one payment twice.
             if seen.insert(known.id) {
@@ -98,6 +101,14 @@ impl<'a> Review<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether this is one of very many copies, and only proven double voters have voted in it. Reading all the others for
+    /// each would take time without limit. Its votes are still counted, whenever a copy with any other vote is reviewed.
+    fn is_liars_copy(&self, voters: ValidatorSet, id: &PaymentId) -> Result<bool> {
+        let store = self.context.store;
+        Ok(voters.iter().all(|voter| store.summary.read().has_evidence(voter, "double_vote"))
+            && store.index.voted(id_tag(id)).nth(MAX_PLAIN_COPIES).transpose()?.is_some())
     }
 
     /// Says whether the payment's recent copies were enough to decide it.

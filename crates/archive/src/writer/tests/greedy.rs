@@ -1,8 +1,11 @@
 //! One payer tries to decide how much work the archive does. Work is counted, and never timed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tallyline_protocol::{BankIndex, Bundle, MAX_SEAL_STAMPS, Payment, Receipt, Signature, Stamp};
+use tallyline_protocol::{
+    BankIndex, Bundle, MAX_SEAL_STAMPS, Offset, Payment, Receipt, Signature, Stamp, Terms,
+};
 
 use super::Bank;
 use super::incomplete::Stage;
@@ -136,4 +139,35 @@ fn pages_beside_a_padder(others: u16) -> Vec<usize> {
 fn padded_records_are_left_out_of_a_feed_or_else_spread_over_small_pages() {
     assert!(matches!(pages_beside_a_padder(5)[..], [bytes] if bytes < 100_000));
     assert!(pages_beside_a_padder(4).iter().all(|&bytes| bytes < 4 << 20));
+}
+
+#[test]
+fn many_forgeries_leave_a_history_within_seconds() {
+    let mut stage = Stage::new();
+    let own = stage.sample.payment(0, 1, 0, 1);
+    stage.stamp(0..5, &[own]);
+    let forge = |offset| Payment { terms: Terms { offset: Offset(offset), ..own.terms }, ..own };
+    Vec::from_iter((1..=5000).map(forge))
+        .chunks(1000)
+        .for_each(|forged| stage.stamp_but([5], forged, 0..1000));
+    (1..=2).for_each(|second| stage.writer.checkpoint_if_padded(Duration::from_secs(second)).unwrap());
+    stage.writer.indexer.finish_checkpoint().unwrap();
+    let page =
+        QueryContext::new(&stage.writer.store).outgoing(&own.terms.payer, Default::default(), 1).unwrap();
+    assert_eq!((page.payments.len(), page.next), (1, None));
+}
+
+#[test]
+fn a_double_voters_copies_are_not_gathered_for_each_other_and_its_vote_still_counts() {
+    let mut stage = Stage::new();
+    let payment = stage.sample.payment(0, 1, 0, 1);
+    for filler in 0..100 {
+        stage.stamp_but([5], &[stage.sample.payment(2, 1, filler, 1), payment], 0..1);
+    }
+    // Only a review that has gathered a copy's votes sends it again.
+    stage.wait();
+    assert!(stage.wait().is_empty());
+    stage.stamp(0..4, &[payment]);
+    stage.wait();
+    assert_eq!(stage.confirmed(), 1);
 }
