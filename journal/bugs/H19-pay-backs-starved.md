@@ -10,7 +10,8 @@ This is one of the three bugs under H19.
 
 **Fix.** Paying banks take turns, and so do each bank's payers. A round leaves out the payments that came after it began.
 
-**Tests.** `bank: no_bank_and_no_payer_keeps_another_from_being_paid_back`; `bank/pay-backs-starved`.
+**Tests.** `bank: no_bank_and_no_payer_keeps_another_from_being_paid_back`. In `bank/pay-backs-starved` the payer was paid back after 7 s. On a machine with a load average of several hundred it still
+took over 45 s, since each pay-back waits for its marker's writes. The Rust test has not been run without the fix.
 
 **Cost.** None.
 

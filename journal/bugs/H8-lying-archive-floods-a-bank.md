@@ -10,6 +10,7 @@ Status: fixed
 
 **Tests.** `bank: a_page_with_more_items_or_bytes_than_an_honest_one_is_not_read`; `protocol: an_extract_that_repeats_stamps_places_and_payments_takes_no_longer_than_to_read`.
 After the fix, `bank/lying-archive-floods-a-bank` reached 199 MB and `security/lying-archive-bank-memory` 155 MiB.
+The Rust tests have not been run without the fix.
 
 **Cost.** None seen.
 

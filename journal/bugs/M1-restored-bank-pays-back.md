@@ -12,6 +12,7 @@ takes orders from its first moment, keeps what is paid to other accounts, answer
 
 **Tests.** `cli: a_bank_that_has_lost_both_disks_returns_no_sale_and_says_what_it_waits_for`; `bank: a_restored_bank_pays_nothing_back_until_its_accounts_are_complete`.
 `bank/restored-bank-pays-back` and `known/bank-recovery-pays-back-sales`, each with `complete` added, show the bug before the fix and pass after it.
+The Rust tests have not been run without the fix.
 
 **Cost.** After the loss of both disks, pay-backs wait for the operator. See also [M2](M2-credited-and-paid-back.md).
 

@@ -14,6 +14,7 @@ and payments that may have gone back are held.
 **Tests.** `crates/bank/tests/markers.rs`, with `no_payment_is_both_credited_and_paid_back_whatever_is_restored`; `bank: a_bank_whose_markers_are_lost_waits_for_its_operator_and_then_holds_what_may_have_gone_back`;
 `crates/cli/tests/end_to_end/restoring_banks.rs`. `bank/start-without-disks`, `bank-clock`, `held-pay-back`, `skipped-pay-back` and `snapshot-of-a-bank` show the bug before
 the fix and pass after it.
+The Rust tests have not been run without the fix.
 
 **Cost.** A bank needs a quorum to start and to take an order, and each takes a round trip more. Pay-backs go one to a round trip. Validators remember one more account
 for each bank, and logs, audits and statements count its markers. The journal and the books have a new format, and the API has two new orders. A bank that has lost both disks

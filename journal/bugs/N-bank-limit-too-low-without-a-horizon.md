@@ -9,6 +9,7 @@ Status: fixed
 **Fix.** Every answer has a `horizon` until each archive's feed has been read to its end once since the start.
 
 **Tests.** `bank: a_bank_that_has_heard_only_an_archive_which_hides_payments_says_that_credits_may_be_missing`.
+The Rust tests have not been run without the fix.
 
 **Cost.** A bank that starts while an archive is down shows a horizon until that one is back.
 
