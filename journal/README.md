@@ -139,6 +139,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Wallets, disks and floods, from outside](testing/checking-wallets-from-outside.md): impostors, disks that really fill, and the checker's wrong guesses.
 - [The independent check](testing/independent-check.md): each promise against what clients got, here and beside the peak load, and the misses.
 - [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
+- [Attacks on the storage fixes](testing/attacks-storage.md): three faults found, and the changed tests reviewed.
 - [Changed fault tests](testing/changed-tests.md): each one against its original, and which are weaker.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 

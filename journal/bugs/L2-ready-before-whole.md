@@ -18,5 +18,12 @@ and goes to the archives. It used to be hung up on for ever.
 in turn. With whole witnesses and the old resync, 28 of its first 100 seeds failed. The test `nothing_is_lost_with_both_disks_in_turn_while_the_archive_is_away` runs 40.
 The scripts are `validator/ready-before-whole` and `promises/ready-before-refilled`, and both now pass. The first test and the simulator's fail with the planted bug `resync-only-the-newest`.
 
+**Two faults of the fix**, both mended, each with a test that failed before:
+
+- An old disk may end in a seal that was never signed. If the other copy was damaged just there, the resync passed over the only entries that could show it,
+  and the validator served that seal: a fork. It now stops, and says to use an empty folder (`a_resync_passes_over_no_damage_that_hides_whether_an_old_disk_s_last_seal_was_signed`).
+- An old disk kept all that it had while it took all that the other copy retained, so it could fill up and never start. It now first drops what the other
+  has pruned (`an_old_disk_needs_room_only_for_what_the_other_copy_retains`).
+
 **Cost.** After a lost disk the validator is out for as long as the copy takes. At the peak, with the default retention, that is 130 GB, or about a quarter of an hour at 150 MB/s
 (by arithmetic). It counts among the n − α meanwhile. An ordinary restart takes no longer than before. The witness's link changes format.

@@ -16,3 +16,5 @@ ready and the disk has room for a copy. Repair in place was rejected: outcomes e
 
 **What remains.** At full size a round takes days or weeks, and a salvage wants as much room again; neither was measured. A read may be served
 from the page cache. A sector that fails with an I/O error only raises the alarm, and the disk must be replaced.
+If no other archive gives the damaged entry, because it lacks it or withholds it, the salvage that the scrubber began does not end. The archive is then
+not ready until the operator allows skipping, where before it served all but that entry. Two damaged archives may also begin within the same moment. Both are by reasoning only.

@@ -160,14 +160,14 @@ impl Chain {
     }
 
     /// Gets ready to be resynced from the longer copy `source`. A copy that ends before all that the source
-    /// retains starts afresh there.
+    /// retains starts afresh there. Any other drops what the source has pruned, since its disk may have no room for both.
     pub fn prepare_resync(&mut self, source: Extent) -> Result<(), Error> {
         // Noted first: a crash part-way must not leave a prefix that passes for the whole log.
         self.log.owe(source.next.0)?;
         if self.extent().reach() <= source.first {
-            self.reset(source.first)?;
+            return self.reset(source.first);
         }
-        Ok(())
+        self.pruner().prune(source.first.0)
     }
 
     fn reset(&mut self, first: Sequence) -> Result<(), Error> {

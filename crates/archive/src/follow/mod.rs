@@ -43,8 +43,11 @@ pub(crate) struct Following {
     skipping: Option<Skipping>,
     contacts: Vec<Contact>,
     started: Timestamp,
-    /// For each log, a point beyond all that its validator had when it was first reached, once that has been taken.
-    level_at: Vec<Option<Sequence>>,
+    /// For each log, a point beyond all that its validator had when it was first reached, once that has been taken,
+    /// and the log's time there.
+    level_at: Vec<Option<(Sequence, Timestamp)>>,
+    /// The start by this archive's clock, or by the level logs if more than β of them put it later. The clock may be as old as the disk.
+    latest_start: Timestamp,
     /// Gives each log's first sequence number that was not yet written when the sync began.
     syncing: Option<JoinHandle<Result<Vec<Sequence>>>>,
 }
@@ -70,6 +73,7 @@ impl Following {
             skipping: skips.map(|plan| Skipping::new(network.clone(), identity.clone(), plan, links.now())),
             contacts: vec![Contact::default(); network.quorum().validators()],
             started: links.now(),
+            latest_start: links.now(),
             level_at: vec![None; network.quorum().validators()],
             syncing: None,
             store,
@@ -164,22 +168,35 @@ impl Following {
         }
     }
 
+    fn note_level_points(&mut self) {
+        let point = |Seal { header, .. }| (header.sequence.next(), header.timestamp);
+        for ((validator, _), level_at) in self.store.network.validators().zip(&mut self.level_at) {
+            if let Progress { behind: false, taken, .. } = self.follower.progress(validator) {
+                level_at.get_or_insert(taken.map_or((Sequence(0), Timestamp::ZERO), point));
+            }
+        }
+        // A validator that is first reached long after the start says nothing of when that was.
+        if !self.store.recall.read().has_quorum {
+            let mut times: Vec<_> = self.level_at.iter().flatten().map(|&(_, time)| time).collect();
+            times.sort_unstable();
+            let vouched = times.into_iter().nth_back(self.store.network.quorum().byzantine());
+            self.latest_start = vouched.map_or(self.started, |time| time.max(self.started));
+        }
+    }
+
     /// Tells [`crate::recall`] which logs are level.
     fn note_level_logs(&mut self) {
+        self.note_level_points();
         let (network, summary) = (&self.store.network, self.store.summary.read());
         let (mut unheard, mut arriving) = (ValidatorSet::default(), ValidatorSet::default());
         for (((validator, _), log), level_at) in
-            network.validators().zip(&summary.validators).zip(&mut self.level_at)
+            network.validators().zip(&summary.validators).zip(&self.level_at)
         {
-            let Progress { connected, behind, taken, .. } = self.follower.progress(validator);
-            if !behind {
-                level_at.get_or_insert(taken.map_or(Sequence(0), |seal| seal.header.sequence.next()));
-            }
             // A validator that is out of reach may be heard through another archive. No honest clock is this far ahead.
-            let has_passed_start = log.time() > self.started + MAX_ISSUED_AHEAD;
-            if !has_passed_start && level_at.is_none_or(|level_at| log.next() < level_at) {
+            let has_passed_start = log.time() > self.latest_start + MAX_ISSUED_AHEAD;
+            if !has_passed_start && level_at.is_none_or(|(next, _)| log.next() < next) {
                 unheard.insert(validator);
-                if connected {
+                if self.follower.progress(validator).connected {
                     arriving.insert(validator);
                 }
             }

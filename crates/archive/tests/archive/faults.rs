@@ -40,7 +40,7 @@ pub async fn assert_has_all(rig: &Rig, bank: &mut Bank, payments: &[Payment]) {
     }
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     _ = std::fs::remove_dir_all(to);
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }

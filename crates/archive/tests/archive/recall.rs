@@ -1,10 +1,14 @@
 //! An archive that has lost some of what it knew takes nothing back.
 
+use std::time::Duration;
+
 use serde_json::Value;
 use tallyline_protocol::{Bundle, Payment, ProofFile, Receipt};
 use tallyline_service::api::archive::{History, PaymentStatus, Positions, Proof, State};
 use tallyline_service::api::text::Base64;
+use tallyline_service::{Clock, SystemClock};
 
+use crate::faults::copy;
 use crate::rig::{Bank, Rig, eventually};
 
 /// The state, or the code of the error, just now.
@@ -62,6 +66,32 @@ async fn a_verdict_that_needs_a_missing_log_is_not_taken_back() {
     rig.stamp(&[payment], [0], &[]);
     comes_to_say(&rig, &payment, State::Confirmed).await;
     eventually("the list is whole", async || (!has_horizon(&rig, 1, "incoming").await).then_some(())).await;
+}
+
+#[tokio::test]
+async fn an_archive_whose_clock_is_behind_does_not_take_an_old_log_for_a_level_one() {
+    let rig = Rig::silent().await;
+    let seal_ahead = |minutes: u64| {
+        let time = SystemClock.now() + Duration::from_secs(60 * minutes);
+        rig.committee.logs.iter().for_each(|log| log.seal(time, Vec::new()));
+    };
+    rig.write_off(1);
+    seal_ahead(5);
+    rig.start(0).await.stop();
+    let snapshot = rig.data(0).with_file_name("snapshot");
+    copy(&rig.data(0), &snapshot);
+
+    let (archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 70));
+    seal_ahead(10);
+    rig.stamp(&[payment], 1..6, &[]);
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+    drop(archive);
+    rig.committee.logs[1].go_away();
+    copy(&snapshot, &rig.data(0));
+    let _archive = rig.spawn(0);
+    eventually("it is ready", async || rig.request("/ready").send().await.ok()?.error_for_status().ok())
+        .await;
+    assert_eq!(said(&rig, &payment).await, Err("catching_up".to_owned()));
 }
 
 #[tokio::test]

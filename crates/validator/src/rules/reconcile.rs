@@ -59,6 +59,11 @@ pub enum ReconcileError {
         "entry {0} is damaged in the only copy that has it, and this validator needs it to rebuild its ranges"
     )]
     Unreadable(Sequence),
+    #[error(
+        "the older copy ends just before entry {0}, and damage there hides whether its last seals were ever signed; \
+         set that copy's folder aside, and start it on an empty one"
+    )]
+    Unmatched(Sequence),
     #[error(transparent)]
     Log(#[from] tallyline_chain::Error),
 }
@@ -81,6 +86,9 @@ pub struct Reconciler {
     asked: Option<Asked>,
     /// Whether one copy is being resynced, and so passes over what the other cannot read.
     is_resync: bool,
+    /// The end of the shorter copy, if damage kept its newest entry from being compared. That may be one that was never
+    /// signed, and only the next entry's link can tell.
+    unmatched: Option<Sequence>,
 }
 
 /// The requests whose acknowledgement needs more than copying on.
@@ -94,7 +102,7 @@ impl Reconciler {
     /// Starts a comparison, and gives the first request.
     pub fn start(phase: Phase, chain: &Chain) -> (Self, ToWitness) {
         let hello = ToWitness::Hello { network: chain.history().network().id(), next: chain.extent().next };
-        (Self { phase, witness: None, term: 0, asked: None, is_resync: false }, hello)
+        (Self { phase, witness: None, term: 0, asked: None, is_resync: false, unmatched: None }, hello)
     }
 
     /// Takes the reply to the last request.
@@ -108,6 +116,7 @@ impl Reconciler {
                     return Ok(Step::Send(discard));
                 }
                 differs_at.map_or(Ok(()), |sequence| self.drop_local_tail(chain, sequence))?;
+                self.unmatched = unmatched_end(chain, extent, &hashes)?;
                 return self.plan(chain, extent, status);
             }
             (FromWitness::Saved { .. }, None) if matches!(self.asked, Some(Asked::Discard)) => {
@@ -190,8 +199,12 @@ impl Reconciler {
     }
 
     fn check_run(&self, from: Sequence, entries: &[Entry]) -> Result<(), ReconcileError> {
-        let goes_on = entries.first().is_some_and(|first| first.sequence() == from || self.is_resync);
-        if goes_on { Ok(()) } else { Err(ReconcileError::Unreadable(from)) }
+        match entries.first().map(Entry::sequence) {
+            Some(first) if first == from => Ok(()),
+            Some(_) if self.is_resync && self.unmatched == Some(from) => Err(ReconcileError::Unmatched(from)),
+            Some(_) if self.is_resync => Ok(()),
+            _ => Err(ReconcileError::Unreadable(from)),
+        }
     }
 }
 
@@ -218,6 +231,22 @@ fn first_difference(
         }
     }
     Ok(None)
+}
+
+/// Where the shorter copy ends, if both retain its newest entry and one of them cannot read it.
+fn unmatched_end(
+    chain: &Chain,
+    witness: Extent,
+    hashes: &[(Sequence, EntryHash)],
+) -> Result<Option<Sequence>, ReconcileError> {
+    let local = chain.extent();
+    let end = local.reach().min(witness.reach());
+    if end <= local.first.max(witness.first) {
+        return Ok(None);
+    }
+    let newest = Sequence(end.0 - 1);
+    let is_matched = hashes.iter().any(|&(sequence, _)| sequence == newest) && chain.hash(newest)?.is_some();
+    Ok((!is_matched).then_some(end))
 }
 
 /// A whole copy has every seal that was signed before its term. So whatever else a witness from an earlier term

@@ -6,7 +6,7 @@ use tallyline_chain::{Chain, FromWitness, ToWitness};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Record, Sequence, ValidatorIndex, wire};
 use tallyline_store::{FaultyDisk, Options};
-use tallyline_validator::rules::{Phase, Release, loss_notice};
+use tallyline_validator::rules::{Phase, ReconcileError, Release, loss_notice};
 
 use crate::rig::{Running, Site, open};
 
@@ -206,5 +206,69 @@ fn a_rotten_body_is_repaired_and_is_called_lost_only_once_both_copies_are_gone()
             (&[second.id(&site.sample.network)][..], header.timestamp)
         );
         assert_eq!(Some(&site.submit(&mut running, &[second]).earlier[0].1), answers[0].1.vote.as_ref());
+    }
+}
+
+/// Stamps one payment for each of these accounts.
+fn pay(site: &mut Site, running: &mut Running, payers: std::ops::Range<u64>) -> Vec<Record> {
+    payers.map(|payer| site.commit(running, &[site.sample.payment(payer, 0, 0, 10)]).record).collect()
+}
+
+#[test]
+fn a_resync_passes_over_no_damage_that_hides_whether_an_old_disk_s_last_seal_was_signed() {
+    let (mut site, _) = unpruned_site();
+    let mut running = site.start().unwrap();
+    let unsigned = site.entry(&mut running, &[site.sample.payment(99, 0, 0, 10)]);
+    site.save_locally(&mut running, &unsigned);
+    let old = std::mem::replace(&mut site.disk, FaultyDisk::new());
+    let mut running = site.start().unwrap();
+    let signed = pay(&mut site, &mut running, 100..160);
+    assert_eq!(signed[0].seal.header.sequence, unsigned.sequence());
+    signed[..2].iter().for_each(|record| rot(&site.witness_disk, record, 0));
+    site.restart_witness_on(site.witness_disk.clone());
+
+    site.disk = old;
+    let served = site.start().map(|running| running.chain.history().head(unsigned.sequence()).unwrap());
+    assert!(matches!(served, Err(ReconcileError::Unmatched(_))), "it would sign a fork: {served:?}");
+    site.disk = FaultyDisk::new();
+    let mut running = site.start().unwrap();
+    assert!(!site.stamps(&mut running, 100, 9, 2), "a double spend was stamped");
+}
+
+#[test]
+fn an_old_disk_whose_end_matches_is_resynced_past_damage() {
+    let (mut site, _) = unpruned_site();
+    let old = site.disk.snapshot();
+    let mut running = site.start().unwrap();
+    let signed = pay(&mut site, &mut running, 100..160);
+    signed[..20].iter().for_each(|record| rot(&site.witness_disk, record, 0));
+    site.restart_witness_on(site.witness_disk.clone());
+    site.disk.restore(&old);
+
+    let running = site.start().unwrap();
+    assert_eq!(damaged(&running.chain), Vec::from_iter(44..64));
+    let (history, newest) = (running.chain.history(), signed.last().unwrap().seal.header);
+    assert_eq!(history.last_before(newest.timestamp, history.next()).unwrap().next(), newest.sequence);
+}
+
+#[test]
+fn an_old_disk_needs_room_only_for_what_the_other_copy_retains() {
+    for is_witness in [false, true] {
+        let (mut site, _) = unpruned_site();
+        let disk = if is_witness { site.witness_disk.clone() } else { site.disk.clone() };
+        let old = disk.snapshot();
+        let mut running = site.start().unwrap();
+        pay(&mut site, &mut running, 100..140);
+        [&running.chain, site.witness.chain()].iter().for_each(|chain| chain.pruner().prune(40).unwrap());
+        let retained = disk.snapshot().values().map(|file| file.len() as u64).sum::<u64>();
+
+        disk.restore(&old);
+        disk.set_capacity(Some(retained + 4096));
+        site.restart_witness_on(site.witness_disk.clone());
+        let running = site.start().unwrap();
+        for chain in [&running.chain, site.witness.chain()] {
+            assert!(chain.extent().first <= Sequence(40));
+            assert_eq!((chain.extent().next, damaged(chain)), (Sequence(84), vec![]));
+        }
     }
 }
