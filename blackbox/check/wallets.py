@@ -67,11 +67,22 @@ def a_bill_is_paid_anew_only_when_its_payment_is_dead(h: History):
         for line in command["lines"]:
             bills[command["purse"], line["reference"]].setdefault(line["id"], line)
     forgotten = {command["purse"]: command["at"] for command in _commands(h, "restore")}
+    snapshots = {event["account"]: event["at"] for event in h.events["gone back"] if event["silently"]}
     for (account, reference), lines in bills.items():
         attempts = sorted(lines.values(), key=lambda line: line["issued_at"]) if reference else []
+        if account in snapshots:
+            # A snapshot learns that it is one by signing a payment that is dead from the start.
+            def is_stillborn(line: dict, account=account) -> bool:
+                return line["issued_at"] > snapshots[account] and _is_dead(
+                    h, line, payments[account], line["issued_at"]
+                )
+
+            attempts = [line for line in attempts if not is_stillborn(line)]
         for old, new in zip(attempts, attempts[1:]):
             # A wallet that comes back from its key cannot know of a payment that reached nobody.
-            unknown = old["id"] not in h.ledger.payments and old["issued_at"] < forgotten[account] < new["issued_at"]
+            unknown = (
+                old["id"] not in h.ledger.payments and old["issued_at"] < forgotten.get(account, 0) < new["issued_at"]
+            )
             if old["id"] in h.confirmed or not (unknown or _is_dead(h, old, payments[account], new["issued_at"])):
                 yield f"{account} signed {new['id']} for a bill while {old['id']} could still pay it"
 
@@ -89,10 +100,17 @@ def a_cancel_says_who_won(h: History):
 
 @check("wallet")
 def a_wallet_never_cancels_unasked(h: History):
+    """One that may be an old copy sweeps its line, but cancels none of the bills that it knows to be alive."""
     asked = {command["purse"] for action in ("cancel", "reclaim") for command in _commands(h, action)}
-    for command in _commands(h, "list"):
-        if command["purse"] not in asked and any(line["payee"] == line["payer"] for line in command["lines"]):
+    old = {c["purse"] for c in _commands(h, "restore")} | {event["account"] for event in h.events["gone back"]}
+    for command in (command for command in _commands(h, "list") if command["purse"] not in asked):
+        cancels = [line for line in command["lines"] if line["payee"] == line["payer"]]
+        if cancels and command["purse"] not in old:
             yield f"{_name(command)} has a cancel of its own accord"
+        for bill in (line for line in command["lines"] if line not in cancels and line["state"] != "dead"):
+            start, end = bill["offset"], bill["offset"] + bill["amount"]
+            if any(start < c["offset"] + c["amount"] and c["offset"] < end and c["state"] != "dead" for c in cancels):
+                yield f"{_name(command)} is cancelling {bill['id']} of its own accord"
 
 
 @check("P8")

@@ -14,7 +14,7 @@ from ..protocol.payment import Payment
 from ..record import new_session
 from ..record.customer import Customer
 from ..record.http import call
-from ..record.purse import Purse
+from ..record.purse import FUNDS, Purse
 from ..record.session import Session
 from .rig import Rig, wait_until
 
@@ -54,7 +54,7 @@ class _Stuck:
         async with self._unseen():
             await self._pay_every_other_point(0)
         await self._pay_every_other_point(1)
-        async with self._unseen():  # Restoring sends the payments again, which would fill the holes.
+        async with self._unseen():  # Restoring may send the payments again, which would fill the holes.
             await asyncio.sleep(1)
             await self.purses["wallet"].wallet("restore")
         rig.kill(rig.named("validator", 0) + self.archives)
@@ -79,9 +79,10 @@ class _Stuck:
 
     async def _by_the_wallet(self) -> None:
         purse, file = self.purses["wallet"], self.session.folder / "wallet.receipt"
-        _, refused = await self._walk_away("wallet", 10 * MADE)
+        await purse.owner.refresh()  # The restore has swept the line up to its first limit.
+        _, refused = await self._walk_away("wallet", FUNDS + 10 * MADE)
         await purse.pay(self.payee, 1, "stuck", PATIENCE_S)
-        (id,) = [line["id"] for line in (await purse.wallet("list"))["lines"] if line["offset"] == 2 * MADE]
+        (id,) = [line["id"] for line in (await purse.wallet("list"))["lines"] if line["reference"] == b"stuck".hex()]
         await purse.wallet("proof", id, file)
         receipt = base64.b64encode(file.read_bytes()).decode() if file.exists() else None
         self.rig.journal.write("hole_fill", by="wallet", id=id, refused=refused, receipt=receipt)

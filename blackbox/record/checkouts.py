@@ -37,10 +37,10 @@ class Shop:
         self.outcomes, self.mirror = {}, session.folder / f"{self.purse.name}-mirror" if number % 2 else None
 
     async def run(self) -> None:
-        self.purse.create()
+        await self.purse.create_unused()
         # It has money of its own, so only its own care keeps it from paying back too much.
         await asyncio.gather(self.purse.owner.open(FUNDS), self.customer.open(FUNDS), self.payer.open())
-        await self.purse.wallet("restore")
+        await self.purse.wallet("balance")
         if self.mirror:
             self.mirror.mkdir()
         for order in ORDERS:

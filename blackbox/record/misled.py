@@ -24,8 +24,7 @@ class Misled:
         self.payee, self.purses = Customer(session), []
         self.first_lie = itertools.count(int(sdk))
         stories = [self.old_copy, self.old_snapshot, self.false_allowances, self.false_histories, self.no_room]
-        # The SDK's journal does not show that it is a copy.
-        self.stories = enumerate(itertools.cycle(stories if sdk else [*stories, self.old_copy_alone]))
+        self.stories = enumerate(itertools.cycle([*stories, self.old_copy_alone]))
 
     async def open(self) -> None:
         await self.payee.open(10 * FUNDS)
@@ -57,6 +56,7 @@ class Misled:
         await self._pay_the_bills(purse)
         shutil.rmtree(folder)
         copy.rename(folder)
+        self.session.journal.write("gone back", account=purse.account, silently=False)
 
     async def old_copy_alone(self, purse: Purse) -> None:
         """No archive can be reached at first."""
@@ -74,6 +74,7 @@ class Misled:
             file.unlink()
         for file, content in old.items():
             file.write_bytes(content)
+        self.session.journal.write("gone back", account=purse.account, silently=True)
 
     async def no_room(self, purse: Purse) -> None:
         """It cannot save this payment, so nobody may ever see it."""

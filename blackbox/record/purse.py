@@ -22,11 +22,19 @@ class Purse:
         self._write_key(f'bank = {self.owner.account.bank}\nsecret = "{self.owner.key.seed.hex()}"\n')
 
     async def open(self) -> "Purse":
-        self.create()
+        await self.create_unused()
         await self.owner.open(FUNDS)
         self.session.journal.write("purse", account=self.account, name=self.name, funds=FUNDS)
-        await self.wallet("restore")
+        await self.wallet("balance")
         return self
+
+    async def create_unused(self) -> None:
+        """A wallet that knows its key never to have paid. One with only a key would sign a cancel to find that out."""
+        if self.sdk:
+            return self.create()
+        while (await self.session.command("wallet", "create", "--wallet", self.name, "--bank", 0))["code"]:
+            shutil.rmtree(self.session.folder / self.name, ignore_errors=True)
+        self.create()
 
     def copy(self) -> str:
         shutil.copytree(self.session.folder / self.name, self.session.folder / f"{self.name}-copy")
@@ -46,7 +54,7 @@ class Purse:
 
     def _write_key(self, text: str) -> None:
         folder = self.session.folder / self.name
-        folder.mkdir(parents=True)
+        folder.mkdir(parents=True, exist_ok=True)
         (folder / "key.toml").touch(0o600)
         (folder / "key.toml").write_text(text)
 

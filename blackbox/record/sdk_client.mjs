@@ -44,9 +44,7 @@ const actions = {
     print(describe(fate));
     process.exitCode = fate.verdict === "dead" ? 0 : 1;
   },
-  async reclaim() {
-    for (const { id, state } of [...wallet.payments]) if (state === "dead") await wallet.cancel(id);
-  },
+  reclaim: () => wallet.reclaim(),
   resume: () => wallet.resume(),
   restore: () => wallet.restore(),
   list: () => wallet.payments.map(describe).forEach(print),

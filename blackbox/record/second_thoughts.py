@@ -18,9 +18,9 @@ class SecondThoughts:
         self.session, self.sdk = session, sdk
         self.payee = Customer(session).account
         self.purses: list[tuple[Purse, bool]] = []
-        stories = [self.cancel, self.overtaken, self.cancel_too_late, self.cancel_in_a_race]
-        # The SDK cannot reclaim a range for which it knows no payment, and promises nothing of a damaged journal.
-        self.stories = enumerate(itertools.cycle(stories if sdk else [*stories, self.lose_it, self.damage_it]))
+        stories = [self.cancel, self.overtaken, self.cancel_too_late, self.cancel_in_a_race, self.lose_it]
+        # That story damages the Rust wallet's files.
+        self.stories = enumerate(itertools.cycle(stories if sdk else [*stories, self.damage_it]))
 
     async def open(self) -> None:
         pass
@@ -89,6 +89,7 @@ class SecondThoughts:
         await purse.insist(self.payee, AMOUNT, BILL)
         await asyncio.sleep(ARCHIVES_HEAR_S)
         purse.flip_a_bit()
+        self.session.journal.write("gone back", account=purse.account, silently=False)
         if not await purse.pay(self.payee, AMOUNT, BILL):
             purse.lose_all_but_the_key()
             await purse.wallet("restore")

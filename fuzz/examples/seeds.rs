@@ -151,10 +151,11 @@ fn write_wallet() {
         wallet::Entry::Complete(true),
         wallet::Entry::Allowed(payment.terms.allowance),
         wallet::Entry::Added(payment.into()),
-        wallet::Entry::Added(rival.into()),
-        wallet::Entry::Contested(id, Timestamp(1)),
+        wallet::Entry::Adopted(rival.into()),
+        wallet::Entry::Contested(id, true),
+        wallet::Entry::Voted(id, Timestamp(1), Box::new(voters.collect())),
         wallet::Entry::Confirmed(id, Timestamp(2)),
-        wallet::Entry::Dead(rejected.ids()[0], Timestamp(3), vec![Stamped::new(id, &payment.terms, voters)]),
+        wallet::Entry::Dead(rejected.ids()[0], Timestamp(3)),
     ];
     write("wallet_entries", (4..=entries.len()).map(|count| encode(&entries[..count])));
 }

@@ -17,11 +17,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if entries.iter().any(|entry| wallet.replay(entry).is_err()) {
         return;
     }
-    let (earlier, _) = (wallet.payments(), wallet.balance());
+    wallet.handle_opened(Sample::EPOCH);
+    let (earlier, _) = (wallet.payments(), wallet.balance(Sample::EPOCH));
     if let Ok(id) = wallet.pay(Sample::EPOCH, HISTORY.sample.account(1), Amount(1), Reference::EMPTY) {
         let terms = wallet.outgoing(id).unwrap().payment.terms;
         assert!(earlier.iter().all(|outgoing| !outgoing.payment.terms.overlaps(&terms)));
     }
     earlier.iter().for_each(|outgoing| _ = wallet.cancel(Sample::EPOCH, outgoing.id));
-    let _ = wallet.reclaim(Sample::EPOCH);
+    let _ = wallet.sweep(Sample::EPOCH);
 });

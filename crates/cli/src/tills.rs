@@ -8,7 +8,7 @@ use anyhow::Result;
 use tallyline_protocol::Network;
 use tallyline_wallet::{Error, Mark, POLL, Requests, Till, Wallet, WalletOptions};
 
-use crate::wallets::WalletLocation;
+use crate::wallets::{LOCK_WAIT, WalletLocation};
 
 /// Long enough for a bank to credit a payment, and for its pay-back to be confirmed.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,7 +37,9 @@ pub async fn open(
             opened => break opened?,
         }
     };
-    till.pay_back_with(move || Wallet::open(folder.clone(), network.clone(), WalletOptions::default()));
+    // A pay-back that must wait is tried again later, and meanwhile other commands can use the wallet.
+    let options = WalletOptions { patience: LOCK_WAIT / 2, ..WalletOptions::default() };
+    till.pay_back_with(move || Wallet::open(folder.clone(), network.clone(), options.clone()));
     Ok(till)
 }
 

@@ -38,7 +38,7 @@ pub struct RouteArgs {
     /// Talk to the validators directly, with no gateway
     #[arg(long)]
     direct: bool,
-    /// How long to wait for a receipt. The payment stays saved after that
+    /// How long to wait for earlier payments' votes, and then for a receipt. A payment that is signed stays saved after that
     #[arg(long, default_value_t = DEFAULT_TIMEOUT_S)]
     timeout_s: u64,
 }
@@ -87,7 +87,7 @@ impl WalletLocation {
 impl RouteArgs {
     pub fn options(&self, network: &Arc<Network>) -> WalletOptions {
         let routes = self.direct.then(|| Route::direct(network.clone())).into_iter().collect();
-        WalletOptions { routes, ..WalletOptions::default() }
+        WalletOptions { routes, patience: self.patience(), ..WalletOptions::default() }
     }
 
     pub fn patience(&self) -> Duration {

@@ -20,6 +20,8 @@ pub enum Error {
     /// The waiting ended, and the payment did not. It is saved, and [`crate::Wallet::fate`] tells how it ends.
     #[error("payment {id} is {state}")]
     TimedOut { id: PaymentId, state: PaymentState },
+    #[error("cancel {0} has no receipt and needs none: the bank gives its money back")]
+    Released(PaymentId),
     #[error("the bank has not credited payment {0}, so it cannot be paid back yet")]
     NotCredited(PaymentId),
     #[error("no archive has a receipt for payment {0}")]
@@ -50,7 +52,7 @@ pub enum Error {
     NoBank,
     #[error("{0}, so nothing was signed")]
     BankRefused(tallyline_protocol::BankRefusal),
-    #[error("an archive did not answer: {0}; if it is gone for good, take it out of your network file")]
+    #[error("no archive answered: {0}")]
     Archive(#[source] CallError),
     #[error("the network file lists no archive")]
     NoArchive,

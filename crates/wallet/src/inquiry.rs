@@ -1,35 +1,27 @@
 //! What a wallet asks of its bank and of the archives. It believes only what is signed.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, select_ok};
+use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tallyline_link::Backoff;
 use tallyline_protocol::{
-    Account, Allowance, BankIndex, BankRefusal, Network, Offset, Payment, PaymentId, ProofFile, Receipt,
-    ServiceInfo, Stamped, Timestamp, wire,
+    Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile, Receipt, ServiceInfo,
+    Stamped, wire,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{self, Endorsed, Lookup, PaymentStatus, Proof, State};
+use tallyline_service::api::archive::{Endorsed, Lookup, PaymentStatus, Proof, State};
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use crate::{Error, Fate, History, POLL, Paid};
+use crate::{Error, Fate, POLL, Paid};
 
 /// A server that takes longer than this has not answered, and a bank that has not credited a payment by then is behind.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
-/// Usually the newest payment shows that nothing is new, so the first page is short.
-const FIRST_PAGE: u32 = 8;
-const PAGE: u32 = 500;
-/// Each so many payments that an archive lists earn it the same patience again. So a history of any length is read to
-/// its end, while a liar cannot go on for ever with pages that are empty or repeat themselves.
-const PAYMENTS_PER_PATIENCE: usize = 100;
 
 /// Repeats `attempt` for as long as [`PATIENCE`], while it fails only because it `is_early`.
 pub(crate) async fn patiently<T, F: Future<Output = Result<T, Error>>>(
@@ -43,13 +35,6 @@ pub(crate) async fn patiently<T, F: Future<Output = Result<T, Error>>>(
             outcome => return outcome,
         }
     }
-}
-
-/// Which payments to list. Some others may come too.
-#[derive(Clone, Copy)]
-pub(crate) enum Search {
-    /// An account's outgoing payments whose ranges end above this point.
-    Above(Account, Offset),
 }
 
 /// The most that any archive could say of a payment.
@@ -96,7 +81,7 @@ impl Inquirer {
 
     /// The account's current allowance.
     pub async fn allowance(&self, account: &Account) -> Result<Allowance, Error> {
-        self.ask_bank(account, "").await
+        self.ask_bank(account, "").await.map(|(allowance, _)| allowance)
     }
 
     /// Asks every archive at once, and stops at the first proof that holds.
@@ -120,7 +105,6 @@ impl Inquirer {
             contested |= status.state == State::Contested;
             pending |= status.state == State::Pending;
         }
-        // The floor may pass a contested payment, so one archive's word must not outweigh another's.
         if contested && !pending { Finding::Contested } else { Finding::Nothing }
     }
 
@@ -155,7 +139,7 @@ impl Inquirer {
             Err(Error::Bank(CallError::Refused(problem))) if problem.code == "not_credited" => {
                 Err(Error::NotCredited(id))
             }
-            answer => answer,
+            answer => answer.map(|(allowance, _)| allowance),
         }
     }
 
@@ -195,29 +179,6 @@ impl Inquirer {
         select_ok(self.archives().iter().map(ask)).await.map(drop).map_err(Error::Archive)
     }
 
-    /// Asks every archive, since one that is quick may be behind, or lie. An archive has answered only once it has caught
-    /// up to `up_to`. The error is there unless all answered.
-    pub(crate) async fn history(
-        &self,
-        search: Search,
-        up_to: Timestamp,
-        patience: Duration,
-    ) -> (History, Result<(), Error>) {
-        let read = async |archive: &ServiceInfo| {
-            let mut found = HashMap::new();
-            (self.history_at(&archive.http, search, up_to, patience, &mut found).await, found)
-        };
-        let (mut history, mut failure) = (History::default(), None);
-        for (ending, found) in join_all(self.archives().iter().map(read).collect::<Vec<_>>()).await {
-            history.payments.extend(found.into_values());
-            match ending {
-                Ok(()) => history.answered += 1,
-                Err(error) => (history.failed, failure) = (history.failed + 1, Some(Error::Archive(error))),
-            }
-        }
-        (history, failure.or(self.archives().is_empty().then_some(Error::NoArchive)).map_or(Ok(()), Err))
-    }
-
     /// Whether an archive says that a payment is confirmed. That costs it far less than checking a receipt.
     pub(crate) async fn has_confirmed(&self, archive: &str, id: PaymentId) -> Result<bool, CallError> {
         match call::<PaymentStatus>(self.http().await?.get(format!("{archive}/v1/payments/{id}")), PATIENCE)
@@ -246,7 +207,8 @@ impl Inquirer {
         &self.network.file().archives
     }
 
-    async fn ask_bank(&self, account: &Account, path: &str) -> Result<Allowance, Error> {
+    /// The allowance, and the total that the bank says it has released.
+    pub(crate) async fn ask_bank(&self, account: &Account, path: &str) -> Result<(Allowance, u128), Error> {
         let bank =
             self.network.bank(account.bank).and_then(|bank| bank.http.as_ref()).ok_or(Error::NoBank)?;
         let request =
@@ -254,73 +216,10 @@ impl Inquirer {
         let state: AccountState = call(request, PATIENCE).await.map_err(Error::Bank)?;
         let forged =
             |error: tallyline_protocol::Invalid| Error::Bank(CallError::Malformed(error.to_string()));
-        state.allowance(&self.network, account).map_err(forged)
+        Ok((state.allowance(&self.network, account).map_err(forged)?, state.released))
     }
 
-    async fn history_at(
-        &self,
-        archive: &str,
-        search: Search,
-        up_to: Timestamp,
-        patience: Duration,
-        found: &mut HashMap<PaymentId, Payment>,
-    ) -> Result<(), CallError> {
-        #[derive(serde::Serialize)]
-        struct Paging {
-            cursor: Option<String>,
-            limit: u32,
-        }
-        let url = match search {
-            Search::Above(account, _) => {
-                format!("{archive}/v1/accounts/{account}/payments?direction=outgoing")
-            }
-        };
-        let (http, mut query) = (self.http().await?, Paging { cursor: None, limit: FIRST_PAGE });
-        let (started, mut backoff) = (Instant::now(), Backoff::new());
-        loop {
-            let earned = patience * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32;
-            if started.elapsed() > earned {
-                return Err(CallError::Malformed("it is behind, or its history does not end".to_owned()));
-            }
-            let page: archive::History = match call(http.get(&url).query(&query), patience).await {
-                Err(CallError::Refused(problem)) if matches!(&*problem.code, "busy" | "rate_limited") => {
-                    backoff.wait().await;
-                    continue;
-                }
-                Ok(archive::History { caught_up_to, .. }) if caught_up_to < up_to => {
-                    backoff.wait().await;
-                    continue;
-                }
-                page => page?,
-            };
-            let payments = self.verify_page(search, &page.payments)?;
-            let is_far_enough = match search {
-                Search::Above(_, point) => payments.iter().any(|(_, it)| it.terms.range().end <= point),
-            };
-            found.extend(payments);
-            (query.cursor, query.limit) = (page.next, PAGE);
-            if is_far_enough || query.cursor.is_none() {
-                return Ok(());
-            }
-        }
-    }
-
-    fn verify_page(
-        &self,
-        search: Search,
-        page: &[PaymentStatus],
-    ) -> Result<Vec<(PaymentId, Payment)>, CallError> {
-        let lie = || CallError::Malformed("it lists a payment that was not asked for".to_owned());
-        let fits = |payment: &Payment| match search {
-            Search::Above(account, _) => payment.terms.payer == account,
-        };
-        let decode = |status: &PaymentStatus| wire::decode::<Payment>(&status.payment.0).ok().filter(fits);
-        let payments: Vec<_> = page.iter().map(decode).collect::<Option<_>>().ok_or_else(lie)?;
-        let verdicts = Payment::verify_each(&self.network, &payments).into_iter().zip(payments);
-        verdicts.map(|(id, payment)| Ok((id.map_err(|_| lie())?, payment))).collect()
-    }
-
-    async fn http(&self) -> Result<&reqwest::Client, CallError> {
+    pub(crate) async fn http(&self) -> Result<&reqwest::Client, CallError> {
         let make =
             async || tokio::task::spawn_blocking(client::new).await.expect("making a client does not panic");
         self.http.get_or_try_init(make).await

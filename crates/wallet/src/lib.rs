@@ -8,6 +8,7 @@
 
 mod courier;
 mod error;
+mod history;
 mod holes;
 mod identity;
 mod inquiry;
@@ -29,7 +30,7 @@ pub use identity::Identity;
 pub use inquiry::{Finding, Inquirer};
 pub use mark::{BadMark, Mark};
 pub use state::{
-    Balance, Declined, Entry, Fate, History, InvalidEntry, OutgoingPayment, Paid, PaymentState, Refund,
+    Balance, Declined, Entry, Fate, InvalidEntry, OutgoingPayment, Paid, PaymentState, Refund, Wait,
     WalletState,
 };
 pub use till::{Disposition, Events, Inbox, RequestState, Requests, Taking, Till};

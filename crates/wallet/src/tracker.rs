@@ -2,12 +2,14 @@
 //!
 //! Only the courier retries. It gets each payment once, and keeps it until it is settled or called off. But gateways may
 //! never bring a proof: the payment may have been confirmed long ago, or be dead. So once a payment is overdue, the wallet
-//! also asks the archives, as often as the [`retry`] rule would send a copy.
+//! also asks the archives, as often as the [`retry`] rule would send a copy. An adopted payment has usually ended long
+//! ago, so the archives are asked about it first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_protocol::{Payment, PaymentId, Range, RangeSet, Timestamp};
 
+use crate::history::Question;
 use crate::{PaymentState, WalletState, retry, to_resend};
 
 const MAX_INQUIRIES: usize = 8;
@@ -17,7 +19,7 @@ const MAX_INQUIRIES: usize = 8;
 pub(crate) enum Step {
     Send(Payment),
     Withdraw(PaymentId),
-    Inquire(Payment),
+    Inquire(Question),
 }
 
 #[derive(Debug)]
@@ -46,14 +48,17 @@ impl Tracker {
             return;
         }
         self.tracked.insert(id, Tracked { with_courier: false, due: None, since: now });
-        self.schedule(id, if state.to_send(id).is_some() { now + retry::PROMISED } else { now });
+        let is_sent = state.to_send(id).is_some() && state.outgoing(id).is_some_and(|it| !it.is_adopted);
+        self.schedule(id, if is_sent { now + retry::PROMISED } else { now });
         for rival in state.rivals(id).filter(|rival| state.to_send(rival.id).is_none()) {
             self.withdraw(rival.id);
         }
-        self.send(state, id);
+        if is_sent {
+            self.send(state, id);
+        }
     }
 
-    /// A payment's proof is durable.
+    /// A payment's end is durable.
     pub fn handle_settled(&mut self, id: PaymentId) {
         self.withdraw(id);
         if let Some(due) = self.tracked.remove(&id).and_then(|tracked| tracked.due) {
@@ -95,10 +100,12 @@ impl Tracker {
         {
             self.timers.pop_first();
             self.tracked.get_mut(&id).expect("only tracked payments have timers").due = None;
-            if let Some(outgoing) = state.outgoing(id) {
-                self.inquiries += 1;
-                self.steps.push(Step::Inquire(outgoing.payment));
-            }
+            self.inquiries += 1;
+            self.steps.push(Step::Inquire(Question {
+                id,
+                payment: state.to_send(id),
+                votes: state.votes(id),
+            }));
         }
         std::mem::take(&mut self.steps)
     }

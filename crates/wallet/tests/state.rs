@@ -9,7 +9,7 @@ use tallyline_protocol::{
     Allowance, Amount, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt,
     Reference, Timestamp,
 };
-use tallyline_wallet::{Balance, Declined, Entry, Fate, History, Identity, PaymentState, WalletState};
+use tallyline_wallet::{Balance, Declined, Entry, Fate, Identity, PaymentState, Refund, Wait, WalletState};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -24,7 +24,7 @@ impl Bench {
     fn new() -> Self {
         let sample = Sample::new(1, 6);
         let mut wallet = empty_state(&sample);
-        wallet.handle_history(Offset(0), history(Vec::new()));
+        wallet.handle_history(Vec::new(), true);
         wallet.handle_allowance(Allowance::issue(
             &sample.network,
             &sample.banks[0],
@@ -85,9 +85,31 @@ impl Bench {
         self.settle(id, ProofFile::Death(DeathProof { payment: self.payment(id), rivals }));
     }
 
+    /// The wallet hears of these validators' votes.
+    fn vote(&mut self, id: PaymentId, voters: Range<u16>) {
+        self.wallet.handle_votes(self.now, &self.votes(self.payment(id), voters));
+    }
+
+    /// A payment with enough votes that the next may be signed, and too few for a receipt.
+    fn pay_in_part(&mut self, amount: u64) -> PaymentId {
+        let id = self.pay(amount);
+        self.vote(id, 0..3);
+        id
+    }
+
+    fn balance(&self) -> Balance {
+        self.wallet.balance(self.now)
+    }
+
+    fn sweep(&mut self) -> Vec<Range<u64>> {
+        let cancels = self.wallet.sweep(self.now).unwrap();
+        cancels.iter().for_each(|&id| self.confirm(id));
+        cancels.iter().map(|&id| self.range(id)).collect()
+    }
+
     fn next_floor(&mut self, after: Duration) -> u64 {
         self.now = self.now + after;
-        let id = self.pay(1);
+        let id = self.pay_in_part(1);
         self.payment(id).terms.floor.0
     }
 }
@@ -99,32 +121,29 @@ fn empty_state(sample: &Sample) -> WalletState {
     )
 }
 
-fn history(payments: Vec<Payment>) -> History {
-    History { payments, answered: 1, failed: 0 }
-}
-
 fn balance(spendable: u64, in_flight: u64, unclaimed: u64) -> Balance {
-    Balance { spendable: Amount(spendable), in_flight: Amount(in_flight), unclaimed: Amount(unclaimed) }
+    let [spendable, in_flight, unclaimed] = [spendable, in_flight, unclaimed].map(Amount);
+    Balance { spendable, in_flight, unclaimed, ..Balance::default() }
 }
 
 #[test]
 fn payments_take_consecutive_ranges_up_to_the_allowance() {
     let mut bench = Bench::new();
-    let (first, second) = (bench.pay(30), bench.pay(70));
+    let (first, second) = (bench.pay_in_part(30), bench.pay_in_part(70));
     assert_eq!((bench.range(first), bench.range(second)), (0..30, 30..100));
     assert_eq!(bench.payment(second).verify(&bench.sample.network), Ok(second));
     for amount in [1, u64::MAX] {
         assert_eq!(bench.pay_bill(amount, ""), Err(Declined::Insufficient { spendable: Amount(0) }));
     }
     bench.confirm(second);
-    assert_eq!(bench.wallet.balance(), balance(0, 30, 0));
+    assert_eq!(bench.balance(), balance(0, 30, 0));
 }
 
 #[test]
 fn a_bill_is_paid_again_only_once_its_payment_is_proved_dead() {
     let mut bench = Bench::new();
     let first = bench.pay_bill(10, "rent").unwrap();
-    bench.wallet.handle_contested(bench.now, first);
+    bench.wallet.handle_contested(first, true);
     assert_eq!(bench.pay_bill(10, "rent"), Ok(first));
     assert_eq!(bench.pay_bill(11, "rent"), Err(Declined::ReferenceTaken(first)));
 
@@ -152,7 +171,7 @@ fn a_cancel_stops_the_sending_and_its_receipt_proves_the_death() {
     bench.confirm(cancels[0]);
     let Some((_, Some(Fate::Dead(proof)))) = bench.wallet.poll_unsaved().pop() else { panic!("no proof") };
     assert_eq!(proof.verify(&bench.sample.network).unwrap().id(), id);
-    assert_eq!(bench.wallet.balance(), balance(90, 0, 0));
+    assert_eq!(bench.balance(), balance(90, 0, 0));
 }
 
 #[test]
@@ -166,19 +185,22 @@ fn a_cancel_that_comes_too_late_dies() {
 }
 
 #[test]
-fn an_unknown_rival_forces_a_restore_and_only_what_it_left_is_reclaimed() {
+fn an_unknown_rival_makes_the_wallet_sweep_all_that_no_live_payment_covers() {
     let mut bench = Bench::new();
     let id = bench.pay(30);
     bench.kill(id, bench.twin(10, 5), 0..5);
-    assert_eq!(bench.pay_bill(1, ""), Err(Declined::NeedsRestore));
+    assert_eq!(bench.pay_bill(1, ""), Err(Declined::Waiting(Wait::History)));
 
-    let later = bench.twin(30, 20);
-    bench.wallet.handle_history(Offset(0), history(vec![later, bench.twin(10, 5)]));
-    assert_eq!(bench.wallet.balance(), balance(50, 20, 25));
-    let cancels = bench.wallet.reclaim(bench.now).unwrap();
-    assert_eq!(cancels.iter().map(|&id| bench.range(id)).collect::<Vec<_>>(), [0..10, 15..30]);
-    let next = bench.pay(1);
-    assert_eq!(bench.range(next), 50..51);
+    let later = bench.twin(40, 20);
+    bench.wallet.handle_history(vec![later, bench.twin(10, 5)], true);
+    assert_eq!(bench.balance(), balance(0, 20, 75));
+    assert_eq!(bench.sweep(), [0..10, 15..30, 30..40, 60..100]);
+    let later = later.id(&bench.sample.network);
+    assert_eq!(bench.pay_bill(1, ""), Err(Declined::Waiting(Wait::Payment(later))));
+    bench.confirm(later);
+    bench.wallet.handle_released_by_bank(0);
+    assert_eq!(bench.pay_bill(75, ""), Err(Declined::Waiting(Wait::Release)));
+    assert_eq!(bench.pay_bill(76, ""), Err(Declined::Insufficient { spendable: Amount(0) }));
 }
 
 #[test]
@@ -186,22 +208,51 @@ fn an_even_split_kills_both_sides_and_leaves_nothing_to_reclaim() {
     let mut bench = Bench::new();
     let (id, twin) = (bench.pay(10), bench.twin(0, 10));
     bench.kill(id, twin, 0..3);
-    assert_eq!(bench.wallet.balance(), balance(90, 10, 0));
+    assert_eq!(bench.balance(), balance(0, 10, 90));
     bench.kill(twin.id(&bench.sample.network), bench.payment(id), 3..6);
-    assert_eq!(bench.wallet.balance(), balance(90, 0, 0));
+    assert_eq!((bench.balance(), bench.sweep().pop()), (balance(0, 0, 90), Some(10..100)));
+}
+
+#[test]
+fn a_cancel_that_wins_without_a_quorum_is_settled_and_kills_its_payment() {
+    let mut bench = Bench::new();
+    let id = bench.pay(40);
+    let cancel = bench.wallet.cancel(bench.now, id).unwrap()[0];
+    bench.vote(cancel, 2..6);
+    assert_eq!((bench.state(id), bench.state(cancel)), (PaymentState::Dead, PaymentState::Released));
+    assert_eq!((bench.balance(), bench.wallet.open()), (balance(60, 0, 0), Vec::new()));
+}
+
+#[test]
+fn a_payment_and_a_cancel_with_a_wrong_date_give_way_to_a_fresh_cancel() {
+    let (mut bench, year) = (Bench::new(), 365 * 24 * 60 * MINUTE);
+    bench.now = Sample::EPOCH + year;
+    let id = bench.pay_bill(40, "rent").unwrap();
+    let postdated = bench.wallet.cancel(bench.now, id).unwrap();
+    bench.now = Sample::EPOCH;
+    let fresh = bench.wallet.cancel(bench.now, id).unwrap();
+    assert!(fresh.len() == 1 && fresh != postdated);
+    bench.confirm(fresh[0]);
+    assert_ne!(bench.pay_bill(40, "rent").unwrap(), id);
 }
 
 #[test]
 fn the_floor_waits_an_hour_and_never_passes_live_money() {
     let mut bench = Bench::new();
-    let [first, stuck, third] = [10, 10, 10].map(|amount| bench.pay(amount));
+    let [first, stuck, third] = [10, 10, 10].map(|amount| bench.pay_in_part(amount));
     bench.confirm(first);
     bench.confirm(third);
     assert_eq!(bench.next_floor(60 * MINUTE - Duration::from_secs(1)), 0);
     assert_eq!(bench.next_floor(2 * MINUTE), 10);
     assert_eq!(bench.next_floor(600 * MINUTE), 10);
 
-    bench.wallet.handle_contested(bench.now, stuck);
+    bench.wallet.handle_contested(stuck, true);
+    assert_eq!(
+        [bench.next_floor(MINUTE), bench.next_floor(600 * MINUTE)],
+        [10, 10],
+        "nothing proves that word"
+    );
+    bench.confirm(stuck);
     assert_eq!(bench.next_floor(59 * MINUTE), 10);
     assert_eq!(bench.next_floor(3 * MINUTE), 30);
 }
@@ -210,36 +261,56 @@ fn the_floor_waits_an_hour_and_never_passes_live_money() {
 fn the_floor_does_not_pass_what_a_dead_payment_left_behind() {
     let mut bench = Bench::new();
     let id = bench.pay(10);
-    bench.wallet.handle_contested(bench.now, id);
+    bench.wallet.handle_contested(id, true);
     bench.now = bench.now + 5 * MINUTE;
     bench.kill(id, bench.twin(0, 4), 0..5);
-    bench.wallet.handle_history(Offset(0), history(Vec::new()));
-    assert_eq!(bench.next_floor(600 * MINUTE), 4);
+    let cancels = bench.wallet.sweep(bench.now + 600 * MINUTE).unwrap();
+    assert!(cancels.iter().map(|&id| bench.payment(id).terms.floor.0).eq([4, 4]));
+}
+
+#[test]
+fn a_pay_back_of_all_that_is_left_waits_for_an_unfinished_refund() {
+    let mut bench = Bench::new();
+    let (sale, all) = (bench.sample.terms(1, 0, 0, 50), Refund { number: Some(0), ..Refund::default() });
+    let refund = Refund { amount: Some(Amount(20)), ..Refund::default() };
+    let refund = bench.wallet.pay_back(bench.now, &sale, refund).unwrap();
+    let cancel = bench.wallet.cancel(bench.now, refund).unwrap()[0];
+    bench.vote(refund, 0..2);
+    bench.vote(cancel, 2..4);
+    assert_eq!(bench.wallet.pay_back(bench.now, &sale, all), Err(Declined::Waiting(Wait::Payment(refund))));
+    bench.vote(cancel, 2..6);
+    let pay_back = bench.wallet.pay_back(bench.now, &sale, all).unwrap();
+    assert_eq!(bench.range(pay_back), 20..70);
 }
 
 #[test]
 fn a_crash_after_any_entry_never_frees_a_range_that_was_saved() {
     let mut bench = Bench::new();
-    let [paid, cancelled, beaten] = [10, 20, 30].map(|amount| bench.pay(amount));
+    let paid = bench.pay(10);
     bench.confirm(paid);
+    let cancelled = bench.pay(20);
     let cancel = bench.wallet.cancel(bench.now, cancelled).unwrap()[0];
     bench.confirm(cancel);
+    let beaten = bench.pay(30);
     bench.kill(beaten, bench.twin(40, 30), 0..5);
-    bench.wallet.handle_history(Offset(0), history(Vec::new()));
+    bench.wallet.handle_history(Vec::new(), true);
     let entries: Vec<_> = bench.wallet.poll_unsaved().into_iter().map(|(entry, _)| entry).collect();
 
     for kept in 0..=entries.len() {
         let mut wallet = empty_state(&bench.sample);
         entries[..kept].iter().for_each(|entry| wallet.replay(entry).unwrap());
         if kept == entries.len() {
-            assert_eq!((wallet.payments(), wallet.balance()), (bench.wallet.payments(), balance(30, 0, 10)));
+            assert_eq!(
+                (wallet.payments(), wallet.balance(bench.now)),
+                (bench.wallet.payments(), balance(0, 0, 40))
+            );
         }
         let Ok(id) = wallet.pay(bench.now + MINUTE, bench.sample.account(1), Amount(1), Reference::EMPTY)
         else {
             continue;
         };
         let terms = wallet.outgoing(id).unwrap().payment.terms;
-        let clashes = |entry: &Entry| matches!(entry, Entry::Added(saved) if saved.terms.overlaps(&terms));
+        let clashes = |entry: &Entry| matches!(entry, Entry::Added(saved) | Entry::Adopted(saved) if saved.terms.overlaps(&terms));
         assert!(!entries[..kept].iter().any(clashes), "after {kept} entries");
     }
 }
@@ -274,30 +345,4 @@ fn a_bill_is_remembered_after_any_number_of_other_payments() {
         bench.wallet.replay(&Entry::Confirmed(later.id(&bench.sample.network), bench.now)).unwrap();
     }
     assert_eq!(bench.pay_bill(1, "rent"), Ok(rent));
-}
-
-#[test]
-fn what_one_archive_did_not_answer_is_asked_again() {
-    let mut bench = Bench::new();
-    bench.pay(10);
-    assert_eq!(bench.wallet.known_up_to(), Offset(10));
-    bench.wallet.handle_history(Offset(10), History { failed: 1, ..history(Vec::new()) });
-    bench.pay(10);
-    assert_eq!(bench.wallet.known_up_to(), Offset(10));
-    bench.wallet.handle_history(Offset(10), history(Vec::new()));
-    assert_eq!(bench.wallet.known_up_to(), Offset(20));
-}
-
-#[test]
-fn a_wallet_that_is_shown_to_be_behind_signs_nothing_until_every_archive_has_answered() {
-    let mut bench = Bench::new();
-    bench.pay(10);
-    let partly = History { failed: 1, ..history(vec![bench.twin(20, 5)]) };
-    for from in [10, 0] {
-        bench.wallet.handle_history(Offset(from), partly.clone());
-        assert_eq!(bench.pay_bill(10, "rent"), Err(Declined::NeedsRestore));
-    }
-    bench.wallet.handle_history(Offset(0), history(Vec::new()));
-    bench.pay(10);
-    assert_eq!(bench.wallet.known_up_to(), Offset(35));
 }

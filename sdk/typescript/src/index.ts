@@ -6,7 +6,7 @@ export { Courier, type CourierOptions, type DeliveryOptions } from "./client/cou
 export { call, fromBase64 } from "./client/http.js";
 export type { Disposition, Outcome } from "./client/outcome.js";
 export type { Order } from "./client/requests.js";
-export type { Bill, OutgoingPayment, Refund } from "./client/state.js";
+export { type Bill, NotSigned, type OutgoingPayment, type Refund, type Wait } from "./client/state.js";
 export { type Taking, Till, type TillOptions, watchIncoming } from "./client/till.js";
 export type { Waiting } from "./client/time.js";
 export { Wallet, type WalletOptions } from "./client/wallet.js";

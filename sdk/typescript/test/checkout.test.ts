@@ -242,25 +242,6 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual(await (await shop.open()).till.outcome("tea"), { state: "undecided", payments: [id] });
   });
 
-  test("pays no bill twice into a hole, after a restore that only one archive answered", async (t) => {
-    const key = await devnet.customer();
-    const [wallet, rent] = [await devnet.wallet(key), { payee: stranger(), amount: 100n, reference: "rent" }];
-    await wallet.prepare({ ...rent, reference: "never sent" });
-    const { id } = await wallet.pay(rent);
-    await archived(id);
-    const open = async (archives?: string[]) =>
-      devnet.wallet(key, {
-        journal: await devnet.journal(`${key.publicKey}-old`),
-        ...(archives && { archives }),
-      });
-    const misled = await open([await liar(t, says(200, { payments: [], next: null })), "http://127.0.0.1:1"]);
-    await misled.restore().catch(() => {});
-    await rejects(misled.pay(rent), { code: "no_archive" });
-    await rejects(misled.pay({ ...rent, reference: undefined }), { code: "no_archive" });
-    await misled.close();
-    equal((await (await open()).pay(rent)).id, id);
-  });
-
   test("opens no request for an account that its bank has not opened", async (t) => {
     const till = await Till.open({
       network: devnet.network,

@@ -6,10 +6,12 @@ import { test } from "node:test";
 import { type Payment, paymentId, SecretKey } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
 import { WalletState } from "../src/client/state.js";
+import { rangeOf } from "../src/protocol/payment.js";
 import { cases, network } from "./vectors.js";
 
 const HOUR_MS = 3_600_000;
 const [{ seed, terms }] = cases("payments.jsonl");
+const FATAL = Array.from({ length: network.quorum.fatal }, (_, validator) => validator);
 
 function funded() {
   const wallet = new WalletState(network, new SecretKey(seed), terms.payer);
@@ -18,16 +20,22 @@ function funded() {
     wallet.hold(payment);
     return paymentId(network, payment.terms);
   };
+  /** Enough votes that the next bill may be signed. */
+  const vote = (id: string, voters = FATAL) => {
+    wallet.line.vote(id, rangeOf(wallet.get(id).payment.terms), voters);
+    return id;
+  };
   return {
     wallet,
     hold,
+    vote,
     pay: (nowMs: number, amount = 10n) => wallet.pay(nowMs, { payee: terms.payee, amount }),
   };
 }
 
 test("the floor rises only over what was confirmed more than an hour ago", () => {
-  const { wallet, hold, pay } = funded();
-  const [first, second, third] = [hold(pay(0)), hold(pay(0)), hold(pay(0))];
+  const { wallet, hold, vote, pay } = funded();
+  const [first, second, third] = [vote(hold(pay(0))), vote(hold(pay(0))), vote(hold(pay(0)))];
   wallet.settle(first, "confirmed", 0);
   wallet.settle(third, "confirmed", 0);
   deepEqual([pay(HOUR_MS).terms.floor, pay(HOUR_MS + 1).terms.floor], [0n, 10n]);
@@ -44,6 +52,83 @@ test("a second cancel is the first again, and the payment is withheld until the 
   deepEqual([wallet.isWithheld(id), wallet.isWithheld(cancel)], [true, false]);
   wallet.settle(cancel, "dead", 3);
   equal(wallet.isWithheld(id), false);
+});
+
+test("a bill waits for the votes of the one before, and after a split only that amount is stuck", () => {
+  const { wallet, hold, vote, pay } = funded();
+  const id = hold(pay(0));
+  vote(id, FATAL.slice(1));
+  throws(() => pay(0), { code: "not_signed", wait: { for: "payment", id } });
+  vote(id);
+  deepEqual([pay(0).terms.offset, wallet.get(id).state], [10n, "pending"]);
+});
+
+test("a limit that rises during a burst does not lengthen its reach", () => {
+  const { wallet, hold, pay } = funded();
+  [wallet.busy, wallet.leader] = [30n, hold(pay(0))];
+  throws(() => pay(0), { code: "not_signed" });
+  wallet.settle(wallet.leader, "confirmed", 0);
+  hold(pay(0));
+  hold(pay(0));
+  throws(() => pay(0), { code: "not_signed" });
+});
+
+test("neither a floor nor a dead rival stands in for the payments that an archive leaves out", () => {
+  const original = funded();
+  const rent = original.pay(0);
+  original.wallet.settle(original.hold(rent), "confirmed", 0);
+  const newest = original.pay(2 * HOUR_MS);
+  const { wallet, vote } = funded();
+  wallet.settle(wallet.hold(newest, true), "confirmed", 0);
+  wallet.isListed = true;
+  const waiting = { for: "proofs", range: { start: 0n, end: 10n } };
+  deepEqual(wallet.wait(0), waiting);
+  wallet.settle(vote(wallet.hold(funded().pay(1), true), [0]), "dead", 0);
+  wallet.isListed = true;
+  deepEqual(wallet.wait(0), waiting);
+  wallet.settle(wallet.hold(rent, true), "confirmed", 0);
+  wallet.isListed = true;
+  deepEqual(wallet.wait(0), { for: "sweep" });
+});
+
+test("a sweep spares what is alive, and is cut at the edges of what is dead", () => {
+  const { wallet, hold, pay } = funded();
+  wallet.settle(hold(pay(0)), "dead", 0);
+  wallet.skip(50n);
+  hold(funded().pay(1, 4n));
+  const pieces = wallet.sweep(0).map(({ terms }) => [terms.offset, terms.amount]);
+  deepEqual(pieces, [
+    [4n, 6n],
+    [10n, 40n],
+  ]);
+});
+
+test("a cancel that wins without a quorum needs no receipt", () => {
+  const { wallet, hold, vote, pay } = funded();
+  const [cancel = ""] = wallet.cancel(1, hold(pay(0))).map(hold);
+  vote(cancel, FATAL.slice(1));
+  deepEqual(wallet.released, []);
+  vote(cancel);
+  deepEqual(wallet.released, [wallet.get(cancel)]);
+});
+
+test("a cancel with a wrong date gives way to a fresh one", () => {
+  const [{ wallet, hold, pay }, yearMs] = [funded(), 365 * 24 * HOUR_MS];
+  const id = hold(pay(yearMs));
+  wallet.cancel(yearMs, id).map(hold);
+  deepEqual(
+    wallet.cancel(1, id).map(({ terms }) => terms.issuedAt),
+    [1000n],
+  );
+});
+
+test("a pay-back of all that is left waits for an unfinished refund", () => {
+  const { wallet, hold, vote, pay } = funded();
+  const [id, sale] = ["ab".repeat(32), { ...pay(0, 50n).terms, payer: terms.payee, payee: terms.payer }];
+  const refund = vote(hold(wallet.payBack(0, id, sale, { amount: 20n })));
+  throws(() => wallet.payBack(0, id, sale, { number: 0 }), { code: "not_signed" });
+  wallet.settle(refund, "dead", 0);
+  equal(wallet.payBack(0, id, sale, { number: 0 }).terms.amount, 50n);
 });
 
 test("a bad bill claims no range", () => {

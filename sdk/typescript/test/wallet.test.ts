@@ -9,9 +9,11 @@ import {
   type Account,
   accountOf,
   call,
+  encode,
   fromBase64,
   type Journal,
   Network,
+  Payment,
   SecretKey,
   verifyFate,
 } from "@tallyline/sdk";
@@ -83,21 +85,6 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal(await reopened.balance(), 900n);
   });
 
-  test("does not pay a bill again from an old copy of its journal", async () => {
-    const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
-    const wallet = await devnet.wallet(key);
-    // Never sent, so the copy's next range is free, and no rival would give the game away.
-    await wallet.prepare(bill(5n));
-    const { id } = await wallet.pay(rent);
-    for (const index of [0, 1]) {
-      const ask = () => call(devnet.node("archive", index).http, `/v1/payments/${id}`).catch(() => null);
-      await eventually("the archive has it", ask);
-    }
-    const journal = await devnet.journal(`${key.publicKey}-old`);
-    const old = await devnet.wallet(key, { journal, archivePatienceMs: PATIENCE_MS });
-    equal((await old.pay(rent)).id, id);
-  });
-
   /** What a real gateway answers to a body that a liar was sent. */
   const passOn = (body: string) =>
     post(gateway(0), "/v1/payments", Buffer.from(body, "latin1")).catch(() => null);
@@ -118,47 +105,170 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
         .then((say) => say(response));
     });
 
-  /** Pays the rent high on the line, so that an old copy's next ranges are free. */
-  async function rentPaidSince() {
-    const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
-    const wallet = await devnet.wallet(key);
-    await wallet.prepare(bill(100n));
-    const { id } = await wallet.pay(rent);
-    await eventually("the archive has it", () =>
-      call(devnet.node("archive", 0).http, `/v1/payments/${id}`).catch(() => null),
+  const archived = (id: string) =>
+    eventually("the archive has it", () =>
+      call(devnet.node("archive", 0).http, `/v1/payments/${id}/receipt`).catch(() => null),
     );
-    const old = async (archive: string) =>
-      devnet.wallet(key, { journal: await devnet.journal(`${key.publicKey}-old`), archives: [archive] });
-    return { rent, id, old };
-  }
+  const listsNothing = (t: TestContext) => liar(t, says(200, { payments: [], next: null }));
 
-  test("waits for a slow archive before it pays a bill", async (t) => {
-    const { rent, id, old } = await rentPaidSince();
-    equal((await (await old(await relayed(t, () => sleep(600)))).pay(rent)).id, id);
-  });
-
-  test("lets no bill pass the first payment of an old journal", async (t) => {
-    const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
-    const { id } = await (await devnet.wallet(key)).pay(rent);
-    await eventually("the archive has it", () =>
-      call(devnet.node("archive", 0).http, `/v1/payments/${id}`).catch(() => null),
-    );
-    // Too slow for the first question, and the second bill's range would be free.
-    const archives = [await relayed(t, () => sleep(1500))];
-    const old = await devnet.wallet(key, { journal: await devnet.journal("passed"), archives });
-    await old.prepare(bill(5n, "tea"));
-    equal((await old.pay(rent)).id, id);
-  });
-
-  test("signs no further bill while its first payment is refused and no archive answers", async () => {
-    const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
-    await (await devnet.wallet(key)).pay(rent);
-    const old = await devnet.wallet(key, { journal: await devnet.journal("refused") });
-    await devnet.pausing("archive", [0, 1], async () => {
-      await rejects(old.pay(bill(10n, "gas"), { signal: AbortSignal.timeout(3000) }), { code: "timed_out" });
-      await rejects(old.pay(rent), { code: "no_archive" });
+  /** A real gateway would fetch a proof of death from the real archives. */
+  const withoutProofs = (t: TestContext) =>
+    liar(t, async (response, body) => {
+      const receipt = await passOn(body);
+      (receipt ? says(200, receipt) : says(409, { code: "overlaps" }))(response);
     });
-    equal(old.payments.length, 1);
+
+  /** A journal in memory. Any prefix of its lines is a snapshot that shows no sign of being one. */
+  const inMemory = (lines: string[]): Journal => ({
+    read: async () => [...lines],
+    append: async (line) => void lines.push(line),
+    close: async () => {},
+  });
+
+  test("does not pay a bill again from an old copy of its journal, however slow the archive", async (t) => {
+    for (const delayMs of [0, 1500]) {
+      const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
+      const wallet = await devnet.wallet(key);
+      await wallet.pay(bill(5n, "tea"));
+      const { id } = await wallet.pay(rent);
+      await archived(id);
+      const archives = [await relayed(t, () => sleep(delayMs))];
+      equal((await (await devnet.wallet(key, { journal: inMemory([]), archives })).pay(rent)).id, id);
+    }
+  });
+
+  test("signs no further bill while its first payment has no votes and no honest archive answers", async (t) => {
+    const [key, rent, lines] = [await devnet.customer(), bill(5n, "rent"), [] as string[]];
+    const { id } = await (await devnet.wallet(key)).pay(rent);
+    for (const archives of [[], [await listsNothing(t)]]) {
+      const old = await devnet.wallet(key, {
+        journal: inMemory(lines),
+        gateways: [await withoutProofs(t)],
+        archives,
+        patienceMs: 300,
+      });
+      await old.prepare(bill(5n, "gas"));
+      await rejects(old.pay(bill(5n, "gas"), { signal: AbortSignal.timeout(300) }), { code: "timed_out" });
+      await rejects(old.pay(rent), { code: "not_signed" });
+      await rejects(old.pay(bill(1n), { signal: AbortSignal.timeout(100) }), { code: "not_signed" });
+      equal(old.payments.length, 1);
+      await old.close();
+    }
+    await archived(id);
+    equal((await (await devnet.wallet(key, { journal: inMemory(lines) })).pay(rent)).id, id);
+  });
+
+  test("does not let a payment that a gateway held be confirmed beside an old copy's", async (t) => {
+    // From an empty journal, from just before and just after it said that it was busy, and from after the receipt that let it be.
+    for (const kept of [0, 2, 3, 5]) {
+      const [key, rent, lines, held] = [
+        await devnet.customer(),
+        bill(100n, "rent"),
+        [] as string[],
+        new Set<string>(),
+      ];
+      const holder = await liar(t, async (response, body) => {
+        if (body.includes("first")) says(200, await passOn(body))(response);
+        else held.add(body);
+      });
+      const wallet = await devnet.wallet(key, { journal: inMemory(lines), gateways: [holder], archives: [] });
+      await wallet.balance();
+      for (const one of [bill(5n, "first"), bill(5n, "first again"), bill(100n, "coffee"), rent])
+        wallet.pay(one).catch(() => {});
+      await eventually("two are in flight at once", () => held.size === 2);
+      await wallet.close();
+
+      const old = await devnet.wallet(key, { journal: inMemory(lines.slice(0, kept)) });
+      await old.pay(rent).catch(() => old.pay(rent));
+      for (const body of held) equal(await passOn(body), null, `after ${kept} lines`);
+      equal(await old.balance(), 890n);
+    }
+  });
+
+  test("opens without a sweep once a burst has ended", async () => {
+    const key = await devnet.customer();
+    const wallet = await devnet.wallet(key, { archives: [] });
+    await Promise.all(Array.from({ length: 5 }, () => wallet.pay(bill(10n))));
+    await wallet.close();
+    const reopened = await devnet.wallet(key);
+    deepEqual([await reopened.balance(), reopened.payments.length], [950n, 5]);
+  });
+
+  test("does not end a restore on the word of an archive that lists nothing", async (t) => {
+    const [key, lines] = [await devnet.customer(), [] as string[]];
+    await archived((await (await devnet.wallet(key)).pay(bill(900n, "rent"))).id);
+    const archives = [await listsNothing(t)];
+    const misled = await devnet.wallet(key, {
+      journal: inMemory(lines),
+      gateways: [await withoutProofs(t)],
+      archives,
+      patienceMs: 500,
+    });
+    for (const ask of [
+      () => misled.restore(),
+      () => misled.balance(),
+      () => misled.pay(bill(900n, "rent")),
+    ]) {
+      await rejects(ask, { code: "not_signed" });
+    }
+    await misled.close();
+    archives.push("http://127.0.0.1:1", devnet.node("archive", 0).http);
+    equal(await (await devnet.wallet(key, { journal: inMemory(lines), archives })).balance(), 100n);
+  });
+
+  test("shows no spent money from an empty journal, and loses none that was never sent", async (t) => {
+    const key = await devnet.customer();
+    const loser = await liar(
+      t,
+      async (response, body) => body.includes("lost") || says(200, await passOn(body))(response),
+    );
+    const wallet = await devnet.wallet(key, { gateways: [loser], archives: [] });
+    await wallet.balance();
+    const paying = [bill(1n), bill(1n), bill(900n, "lost"), bill(8n)].map((one) =>
+      wallet.pay(one).catch(() => null),
+    );
+    await archived((await paying[3])?.id ?? "");
+    await wallet.close();
+    const alone = await devnet.wallet(key, { journal: inMemory([]), archives: ["http://127.0.0.1:1"] });
+    await rejects(alone.balance(), { code: "no_archive" });
+    equal(await (await devnet.wallet(key, { journal: inMemory([]) })).balance(), 990n);
+  });
+
+  test("gives up on an archive that repeats itself", async (t) => {
+    const key = await devnet.customer();
+    const { id, payment } = await (await devnet.wallet(key)).pay(bill(5n));
+    await archived(id);
+    let pages = 0;
+    const page = { payments: [{ payment: base64.encode(encode(Payment, payment)) }], next: "more" };
+    const repeater = await liar(t, (response) => {
+      pages += Number(response.req.url?.includes("direction"));
+      says(200, page)(response);
+    });
+    const archives = [repeater, devnet.node("archive", 0).http];
+    equal(await (await devnet.wallet(key, { journal: inMemory([]), archives })).balance(), 995n);
+    ok(pages <= 8, `it read ${pages} pages`);
+  });
+
+  test("cancels a payment that was only prepared with no archive, and shows it to nobody", async (t) => {
+    const shown: string[] = [];
+    const spy = await liar(t, (response, body) => {
+      shown.push(Buffer.from(JSON.parse(body || "{}").payment ?? "", "base64").toString("latin1"));
+      says(404, { code: "unknown_payment" })(response);
+    });
+    const slow = await liar(t, async (response, body) => {
+      shown.push(body);
+      await eventually("the archive has been asked about both", () => shown.length > 4);
+      says(200, await passOn(body))(response);
+    });
+    const wallet = await devnet.wallet(await devnet.customer(), {
+      gateways: [slow],
+      archives: [spy],
+      patienceMs: 200,
+    });
+    const id = await wallet.prepare(bill(5n, "secret"));
+    await rejects(wallet.pay(bill(1n)), { code: "not_signed" });
+    equal((await wallet.cancel(id)).verdict, "dead");
+    ok(!shown.join("").includes("secret"));
   });
 
   test("pays while any or all archives are frozen, without sitting out a request's 3 s", async () => {
@@ -167,21 +277,6 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       await devnet.pausing("archive", frozen, () =>
         wallet.pay(bill(5n, "tea"), { signal: AbortSignal.timeout(2900) }),
       );
-    }
-  });
-
-  test("pays on with no archive, and finds the bills under those payments later", async (t) => {
-    for (const reopens of [false, true]) {
-      const { rent, id, old } = await rentPaidSince();
-      let isUp = false;
-      const archive = await relayed(t, async () => ok(isUp, "the archive is down"));
-      let wallet = await old(archive);
-      await wallet.pay(bill(5n, "tea"));
-      await wallet.prepare(bill(200n));
-      await Promise.all(Array.from({ length: 10 }, () => wallet.pay(bill(1n))));
-      isUp = true;
-      if (reopens) wallet = await wallet.close().then(() => old(archive));
-      equal((await wallet.pay(rent)).id, id);
     }
   });
 
@@ -207,19 +302,16 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       close: async () => {},
     };
     const spy = await liar(t, (response, body) => response.end(void sent.push(body)));
-    const tryToPay = async (options: { archivePatienceMs?: number }) => {
-      const key = await devnet.customer();
-      const wallet = await devnet.wallet(key, { journal, gateways: [spy], archives: [spy], ...options });
-      const lunch = bill(1n, "lunch");
-      for (const attempt of [() => wallet.pay(lunch), () => wallet.pay(lunch), () => wallet.resume()]) {
-        await rejects(attempt, /full/);
-      }
-    };
-    await tryToPay({ archivePatienceMs: 0 });
+    const wallet = await devnet.wallet(await devnet.customer(), {
+      journal,
+      gateways: [spy],
+      archives: [spy],
+    });
+    const lunch = bill(1n, "lunch");
+    for (const attempt of [() => wallet.pay(lunch), () => wallet.pay(lunch), () => wallet.resume()]) {
+      await rejects(attempt, /full/);
+    }
     deepEqual(sent, []);
-    // By default it first asks the archives a question, which has no body.
-    await tryToPay({});
-    equal(sent.join(""), "");
   });
 
   test("waits without a quorum, and finishes the same payment after a restart", async () => {
@@ -351,19 +443,16 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   test("learns from a proof of death that its key was used elsewhere", async () => {
     const [key, lunch] = [await devnet.customer(), bill(300n, "lunch")];
     await (await devnet.wallet(key)).pay(bill(100n));
-    // As if no archive had answered in time.
-    const twin = await devnet.wallet(key, { journal: await devnet.journal("twin"), archivePatienceMs: 0 });
-    const id = await twin.prepare(lunch);
+    const twin = await devnet.wallet(key, { journal: await devnet.journal("twin") });
     await rejects(twin.pay(lunch), { code: "dead" });
-    equal((await twin.pay(lunch)).payment.terms.offset, 300n);
-    await twin.cancel(id);
-    await eventually("the bank releases what the rival left", async () => (await twin.balance()) === 600n);
+    await twin.pay(lunch);
+    equal(await twin.balance(), 600n);
   });
 
   test("answers with the first payment when it has signed a paid bill again", async () => {
     const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
     const { id } = await (await devnet.wallet(key)).pay(rent);
-    const old = await devnet.wallet(key, { journal: await devnet.journal("older"), archivePatienceMs: 0 });
+    const old = await devnet.wallet(key, { journal: await devnet.journal("older") });
     equal((await old.pay(rent)).id, id);
   });
 
@@ -371,10 +460,9 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const [key, lunch] = [await devnet.customer(), bill(100n, "lunch")];
     const paid = await (await devnet.wallet(key)).pay(lunch);
     const restored = await devnet.wallet(key, { journal: await devnet.journal("restored") });
-    await eventually("an archive lists the payment", () =>
-      restored.restore().then(() => restored.payments.length),
-    );
+    await restored.restore();
     equal((await restored.pay(lunch)).id, paid.id);
-    equal((await restored.pay(bill(1n))).payment.terms.offset, 100n);
+    await restored.pay(bill(1n));
+    equal(await restored.balance(), 899n);
   });
 });

@@ -77,8 +77,13 @@ pub(super) async fn endorsement(
     Shared(frontend): Shared<Frontend>,
     Path(id): Path<String>,
 ) -> Answer<Json<Endorsed>> {
-    let found = find(&frontend, Pool::Proofs, &id, |context, known, _| context.all_votes(known));
-    Ok(Json(Endorsed { endorsement: Base64(wire::encode(&found.await?)) }))
+    let id = parse("id", &id)?;
+    // Votes prove themselves, so they are given however far behind the archive is.
+    let votes = frontend
+        .query(Pool::Proofs, |context| context.find(id)?.map(|known| context.all_votes(&known)).transpose());
+    let detail = "this archive has seen no valid payment with that id so far";
+    let unknown = || Problem::new(StatusCode::NOT_FOUND, "unknown_payment", Retry::Later, detail);
+    Ok(Json(Endorsed { endorsement: Base64(wire::encode(&votes.await?.ok_or_else(unknown)?)) }))
 }
 
 /// A confirmed payment's receipt.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow};
 use serde_json::json;
 use tallyline_protocol::{Amount, Network, PayBack, PaymentId, PaymentRequest, Reference, Timestamp};
 use tallyline_service::{Clock, SystemClock, write_atomic};
-use tallyline_wallet::{Declined, Error, Fate, Wallet};
+use tallyline_wallet::{Declined, Error, Fate, Wait, Wallet};
 
 use crate::exit::Usage;
 use crate::wallets::{RouteArgs, WalletLocation};
@@ -23,7 +23,8 @@ const LONG_WAIT: Duration = Duration::from_secs(2);
   tallyline pay --network network.toml --wallet mine --to tl1qqqj2q7x… --amount 250 --reference invoice-17
 
 With --reference or --request, running the same command again shows the same payment and never makes a second.
-A time-out is not a failure to pay: the payment is saved, and may still go through. With --json it prints `\"error\": \"timed_out\"`.")]
+A time-out is not a failure to pay: the payment is saved, and may still go through. With --json it prints `\"error\": \"timed_out\"`.
+A bill is signed only once the wallet's earlier payments have their votes. If that takes too long, it prints `\"error\": \"not_signed\"`.")]
 pub struct Args {
     /// The payee: an address such as tl1qqqj2q7x…, or the name of a devnet wallet
     #[arg(long, required_unless_present = "request", requires = "amount")]
@@ -71,11 +72,19 @@ pub async fn run(Args { to, amount, reference, request, paying }: Args) -> Resul
             wallet.begin(payee, Amount(amount), reference.unwrap_or(Reference::EMPTY)).await
         }
     };
-    let id = id.map_err(|error| explain(&network, error))?;
+    let id = id.map_err(|error| paying.not_signed(&network, error))?;
     paying.finish(&network, &wallet, id, began, to).await
 }
 
 impl Paying {
+    /// Reports why a payment was not begun.
+    pub fn not_signed(&self, network: &Network, error: Error) -> anyhow::Error {
+        if self.json && matches!(error, Error::Declined(Declined::Waiting(_))) {
+            println!("{}", json!({"error": "not_signed"}));
+        }
+        explain(network, error)
+    }
+
     /// Waits for the receipt of a payment that has been begun, and shows it. `to` is what the user called the payee.
     pub async fn finish(
         &self,
@@ -147,6 +156,9 @@ pub fn explain(network: &Network, error: Error) -> anyhow::Error {
             anyhow!(
                 "timed out: {error}. It is saved, and `tallyline wallet resume` sends it again and tells how it ends"
             )
+        }
+        Error::Declined(Declined::Waiting(Wait::Payment(_))) => {
+            anyhow!("{error}. See `tallyline wallet list`, `resume` and `cancel`")
         }
         Error::Declined(Declined::Insufficient { spendable }) => {
             anyhow!("only {} can be spent; retry once the account has more", money(spendable))

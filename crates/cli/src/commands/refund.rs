@@ -47,6 +47,9 @@ pub async fn run(args: Args) -> Result<()> {
         Some(pay_back) if is_all => Refund { amount, ..pay_back },
         _ => Refund { amount, number: args.number, ..Refund::default() },
     };
-    let id = wallet.begin_refund(&original, refund).await.map_err(|error| explain(&network, error))?;
+    let id = wallet
+        .begin_refund(&original, refund)
+        .await
+        .map_err(|error| args.paying.not_signed(&network, error))?;
     args.paying.finish(&network, &wallet, id, began, None).await
 }

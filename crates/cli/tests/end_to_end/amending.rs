@@ -131,7 +131,14 @@ fn a_bank_is_added_suspended_and_resumed_while_others_pay() {
     assert!(rig.run("status --network network.toml").stdout.contains("Bank 2 is suspended"));
     let waiting = format!("--to {bob} --amount 10 --reference second");
     assert!(carol_pays(&format!("{waiting} --timeout-s 3")).expect(1).stderr.contains("suspended"));
-    carol_pays(&format!("--to {dave} --amount 20")).expect(0);
+    // Payments within the bank go on, though not from the wallet whose earlier payment has no votes.
+    assert!(
+        carol_pays(&format!("--to {dave} --amount 20 --timeout-s 1"))
+            .expect(1)
+            .stderr
+            .contains("no new bill")
+    );
+    rig.run(&format!("pay --network west/network.toml --wallet dave --to {carol} --amount 20")).expect(0);
     rig.run(&format!("pay --dir . --from bob --to {carol} --amount 1")).expect(0);
     // A wallet that knows signs nothing new, but still shows what it has paid.
     rig.run("amendment fetch --network west/network.toml").expect(0);

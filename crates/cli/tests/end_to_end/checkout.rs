@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::{
-    Account, Bundle, Endorsement, Network, Offset, Part, ProofFile, Receipt, Reference, Terms, Timestamp,
+    Account, Bundle, Endorsement, Offset, Part, ProofFile, Receipt, Reference, Terms, Timestamp,
 };
 use tallyline_service::api::client;
 use tallyline_service::{Clock, SystemClock};
@@ -86,7 +86,10 @@ impl Rig {
     fn assert_paid_back(&self, wanted: &[(&str, u64)]) {
         let is_done =
             |all: &Vec<Value>| all.len() >= wanted.len() && all.iter().all(|it| it["state"] == "confirmed");
-        let made = eventually("the pay-backs are final", || Some(self.wallet("bob", "list")).filter(is_done));
+        // A wallet from a backup also has sweeps, and perhaps a pay-back that died of the one that it had forgotten.
+        let counts = |it: &Value| it["payer"] != it["payee"] && it["state"] != "dead";
+        let list = || self.wallet("bob", "list").into_iter().filter(counts).collect();
+        let made = eventually("the pay-backs are final", || Some(list()).filter(is_done));
         let mut found: Vec<_> =
             made.iter().map(|it| (text(&it["pays_back"]), it["amount"].as_u64().unwrap())).collect();
         let mut wanted = wanted.to_vec();
@@ -105,7 +108,7 @@ impl Rig {
     }
 
     /// The first archive lies for as long as the result is kept, and the second is down.
-    fn leave_only_an_archive_that_lists_nothing(&mut self) -> Runtime {
+    pub fn leave_only_an_archive_that_lists_nothing(&mut self) -> Runtime {
         self.kill(Role::Archive, 0..2);
         let page = json!({"payments": [], "next": null, "caught_up_to": u64::MAX >> 12, "horizon": null});
         let nothing = axum::routing::get(async move || axum::Json(page));
@@ -176,7 +179,7 @@ fn a_request_is_paid_once_and_what_is_wrong_or_comes_twice_goes_back_though_the_
     assert_eq!(seen, [&["duplicate"; 5][..], &["paid", "unrequested", "wrong_amount"]].concat());
     rig.assert_paid_back(&twice.iter().map(|id| (&**id, 100)).chain([(&*wrong, 99)]).collect::<Vec<_>>());
     rig.assert_spendable("bob", START + 107);
-    rig.assert_audit(14);
+    rig.assert_audit(14 + rig.sweeps("bob"));
 }
 
 #[test]
@@ -217,7 +220,7 @@ fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_
     rig.assert_paid_back(&[(text(&timed_out["id"]), 100)]);
     assert_eq!(rig.request("--reference tea").json()["state"], "expired");
     rig.assert_spendable("alice", START);
-    rig.assert_audit(2);
+    rig.assert_audit(2 + rig.sweeps("bob"));
 }
 
 #[test]
@@ -271,7 +274,7 @@ fn refunds_never_exceed_the_payment_even_from_a_backup_and_are_not_refunded() {
         let refusal = rig.run(&format!("refund --dir . --name alice --payment {payment}")).expect(1).stderr;
         assert!(refusal.contains("cannot be paid back"), "{refusal}");
     }
-    rig.assert_audit(4);
+    rig.assert_audit(4 + rig.sweeps("bob"));
 }
 
 #[test]
@@ -297,33 +300,29 @@ fn a_restored_wallet_pays_no_bill_twice_when_one_archive_is_down_and_the_other_l
     assert_eq!(last.json()["id"], rent["id"]);
 }
 
-/// The first payment after the backup never reached a validator, so a new one could be confirmed in its place.
+/// The payment before the rent was in flight beside it and never reached a validator, so a new one could be confirmed in its place.
 #[test]
-fn a_restored_wallet_with_a_hole_in_its_line_waits_for_every_archive_that_is_listed() {
+fn a_restored_wallet_with_a_hole_in_its_line_pays_no_bill_twice_whatever_the_archives_list() {
     let mut rig = Rig::whole();
     rig.wallet("bob", "balance");
     rig.back_up_bob();
     let (bob, network) = (Identity::load(&rig.devnet.wallet("bob")).unwrap(), rig.devnet.network().clone());
     let allowance = rig.runtime.block_on(Inquirer::new(network.clone()).allowance(&bob.account())).unwrap();
-    let (payee, reference) = (rig.devnet.customers().unwrap()[0].account, Reference::new(b"rent").unwrap());
-    let rent = Terms { payer: bob.account(), payee, reference, allowance, ..rig.terms(100, 100) };
-    let rent = rig.submit(0, &rent.sign(&network, &bob.key)).unwrap().id().to_string();
+    let payee = rig.devnet.customers().unwrap()[0].account;
+    let [_, rent] = [(0, "first"), (200, "rent")].map(|(offset, bill)| {
+        let reference = Reference::new(bill.as_bytes()).unwrap();
+        let terms = Terms { payer: bob.account(), payee, reference, allowance, ..rig.terms(offset, 100) };
+        rig.submit(0, &terms.sign(&network, &bob.key)).unwrap().id().to_string()
+    });
     rig.wait_archived(&rent);
     rig.restore_bob();
-    let liar = rig.leave_only_an_archive_that_lists_nothing();
-    let pay = |rig: &Rig| rig.run("pay --dir . --from bob --to alice --json --amount 100 --reference rent");
-    assert!(pay(&rig).expect(1).stderr.contains("archive"));
+    let _liar = rig.leave_only_an_archive_that_lists_nothing();
+    let pay = |rig: &Rig| {
+        rig.run("pay --dir . --from bob --to alice --json --amount 100 --reference rent --timeout-s 2")
+    };
+    assert!(pay(&rig).expect(1).stdout.contains("not_signed"));
 
-    // The other archive's word is enough once its owner lists no other.
-    drop(liar);
     rig.restart(Role::Archive, 1..2);
-    let mut file = network.file().clone();
-    file.archives.remove(0);
-    tallyline_service::write_atomic(
-        rig.devnet.dir().join("network.toml"),
-        Network::new(file).unwrap().to_toml(),
-    )
-    .unwrap();
     assert_eq!(eventually("it knows", || Some(pay(&rig)).filter(|it| it.code == Some(0))).json()["id"], rent);
 }
 
@@ -507,7 +506,7 @@ fn with_a_mirror_no_outcome_changes_when_a_backup_is_put_back() {
     assert_eq!(["tea", "cake"].map(|it| rig.answer(it)), outcomes);
     let _till = rig.till();
     rig.assert_paid_back(&[(&sales[0], 100), (&second, 100)]);
-    rig.assert_audit(5);
+    rig.assert_audit(5 + rig.sweeps("bob"));
 }
 
 #[test]

@@ -30,6 +30,14 @@ impl Rig {
         ran.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
+    /// How many of a wallet's cancels have won, once it has caught up. An audit counts them.
+    pub fn sweeps(&self, name: &str) -> u64 {
+        self.wallet(name, "reclaim");
+        self.wallet(name, "resume");
+        let is_sweep = |it: &&Value| it["payer"] == it["payee"] && it["state"] != "dead";
+        self.wallet(name, "list").iter().filter(is_sweep).count() as u64
+    }
+
     #[track_caller]
     fn assert_release_proof(&self, id: PaymentId, amount: u64) {
         self.wallet("alice", &format!("proof {id} release --release"));
@@ -256,7 +264,8 @@ fn a_vote_that_splits_evenly_kills_both_payments_and_is_released_once() {
 
     assert_eq!(rig.wallet("alice", "resume")[0]["state"], "dead");
     rig.wallet("alice", "restore");
-    assert!(rig.wallet("alice", "list").iter().map(|payment| &payment["state"]).eq(["dead", "dead"]));
+    let bills = rig.wallet("alice", "list").into_iter().filter(|it| it["payer"] != it["payee"]);
+    assert!(bills.map(|payment| payment["state"].clone()).eq(["dead", "dead"]));
     rig.assert_release_proof(payment.id(rig.devnet.network()), 100);
     rig.assert_spendable("alice", START);
     rig.assert_spendable("bob", START);
@@ -284,6 +293,7 @@ fn a_vote_that_splits_unevenly_is_shown_as_contested_and_is_neither_paid_nor_rel
     rig.pay("--amount 5").expect(0);
     rig.assert_spendable("bob", START + 5);
     rig.assert_spendable("alice", START - 105);
+    assert_eq!(rig.wallet("alice", "balance")[0]["contested"], 100);
 
     // The rival is proved dead, so a settlement does not count it among the stuck.
     let stuck = eventually("the payment is overdue", || {
@@ -295,14 +305,15 @@ fn a_vote_that_splits_unevenly_is_shown_as_contested_and_is_neither_paid_nor_rel
 
 #[test]
 fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() {
-    let mut rig = Rig::whole();
+    let rig = Rig::whole();
     rig.pay("--amount 10 --reference first").expect(0);
-    rig.strand(200);
-    let bob = rig.devnet.customers().unwrap()[1].account;
-    let last =
-        rig.with_alice(false, async |alice| alice.pay(bob, Amount(30), Reference::EMPTY).await.unwrap());
+    // Of three bills at once, the second is lost on its way.
+    let first = rig.with_alice(false, async |wallet| wallet.payments()[0].payment.terms);
+    let last = Terms { offset: Offset(210), amount: Amount(30), reference: Reference::EMPTY, ..first };
+    let key = Identity::load(&rig.devnet.wallet("alice")).unwrap().key;
+    let last = rig.submit(0, &last.sign(rig.devnet.network(), &key)).unwrap();
     for archive in &rig.devnet.network().file().archives {
-        let url = format!("{}/v1/payments/{}/receipt", archive.http, last.confirmation.id());
+        let url = format!("{}/v1/payments/{}/receipt", archive.http, last.id());
         let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
         eventually("the archive has the last payment", || rig.runtime.block_on(ask()));
     }
@@ -310,8 +321,6 @@ fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() 
 
     rig.pay("--amount 10 --reference first").expect(0);
     rig.pay("--amount 5").expect(0);
-    assert_eq!(rig.wallet("alice", "balance")[0]["unclaimed"], 200);
-    rig.wallet("alice", "reclaim");
     rig.assert_spendable("alice", START - 45);
     rig.assert_spendable("bob", START + 45);
 }
@@ -336,7 +345,7 @@ fn a_wallet_whose_log_is_cut_short_by_damage_restores_itself_and_pays_no_bill_ag
 
     assert_eq!(rig.pay("--amount 20 --reference second").json()["id"], paid["id"]);
     rig.assert_spendable("alice", START - 30);
-    rig.assert_audit(2);
+    rig.assert_audit(2 + rig.sweeps("alice"));
 }
 
 #[test]
@@ -365,7 +374,7 @@ fn a_wallet_put_back_from_a_backup_waits_for_an_archive_and_pays_no_bill_again()
     let paid = rig.pay("--amount 10 --reference rent").json();
     fs::remove_dir_all(&log).and_then(|()| fs::rename(&aside, &log)).unwrap();
 
-    assert!(rig.pay("--amount 10 --reference rent").expect(1).stderr.contains("an archive did not answer"));
+    assert!(rig.pay("--amount 10 --reference rent").expect(1).stderr.contains("no archive answered"));
     rig.restart(Role::Archive, 0..2);
     rig.wait_ready();
     assert_eq!(rig.pay("--amount 10 --reference rent").json()["id"], paid["id"]);
@@ -386,8 +395,8 @@ fn a_wallet_that_signs_a_paid_bill_again_answers_with_the_first_payment() {
         eventually("the archive has the last payment", || rig.runtime.block_on(ask()));
     }
 
-    // As if no archive had answered in time. Its rival is the tea, so the proof of death says nothing of the rent.
-    let options = WalletOptions { check_archives: false, ..WalletOptions::default() };
+    // Its rival is the tea, so the proof of death says nothing of the rent.
+    let options = WalletOptions::default();
     let (bob, rent) = (rig.devnet.customers().unwrap()[1].account, Reference::new(b"rent").unwrap());
     let again = rig.runtime.block_on(async {
         let wallet = Wallet::open(&other, rig.devnet.network().clone(), options).await?;
@@ -404,7 +413,7 @@ fn an_old_wallet_whose_first_payment_is_refused_pays_no_bill_until_an_archive_is
         (rig.devnet.dir().join("other"), Identity::load(&rig.devnet.wallet("alice")).unwrap());
     Wallet::create(&other, identity.bank, &identity.key).unwrap();
     let bob = rig.devnet.customers().unwrap()[1].account;
-    let pay = |rig: &Rig, more| {
+    let pay = |rig: &Rig, more: &str| {
         rig.run(&format!("pay --network network.toml --wallet other --to {bob} --json {more}"))
     };
     rig.run("wallet balance --network network.toml --wallet other").expect(0);
@@ -412,12 +421,12 @@ fn an_old_wallet_whose_first_payment_is_refused_pays_no_bill_until_an_archive_is
     rig.kill(Role::Archive, 0..2);
 
     pay(&rig, "--amount 150 --reference gas --timeout-s 1").expect(1);
-    // It names no bill, so nothing holds it back.
-    pay(&rig, "--amount 1").expect(0);
-    assert!(pay(&rig, "--amount 100 --reference rent").expect(1).stderr.contains("archive"));
+    for bill in ["--amount 1", "--amount 100 --reference rent"] {
+        assert!(pay(&rig, &format!("{bill} --timeout-s 1")).expect(1).stdout.contains("not_signed"));
+    }
     rig.restart(Role::Archive, 0..2);
     rig.wait_ready();
-    rig.assert_spendable("bob", START + 101);
+    rig.assert_spendable("bob", START + 100);
     assert_eq!(pay(&rig, "--amount 100 --reference rent").json()["id"], rent["id"]);
 }
 
@@ -440,4 +449,57 @@ fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
     rig.wallet("alice", "reclaim");
     rig.assert_spendable("alice", START - 35);
     rig.assert_spendable("bob", START + 35);
+}
+
+#[test]
+fn a_restore_does_not_end_on_the_word_of_an_archive_that_lists_nothing() {
+    let mut rig = Rig::whole();
+    rig.wallet("alice", "balance");
+    let rent = rig.pay("--amount 100 --reference rent").json();
+    fs::remove_dir_all(rig.devnet.wallet("alice").join("log")).unwrap();
+    let liar = rig.leave_only_an_archive_that_lists_nothing();
+    rig.run("wallet restore --dir . --name alice --timeout-s 2").expect(1);
+    for bill in ["tea", "rent"] {
+        let ran = rig.pay(&format!("--amount 100 --reference {bill} --timeout-s 1")).expect(1);
+        assert!(ran.stdout.contains("not_signed") && ran.stderr.contains("no new bill"), "{}", ran.stderr);
+    }
+
+    // One honest archive is enough, though the liar stays.
+    rig.restart(Role::Archive, 1..2);
+    rig.assert_spendable("alice", START - 100);
+    assert_eq!(rig.pay("--amount 100 --reference rent").json()["id"], rent["id"]);
+    drop(liar);
+}
+
+#[test]
+fn a_cancel_that_wins_without_a_quorum_is_counted_once() {
+    let mut rig = Rig::whole();
+    let payment = rig.strand(400);
+    rig.kill(Role::Archive, 0..2);
+    rig.stamp_at(0..2, payment);
+    let id = payment.id(rig.devnet.network());
+    rig.run(&format!("wallet cancel {id} --dir . --name alice --timeout-s 1")).expect(1);
+    rig.stamp_at(2..6, rig.with_alice(false, async |wallet| wallet.payments()[1].payment));
+    rig.restart(Role::Archive, 0..2);
+
+    rig.wallet("alice", &format!("cancel {id}"));
+    assert!(rig.wallet("alice", "list").iter().map(|payment| &payment["state"]).eq(["dead", "released"]));
+    rig.assert_spendable("alice", START);
+    assert_eq!(rig.wallet("alice", "balance")[0]["in_flight"], 0);
+}
+
+#[test]
+fn a_wallet_refunds_with_no_archive_once_it_has_the_sale() {
+    let mut rig = Rig::whole();
+    let sale = rig.with_alice(true, async |alice| {
+        alice.pay(rig.devnet.customers().unwrap()[1].account, Amount(50), Reference::EMPTY).await.unwrap()
+    });
+    rig.assert_spendable("bob", START + 50);
+    rig.kill(Role::Archive, 0..2);
+    let refunded = rig.runtime.block_on(async {
+        let bob =
+            Wallet::open(rig.devnet.wallet("bob"), rig.devnet.network().clone(), Default::default()).await?;
+        bob.receipt_within(bob.begin_refund(&sale, Default::default()).await?, PATIENCE).await
+    });
+    assert_eq!(refunded.unwrap().receipt.payment().terms.amount, Amount(50));
 }

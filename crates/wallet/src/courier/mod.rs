@@ -116,11 +116,6 @@ impl Courier {
         self.shared.unread.fetch_sub(submissions, Ordering::Relaxed);
     }
 
-    /// See [`Dispatcher::overlaps`].
-    pub(crate) fn overlaps(&self, id: PaymentId) -> bool {
-        self.shared.dispatcher.lock().overlaps(id)
-    }
-
     /// Waits until this many routes are connected. Payments submitted earlier wait for a route by themselves.
     pub async fn wait_connected(&self, routes: usize) {
         let _ = self.shared.connected.subscribe().wait_for(|&connected| connected >= routes).await;

@@ -5,39 +5,36 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Account, Allowance, Amount, Confirmation, DeathProof, Network, Offset, Payment, PaymentId, ProofFile,
-    Receipt, Stamped, Timestamp,
+    Receipt, Timestamp, ValidatorSet,
 };
 
 /// One change to a wallet. Its state is nothing but its entries, replayed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
-    /// Whether the wallet knows of every payment that its key has made, as far as it can tell.
+    /// False once the wallet has any sign that its key has made payments which it does not know, until it has caught up.
     Complete(bool),
     /// The bank has raised the limit.
     Allowed(Allowance),
-    /// A payment of this account's, signed here or found elsewhere.
+    /// A payment that was signed here.
     Added(Box<Payment>),
-    /// An archive says that the payment can be neither confirmed nor proved dead.
-    Contested(PaymentId, Timestamp),
+    /// A payment that another copy of the wallet signed.
+    Adopted(Box<Payment>),
+    /// Whether the archives say that the payment can be neither confirmed nor proved dead. It is only ever shown.
+    Contested(PaymentId, bool),
+    /// These validators' votes for the payment were verified.
+    Voted(PaymentId, Timestamp, Box<ValidatorSet>),
     /// The payment's receipt was verified.
     Confirmed(PaymentId, Timestamp),
-    /// The payment's proof of death was verified, with these stamps in it.
-    Dead(PaymentId, Timestamp, Vec<Stamped>),
-    /// From this point of the line on, the wallet has not been compared with every archive. `None` once it has.
-    Unchecked(Option<Offset>),
-    /// The account has signed a payment with this floor.
-    Floor(Offset),
-}
-
-/// What the archives said of an account's payments.
-#[derive(Clone, Debug, Default)]
-pub struct History {
-    /// Valid payments of the account. An archive can leave some out, but add none.
-    pub payments: Vec<Payment>,
-    /// How many archives gave all that was asked for.
-    pub answered: usize,
-    /// How many did not.
-    pub failed: usize,
+    /// The payment's proof of death was verified.
+    Dead(PaymentId, Timestamp),
+    /// The cancel has no receipt, but its whole range is released.
+    Released(PaymentId, Timestamp),
+    /// From now on the wallet may sign many payments at once, up to this point of the line.
+    Busy(Offset),
+    /// That has ended, and the wallet has saved all that it signed.
+    Quiet,
+    /// No bill is to be signed below this point, since the key may have been used there.
+    Skipped(Offset),
 }
 
 /// A payment that is final, and the proof.
@@ -102,18 +99,18 @@ pub enum PaymentState {
     Pending,
     /// It is said to have split the vote with a rival.
     Contested,
-    /// It was restored from below the floor, so it is not sent again. Its proof is fetched when it is asked for.
-    Past,
     /// It has a receipt.
     Confirmed,
     /// It has a proof of death.
     Dead,
+    /// It is a cancel that has no receipt, but has had its effect: the bank gives its amount back.
+    Released,
 }
 
 impl PaymentState {
     /// Whether the state can never change.
     pub fn is_settled(self) -> bool {
-        matches!(self, Self::Confirmed | Self::Dead)
+        !self.is_open()
     }
 
     /// Whether the wallet is still working to settle the payment.
@@ -127,9 +124,9 @@ impl fmt::Display for PaymentState {
         f.pad(match self {
             Self::Pending => "on its way; it may still go through, so do not pay the bill again",
             Self::Contested => "stuck behind another payment for the same money; do not pay the bill again",
-            Self::Past => "from before the wallet was restored; the archives know how it ended",
             Self::Confirmed => "paid, and final",
             Self::Dead => "not paid, and never will be; the bill can be paid again",
+            Self::Released => "a cancel that has done its work; the bank gives the money back",
         })
     }
 }
@@ -145,6 +142,8 @@ pub struct OutgoingPayment {
     pub state: PaymentState,
     /// The number of the entry that added it or, once it is settled, of the one that has its proof.
     pub(crate) entry: u64,
+    /// Whether another copy of the wallet signed it.
+    pub(crate) is_adopted: bool,
 }
 
 /// Where an account's money is.
@@ -154,6 +153,10 @@ pub struct Balance {
     pub spendable: Amount,
     /// What pending and contested payments claim.
     pub in_flight: Amount,
-    /// What dead or lost payments left behind. Reclaiming it makes it spendable again.
+    /// The part of `in_flight` that is said to be stuck behind a split vote.
+    pub contested: Amount,
+    /// What dead or lost payments left behind, or the wallet has skipped. It cancels that before its next bill.
     pub unclaimed: Amount,
+    /// What has been cancelled, and by the bank's last word is not yet back in the limit.
+    pub returning: Amount,
 }

@@ -15,26 +15,15 @@ pub(super) struct Floor {
 }
 
 impl Floor {
-    /// At `now`, the lowest point that is not done with is `offset`.
+    /// At `now`, the lowest point that is neither confirmed nor released is `offset`. That never goes down.
     pub fn note(&mut self, now: Timestamp, offset: Offset) {
         // Rounding up, and never before the last mark, can only delay the floor.
         let minute = Timestamp(now.0.div_ceil(MINUTE_US).saturating_mul(MINUTE_US));
         let minute = self.marks.back().map_or(minute, |&(last, _)| last.max(minute));
-        // A contested payment that turns out to be dead can leave money to reclaim below an earlier mark.
-        self.marks.retain(|&(time, marked)| time < minute && marked <= offset);
-        self.reached = self.at(now).min(offset);
+        self.marks.retain(|&(time, _)| time < minute);
+        self.reached = self.at(now);
         self.marks.retain(|&(time, _)| now.since(time) <= FLOOR_AGE);
         self.marks.push_back((minute, offset));
-    }
-
-    /// The account has signed a payment with this floor.
-    pub fn raise(&mut self, floor: Offset) {
-        self.reached = self.reached.max(floor);
-    }
-
-    /// The highest floor that is known to have been reached.
-    pub fn reached(&self) -> Offset {
-        self.reached
     }
 
     /// The floor for a payment made at `now`.

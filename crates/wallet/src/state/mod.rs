@@ -4,26 +4,27 @@
 //! reports anything that rests on them. So after a crash the wallet knows every payment that can have left it,
 //! never gives one range to two bills, and sends the same bytes again.
 //!
-//! A wallet that was lost or rolled back may sign a rival to its own payment, or pay a bill again. So on any sign of
-//! a payment that it does not know, it signs nothing until it has been restored. That takes every archive, since any of them
-//! can hide a payment. It forgets no payment, so the answer to "was this bill paid?" does not depend on the bill's age.
+//! Any wallet may be an old copy, which would pay a bill again. [`turn`] says why it cannot. It forgets no payment, so the
+//! answer to "was this bill paid?" does not depend on the bill's age.
 
 mod entry;
 mod floor;
 mod replay;
 mod spending;
+mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub use entry::{Balance, Entry, Fate, History, OutgoingPayment, Paid, PaymentState};
+pub use entry::{Balance, Entry, Fate, OutgoingPayment, Paid, PaymentState};
 use floor::Floor;
 pub use replay::InvalidEntry;
 pub use spending::{Declined, Refund};
 use tallyline_protocol::{
-    Account, Allowance, DeathProof, Network, Offset, Payment, PaymentId, Range, RangeSet, Receipt, Reference,
-    Stamped, Timestamp,
+    Account, Allowance, DeathProof, Endorsement, Network, Offset, Payment, PaymentId, Range, RangeSet,
+    Receipt, Reference, Timestamp, ValidatorSet,
 };
+pub use turn::Wait;
 
 use crate::Identity;
 
@@ -36,17 +37,31 @@ pub struct WalletState {
     network: Arc<Network>,
     identity: Identity,
     complete: bool,
-    /// Payments that the wallet does not know may lie under its own from here on.
-    unchecked: Option<Offset>,
-    /// Whether every archive has answered since the wallet was opened, so that what it signs now hides nothing.
-    is_checked: bool,
-    /// Where the first payment that it has signed since it was opened starts.
-    first_signed: Option<Offset>,
+    /// Whether an archive has listed the account's payments since the wallet was opened, and since it last adopted one.
+    is_listed: bool,
     allowance: Option<Allowance>,
-    /// Every point from here on is free.
+    /// How much the bank last said that it has released. Nothing proves it, and it decides only whether to wait.
+    released_by_bank: Option<u128>,
+    /// Where the next bill starts.
     next: Offset,
-    /// The points known to be spent or released.
+    /// Where the highest payment ends.
+    end: Offset,
+    /// The points that no unknown payment can ever spend.
+    taken: RangeSet,
+    /// Those of them that are proved to be spent or released.
     closed: RangeSet,
+    /// Those of them that are released.
+    released: RangeSet,
+    /// The verified voters of each payment that has some and has points that are not closed, with its range.
+    voters: BTreeMap<PaymentId, (Range, ValidatorSet)>,
+    /// See [`Entry::Busy`].
+    busy: Option<Offset>,
+    /// The payment that this process signed after that entry. Its receipt is the permission to sign many at once.
+    leader: Option<PaymentId>,
+    /// How many callers are trying to have a bill signed.
+    queued: usize,
+    /// The highest floor that any payment names. Validators may refuse a cancel below it.
+    highest_floor: Offset,
     floor: Floor,
     outgoing: BTreeMap<PaymentId, OutgoingPayment>,
     /// Every payment, in the order of the line.
@@ -57,8 +72,6 @@ pub struct WalletState {
     open: BTreeMap<PaymentId, Range>,
     /// Those of them that may overlap another. Normally there are none, and nothing is searched.
     contending: BTreeSet<PaymentId>,
-    /// The stamps from the latest proofs of death. A split vote needs both sides' to show a release.
-    stamped: Vec<Stamped>,
     entries: u64,
     unsaved: Vec<(Entry, Option<Fate>)>,
 }
@@ -70,19 +83,25 @@ impl WalletState {
             network,
             identity,
             complete: false,
-            unchecked: None,
-            is_checked: false,
-            first_signed: None,
+            is_listed: false,
             allowance: None,
+            released_by_bank: None,
             next: Offset(0),
+            end: Offset(0),
+            taken: RangeSet::default(),
             closed: RangeSet::default(),
+            released: RangeSet::default(),
+            voters: BTreeMap::new(),
+            busy: None,
+            leader: None,
+            queued: 0,
+            highest_floor: Offset(0),
             floor: Floor::default(),
             outgoing: BTreeMap::new(),
             line: BTreeSet::new(),
             bills: BTreeMap::new(),
             open: BTreeMap::new(),
             contending: BTreeSet::new(),
-            stamped: Vec::new(),
             entries: 0,
             unsaved: Vec::new(),
         }
@@ -95,56 +114,9 @@ impl WalletState {
         }
     }
 
-    /// Every bill whose range ends at or below this point is known. The archives must be asked for the rest.
-    pub fn known_up_to(&self) -> Offset {
-        if self.complete { self.unchecked.unwrap_or(self.next) } else { Offset(0) }
-    }
-
-    /// Its owner says that it may be an old copy.
-    pub fn handle_restored(&mut self) {
-        if self.complete {
-            self.record(Entry::Complete(false), None);
-        }
-    }
-
-    /// Whether every archive has answered since the wallet was opened.
-    pub fn is_checked(&self) -> bool {
-        self.is_checked
-    }
-
-    /// A payment that a new bill must not pass while some archive has not answered. An old copy's first payment takes a
-    /// range that has been spent since, and dies. One that went ahead of it could land beyond all that was spent, and confirm.
-    /// That first payment may be from an earlier opening, and so may be any that is unchecked, up to the first of this one.
-    pub fn must_not_pass(&self) -> Option<PaymentId> {
-        let suspect = self.unchecked?..=self.first_signed.unwrap_or(self.next);
-        let mut open =
-            self.open.iter().filter(|(_, range)| suspect.contains(&range.start)).map(|(&id, _)| id);
-        open.find(|id| self.outgoing[id].state == PaymentState::Pending)
-    }
-
-    /// The archives' answer to a question about the payments that end above `from`.
-    pub fn handle_history(&mut self, from: Offset, History { mut payments, answered, failed }: History) {
-        let is_enough = answered > 0 && from <= self.known_up_to();
-        payments.retain(|payment| self.is_news(payment));
-        payments.sort_by_key(|payment| payment.terms.offset);
-        // In this order, a crash after any entry leaves a wallet that asks again.
-        if self.complete && !payments.is_empty() {
-            self.record(Entry::Complete(false), None);
-        }
-        if let Some(floor) = payments.iter().map(|payment| payment.terms.floor).max() {
-            self.record(Entry::Floor(floor), None);
-        }
-        payments.into_iter().for_each(|payment| self.adopt(payment));
-        if is_enough {
-            self.is_checked = failed == 0;
-            let unchecked = (failed > 0).then_some(from);
-            if self.unchecked != unchecked {
-                self.record(Entry::Unchecked(unchecked), None);
-            }
-            if !self.complete && failed == 0 {
-                self.record(Entry::Complete(true), None);
-            }
-        }
+    /// The total that the bank says it has released.
+    pub fn handle_released_by_bank(&mut self, total: u128) {
+        self.released_by_bank = Some(total);
     }
 
     /// A payment's end, already verified.
@@ -153,13 +125,30 @@ impl WalletState {
             Fate::Paid(paid) => self.confirm(now, paid),
             Fate::Dead(proof) => self.mark_dead(now, proof),
         }
+        self.end_what_is_over();
     }
 
-    /// An archive's word, which nothing proves, that a payment is contested.
-    pub fn handle_contested(&mut self, now: Timestamp, id: PaymentId) {
-        if self.outgoing(id).is_some_and(|outgoing| outgoing.state == PaymentState::Pending) {
-            self.record(Entry::Contested(id, now), None);
+    /// Votes for one of the wallet's payments, already verified.
+    pub fn handle_votes(&mut self, now: Timestamp, endorsement: &Endorsement) {
+        self.count_votes(now, endorsement);
+        if endorsement.votes().count() >= self.network.quorum().fatal() {
+            self.kill_rivals(now, endorsement);
         }
+        self.settle_released(now);
+        self.end_what_is_over();
+    }
+
+    /// The archives' word, which nothing proves, on whether a payment is contested.
+    pub fn handle_contested(&mut self, id: PaymentId, is_contested: bool) {
+        let before = if is_contested { PaymentState::Pending } else { PaymentState::Contested };
+        if self.outgoing(id).is_some_and(|outgoing| outgoing.state == before) {
+            self.record(Entry::Contested(id, is_contested), None);
+        }
+    }
+
+    /// How many validators' votes for a payment have been counted.
+    pub fn votes(&self, id: PaymentId) -> usize {
+        self.voters.get(&id).map_or(0, |(_, voters)| voters.len())
     }
 
     /// The entries to save, each with the proof that it rests on. Act on none before it is durable.
@@ -234,34 +223,29 @@ impl WalletState {
         self.unsaved.push((entry, fate));
     }
 
-    /// Takes on a payment that this key signed elsewhere, unless it has it.
-    fn adopt(&mut self, payment: Payment) {
-        if self.is_news(&payment) {
-            self.record(Entry::Added(Box::new(payment)), None);
-        }
-    }
-
-    fn is_news(&self, payment: &Payment) -> bool {
-        payment.terms.payer == self.account() && !self.outgoing.contains_key(&payment.id(&self.network))
-    }
-
     fn is_unsettled(&self, id: PaymentId) -> bool {
         self.outgoing(id).is_some_and(|outgoing| !outgoing.state.is_settled())
     }
 
     fn confirm(&mut self, now: Timestamp, paid: Paid) {
         let id = paid.confirmation.id();
-        if !self.is_unsettled(id) {
-            return;
+        if self.is_unsettled(id) {
+            let deaths = self.deaths_by(id, &paid.receipt.0);
+            self.record(Entry::Confirmed(id, now), Some(Fate::Paid(paid)));
+            deaths.into_iter().for_each(|proof| self.mark_dead(now, proof));
         }
-        // A receipt is a proof of death for every rival, so a cancel needs no archive.
-        let kill = |rival: &OutgoingPayment| DeathProof {
-            payment: rival.payment,
-            rivals: vec![paid.receipt.0.clone()],
-        };
-        let deaths: Vec<_> = self.rivals(id).map(kill).collect();
-        self.record(Entry::Confirmed(id, now), Some(Fate::Paid(paid)));
+    }
+
+    fn kill_rivals(&mut self, now: Timestamp, endorsement: &Endorsement) {
+        let deaths = self.deaths_by(endorsement.payment.id(&self.network), endorsement);
         deaths.into_iter().for_each(|proof| self.mark_dead(now, proof));
+    }
+
+    /// A fatal number of votes for the payment `id` is a proof of death for every rival, so a cancel needs no archive.
+    fn deaths_by(&self, id: PaymentId, votes: &Endorsement) -> Vec<DeathProof> {
+        let kill =
+            |rival: &OutgoingPayment| DeathProof { payment: rival.payment, rivals: vec![votes.clone()] };
+        self.rivals(id).map(kill).collect()
     }
 
     fn mark_dead(&mut self, now: Timestamp, proof: DeathProof) {
@@ -269,25 +253,45 @@ impl WalletState {
         if !self.is_unsettled(id) {
             return;
         }
-        let (mut stamped, mut receipts) = (Vec::new(), Vec::new());
         for rival in &proof.rivals {
-            if self.is_news(&rival.payment) {
-                self.record(Entry::Complete(false), None);
-                self.adopt(rival.payment);
-            }
-            let rival_id = rival.payment.id(&self.network);
-            stamped.push(Stamped::new(
-                rival_id,
-                &rival.payment.terms,
-                rival.votes().map(|vote| vote.validator),
-            ));
-            receipts.extend(self.is_unsettled(rival_id).then(|| Receipt(rival.clone())));
-        }
-        self.record(Entry::Dead(id, now, stamped), Some(Fate::Dead(proof)));
-        for receipt in receipts {
-            if let Ok(confirmation) = receipt.verify(&self.network) {
+            self.adopt(rival.payment);
+            let receipt = Receipt(rival.clone());
+            let may_confirm = self.is_unsettled(rival.payment.id(&self.network))
+                && rival.votes().count() >= self.network.quorum().size();
+            if may_confirm && let Ok(confirmation) = receipt.verify(&self.network) {
                 self.confirm(now, Paid { receipt, confirmation });
+            } else {
+                self.count_votes(now, rival);
             }
+        }
+        // A rival's receipt has done this already.
+        if self.is_unsettled(id) {
+            self.record(Entry::Dead(id, now), Some(Fate::Dead(proof)));
+        }
+        self.settle_released(now);
+    }
+
+    fn count_votes(&mut self, now: Timestamp, endorsement: &Endorsement) {
+        let (id, range) = (endorsement.payment.id(&self.network), endorsement.payment.terms.range());
+        let voters: ValidatorSet = endorsement.votes().map(|vote| vote.validator).collect();
+        let new = voters - self.voters.get(&id).map(|(_, counted)| *counted).unwrap_or_default();
+        if self.outgoing.contains_key(&id) && !new.is_empty() && !covers(&self.closed, range) {
+            self.record(Entry::Voted(id, now, Box::new(new)), None);
         }
     }
+
+    /// A cancel that the vote leaves short of a quorum never gets a proof, and needs none once its money is released.
+    fn settle_released(&mut self, now: Timestamp) {
+        let is_done = |(id, range): &(&PaymentId, &Range)| {
+            self.released.overlaps(range)
+                && covers(&self.released, **range)
+                && self.outgoing[id].payment.terms.is_self_payment()
+        };
+        let done: Vec<_> = self.open.iter().filter(is_done).map(|(id, _)| *id).collect();
+        done.into_iter().for_each(|id| self.record(Entry::Released(id, now), None));
+    }
+}
+
+fn covers(points: &RangeSet, range: Range) -> bool {
+    points.missing(range).next().is_none()
 }

@@ -3,10 +3,11 @@
 //! Nothing else changes one, and nothing here reads a clock or a proof. So a wallet that replays its log is the
 //! wallet that wrote it.
 
-use super::{Bill, Entry, OutgoingPayment, PaymentState, WalletState};
-use tallyline_protocol::{
-    Allowance, MAX_RELEASE_PAYMENTS, Offset, Payment, PaymentId, Range, Stamped, Terms, Timestamp, releasable,
-};
+use std::collections::BTreeSet;
+
+use tallyline_protocol::{Allowance, Payment, PaymentId, Range, Terms, Timestamp, ValidatorSet};
+
+use super::{Bill, Entry, OutgoingPayment, PaymentState, WalletState, covers, turn};
 
 /// An entry that cannot have followed those before it: the log is damaged, or is another account's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,8 +17,9 @@ impl WalletState {
     /// Takes the next entry that was saved earlier.
     pub fn replay(&mut self, entry: &Entry) -> Result<(), InvalidEntry> {
         let fits = match entry {
-            Entry::Complete(_) | Entry::Allowed(_) | Entry::Unchecked(_) | Entry::Floor(_) => true,
-            Entry::Added(payment) => {
+            Entry::Complete(_) | Entry::Allowed(_) | Entry::Quiet => true,
+            Entry::Busy(point) | Entry::Skipped(point) => *point <= self.limit(),
+            Entry::Added(payment) | Entry::Adopted(payment) => {
                 let terms = &payment.terms;
                 terms.payer == self.account()
                     && terms
@@ -28,7 +30,8 @@ impl WalletState {
                     && !self.outgoing.contains_key(&payment.id(&self.network))
             }
             Entry::Contested(id, _) => self.open.contains_key(id),
-            Entry::Confirmed(id, _) | Entry::Dead(id, ..) => self.is_unsettled(*id),
+            Entry::Voted(id, ..) => self.outgoing.contains_key(id),
+            Entry::Confirmed(id, _) | Entry::Dead(id, _) | Entry::Released(id, _) => self.is_unsettled(*id),
         };
         fits.then(|| self.apply(entry)).ok_or(InvalidEntry)
     }
@@ -36,19 +39,31 @@ impl WalletState {
     pub(super) fn apply(&mut self, entry: &Entry) {
         match entry {
             Entry::Complete(complete) => self.complete = *complete,
-            Entry::Unchecked(from) => self.unchecked = *from,
-            Entry::Floor(floor) => self.raise_floor(*floor),
             Entry::Allowed(allowance) => self.allow(*allowance),
-            Entry::Added(payment) => self.add(**payment),
-            Entry::Contested(id, at) => self.set_state(*id, PaymentState::Contested, *at),
-            Entry::Confirmed(id, at) => {
-                self.closed.insert(self.outgoing[id].payment.terms.range());
-                self.set_state(*id, PaymentState::Confirmed, *at);
+            Entry::Added(payment) => self.add(**payment, false),
+            Entry::Adopted(payment) => {
+                self.add(**payment, true);
+                self.complete = false;
+                if !payment.terms.is_self_payment() {
+                    self.next = self.next.max(turn::reach(&payment.terms));
+                }
             }
-            Entry::Dead(id, at, rivals) => {
-                self.close_releasable(rivals);
-                self.set_state(*id, PaymentState::Dead, *at);
+            Entry::Contested(id, is_contested) => {
+                let state = if *is_contested { PaymentState::Contested } else { PaymentState::Pending };
+                self.outgoing.get_mut(id).expect("only known payments change state").state = state;
             }
+            Entry::Voted(id, at, voters) => {
+                let range = self.outgoing[id].payment.terms.range();
+                self.voters.entry(*id).or_insert((range, ValidatorSet::default())).1 |= **voters;
+                self.recount(range);
+                self.note_floor(*at);
+            }
+            Entry::Confirmed(id, at) => self.settle(*id, PaymentState::Confirmed, *at),
+            Entry::Dead(id, at) => self.settle(*id, PaymentState::Dead, *at),
+            Entry::Released(id, at) => self.settle(*id, PaymentState::Released, *at),
+            Entry::Busy(reach) => self.busy = Some(*reach),
+            Entry::Quiet => self.busy = None,
+            Entry::Skipped(point) => self.next = self.next.max(*point),
         }
         self.entries += 1;
     }
@@ -58,66 +73,82 @@ impl WalletState {
             self.allowance.filter(|outgoing| outgoing.limit >= allowance.limit).or(Some(allowance));
     }
 
-    fn raise_floor(&mut self, floor: Offset) {
-        self.closed.insert(Range::below(floor));
-        self.floor.raise(floor);
-    }
-
-    fn add(&mut self, payment: Payment) {
+    fn add(&mut self, payment: Payment, is_adopted: bool) {
         let (id, terms, range) = (payment.id(&self.network), payment.terms, payment.terms.range());
-        let state =
-            if range.end <= self.floor.reached() { PaymentState::Past } else { PaymentState::Pending };
-        if state.is_open() {
-            if range.start < self.next {
-                let overlapping =
-                    self.open.iter().filter(|(_, open)| open.overlaps(&range)).map(|(id, _)| *id);
-                self.contending.extend(overlapping.chain([id]));
-            }
-            self.open.insert(id, range);
+        if range.start < self.end {
+            let overlapping = self.open.iter().filter(|(_, open)| open.overlaps(&range)).map(|(id, _)| *id);
+            self.contending.extend(overlapping.chain([id]));
         }
-        self.next = self.next.max(range.end);
+        self.open.insert(id, range);
+        (self.next, self.end) = (self.next.max(range.end), self.end.max(range.end));
+        self.highest_floor = self.highest_floor.max(terms.floor);
         self.allow(terms.allowance);
-        self.raise_floor(terms.floor);
-        self.outgoing.insert(id, OutgoingPayment { id, payment, state, entry: self.entries });
+        let (state, entry) = (PaymentState::Pending, self.entries);
+        self.outgoing.insert(id, OutgoingPayment { id, payment, state, entry, is_adopted });
         self.line.insert((terms.offset, terms.issued_at, id));
         if let Some(bill) = bill(&terms) {
             self.bills.entry(bill).or_default().push(id);
         }
     }
 
-    fn close_releasable(&mut self, rivals: &[Stamped]) {
-        self.stamped.extend_from_slice(rivals);
-        self.stamped.drain(..self.stamped.len().saturating_sub(MAX_RELEASE_PAYMENTS));
-        let points = releasable(self.network.quorum(), &self.account(), &self.stamped);
-        points.ranges().iter().for_each(|&range| self.closed.insert(range));
-    }
-
-    fn set_state(&mut self, id: PaymentId, state: PaymentState, at: Timestamp) {
+    fn settle(&mut self, id: PaymentId, state: PaymentState, at: Timestamp) {
         let outgoing = self.outgoing.get_mut(&id).expect("only known payments change state");
-        outgoing.state = state;
-        if state.is_settled() {
-            outgoing.entry = self.entries;
-            self.open.remove(&id);
-            self.contending.remove(&id);
-        } else {
-            self.contending.insert(id);
+        (outgoing.state, outgoing.entry) = (state, self.entries);
+        let terms = outgoing.payment.terms;
+        self.open.remove(&id);
+        self.contending.remove(&id);
+        if state == PaymentState::Confirmed {
+            self.voters.remove(&id);
+            self.close(terms.range(), terms.is_self_payment());
         }
-        // The bill may be paid again, unless another payment for it is alive.
-        if state == PaymentState::Dead
-            && let Some(alive) = bill(&outgoing.payment.terms).and_then(|bill| self.bills.get_mut(&bill))
-        {
-            alive.retain(|other| *other != id);
+        if state == PaymentState::Dead {
+            // The bill may be paid again, unless another payment for it is alive.
+            if let Some(alive) = bill(&terms).and_then(|bill| self.bills.get_mut(&bill)) {
+                alive.retain(|other| *other != id);
+            }
+            if self.voters.contains_key(&id) {
+                self.recount(terms.range());
+            }
         }
-        self.floor.note(at, self.lowest_unfinished());
+        self.note_floor(at);
     }
 
-    /// The lowest point that is neither spent, released nor contested.
-    fn lowest_unfinished(&self) -> Offset {
-        let mut finished = std::borrow::Cow::Borrowed(&self.closed);
-        for id in self.contending.iter().filter(|id| self.outgoing[id].state == PaymentState::Contested) {
-            finished.to_mut().insert(self.open[id]);
+    /// Finds the points of `within` that the votes for known payments take, and those that the votes for void ones release.
+    fn recount(&mut self, within: Range) {
+        let is_void =
+            |it: &OutgoingPayment| it.state == PaymentState::Dead || it.payment.terms.is_self_payment();
+        let near = self.voters.iter().filter(|(_, (range, _))| range.overlaps(&within));
+        let near: Vec<_> =
+            near.map(|(id, &(range, voters))| (range, voters, is_void(&self.outgoing[id]))).collect();
+        // Between two neighbouring edges, every point is covered by the same payments.
+        let edges: BTreeSet<_> = near.iter().flat_map(|(range, ..)| [range.start, range.end]).collect();
+        for piece in edges.iter().zip(edges.iter().skip(1)).map(|(&start, &end)| Range { start, end }) {
+            let (mut all, mut void) = (ValidatorSet::default(), ValidatorSet::default());
+            for &(_, voters, is_void) in near.iter().filter(|(range, ..)| range.overlaps(&piece)) {
+                all |= voters;
+                void |= if is_void { voters } else { ValidatorSet::default() };
+            }
+            if void.len() >= self.network.quorum().fatal() {
+                self.close(piece, true);
+            } else if all.len() >= self.network.quorum().fatal() {
+                self.taken.insert(piece);
+            }
         }
-        finished.missing(Range::below(self.next)).next().map_or(self.next, |hole| hole.start)
+        self.voters.retain(|_, (range, _)| !(range.overlaps(&within) && covers(&self.closed, *range)));
+    }
+
+    fn close(&mut self, range: Range, is_released: bool) {
+        self.taken.insert(range);
+        self.closed.insert(range);
+        if is_released {
+            self.released.insert(range);
+        }
+    }
+
+    /// Validators refuse everything below a floor, so it passes only what is proved to be spent or released.
+    fn note_floor(&mut self, at: Timestamp) {
+        let lowest = self.closed.missing(Range::below(self.next)).next();
+        self.floor.note(at, lowest.map_or(self.next, |hole| hole.start));
     }
 }
 

@@ -1,11 +1,12 @@
 //! Signing: the only places where a wallet claims a range.
 
 use tallyline_protocol::{
-    Account, Amount, Invalid, Offset, PayBack, PaymentId, PaymentRequest, Range, RangeSet, Reference, Retry,
-    Terms, Timestamp,
+    Account, Amount, Invalid, Offset, PayBack, Payment, PaymentId, PaymentRequest, Range, RangeSet,
+    Reference, Retry, Terms, Timestamp,
 };
 
-use super::{Balance, Entry, OutgoingPayment, PaymentState, WalletState};
+use super::turn::is_postdated_cancel;
+use super::{Balance, Entry, OutgoingPayment, PaymentState, Wait, WalletState};
 
 /// How many payments may be unsettled at once.
 const MAX_OPEN: usize = 65_536;
@@ -24,10 +25,8 @@ pub enum Declined {
     ReferenceTaken(PaymentId),
     #[error("too many payments are unsettled; retry later")]
     TooManyOpen,
-    #[error(
-        "this key may have made payments that the wallet does not know; restore it while every archive is up"
-    )]
-    NeedsRestore,
+    #[error("{0}; no new bill was signed")]
+    Waiting(Wait),
     #[error("the wallet has no payment {0}")]
     Unknown(PaymentId),
     #[error("payment {0} is final, so it cannot be cancelled")]
@@ -61,7 +60,7 @@ impl Declined {
     /// Whether the same request may succeed later.
     pub fn retry(&self) -> Retry {
         match self {
-            Self::Insufficient { .. } | Self::TooManyOpen | Self::NeedsRestore => Retry::Later,
+            Self::Insufficient { .. } | Self::TooManyOpen | Self::Waiting(_) => Retry::Later,
             _ => Retry::No,
         }
     }
@@ -87,10 +86,8 @@ impl WalletState {
 
     /// As [`Self::pay`], but it signs nothing once the request has expired.
     pub fn pay_request(&mut self, now: Timestamp, request: &PaymentRequest) -> Result<PaymentId, Declined> {
-        if now >= request.expires_at
-            && self.complete
-            && self.payment_for(request.payee, request.reference).is_none()
-        {
+        if now >= request.expires_at && self.payment_for(request.payee, request.reference).is_none() {
+            self.require_complete(now)?;
             return Err(Declined::Expired);
         }
         self.pay(now, request.payee, request.amount, request.reference)
@@ -106,6 +103,8 @@ impl WalletState {
         if original.payee != self.account() || !original.can_be_paid_back() {
             return Err(Declined::NotRefundable);
         }
+        // Until then, a refund that ended long ago may look unfinished.
+        self.require_complete(now)?;
         let earlier = self.pay_backs(original);
         let amount_of = |outgoing: &OutgoingPayment| outgoing.payment.terms.amount;
         let left = Amount(
@@ -123,6 +122,12 @@ impl WalletState {
         if let Some((_, outgoing)) = earlier.iter().find(is_same) {
             let fits = refund.amount.is_none_or(|amount| amount == amount_of(outgoing));
             return if fits { Ok(outgoing.id) } else { Err(Declined::ReferenceTaken(outgoing.id)) };
+        }
+        // It is signed once, for all that is left. If an unfinished refund then died, the payer would stay short.
+        if refund.number == Some(PayBack::AUTOMATIC)
+            && let Some((_, unfinished)) = earlier.iter().find(|(_, outgoing)| outgoing.state.is_open())
+        {
+            return Err(Declined::Waiting(Wait::Payment(unfinished.id)));
         }
         let amount = refund.amount.unwrap_or(left);
         if left.0 == 0 || amount > left {
@@ -172,24 +177,34 @@ impl WalletState {
             let same = payment.terms.amount == amount;
             return if same { Ok(id) } else { Err(Declined::ReferenceTaken(id)) };
         }
-        // Nobody waits at a counter for a pay-back, so it takes no chance of being a second one.
-        if !self.complete || (PayBack::from_reference(&reference).is_some() && !self.is_checked) {
-            return Err(Declined::NeedsRestore);
-        }
         if payee == self.account() {
             return Err(Declined::ToSelf);
         }
         if self.open.len() >= MAX_OPEN {
             return Err(Declined::TooManyOpen);
         }
-        if amount > self.spendable() {
-            return Err(Declined::Insufficient { spendable: self.spendable() });
+        let is_beside_others = self.is_within_reach(self.next.0.saturating_add(amount.0));
+        if !is_beside_others && let Some(wait) = self.wait(now) {
+            return Err(Declined::Waiting(wait));
         }
-        if !self.is_checked && self.unchecked.is_none() {
-            self.record(Entry::Unchecked(Some(self.next)), None);
+        if let Some(lacking) = amount.0.checked_sub(self.spendable().0).filter(|&lacking| lacking > 0) {
+            let is_coming = lacking <= self.returning().0;
+            let insufficient = Declined::Insufficient { spendable: self.spendable() };
+            return Err(if is_coming { Declined::Waiting(Wait::Release) } else { insufficient });
         }
         let range = Range { start: self.next, end: Offset(self.next.0 + amount.0) };
-        self.sign(now, payee, range, reference).inspect(|_| _ = self.first_signed.get_or_insert(range.start))
+        let payment = self.sign(now, payee, range, reference)?;
+        if is_beside_others {
+            self.record(Entry::Added(Box::new(payment)), None);
+        } else {
+            self.add_in_turn(payment);
+        }
+        Ok(payment.id(&self.network))
+    }
+
+    fn require_complete(&self, now: Timestamp) -> Result<(), Declined> {
+        let wait = if self.complete { None } else { self.wait(now) };
+        wait.map_or(Ok(()), |wait| Err(Declined::Waiting(wait)))
     }
 
     /// Races the payment `id` with cancels for whatever of its range is not spent, and returns them. Either
@@ -201,62 +216,69 @@ impl WalletState {
         }
         let range = outgoing.payment.terms.range();
         let is_cancel = |id: &PaymentId| self.outgoing[id].payment.terms.is_self_payment();
-        // A dead payment's rivals are not the ones being called off.
-        let spared = |id: &PaymentId| is_cancel(id) || outgoing.state == PaymentState::Dead;
+        let is_timely = |id: &PaymentId| !is_postdated_cancel(&self.outgoing[id], now);
+        // A settled payment's rivals are not the ones being called off.
+        let is_spared = |id: &PaymentId| is_timely(id) && (is_cancel(id) || outgoing.state.is_settled());
         let mut cancels = self.open();
-        cancels.retain(|id| is_cancel(id) && self.open[id].overlaps(&range));
-        let pieces = self.closed_or(spared).missing(range).collect();
-        cancels.extend(self.cancel_each(now, pieces)?);
+        cancels.retain(|id| is_cancel(id) && is_timely(id) && self.open[id].overlaps(&range));
+        let spared = self.open.iter().filter(|(id, _)| is_spared(id)).map(|(_, range)| range);
+        let left_alone = RangeSet::from(spared.chain(self.closed.ranges()).copied().collect::<Vec<_>>());
+        cancels.extend(self.cancel_each(now, left_alone.missing(range).collect())?);
         Ok(cancels)
     }
 
-    /// Cancels every range that [`Balance::unclaimed`] counts, so that the bank releases it.
-    pub fn reclaim(&mut self, now: Timestamp) -> Result<Vec<PaymentId>, Declined> {
-        if !self.complete {
-            return Err(Declined::NeedsRestore);
-        }
-        self.cancel_each(now, self.unclaimed())
-    }
-
     /// Where the money is, by the highest allowance seen.
-    pub fn balance(&self) -> Balance {
+    pub fn balance(&self, now: Timestamp) -> Balance {
+        let unclosed = |counts: &dyn Fn(&OutgoingPayment) -> bool| {
+            let open = self.open.iter().filter(|(id, _)| counts(&self.outgoing[id])).map(|(_, range)| range);
+            let all = RangeSet::from(open.chain(self.closed.ranges()).copied().collect::<Vec<_>>());
+            Amount(all.amount().0 - self.closed.amount().0)
+        };
         Balance {
             spendable: self.spendable(),
-            in_flight: RangeSet::from(self.open.values().copied().collect::<Vec<_>>()).amount(),
-            unclaimed: RangeSet::from(self.unclaimed()).amount(),
+            in_flight: unclosed(&|outgoing| !is_postdated_cancel(outgoing, now)),
+            contested: unclosed(&|outgoing| outgoing.state == PaymentState::Contested),
+            unclaimed: RangeSet::from(self.unclaimed(now)).amount(),
+            returning: self.returning(),
         }
     }
 
-    /// Whether the wallet knows of every payment that its key has made, as far as it can tell.
-    pub fn is_complete(&self) -> bool {
-        self.complete
+    pub(super) fn limit(&self) -> Offset {
+        self.allowance.map_or(Offset(0), |allowance| allowance.limit)
     }
 
     fn spendable(&self) -> Amount {
-        Amount(self.allowance.map_or(0, |allowance| allowance.limit.0 - self.next.0))
+        Amount(self.limit().0 - self.next.0)
     }
 
-    fn unclaimed(&self) -> Vec<Range> {
-        self.closed_or(|_| true).missing(Range::below(self.next)).collect()
+    fn returning(&self) -> Amount {
+        let by_bank = self.released_by_bank.and_then(|total| total.try_into().ok()).unwrap_or(u64::MAX);
+        Amount(self.released.amount().0.saturating_sub(by_bank))
     }
 
-    /// The closed points, and those of the open payments that `counts`.
-    fn closed_or(&self, counts: impl Fn(&PaymentId) -> bool) -> RangeSet {
-        let open = self.open.iter().filter(|(id, _)| counts(id)).map(|(_, range)| range);
-        open.chain(self.closed.ranges()).copied().collect::<Vec<_>>().into()
-    }
-
-    fn cancel_each(&mut self, now: Timestamp, ranges: Vec<Range>) -> Result<Vec<PaymentId>, Declined> {
-        ranges.into_iter().map(|range| self.sign(now, self.account(), range, Reference::EMPTY)).collect()
+    pub(super) fn cancel_each(
+        &mut self,
+        now: Timestamp,
+        ranges: Vec<Range>,
+    ) -> Result<Vec<PaymentId>, Declined> {
+        let cancel = |range| {
+            let cancel = self.sign(now, self.account(), range, Reference::EMPTY)?;
+            let id = cancel.id(&self.network);
+            if !self.outgoing.contains_key(&id) {
+                self.record(Entry::Added(Box::new(cancel)), None);
+            }
+            Ok(id)
+        };
+        ranges.into_iter().map(cancel).collect()
     }
 
     fn sign(
-        &mut self,
+        &self,
         now: Timestamp,
         payee: Account,
         range: Range,
         reference: Reference,
-    ) -> Result<PaymentId, Declined> {
+    ) -> Result<Payment, Declined> {
         let terms = Terms {
             network: self.network.tag(),
             payer: self.account(),
@@ -270,10 +292,6 @@ impl WalletState {
             allowance: self.allowance.ok_or(Declined::Invalid(Invalid::ZeroAmount))?,
         };
         terms.check(&self.network).map_err(Declined::Invalid)?;
-        let id = terms.id(&self.network);
-        if !self.outgoing.contains_key(&id) {
-            self.record(Entry::Added(Box::new(terms.sign(&self.network, &self.identity.key))), None);
-        }
-        Ok(id)
+        Ok(terms.sign(&self.network, &self.identity.key))
     }
 }

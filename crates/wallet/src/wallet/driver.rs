@@ -16,9 +16,13 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::storage;
-use crate::inquiry::{Finding, Inquirer};
+use crate::history::Answer;
+use crate::inquiry::Inquirer;
 use crate::tracker::{Step, Tracker};
 use crate::{Courier, Deliveries, Delivery, Entry, Fate, Outcome, Paid, Submission, WalletState};
+
+/// Is told how a payment ended, which for a released cancel is with no proof.
+type Waiter = oneshot::Sender<Option<Fate>>;
 
 /// What a wallet's handles and its driver share.
 #[derive(Debug)]
@@ -28,7 +32,7 @@ pub(super) struct Shared {
     pub inquirer: Arc<Inquirer>,
     pub state: Mutex<WalletState>,
     /// Who waits for each payment's end; `None` once the driver has stopped. Locked after the state.
-    pub waiting: Mutex<Option<HashMap<PaymentId, Vec<oneshot::Sender<Fate>>>>>,
+    pub waiting: Mutex<Option<HashMap<PaymentId, Vec<Waiter>>>>,
     /// Open payments to take up, though the driver has not just saved them. Locked after the state.
     pub resumed: Mutex<Vec<PaymentId>>,
     pub changed: Notify,
@@ -41,7 +45,7 @@ pub(super) struct Driver {
     /// How many entries are durable.
     saved: watch::Sender<u64>,
     tracker: Tracker,
-    inquiries: JoinSet<(PaymentId, Finding)>,
+    inquiries: JoinSet<(PaymentId, Answer)>,
     started: Instant,
 }
 
@@ -88,11 +92,11 @@ impl Driver {
 
     fn act_on(&mut self, entry: Entry, fate: Option<Fate>) {
         match (entry, fate) {
-            (Entry::Added(payment), _) => {
+            (Entry::Added(payment) | Entry::Adopted(payment), _) => {
                 let id = payment.id(&self.shared.network);
                 self.tracker.handle_saved(self.uptime(), &self.shared.state.lock(), id);
             }
-            (Entry::Confirmed(id, _) | Entry::Dead(id, ..), Some(fate)) => {
+            (Entry::Confirmed(id, _) | Entry::Dead(id, _) | Entry::Released(id, _), fate) => {
                 self.tracker.handle_settled(id);
                 let waiting = self.shared.waiting.lock().as_mut().and_then(|waiting| waiting.remove(&id));
                 waiting.into_iter().flatten().for_each(|waiter| _ = waiter.send(fate.clone()));
@@ -108,10 +112,9 @@ impl Driver {
             match step {
                 Step::Send(payment) => sends.push(Submission::from(payment)),
                 Step::Withdraw(id) => self.courier.withdraw(id),
-                Step::Inquire(payment) => {
-                    let shared = self.shared.clone();
-                    let id = payment.id(&shared.network);
-                    self.inquiries.spawn(async move { (id, shared.inquirer.look_up(&payment).await) });
+                Step::Inquire(question) => {
+                    let inquirer = self.shared.inquirer.clone();
+                    self.inquiries.spawn(async move { (question.id, inquirer.inquire(question).await) });
                 }
             }
         }
@@ -124,7 +127,7 @@ impl Driver {
             () = self.shared.changed.notified() => {}
             () = tokio::time::sleep(timeout) => {}
             Some(news) = self.deliveries.next() => self.take_news(news),
-            Some(Ok((id, finding))) = self.inquiries.join_next() => self.take_finding(id, finding),
+            Some(Ok((id, answer))) = self.inquiries.join_next() => self.take_answer(id, answer),
         }
         while let Some(Some(news)) = self.deliveries.next().now_or_never() {
             self.take_news(news);
@@ -146,13 +149,11 @@ impl Driver {
         }
     }
 
-    fn take_finding(&mut self, id: PaymentId, finding: Finding) {
-        let mut state = self.shared.state.lock();
-        match finding {
-            Finding::Settled(fate) => state.handle_fate(SystemClock.now(), *fate),
-            Finding::Contested => state.handle_contested(SystemClock.now(), id),
-            Finding::Nothing => {}
-        }
+    fn take_answer(&mut self, id: PaymentId, Answer { fate, votes, is_contested }: Answer) {
+        let (mut state, now) = (self.shared.state.lock(), SystemClock.now());
+        fate.into_iter().for_each(|fate| state.handle_fate(now, fate));
+        votes.iter().for_each(|votes| state.handle_votes(now, votes));
+        is_contested.into_iter().for_each(|is_contested| state.handle_contested(id, is_contested));
         self.tracker.handle_inquired(self.uptime(), &state, id);
     }
 

@@ -7,11 +7,11 @@ mod storage;
 use std::future::ready;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use driver::{Driver, Shared};
 use parking_lot::Mutex;
-use signing::Check;
 use tallyline_protocol::{
     Account, Amount, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, Reference, SecretKey, Terms,
     wire,
@@ -22,7 +22,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::inquiry::{Inquirer, PATIENCE, patiently};
+use crate::inquiry::{Inquirer, patiently};
 use crate::queue::{Source, WorkQueue};
 use crate::{
     Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Identity, OutgoingPayment, Paid,
@@ -36,12 +36,13 @@ use crate::{
 #[derive(Clone)]
 pub struct Wallet {
     shared: Arc<Shared>,
-    courier: Courier,
     log: LogReader,
     saved: watch::Receiver<u64>,
-    check: Arc<Check>,
+    patience: Duration,
+    /// Whether the driver has been given the payments that were open when the wallet was opened.
+    has_resumed: Arc<AtomicBool>,
     _forwarding: Arc<Vec<WorkQueue>>,
-    /// Held while asking the bank or the archives, so that many payments wait for one answer.
+    /// Held by the first of the callers that wait, so that they go in order and share its questions.
     asking: Arc<tokio::sync::Mutex<()>>,
     _driver: Arc<AbortOnDropHandle<()>>,
 }
@@ -53,14 +54,14 @@ pub struct WalletOptions {
     pub routes: Vec<Route>,
     /// Whether to send unsettled payments again on opening, and receipts to the archives. Turn it off to cancel one.
     pub resume: bool,
-    /// Whether the first bill after opening asks the archives for payments that the wallet does not know. That shows a disk
-    /// that was put back from a snapshot. If none answers within 750 ms, the bill is paid, and the next asks again.
-    pub check_archives: bool,
+    /// How long a bill waits for its turn: for the votes of earlier payments, or for the wallet to catch up. After that it
+    /// fails with [`Declined::Waiting`], and has not been signed.
+    pub patience: Duration,
 }
 
 impl Default for WalletOptions {
     fn default() -> Self {
-        Self { routes: Vec::new(), resume: true, check_archives: true }
+        Self { routes: Vec::new(), resume: true, patience: Duration::from_secs(30) }
     }
 }
 
@@ -92,6 +93,7 @@ impl Wallet {
             patiently(|| ready(storage::open(folder.as_ref())), |error| matches!(error, Error::InUse(_)))
                 .await?;
         storage::replay(&log.reader(), &network, &mut state)?;
+        state.handle_opened(SystemClock.now());
         let routes = if options.routes.is_empty() { Route::gateways(&network) } else { options.routes };
         // The state bounds the payments in flight.
         let (seed, max_in_flight) = (rand::random(), usize::MAX);
@@ -121,10 +123,10 @@ impl Wallet {
         });
         Ok(Self {
             _forwarding: Arc::new(forwarding.unwrap_or_default()),
-            courier: courier.0.clone(),
             log: log.reader(),
             saved,
-            check: Arc::new(Check::new(options.check_archives)),
+            patience: options.patience,
+            has_resumed: Arc::new(options.resume.into()),
             asking: Arc::default(),
             _driver: AbortOnDropHandle::new(tokio::spawn(
                 Driver::new(shared.clone(), courier, progress).run(log),
@@ -140,7 +142,7 @@ impl Wallet {
     }
 
     /// Signs and saves a payment, and starts sending it. An error other than [`Error::Stopped`] means that
-    /// nothing was signed.
+    /// it was not signed. It first waits for the votes of earlier payments, for [`WalletOptions::patience`] at most.
     ///
     /// Give each bill a reference. Paying the same payee and reference again then gives the first payment and
     /// makes no second, unless the first is dead.
@@ -155,11 +157,14 @@ impl Wallet {
 
     /// As [`Self::begin`], for a till's request. It is refused once that has expired, unless it had begun before.
     pub async fn begin_request(&self, request: &PaymentRequest) -> Result<PaymentId, Error> {
+        // An old copy would say that nothing was paid.
+        if SystemClock.now() >= request.expires_at {
+            self.look_for_news().await;
+        }
         self.begin_bill(request.payee, request.reference, |state, now| state.pay_request(now, request)).await
     }
 
-    /// As [`Self::begin`], for paying back all or part of a payment to this account, once the bank has credited it. It needs
-    /// every archive to answer, since only that shows the pay-backs which an old copy of the wallet lacks.
+    /// As [`Self::begin`], for paying back all or part of a payment to this account, once the bank has credited it.
     pub async fn begin_refund(&self, original: &Paid, refund: Refund) -> Result<PaymentId, Error> {
         let terms = original.receipt.payment().terms;
         if terms.payee != self.account() || !terms.can_be_paid_back() {
@@ -168,15 +173,7 @@ impl Wallet {
         let credit = || self.shared.inquirer.credit(original);
         let allowance = patiently(credit, |error| matches!(error, Error::NotCredited(_))).await?;
         self.shared.state.lock().handle_allowance(allowance);
-        if !self.shared.state.lock().is_checked() {
-            self.catch_up().await?;
-        }
-        let earlier = self.shared.state.lock().pay_backs(&terms);
-        for (_, outgoing) in earlier.into_iter().filter(|(_, outgoing)| outgoing.state == PaymentState::Past)
-        {
-            self.fate_within(outgoing.id, PATIENCE).await?;
-        }
-        self.sign(false, |state, now| state.pay_back(now, &terms, refund)).await
+        self.sign(|state, now| state.pay_back(now, &terms, refund)).await
     }
 
     /// The receipt of anyone's payment, from the archives.
@@ -207,11 +204,9 @@ impl Wallet {
             };
             let Terms { payee, amount, reference, .. } = proof.payment.terms;
             let alive = || self.shared.state.lock().payment_for(payee, reference).copied();
-            if !reference.as_bytes().is_empty()
-                && alive().is_none()
-                && !self.shared.state.lock().is_complete()
-            {
-                self.restore().await?;
+            if !reference.as_bytes().is_empty() {
+                self.catch_up(|state| state.is_complete() || state.payment_for(payee, reference).is_some())
+                    .await?;
             }
             let other = alive().ok_or(Error::Dead(proof))?;
             if other.payment.terms.amount != amount {
@@ -228,7 +223,8 @@ impl Wallet {
         self.shared.inquirer.clears(payer.bank, payee.bank).await.err()
     }
 
-    /// Waits until the payment `id` is confirmed or dead, and its proof is saved.
+    /// Waits until the payment `id` is confirmed or dead, and its proof is saved. A cancel may instead end in
+    /// [`Error::Released`].
     pub async fn fate(&self, id: PaymentId) -> Result<Fate, Error> {
         let (waiter, fate) = oneshot::channel();
         let outgoing = {
@@ -244,10 +240,13 @@ impl Wallet {
             outgoing
         };
         self.save().await?;
+        if outgoing.state == PaymentState::Released {
+            return Err(Error::Released(id));
+        }
         if outgoing.state.is_settled() {
             return Ok(storage::fate(&self.log, &self.shared.network, id, outgoing.entry)?);
         }
-        fate.await.map_err(|_| Error::Stopped)
+        fate.await.map_err(|_| Error::Stopped)?.ok_or(Error::Released(id))
     }
 
     /// Tries to call off the payment `id`, and returns the cancels that race it. [`Self::fate`] tells who won.
@@ -258,25 +257,9 @@ impl Wallet {
         self.save().await.map(|()| cancels)
     }
 
-    /// Cancels what dead or lost payments left behind, so that the bank releases it, and returns the cancels.
-    pub async fn reclaim(&self) -> Result<Vec<PaymentId>, Error> {
-        let cancels = self.shared.state.lock().reclaim(SystemClock.now())?;
-        self.save().await.map(|()| cancels)
-    }
-
-    /// Asks the bank for the allowance, restores the wallet if it has to, and returns the balance.
-    pub async fn refresh(&self) -> Result<Balance, Error> {
-        if !self.shared.state.lock().is_complete() {
-            self.restore().await?;
-        }
-        let allowance = self.shared.inquirer.allowance(&self.account()).await?;
-        self.shared.state.lock().handle_allowance(allowance);
-        self.save().await.map(|()| self.balance())
-    }
-
     /// The balance as of the last word from the bank.
     pub fn balance(&self) -> Balance {
-        self.shared.state.lock().balance()
+        self.shared.state.lock().balance(SystemClock.now())
     }
 
     /// Every payment, in the order of the line.

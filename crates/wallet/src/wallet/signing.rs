@@ -1,51 +1,69 @@
-//! What a wallet finds out before it signs: whether it is an old copy, and whether it has the money.
+//! What a wallet does while it may not sign: it finishes its earlier payments, catches up, and asks its bank for money.
 //!
-//! A wallet that knows itself to be old signs nothing until every archive has answered. A snapshot of a whole disk gives no
-//! such sign, so two things stand between it and a bill that has been paid since. The archives are asked, but only for as
-//! long as the promise of one second allows. And validators refuse its first payment, whose range has normally been spent, so
-//! no bill passes that payment.
+//! [`WalletState`] decides what to wait for. Time decides only when to stop waiting, and then no bill has been signed.
 
-use std::mem::discriminant;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tallyline_protocol::{Account, PaymentId, Reference, Retry, Timestamp};
 use tallyline_service::{Clock, SystemClock};
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Wallet;
-use crate::inquiry::{PATIENCE, Search, patiently};
+use crate::inquiry::{PATIENCE, patiently};
 use crate::retry::PROMISED;
-use crate::{Declined, Error, POLL, WalletState};
+use crate::{Balance, Declined, Error, POLL, Wait, WalletState};
 
-/// What the archives have been asked since the wallet was opened. A lock is held while they are, so many bills share one question.
-pub(super) struct Check {
-    /// When the last brief question went unanswered, or the wallet was opened. `None` once no more are needed.
-    unanswered_at: Mutex<Option<Instant>>,
-    /// Whether bills may still be held back. That ends once the archives have had the time that any request gets.
-    holds_back: Mutex<bool>,
+/// Counts a caller among those whose bills are not yet signed.
+struct Queued<'a>(&'a Wallet);
+
+impl<'a> Queued<'a> {
+    fn new(wallet: &'a Wallet) -> Self {
+        wallet.shared.state.lock().handle_queued();
+        Self(wallet)
+    }
 }
 
-impl Check {
-    pub fn new(is_wanted: bool) -> Self {
-        Self { unanswered_at: Mutex::new(is_wanted.then(Instant::now)), holds_back: Mutex::new(is_wanted) }
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.0.shared.state.lock().handle_dequeued();
+        self.0.shared.changed.notify_one();
     }
 }
 
 impl Wallet {
-    /// Takes on every payment of this key that the archives know, and sees each to its end.
-    /// The wallet signs no new payment until all of them have answered.
+    /// For a wallet that may be an old copy. It takes on every payment of this key that the archives know, has the
+    /// validators prove that there is no other, and waits for the bank to give back what it cancelled for that.
     pub async fn restore(&self) -> Result<(), Error> {
         if self.shared.inquirer.archives().is_empty() {
             return Err(Error::NoArchive);
         }
         self.shared.state.lock().handle_restored();
-        let outcome = self.catch_up().await;
-        self.save().await.and(outcome)
+        self.save().await?;
+        self.reclaim().await
     }
 
-    /// Fails unless every archive lists the payments that the wallet may lack.
-    pub(super) async fn catch_up(&self) -> Result<(), Error> {
-        self.ask_archives(PATIENCE).await.1
+    /// Sees that every earlier payment has its votes, cancels what dead or lost ones left behind, and waits for the bank to
+    /// give that back. The next bill would do the same.
+    pub async fn reclaim(&self) -> Result<(), Error> {
+        patiently(|| self.ask_bank(), |error| error.retry() != Retry::No).await?;
+        self.catch_up(|_| false).await?;
+        self.ask_bank().await?;
+        let is_back = |state: &mut WalletState, now| match state.balance(now).returning.0 {
+            0 => Ok(()),
+            _ => Err(Declined::Waiting(Wait::Release)),
+        };
+        self.when_ready(is_back).await?;
+        self.save().await
+    }
+
+    /// Asks the bank for the allowance and the archives for unknown payments, catches up if it has to, and returns the balance.
+    pub async fn refresh(&self) -> Result<Balance, Error> {
+        self.ask_bank().await?;
+        self.look_for_news().await;
+        if !self.shared.state.lock().is_complete() || self.balance().unclaimed.0 > 0 {
+            self.reclaim().await?;
+        }
+        self.save().await.map(|()| self.balance())
     }
 
     pub(super) async fn begin_bill(
@@ -54,96 +72,146 @@ impl Wallet {
         reference: Reference,
         decide: impl Fn(&mut WalletState, Timestamp) -> Result<PaymentId, Declined>,
     ) -> Result<PaymentId, Error> {
-        let is_new = || self.shared.state.lock().payment_for(payee, reference).is_none();
-        let is_new_bill = || !reference.as_bytes().is_empty() && is_new();
-        if is_new_bill() {
-            self.check().await;
-        }
         // A new payment that no validator will stamp would hold its money until it was cancelled.
-        if is_new() {
+        if self.shared.state.lock().payment_for(payee, reference).is_none() {
             self.shared.inquirer.clears(self.account().bank, payee.bank).await.map_err(Error::BankRefused)?;
         }
-        self.sign(is_new_bill(), decide).await
+        self.sign(decide).await
     }
 
-    /// Saves what `decide` signs. If that lacks money or history, it asks for them until patience runs out.
+    /// Saves what `decide` signs, once it is that bill's turn.
     pub(super) async fn sign(
         &self,
-        is_new_bill: bool,
         decide: impl Fn(&mut WalletState, Timestamp) -> Result<PaymentId, Declined>,
     ) -> Result<PaymentId, Error> {
-        let deadline = Instant::now() + PATIENCE;
-        let (mut asking, mut asked_for, mut answer) = (None, None, Ok(()));
-        let id = loop {
-            let turn = if is_new_bill { Some(self.wait_for_turn().await?) } else { None };
+        let queued = Queued::new(self);
+        let signed = self.when_ready(decide).await;
+        drop(queued);
+        self.save().await.and(signed)
+    }
+
+    /// Works until every point below the next bill is taken, or the wallet has learned what `is_enough`.
+    pub(super) async fn catch_up(&self, is_enough: impl Fn(&WalletState) -> bool) -> Result<(), Error> {
+        self.when_ready(|state, now| match state.wait(now) {
+            Some(wait) if !is_enough(state) => Err(Declined::Waiting(wait)),
+            _ => Ok(()),
+        })
+        .await
+    }
+
+    /// Takes on what the archives that answer promptly know and the wallet does not. No signing depends on it.
+    pub(super) async fn look_for_news(&self) {
+        if self.shared.state.lock().is_complete() {
+            let _a_wallet_needs_no_archive = self.ask_archives(PROMISED).await;
+        }
+    }
+
+    /// Asks `decide` until it no longer lacks its turn or money, and meanwhile works for what it lacks.
+    async fn when_ready<T>(
+        &self,
+        decide: impl Fn(&mut WalletState, Timestamp) -> Result<T, Declined>,
+    ) -> Result<T, Error> {
+        let started = Instant::now();
+        let (deadline, servers_deadline) = (started + self.patience, started + PATIENCE);
+        let (mut asking, mut has_asked_bank, mut failure) = (None, false, None::<Error>);
+        let mut listing = PROMISED;
+        loop {
+            let mut saved = self.saved.clone();
+            saved.mark_unchanged();
             let decision = decide(&mut self.shared.state.lock(), SystemClock.now());
-            drop(turn);
             let lack = match decision {
-                Err(lack @ (Declined::Insufficient { .. } | Declined::NeedsRestore)) => lack,
-                signed => break signed?,
+                Err(lack @ (Declined::Insufficient { .. } | Declined::Waiting(_))) => lack,
+                decided => return Ok(decided?),
             };
+            let now = Instant::now();
+            if let Some(error) =
+                failure.take_if(|error| now >= servers_deadline || error.retry() == Retry::No)
+            {
+                return Err(error);
+            }
+            let wait = match lack {
+                Declined::Waiting(wait) => Some(wait),
+                _ => None,
+            };
+            let is_late =
+                if wait.is_some() { now >= deadline } else { has_asked_bank && now >= servers_deadline };
+            if is_late {
+                return Err(failure.unwrap_or(lack.into()));
+            }
+            // Whoever was asking meanwhile may have got what this lacks.
             if asking.is_none() {
-                // Whoever was asking meanwhile may have got what this lacks.
-                asking = Some(self.asking.lock().await);
+                if has_asked_bank && matches!(wait, None | Some(Wait::Release)) {
+                    sleep(POLL).await;
+                }
+                asking = match wait {
+                    Some(_) => timeout_at(deadline, self.asking.lock()).await.ok(),
+                    None => Some(self.asking.lock().await),
+                };
                 continue;
             }
-            let is_late = Instant::now() >= deadline;
-            match answer {
-                Err(error) if is_late || Error::retry(&error) == Retry::No => return Err(error),
-                Ok(()) if is_late && asked_for == Some(discriminant(&lack)) => return Err(lack.into()),
-                _ if asked_for.is_some() => tokio::time::sleep(POLL).await,
-                _ => {}
+            if failure.is_some() {
+                sleep(POLL).await;
             }
-            asked_for = Some(discriminant(&lack));
-            answer = match lack {
-                Declined::NeedsRestore => self.catch_up().await,
-                _ => self.refresh().await.map(drop),
-            };
-        };
-        drop(asking);
-        self.save().await.map(|()| id)
-    }
-
-    /// Takes on any bills that this key has paid and the wallet does not know. It leaves a quarter of the promised time to pay in.
-    async fn check(&self) {
-        let wanted = Instant::now();
-        let mut unanswered_at = self.check.unanswered_at.lock().await;
-        if unanswered_at.is_some_and(|at| at <= wanted) && !self.shared.state.lock().is_checked() {
-            let (answered, _) = self.ask_archives(PROMISED * 3 / 4).await;
-            *unanswered_at = (answered == 0).then(Instant::now);
+            failure = match wait {
+                None | Some(Wait::Release) => {
+                    let asked = self.ask_bank().await;
+                    // A smaller bill need not wait for this one's money.
+                    (asking, has_asked_bank) = (None, true);
+                    asked
+                }
+                // An archive that is frozen costs a second. If the others' lists turn out short, it is given longer.
+                Some(Wait::History) => self.ask_archives(std::mem::replace(&mut listing, PATIENCE)).await,
+                Some(Wait::Sweep) => {
+                    self.shared.state.lock().sweep(SystemClock.now())?;
+                    self.save().await
+                }
+                Some(Wait::Payment(id)) => {
+                    self.resume(id);
+                    let changed = timeout_at(deadline, saved.changed()).await;
+                    changed.unwrap_or(Ok(())).map_err(|_| Error::Stopped)
+                }
+                Some(Wait::Proofs(range)) => {
+                    let listed = self.ask_archives(PATIENCE).await;
+                    let dead = self.shared.state.lock().dead_in(range);
+                    for id in dead {
+                        for votes in self.shared.inquirer.endorsements(id).await {
+                            self.shared.state.lock().handle_votes(SystemClock.now(), &votes);
+                        }
+                    }
+                    self.shared.changed.notify_one();
+                    let _either_way =
+                        timeout_at(deadline.min(Instant::now() + PROMISED), saved.changed()).await;
+                    listed
+                }
+            }
+            .err();
         }
     }
 
-    /// Waits until [`WalletState::must_not_pass`] has ended, or the archives have had their full time. It fails if none of
-    /// them answers, and validators say that that payment's range is taken. Sign before letting go.
-    async fn wait_for_turn(&self) -> Result<MutexGuard<'_, bool>, Error> {
-        let mut holds_back = self.check.holds_back.lock().await;
-        let ahead = || self.shared.state.lock().must_not_pass();
-        let hear_from_one = || async {
-            match self.ask_archives(PATIENCE).await {
-                (0, Err(error @ Error::Archive(_))) => Err(error),
-                _ => Ok(()),
-            }
-        };
-        while *holds_back && let Some(id) = ahead() {
-            tokio::select! {
-                fate = self.fate(id) => drop(fate?),
-                heard = patiently(hear_from_one, |_| !self.courier.overlaps(id)) => match heard {
-                    Err(error) if self.courier.overlaps(id) => return Err(error),
-                    _ => *holds_back = false,
-                },
-            }
+    /// Has the driver take up the payment `id`, and the first time every other open one, since they are all in the way.
+    fn resume(&self, id: PaymentId) {
+        let state = self.shared.state.lock();
+        let mut resumed = self.shared.resumed.lock();
+        if !self.has_resumed.swap(true, std::sync::atomic::Ordering::Relaxed) {
+            resumed.extend(state.open());
         }
-        Ok(holds_back)
+        resumed.push(id);
+        self.shared.changed.notify_one();
     }
 
-    /// Also says how many archives answered.
-    async fn ask_archives(&self, patience: Duration) -> (usize, Result<(), Error>) {
+    async fn ask_bank(&self) -> Result<(), Error> {
+        let (allowance, released) = self.shared.inquirer.ask_bank(&self.account(), "").await?;
+        let mut state = self.shared.state.lock();
+        state.handle_allowance(allowance);
+        state.handle_released_by_bank(released);
+        Ok(())
+    }
+
+    async fn ask_archives(&self, patience: Duration) -> Result<(), Error> {
         let from = self.shared.state.lock().known_up_to();
-        let search = Search::Above(self.account(), from);
-        let (history, outcome) = self.shared.inquirer.history(search, Timestamp::ZERO, patience).await;
-        let answered = history.answered;
-        self.shared.state.lock().handle_history(from, history);
-        (answered, outcome)
+        let (payments, outcome) = self.shared.inquirer.outgoing(self.account(), from, patience).await;
+        self.shared.state.lock().handle_history(payments, outcome.is_ok());
+        self.shared.changed.notify_one();
+        outcome
     }
 }

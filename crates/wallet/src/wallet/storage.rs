@@ -47,7 +47,7 @@ pub(super) fn replay(log: &LogReader, network: &Network, state: &mut WalletState
         let entry = wire::decode(&log.head(number)?).map_err(|_| StoreError::Corrupt { number })?;
         let allowance = match &entry {
             Entry::Allowed(allowance) => Some(*allowance),
-            Entry::Added(payment) => Some(payment.terms.allowance),
+            Entry::Added(payment) | Entry::Adopted(payment) => Some(payment.terms.allowance),
             _ => None,
         };
         // Ids depend on the network, so this must be settled before the first payment is taken.

@@ -3,13 +3,14 @@
 use std::process::Command;
 
 use parking_lot::Mutex;
-use tallyline_protocol::{Offset, PaymentId, Timestamp};
+use tallyline_protocol::{DeathProof, Offset, PaymentId, Timestamp};
 use tallyline_service::api::archive::{History, HistoryQuery, Lookup, PaymentStatus, State};
 use tallyline_store::drill::SmallDisk;
+use tallyline_wallet::{Declined, Wait};
 
 use super::*;
 
-/// A gateway that confirms everything, and an archive that lists what it has confirmed unless it is down.
+/// A gateway that confirms whatever has no rival, and an archive that lists what it has confirmed unless it is down.
 struct World {
     sample: Sample,
     network: Arc<Network>,
@@ -59,10 +60,20 @@ impl World {
         };
         let (own, listed, is_up) = (sample.clone(), paid.clone(), archive_is_up.clone());
         let lookup = async move |axum::Json(lookup): axum::Json<Lookup>| {
-            let payment = wire::decode(&lookup.payment.0).unwrap();
-            let proof = Some(Base64(ProofFile::Receipt(receipt(&own, payment, QUORUM)).encode(&own.network)));
-            let found = (*is_up.lock() && listed.lock().contains(&payment)).then(|| status(&own, &payment));
-            let found = found.map(|status| axum::Json(PaymentStatus { proof, ..status }));
+            let payment: Payment = wire::decode(&lookup.payment.0).unwrap();
+            let proof = match listed.lock().iter().find(|paid| paid.terms.overlaps(&payment.terms)) {
+                Some(&paid) if paid == payment => Some(ProofFile::Receipt(receipt(&own, paid, QUORUM))),
+                Some(&rival) => {
+                    Some(ProofFile::Death(DeathProof::new(payment, vec![receipt(&own, rival, QUORUM).0])))
+                }
+                None => None,
+            };
+            let found = proof.filter(|_| *is_up.lock()).map(|proof| {
+                axum::Json(PaymentStatus {
+                    proof: Some(Base64(proof.encode(&own.network))),
+                    ..status(&own, &payment)
+                })
+            });
             found.ok_or(Problem::unavailable("catching_up", "later"))
         };
         let routes = Router::new()
@@ -86,15 +97,23 @@ impl World {
     }
 
     async fn open(&self, folder: &Path) -> Result<Wallet, Error> {
+        self.open_with(folder, PATIENCE).await
+    }
+
+    async fn open_with(&self, folder: &Path, patience: Duration) -> Result<Wallet, Error> {
         let (sample, paid) = (self.sample.clone(), self.paid.clone());
         let route = gateway(move |payment| {
             let mut paid = paid.lock();
-            if !paid.contains(&payment) {
-                paid.push(payment);
+            match paid.iter().find(|paid| paid.terms.overlaps(&payment.terms)) {
+                None => paid.push(payment),
+                Some(&same) if same == payment => {}
+                Some(_) => {
+                    return FromGateway::Failed(vec![(payment.id(&sample.network), Failure::Overlaps)]);
+                }
             }
             receipts(&sample, payment, QUORUM)
         });
-        let options = WalletOptions { routes: vec![route.await], ..WalletOptions::default() };
+        let options = WalletOptions { routes: vec![route.await], patience, ..WalletOptions::default() };
         Wallet::open(folder, self.network.clone(), options).await
     }
 
@@ -132,14 +151,15 @@ async fn a_copy_of_a_wallet_signs_nothing_until_it_has_heard_from_an_archive() {
 /// As after a snapshot of the whole disk, its files are the very ones that it wrote.
 #[tokio::test]
 async fn a_wallet_that_has_gone_back_in_time_does_not_pay_a_bill_again() {
-    let (world, folder) = (World::new().await, tempfile::tempdir().unwrap());
-    world.create(folder.path());
-    // The payment before it was never sent, so the next range is free and no rival would give the game away.
-    let terms = Terms { reference: Reference::new(b"rent").unwrap(), ..world.sample.terms(0, 1, 5, 5) };
-    world.paid.lock().push(terms.sign(&world.network, &world.sample.wallet(0)));
-    let wallet = world.open(folder.path()).await.unwrap();
-    assert_eq!(world.pay(&wallet, "rent").await.unwrap(), terms.id(&world.network));
-    assert_eq!((world.paid.lock().len(), wallet.balance().unclaimed), (1, Amount(5)));
+    for delay_ms in [0, 1500] {
+        let (world, folder) = (World::new().await, tempfile::tempdir().unwrap());
+        world.create(folder.path());
+        world.paid_since("tea", 0, 0);
+        let rent = world.paid_since("rent", 5, 0);
+        *world.archive_delay.lock() = Duration::from_millis(delay_ms);
+        assert_eq!(world.open_and_pay(folder.path(), "rent").await.unwrap(), rent);
+        assert_eq!(world.paid.lock().iter().filter(|paid| !paid.terms.is_self_payment()).count(), 2);
+    }
 }
 
 #[tokio::test]
@@ -155,63 +175,92 @@ async fn a_restored_wallet_remembers_a_bill_however_many_payments_and_floors_cam
     for folder in [&snapshot, &copied, &only_the_key, &snapshot] {
         let wallet = world.open(folder).await.unwrap();
         assert_eq!(world.pay(&wallet, "rent").await.unwrap(), rent);
-        assert!(wallet.balance().in_flight <= Amount(5), "what is below the floor is not sent again");
     }
     assert_eq!(world.paid.lock().len(), 1200);
+    let wallet = world.open(&only_the_key).await.unwrap();
+    for outgoing in wallet.payments().iter().step_by(100) {
+        wallet.receipt_within(outgoing.id, PATIENCE).await.unwrap();
+    }
 }
 
+/// The second bill's range would be free.
 #[tokio::test]
-async fn a_wallet_that_has_gone_back_in_time_waits_for_a_slow_archive() {
+async fn no_bill_passes_the_first_payment_of_a_wallet_that_has_gone_back_in_time() {
     let (world, folder) = (World::new().await, tempfile::tempdir().unwrap());
     world.create(folder.path());
-    let rent = world.paid_since("rent", 5, 0);
-    *world.archive_delay.lock() = Duration::from_millis(600);
+    let rent = world.paid_since("rent", 0, 0);
+    *world.archive_is_up.lock() = false;
+    let mut wallet = world.open_with(folder.path(), Duration::from_millis(200)).await.unwrap();
+    let tea =
+        wallet.begin(world.sample.account(1), Amount(5), Reference::new(b"tea").unwrap()).await.unwrap();
+    for _ in 0..2 {
+        let refusal = world.pay(&wallet, "rent").await.unwrap_err();
+        assert!(
+            matches!(refusal, Error::Declined(Declined::Waiting(Wait::Payment(id))) if id == tea),
+            "{refusal}"
+        );
+        assert_eq!(wallet.payments().len(), 1);
+        drop(wallet);
+        wallet = world.open_with(folder.path(), Duration::from_millis(200)).await.unwrap();
+    }
+    drop(wallet);
+    *world.archive_is_up.lock() = true;
     assert_eq!(world.open_and_pay(folder.path(), "rent").await.unwrap(), rent);
 }
 
-/// The archive is too slow for the first question, and the second bill's range would be free.
 #[tokio::test]
-async fn no_bill_passes_the_first_payment_of_a_wallet_that_has_gone_back_in_time() {
-    for reopens in [false, true] {
-        let (world, folder) = (World::new().await, tempfile::tempdir().unwrap());
-        world.create(folder.path());
-        let rent = world.paid_since("rent", 0, 0);
-        *world.archive_delay.lock() = Duration::from_millis(1500);
-        let open = async || {
-            let sample = world.sample.clone();
-            let votes = |payment: Payment| if payment.terms.offset == Offset(0) { 1 } else { QUORUM };
-            let route = gateway(move |payment| receipts(&sample, payment, votes(payment))).await;
-            let options = WalletOptions { routes: vec![route], ..WalletOptions::default() };
-            Wallet::open(folder.path(), world.network.clone(), options).await.unwrap()
-        };
-        let mut wallet = open().await;
-        wallet.begin(world.sample.account(1), Amount(5), Reference::new(b"tea").unwrap()).await.unwrap();
-        if reopens {
-            drop(wallet);
-            wallet = open().await;
-        }
-        assert_eq!(world.pay(&wallet, "rent").await.unwrap(), rent);
+async fn a_wallet_needs_no_archive_to_pay_many_bills_at_once_or_after_it_is_opened_again() {
+    let (world, folder) = (World::new().await, tempfile::tempdir().unwrap());
+    world.create(folder.path());
+    *world.archive_is_up.lock() = false;
+    for round in 0..2 {
+        let wallet = world.open(folder.path()).await.unwrap();
+        let bills: Vec<_> = (0..20).map(|number| format!("bill-{round}-{number}")).collect();
+        futures_util::future::try_join_all(bills.iter().map(|bill| world.pay(&wallet, bill))).await.unwrap();
     }
+    assert_eq!(world.paid.lock().len(), 40, "it has cancelled nothing");
 }
 
 #[tokio::test]
-async fn a_wallet_pays_on_with_no_archive_and_finds_the_bills_under_those_payments_later() {
-    for reopens in [false, true] {
-        let (world, folder) = (World::new().await, tempfile::tempdir().unwrap());
-        world.create(folder.path());
-        let rent = world.paid_since("rent", 5, 0);
-        *world.archive_is_up.lock() = false;
-        let mut wallet = world.open(folder.path()).await.unwrap();
-        for number in 0..20 {
-            world.pay(&wallet, &format!("bill-{number}")).await.unwrap();
+async fn a_payment_that_is_called_off_is_shown_to_no_archive() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let (asked, mut questions) = tokio::sync::mpsc::unbounded_channel();
+    let note = async move |uri: axum::http::Uri, body: String| _ = asked.send(format!("{uri} {body}"));
+    let mut file = with_bank(&sample, 0).await;
+    let open = async |file: &NetworkFile| {
+        let routes = vec![voting_gateway(sample.clone(), 1).await];
+        let options = WalletOptions { routes, resume: false, ..WalletOptions::default() };
+        Wallet::open(&folder, Arc::new(Network::new(file.clone()).unwrap()), options).await.unwrap()
+    };
+    Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
+    let id = open(&file).await.begin(sample.account(1), Amount(5), Reference::EMPTY).await.unwrap();
+    file.archives.push(archive_at(serve_routes(Router::new().fallback(note)).await));
+    let wallet = open(&file).await;
+    wallet.cancel(id).await.unwrap();
+    wallet.fate_within(id, Duration::from_millis(1)).await.unwrap_err();
+    let shown = serde_json::to_string(&Base64(wire::encode(&wallet.payment(id).unwrap().payment))).unwrap();
+    loop {
+        let question = timeout(PATIENCE, questions.recv()).await.unwrap().unwrap();
+        assert!(!question.contains(&shown));
+        if question.contains(&id.to_string()) {
+            break;
         }
-        *world.archive_is_up.lock() = true;
-        if reopens {
-            drop(wallet);
-            wallet = world.open(folder.path()).await.unwrap();
-        }
-        assert_eq!(world.pay(&wallet, "rent").await.unwrap(), rent);
     }
+}
+
+/// The gateway answers the first payment, and then only once it has twenty more.
+#[tokio::test]
+async fn a_wallet_has_many_payments_in_flight() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let (own, mut seen) = (sample.clone(), std::collections::BTreeSet::new());
+    let route = gateway(move |payment| {
+        seen.insert(payment.terms.offset);
+        let is_answered = payment.terms.offset.0 <= 1 || seen.len() == 22;
+        if is_answered { receipts(&own, payment, QUORUM) } else { FromGateway::Alive }
+    });
+    let wallet = wallet(&sample, folder.path(), 0, route.await).await;
+    let paying = (0..22).map(|_| wallet.pay(sample.account(1), Amount(1), Reference::EMPTY));
+    timeout(PATIENCE, futures_util::future::try_join_all(paying)).await.unwrap().unwrap();
 }
 
 #[tokio::test]

@@ -11,6 +11,13 @@ export function fetchAllowance(network: Network, account: Account, signal?: Abor
   return ask(network, account, "", { signal });
 }
 
+/** The allowance, and the total that the bank says it has released, which nothing proves. */
+export function fetchTotals(network: Network, account: Account, signal?: AbortSignal): Promise<Totals> {
+  return askTotals(network, account, "", { signal });
+}
+
+type Totals = { allowance: Allowance; released: bigint };
+
 /** The allowance of a payment's payee, if that includes the payment. It throws `not_credited` until it does. */
 export function fetchCredit(
   network: Network,
@@ -44,9 +51,18 @@ export class BankOperator {
 }
 
 async function ask(network: Network, account: Account, path: string, request: Request): Promise<Allowance> {
+  return (await askTotals(network, account, path, request)).allowance;
+}
+
+async function askTotals(
+  network: Network,
+  account: Account,
+  path: string,
+  request: Request,
+): Promise<Totals> {
   const { http, name } = network.bank(parseAccount(account).bank);
   ensure(http, "no_bank_api", `the network file gives no address for ${name}`);
-  const answer = await call<{ limit: string; signature: string }>(
+  const answer = await call<{ limit: string; signature: string; released: string }>(
     http,
     `/v1/accounts/${account}${path}`,
     request,
@@ -55,5 +71,5 @@ async function ask(network: Network, account: Account, path: string, request: Re
   ensure(shaped, "malformed", "the bank's answer is not an allowance");
   const allowance = { limit: BigInt(answer.limit), signature: answer.signature };
   verifyAllowance(network, account, allowance);
-  return allowance;
+  return { allowance, released: /^[0-9]{1,39}$/.test(answer.released) ? BigInt(answer.released) : 0n };
 }

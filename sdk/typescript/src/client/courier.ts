@@ -7,9 +7,11 @@ import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { encode } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { Payment, verifyPayment } from "../protocol/payment.js";
+import { isCancel, Payment, verifyPayment } from "../protocol/payment.js";
 import { type Fate, verifyFate } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
+import { type Endorsement, votersIn } from "../protocol/receipt.js";
+import { fetchVotes } from "./history.js";
 import { call, fromBase64, post } from "./http.js";
 import { type Attempt, attemptAt, backlogGateway, FIRST_DEADLINE_MS, patienceMs, pauseMs } from "./retry.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
@@ -25,10 +27,12 @@ export interface CourierOptions {
 
 export interface DeliveryOptions {
   signal?: AbortSignal;
-  /** While this is true the payment is not sent, and only archives are asked. */
+  /** While this is true the payment is shown to nobody, since whoever sees it can send it. Archives are asked by its id. */
   withheld?: () => boolean;
-  /** Told when a gateway says that the payment's range is taken. */
-  onOverlap?: () => void;
+  /** It has probably ended long ago, so the archives are asked before it is sent. */
+  isOld?: boolean;
+  /** Told of verified votes for the payment while it has no proof, if they are enough to matter. */
+  onVotes?: (votes: Endorsement) => void;
   /** Sends again the payments in the holes that validators complain of. */
   fill?: (holes: Range[]) => Promise<unknown>;
 }
@@ -38,8 +42,11 @@ interface Delivery extends DeliveryOptions {
   id: string;
   /** The payment, encoded. */
   body: Uint8Array;
+  isCancel: boolean;
   signal: AbortSignal;
 }
+
+type Status = { state: string; votes?: number; proof?: string };
 
 export class Courier {
   readonly archives: readonly string[];
@@ -63,7 +70,13 @@ export class Courier {
   async deliver(payment: Payment, options: DeliveryOptions = {}): Promise<Fate> {
     const id = verifyPayment(this.network, payment);
     const scope = new Scope(options.signal);
-    const delivery = { ...options, id, body: encode(Payment, payment), signal: scope.signal };
+    const delivery = {
+      ...options,
+      id,
+      body: encode(Payment, payment),
+      isCancel: isCancel(payment.terms),
+      signal: scope.signal,
+    };
     const contested = new Set<string>();
     const attempts = [
       this.#send(delivery),
@@ -118,21 +131,17 @@ export class Courier {
           schedule(pauseMs(attempt, age(), askedMs));
         }
       };
-      if (!delivery.signal.aborted) send();
+      if (delivery.isOld) schedule(FIRST_DEADLINE_MS);
+      else if (!delivery.signal.aborted) send();
     });
   }
 
-  async #submit(
-    { body, signal, fill, onOverlap }: Delivery,
-    gateway: string,
-    attempt: Attempt,
-  ): Promise<Uint8Array> {
+  async #submit({ body, signal, fill }: Delivery, gateway: string, attempt: Attempt): Promise<Uint8Array> {
     try {
       return await post(gateway, `/v1/payments?attempt=${attempt}`, body, signal);
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;
       if (error.members.code === "dead") return fromBase64(error.members.proof);
-      if (error.code === "overlaps") onOverlap?.();
       if (error.code === "too_many_holes") {
         const holes = error.members.holes as { start: string; end: string }[];
         await fill?.(holes.map(({ start, end }) => ({ start: BigInt(start), end: BigInt(end) })));
@@ -142,16 +151,20 @@ export class Courier {
   }
 
   async #inquire(delivery: Delivery, archive: string, contested: Set<string>): Promise<Fate> {
-    const { id, body, signal } = delivery;
-    await pause(FIRST_DEADLINE_MS, signal);
+    const { id, signal, onVotes } = delivery;
+    if (!delivery.isOld) await pause(FIRST_DEADLINE_MS, signal);
+    // Fewer than a fatal number take nothing, unless they are a cancel's, which add up with others.
+    let wanted = delivery.isCancel ? 1 : this.network.quorum.fatal;
     for (let attempts = 0; ; attempts++) {
       signal.throwIfAborted();
       try {
-        const answer = await call<{ state: string; proof?: string }>(archive, "/v1/payments/lookup", {
-          body: { payment: base64.encode(body) },
-          signal,
-        });
+        const answer = await this.#lookUp(delivery, archive);
         if (answer.proof) return verifyFate(this.network, id, fromBase64(answer.proof));
+        if (onVotes && (answer.state === "catching_up" || (answer.votes ?? 0) >= wanted)) {
+          const votes = await fetchVotes(this.network, archive, id, signal);
+          wanted = Math.max(wanted, votersIn(votes).length + 1);
+          onVotes(votes);
+        }
         if (answer.state === "contested") contested.add(archive);
         else contested.delete(archive);
       } catch (error) {
@@ -163,6 +176,23 @@ export class Courier {
       }
       await pause(backoffMs(attempts), signal);
     }
+  }
+
+  async #lookUp({ id, body, signal, withheld }: Delivery, archive: string): Promise<Status> {
+    const asked = withheld?.()
+      ? call<Status>(archive, `/v1/payments/${id}`, { signal })
+      : call<Status>(archive, "/v1/payments/lookup", { body: { payment: base64.encode(body) }, signal });
+    const status = await asked.catch((error): Status => {
+      // It cannot say where the payment stands, but the votes that it has are good.
+      if (error.code === "catching_up") return { state: error.code };
+      throw error;
+    });
+    if (status.proof || (status.state !== "confirmed" && status.state !== "dead")) return status;
+    const kind = status.state === "dead" ? "death" : "receipt";
+    return {
+      ...status,
+      ...(await call<{ proof: string }>(archive, `/v1/payments/${id}/${kind}`, { signal })),
+    };
   }
 
   #setback({ signal }: Delivery, server: string, error: unknown): void {

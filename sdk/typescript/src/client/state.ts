@@ -1,7 +1,14 @@
 // A wallet's decisions (protocol §9): which range to claim, and what to cancel. No I/O, and time is an argument.
 //
-// The next payment starts above every range that the wallet has ever held, so only a cancel can compete with
-// another of its payments, and only when asked to.
+// A wallet cannot tell that its journal is an old copy, and neither a clock nor an archive's silence can tell it.
+// Validators' votes can. It signs a bill only when every point below that is taken (see line.ts). So of two confirmed
+// payments, whoever signed the higher knew the lower, and they are not for one bill.
+//
+// That alone would allow one payment at a time. A payment's *reach* is a point above it that anyone can work out from its
+// terms. The process that signed it and holds its receipt may sign many more at once, up to that point. Every other copy
+// must know that payment before it can pay above it. It either adopts the payment, or finds in its own journal that it
+// was busy, and in both cases it skips to the reach. It then cancels what it has skipped, a *sweep*, and so kills or
+// meets whatever was signed there.
 
 import { hex } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
@@ -21,16 +28,56 @@ import {
   type Terms,
   verifyPayment,
 } from "../protocol/payment.js";
-import { greatest, least, type Range, uncovered } from "../protocol/range.js";
+import { greatest, least, overlap, type Range, uncovered } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";
+import { covers, cutAtEdges, Line } from "./line.js";
 
 const FLOOR_AGE_MS = 3_600_000;
+/** Validators refuse a payment that is issued further ahead of their clocks. */
+const MAX_ISSUED_AHEAD_MS = 30_000;
+/** A sweep uses up the points that it covers. This bound lets a line last for millions of sweeps. */
+const MAX_REACH = 1n << 40n;
+
+/** What must happen before a wallet signs another bill. */
+export type Wait =
+  { for: "history" | "sweep" | "release" } | { for: "payment"; id: Hex } | { for: "proofs"; range: Range };
+
+/** The bill's turn has not come, and it has not been signed. */
+export class NotSigned extends TallylineError {
+  constructor(readonly wait: Wait) {
+    super("not_signed", `the wallet waits for ${describe(wait)}; no new bill was signed`, true);
+  }
+}
+
+function describe(wait: Wait): string {
+  switch (wait.for) {
+    case "history":
+      return "an archive to list what its key has paid, since it may be an old copy";
+    case "payment":
+      return `the validators' votes on its payment ${wait.id}, which \`fate\` sends and \`cancel\` calls off`;
+    case "sweep":
+      return "the cancel of what it skipped, or what dead payments left behind";
+    case "proofs":
+      return `an archive with the whole history to show what became of its line from ${wait.range.start} to ${wait.range.end}`;
+    case "release":
+      return "its bank to give back money that it has cancelled";
+  }
+}
+
+export const reachOf = (terms: Terms) => least(terms.allowance.limit, rangeOf(terms).end + MAX_REACH);
+
+/** A cancel that validators refuse for its date holds no range: a fresh one may race it, since their votes add up. */
+const isPostdatedCancel = ({ payment: { terms } }: OutgoingPayment, nowMs: number) =>
+  isCancel(terms) && terms.issuedAt > BigInt(nowMs + MAX_ISSUED_AHEAD_MS) * 1000n;
+
+const claimOf = ({ payment }: OutgoingPayment) => rangeOf(payment.terms);
 
 /** A payment that this key has signed. */
 export interface OutgoingPayment {
   readonly id: Hex;
   readonly payment: Payment;
-  state: "pending" | "confirmed" | "dead";
+  /** A cancel is `released` if it has no receipt, but the bank gives its amount back all the same. */
+  state: "pending" | "confirmed" | "dead" | "released";
   settledAtMs?: number;
 }
 
@@ -61,14 +108,33 @@ const bytesOf = (reference: string | Uint8Array) =>
 
 export class WalletState {
   readonly #outgoing = new Map<Hex, OutgoingPayment>();
+  readonly #pending = new Set<OutgoingPayment>();
+  readonly line: Line;
   #next = 0n;
+  /** Where the highest payment ends. */
+  #end = 0n;
+  /** The highest floor that any payment names. Validators may refuse a cancel below it. */
+  #highestFloor = 0n;
+  /** There has been a sign that the key has made payments which the wallet does not know, and it has not caught up since. */
+  isBehind = false;
+  /** Whether an archive has listed the key's payments since the wallet was opened, and since it last adopted one. */
+  isListed = false;
+  /** The point up to which the journal says that many payments may be signed at once. */
+  busy: bigint | undefined;
+  /** The payment that this process signed after saying so. Its receipt is the permission. */
+  leader: Hex | undefined;
+  /** How much the bank last said that it has released. It decides only whether to wait. */
+  releasedByBank: bigint | undefined;
   #allowance: Allowance = { limit: 0n, signature: "00".repeat(64) };
 
   constructor(
     private readonly network: Network,
     private readonly key: SecretKey,
     private readonly account: Account,
-  ) {}
+  ) {
+    const isVoid = (id: Hex) => this.get(id).state === "dead" || isCancel(this.get(id).payment.terms);
+    this.line = new Line(network.quorum.fatal, isVoid);
+  }
 
   get payments(): OutgoingPayment[] {
     return [...this.#outgoing.values()];
@@ -81,6 +147,31 @@ export class WalletState {
   /** Where the next payment starts. */
   get next(): bigint {
     return this.#next;
+  }
+
+  get pending(): OutgoingPayment[] {
+    return [...this.#pending];
+  }
+
+  /** The lowest points below the next bill that are not taken. */
+  get untaken(): Range | undefined {
+    return uncovered({ start: 0n, end: this.#next }, this.line.taken)[0];
+  }
+
+  /** Nothing can have been confirmed above a free point, so a cancel up to here shows that an archive's list was not short. */
+  get aboveAll(): bigint {
+    return least(this.#allowance.limit, this.#end + 1n);
+  }
+
+  /** What has been cancelled, and by the bank's last word is not yet back in the limit. */
+  get returning(): bigint {
+    const released = this.line.released.reduce((sum, { start, end }) => sum + end - start, 0n);
+    return greatest(0n, released - (this.releasedByBank ?? released));
+  }
+
+  /** The cancels that need no receipt any more. */
+  get released(): OutgoingPayment[] {
+    return this.pending.filter((it) => isCancel(it.payment.terms) && covers(this.line.released, claimOf(it)));
   }
 
   has(id: Hex): boolean {
@@ -98,20 +189,73 @@ export class WalletState {
     if (allowance.limit > this.#allowance.limit) this.#allowance = allowance;
   }
 
-  /** Takes a valid payment, and returns its id. */
-  hold(payment: Payment): Hex {
+  /** Takes a valid payment, and returns its id. It is adopted if another copy of the wallet signed it. */
+  hold(payment: Payment, isAdopted = false): Hex {
     const { terms } = payment;
     const ours = terms.payer === this.account && terms.network === this.network.tag;
     ensure(ours, "wrong_account", "the payment is from another account or network");
     const id = paymentId(this.network, terms);
-    if (!this.has(id)) this.#outgoing.set(id, { id, payment, state: "pending" });
-    this.#next = greatest(this.#next, rangeOf(terms).end);
+    if (this.has(id)) return id;
+    this.#outgoing.set(id, { id, payment, state: "pending" });
+    this.#pending.add(this.get(id));
+    this.#end = greatest(this.#end, rangeOf(terms).end);
+    this.#highestFloor = greatest(this.#highestFloor, terms.floor);
     this.allow(terms.allowance);
+    this.skip(isAdopted && !isCancel(terms) ? reachOf(terms) : this.#end);
+    if (isAdopted) this.fallBehind();
     return id;
   }
 
-  settle(id: Hex, state: "confirmed" | "dead", settledAtMs: number): void {
-    Object.assign(this.get(id), { state, settledAtMs });
+  /** No bill is to be signed below this point. */
+  skip(point: bigint): void {
+    this.#next = greatest(this.#next, point);
+  }
+
+  fallBehind(): void {
+    [this.isBehind, this.isListed, this.leader] = [true, false, undefined];
+  }
+
+  settle(id: Hex, state: "confirmed" | "dead" | "released", settledAtMs: number): void {
+    const outgoing = Object.assign(this.get(id), { state, settledAtMs });
+    this.#pending.delete(outgoing);
+    if (state === "confirmed") this.line.close(claimOf(outgoing), isCancel(outgoing.payment.terms));
+    this.line.recount(claimOf(outgoing));
+  }
+
+  /** What stands between the wallet and knowing that every point below its next bill is taken. */
+  wait(nowMs: number): Wait | undefined {
+    if (this.isBehind && !this.isListed) return { for: "history" };
+    const hole = this.untaken;
+    if (!hole) return undefined;
+    const point = { start: hole.start, end: hole.start + 1n };
+    const holder = this.pending.find((it) => overlap(claimOf(it), point) && !isPostdatedCancel(it, nowMs));
+    if (holder) return { for: "payment", id: holder.id };
+    if (hole.start >= this.#highestFloor) return { for: "sweep" };
+    return { for: "proofs", range: { start: hole.start, end: least(hole.end, this.#highestFloor) } };
+  }
+
+  /** The points that are not taken, and that no payment is on its way to take. */
+  unclaimed(nowMs: number): Range[] {
+    const claims = this.pending.filter((it) => !isPostdatedCancel(it, nowMs)).map(claimOf);
+    return uncovered({ start: 0n, end: this.#next }, [...claims, ...this.line.taken]);
+  }
+
+  /**
+   * The cancels for what is unclaimed. Each is cut at the edges of the dead payments. So if known payments kill it, their
+   * votes take the whole of its range.
+   */
+  sweep(nowMs: number): Payment[] {
+    const claims = this.payments.map(claimOf);
+    return this.unclaimed(nowMs)
+      .flatMap((hole) => uncovered(hole, [{ start: 0n, end: this.#highestFloor }]))
+      .flatMap((hole) => cutAtEdges(hole, claims))
+      .map((piece) => this.#sign(nowMs, this.account, piece, new Uint8Array()));
+  }
+
+  /** Whether a bill that ends here may be signed beside others. */
+  isWithinReach(end: bigint): boolean {
+    const hasReceipt = this.leader !== undefined && this.get(this.leader).state === "confirmed";
+    return hasReceipt && end <= (this.busy ?? 0n);
   }
 
   /** The payment for a bill: the one that it already has unless that is dead, or else a new one to `hold`. */
@@ -125,6 +269,8 @@ export class WalletState {
   payBack(nowMs: number, id: Hex, original: Terms, { amount, number, unlessReturned }: Refund): Payment {
     ensure(original.payee === this.account, "wrong_payment", `payment ${id} was not to this account`);
     ensure(canBePaidBack(original), "not_refundable", `payment ${id} is itself a pay-back, or a cancel`);
+    // Until then, a refund that ended long ago may look unfinished.
+    if (this.isBehind) this.#ensureTurn(nowMs);
     const earlier = this.payBacks(id);
     const left = earlier.reduce((left, { payment }) => left - payment.terms.amount, original.amount);
     const numberOf = ({ payment }: OutgoingPayment) => payBackOf(payment.terms)?.number ?? AUTOMATIC;
@@ -141,6 +287,9 @@ export class WalletState {
       ensure(isAskedFor(same), "reference_taken", `payment ${same.id} has that number, but another amount`);
       return same.payment;
     }
+    // It is signed once, for all that is left. If an unfinished refund then died, the payer would stay short.
+    const unfinished = earlier.find(({ state }) => state === "pending");
+    if (number === AUTOMATIC && unfinished) throw new NotSigned({ for: "payment", id: unfinished.id });
     ensure(
       left > 0n && (amount ?? left) <= left,
       "too_much",
@@ -173,11 +322,14 @@ export class WalletState {
       return earlier.payment;
     }
     const isInTime = expiresAt === undefined || BigInt(nowMs) * 1000n < expiresAt;
+    if (!isInTime && this.isBehind) this.#ensureTurn(nowMs);
     ensure(isInTime, "expired", "the request has expired, and nothing was paid; ask for a new one");
     // A payment that no validator will stamp would hold its money until it was cancelled. A pay-back is owed anyway.
     const refusal = this.network.refusal(parseAccount(this.account).bank, parseAccount(payee).bank);
     if (refusal && !payBackOf({ reference: bytes })) throw refusal;
+    if (!this.isWithinReach(this.#next + amount)) this.#ensureTurn(nowMs);
     if (amount > this.spendable) {
+      if (amount <= this.spendable + this.returning) throw new NotSigned({ for: "release" });
       throw new TallylineError(
         "insufficient",
         `only ${this.network.format(this.spendable)} can be spent`,
@@ -187,35 +339,34 @@ export class WalletState {
     return this.#sign(nowMs, payee, { start: this.#next, end: this.#next + amount }, bytes);
   }
 
-  /** The cancels, old and new, for whatever of a payment's range is not spent. */
+  #ensureTurn(nowMs: number): void {
+    const wait = this.wait(nowMs);
+    if (wait) throw new NotSigned(wait);
+  }
+
+  /** The cancels, old and new, for whatever of a payment's range is neither spent nor released. */
   cancel(nowMs: number, id: Hex): Payment[] {
-    const { payment, state } = this.get(id);
+    const outgoing = this.get(id);
+    const rivals = this.pending.filter(
+      (it) => overlap(claimOf(it), claimOf(outgoing)) && !isPostdatedCancel(it, nowMs),
+    );
     // A second cancel beside one that is on its way could only split the vote.
-    if (state === "confirmed" || (state === "pending" && isCancel(payment.terms))) return [];
-    const rivals = this.#rivals(id);
-    const cancels = rivals.filter((rival) => rival.state === "pending" && isCancel(rival.payment.terms));
-    // A dead payment's rivals are not the ones being called off.
-    const spared = rivals.filter((rival) => rival.state === "confirmed" || state === "dead");
-    const taken = [...cancels, ...spared].map((rival) => rangeOf(rival.payment.terms));
+    const cancels = rivals.filter((rival) => isCancel(rival.payment.terms));
+    // A settled payment's rivals are not the ones being called off.
+    const spared = (outgoing.state === "pending" ? cancels : rivals).map(claimOf);
     const sign = (range: Range) => this.#sign(nowMs, this.account, range, new Uint8Array());
     return [
-      ...cancels.map((cancel) => cancel.payment),
-      ...uncovered(rangeOf(payment.terms), taken).map(sign),
+      ...cancels.filter((cancel) => cancel.id !== id).map((cancel) => cancel.payment),
+      ...uncovered(claimOf(outgoing), [...spared, ...this.line.closed]).map(sign),
     ];
   }
 
   /** Whether sending the payment would work against a cancel of it. */
   isWithheld(id: Hex): boolean {
-    const { payment, state } = this.get(id);
-    const cancelled = () => this.#rivals(id).some((rival) => isCancel(rival.payment.terms));
-    return state !== "confirmed" && !isCancel(payment.terms) && cancelled();
-  }
-
-  #rivals(id: Hex): OutgoingPayment[] {
     const { terms } = this.get(id).payment;
-    return this.payments.filter(
-      (other) => other.id !== id && other.state !== "dead" && compete(other.payment.terms, terms),
-    );
+    const isItsCancel = ({ payment }: OutgoingPayment) =>
+      isCancel(payment.terms) && compete(payment.terms, terms);
+    return !isCancel(terms) && this.pending.some(isItsCancel);
   }
 
   /** The payment that is not dead, if there is one, for the same bill as a dead one. */
@@ -234,10 +385,11 @@ export class WalletState {
     return alive.find(({ state }) => state === "confirmed") ?? alive[0];
   }
 
-  /** The lowest point that was not confirmed over an hour ago. */
+  /** The lowest point that was not confirmed or released over an hour ago. */
   #floor(nowMs: number): bigint {
     const old = this.payments.filter(
-      ({ state, settledAtMs = nowMs }) => state === "confirmed" && nowMs - settledAtMs > FLOOR_AGE_MS,
+      ({ state, settledAtMs = nowMs }) =>
+        (state === "confirmed" || state === "released") && nowMs - settledAtMs > FLOOR_AGE_MS,
     );
     const open = uncovered(
       { start: 0n, end: U64_MAX },

@@ -11,23 +11,41 @@ import type { Network } from "../protocol/network.js";
 import {
   type Account,
   accountOf,
+  compete,
   isCancel,
   Payment,
   parseAccount,
   paymentId,
   rangeOf,
 } from "../protocol/payment.js";
-import { type Fate, type Paid, verifyFate } from "../protocol/proof.js";
+import { endorsementsIn, type Fate, type Paid, proofFile, verifyFate } from "../protocol/proof.js";
 import { overlap, type Range } from "../protocol/range.js";
+import { type Endorsement, votersIn } from "../protocol/receipt.js";
 import { parseRequest } from "../protocol/request.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { fetchAmendments } from "./amendments.js";
-import { fetchReceipt, forward, history, noArchive, PATIENCE_MS, type SavedReceipt } from "./archives.js";
-import { fetchAllowance, fetchCredit } from "./bank.js";
+import { fetchReceipt, forward, noArchive, PATIENCE_MS, type SavedReceipt } from "./archives.js";
+import { fetchCredit, fetchTotals } from "./bank.js";
 import { Courier, type CourierOptions } from "./courier.js";
+import { fetchVotes, listOutgoing } from "./history.js";
+import { covers } from "./line.js";
 import { type Progress, WorkQueue } from "./queue.js";
-import { type Bill, type OutgoingPayment, type Refund, WalletState } from "./state.js";
-import { backoffMs, Scope, until, type Waiting } from "./time.js";
+import {
+  type Bill,
+  NotSigned,
+  type OutgoingPayment,
+  type Refund,
+  reachOf,
+  type Wait,
+  WalletState,
+} from "./state.js";
+import { backoffMs, pause, Scope, until, type Waiting } from "./time.js";
+
+/** What an archive gets when the wallet only looks for news, and at first when it catches up. */
+const GLANCE_MS = 1000;
+const POLL_MS = 50;
+/** How many of the payments in a bill's way are worked on at once. */
+const WINDOW = 16;
 
 export interface WalletOptions extends CourierOptions {
   network: Network;
@@ -37,21 +55,25 @@ export interface WalletOptions extends CourierOptions {
   /** The wallet closes it. A key must have one journal only, or its payments will compete. */
   journal: Journal;
   /**
-   * How long the first bill after opening waits for each archive to show a payment that the journal lacks, which shows
-   * that it is an old copy. If none answers, the bill is paid, and the next asks again. It is 750 unless told, which
-   * leaves time to pay within a second, and 0 does not ask.
+   * How long a bill waits for its turn: for the votes of earlier payments, or for the wallet to catch up. After that it
+   * throws `not_signed`. It is 30,000 unless told.
    */
-  archivePatienceMs?: number;
+  patienceMs?: number;
 }
 
 type Entry =
-  | { signed: string; restored?: true }
+  /** It is `adopted` if another copy of the wallet signed it, and `held` if it is not to be sent until that is asked for. */
+  | { signed: string; adopted?: true; held?: true }
+  | { sent: Hex }
+  | { voted: Hex; voters: number[] }
   | { id: Hex; state: Fate["verdict"]; atMs: number; proof: string }
-  | Progress
-  /** From this point of the line on, the journal has not been compared with every archive. `null` once it has. */
-  | { unchecked: string | null }
-  /** Whether the journal is known to be old, and some archive has yet to say what it lacks. */
-  | { behind: boolean };
+  | { released: Hex; atMs: number }
+  /** From now on many payments may be signed at once, up to this point of the line. `null` ends that. */
+  | { busy: string | null }
+  | { skipped: string }
+  | { behind: boolean }
+  | { identity: string }
+  | Progress;
 
 export class Wallet {
   readonly account: Account;
@@ -61,27 +83,19 @@ export class Wallet {
   readonly #courier: Courier;
   readonly #proofs = new Map<Hex, string>();
   readonly #deliveries = new Map<Hex, { fate: Promise<Fate>; scope: Scope }>();
-  readonly #archivePatienceMs: number;
+  readonly #patienceMs: number;
   /** The durable receipts of payments to others, and a queue for each archive that hands them over. */
   readonly #receipts: SavedReceipt[] = [];
   readonly #forwarding: WorkQueue<SavedReceipt>[];
-  /** The payments that were signed elsewhere, or before the journal was put back. */
-  readonly #restored = new Set<Hex>();
-  #isBehind = false;
-  #unchecked: bigint | undefined;
-  /** How many of the archives have listed the key's payments since the wallet was opened. */
-  #heard: "none" | "some" | "all" = "none";
-  #checking: Promise<void> | undefined;
-  /** Where the first payment that it has signed since it was opened starts. */
-  #firstSigned: bigint | undefined;
-  /** The question that a bill which is held back has put to the archives, and whether they have had their full time for it. */
-  #asking: Promise<void> | undefined;
-  #isExhausted = false;
-  /** Wakes the bills that are held back, when a payment ends. */
-  readonly #heldBack: (() => void)[] = [];
-  /** The payments whose ranges are said to be taken. */
-  readonly #overlapping = new Set<Hex>();
-  #closed = false;
+  readonly #adopted = new Set<Hex>();
+  readonly #held = new Set<Hex>();
+  /** How many callers are trying to have a bill signed. */
+  #queued = 0;
+  /** What is being done for those who wait, by what they wait for, so that they share it. */
+  readonly #steps = new Map<string, Promise<void>>();
+  /** Wakes those who wait for the next entry. */
+  readonly #watchers: (() => void)[] = [];
+  readonly #open = new Scope();
 
   private constructor(options: WalletOptions) {
     this.account = accountOf(options.bank, options.key.publicKey);
@@ -89,7 +103,7 @@ export class Wallet {
     this.#state = new WalletState(options.network, options.key, this.account);
     this.#writer = new JournalWriter(options.journal);
     this.#courier = new Courier(options.network, options);
-    this.#archivePatienceMs = options.archivePatienceMs ?? 750;
+    this.#patienceMs = options.patienceMs ?? 30_000;
     const queue = {
       items: this.#receipts,
       save: (note: Progress) => this.#writer.write(note),
@@ -104,10 +118,12 @@ export class Wallet {
   static async open(options: WalletOptions): Promise<Wallet> {
     try {
       const wallet = new Wallet(options);
-      for (const entry of await wallet.#writer.read()) {
+      const entries = await wallet.#writer.read();
+      for (const entry of entries) {
         wallet.#apply(entry);
         wallet.#offer(entry);
       }
+      wallet.#begin(entries, options.journal.identity);
       for (const queue of wallet.#forwarding) void queue.run(0);
       return wallet;
     } catch (error) {
@@ -121,9 +137,17 @@ export class Wallet {
     return this.#state.payments;
   }
 
-  /** Asks the bank for the allowance, and returns what is left to spend. */
-  async balance({ signal }: Waiting = {}): Promise<bigint> {
-    this.#state.allow(await fetchAllowance(this.#network, this.account, signal));
+  /**
+   * What is left to spend. It asks the bank for the allowance and the archives for unknown payments, and catches up if it has to.
+   * An empty journal may be a lost one, so then it throws `no_archive` unless one answers.
+   */
+  async balance(waiting: Waiting = {}): Promise<bigint> {
+    await this.#askBank(waiting.signal);
+    const isHeard = this.#state.isBehind || (await until(this.#list(GLANCE_MS), waiting.signal));
+    if (!isHeard && this.payments.length === 0 && this.#courier.archives.length > 0) {
+      if (!(await until(this.#list(PATIENCE_MS), waiting.signal))) throw noArchive();
+    }
+    if (this.#state.isBehind || this.#state.unclaimed(Date.now()).length > 0) await this.reclaim(waiting);
     return this.#state.spendable;
   }
 
@@ -132,10 +156,11 @@ export class Wallet {
    * It throws `dead` if a rival or a cancel took the money's range; only then does another call sign anew.
    */
   async pay(bill: Bill, waiting: Waiting = {}): Promise<Paid> {
-    const fate = await this.fate(await this.prepare(bill, waiting), waiting);
+    const fate = await this.fate(await this.#prepare(bill, waiting, false), waiting);
     if (fate.verdict === "confirmed") return fate;
     // If its rival was news, the journal is old, and the bill may have been paid since.
-    if (bill.reference?.length) await this.#catchUp(waiting);
+    const isEnough = () => !this.#state.isBehind || !!this.#state.successor(fate.id);
+    if (bill.reference?.length) await this.#catchUp(isEnough, waiting);
     ensure(this.#state.successor(fate.id), "dead", `payment ${fate.id} can never be confirmed`);
     return this.pay(bill, waiting);
   }
@@ -147,8 +172,7 @@ export class Wallet {
 
   /**
    * Pays back all or part of a payment to this account, given by its id or its receipt. It throws `not_credited` if
-   * the bank does not credit that within 3 s, and `too_much` if its pay-backs would exceed it. It needs every archive to answer, since only
-   * that shows the pay-backs which an old journal lacks.
+   * the bank does not credit that within 3 s, and `too_much` if its pay-backs would exceed it.
    */
   async refund(payment: Hex | Paid, refund: Refund = {}, waiting: Waiting = {}): Promise<Paid> {
     const [network, { signal }] = [this.#network, waiting];
@@ -157,16 +181,8 @@ export class Wallet {
     const isOurs = original.payment.terms.payee === this.account;
     ensure(isOurs, "wrong_payment", `payment ${original.id} was not to this account`);
     this.#state.allow(await soon(() => fetchCredit(network, original, signal), signal));
-    if (this.#isBehind) await this.restore({ signal });
-    if (this.#heard !== "all") await this.#learn(this.#unchecked ?? this.#state.next, PATIENCE_MS, signal);
-    // One that was restored is pending here, though it may have ended long ago.
-    const restored = this.#state
-      .payBacks(original.id)
-      .filter(({ id, state }) => state === "pending" && this.#restored.has(id));
-    await Promise.all(restored.map(({ id }) => this.fate(id, waiting)));
-    const id = await this.#sign(() =>
-      this.#state.payBack(Date.now(), original.id, original.payment.terms, refund),
-    );
+    const decide = () => this.#state.payBack(Date.now(), original.id, original.payment.terms, refund);
+    const id = await this.#sign(decide, waiting, false);
     const fate = await this.fate(id, waiting);
     ensure(
       fate.verdict === "confirmed",
@@ -176,32 +192,100 @@ export class Wallet {
     return fate;
   }
 
-  /** Signs and saves a payment without sending it, and returns its id. */
-  async prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
-    const isNewBill = () => !!bill.reference?.length && !this.#state.paymentFor(bill);
-    if (isNewBill() || this.#isBehind) await this.#catchUp(waiting);
-    const banks = [parseAccount(this.account).bank, parseAccount(bill.payee).bank] as const;
-    if (this.#network.refusal(...banks)) await fetchAmendments(this.#network, [...banks], waiting.signal);
-    const sign = async () => {
-      for (let ahead = this.#ahead(); ahead && isNewBill(); ahead = this.#ahead()) {
-        await until(this.#turn(ahead), waiting.signal);
-      }
-      return this.#sign(() => this.#state.pay(Date.now(), bill));
-    };
-    try {
-      return await sign();
-    } catch (error) {
-      if (!(error instanceof TallylineError && error.code === "insufficient")) throw error;
-    }
-    await this.balance(waiting);
-    return sign();
+  /**
+   * Signs and saves a payment without sending it, and returns its id. Later bills wait for its votes, so follow it with
+   * `fate` or `cancel`.
+   */
+  prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
+    return this.#prepare(bill, waiting, true);
   }
 
-  /** Sends a saved payment until there is a proof either way, unless the journal has one. A signal that times out throws `TimedOut`. */
-  async fate(id: Hex, { signal }: Waiting = {}): Promise<Fate> {
+  /**
+   * Sends a saved payment until there is a proof either way, unless the journal has one. A signal that times out throws
+   * `TimedOut`. For a cancel it may throw `released`.
+   */
+  fate(id: Hex, waiting: Waiting = {}): Promise<Fate> {
+    if (this.#held.has(id)) this.#note({ sent: id });
+    return this.#fate(id, waiting);
+  }
+
+  /** Finishes every pending payment. */
+  async resume(waiting: Waiting = {}): Promise<Fate[]> {
+    const fates = this.#state.pending.map(({ id }) => this.fate(id, waiting).catch(unlessReleased));
+    return (await Promise.all(fates)).filter((fate) => fate !== undefined);
+  }
+
+  /**
+   * Races a payment with a cancel, and returns the payment's fate: `dead` if the cancel won, and then the bank
+   * releases it; `confirmed` if it came too late. If the payment was sent, the vote may split and throw `contested`.
+   */
+  async cancel(id: Hex, waiting: Waiting = {}): Promise<Fate> {
+    const cancels = this.#state.cancel(Date.now(), id).map((cancel) => this.#hold(cancel));
+    const [fate] = await Promise.all([
+      this.#fate(id, waiting),
+      ...cancels.map((cancel) => this.#fate(cancel, waiting).catch(unlessReleased)),
+    ]);
+    return fate;
+  }
+
+  /**
+   * For a journal that was lost, or may be an old copy. It takes on every payment of this key that the archives know, has the
+   * validators prove that there is no other, and waits for the bank to give back what it cancelled for that.
+   */
+  async restore(waiting: Waiting = {}): Promise<void> {
+    ensure(this.#courier.archives.length > 0, "no_archive", "there is no archive to restore from");
+    await this.#record({ behind: true });
+    await this.reclaim(waiting);
+  }
+
+  /**
+   * Sees that every earlier payment has its votes, cancels what dead or lost ones left behind, and waits for the bank to give
+   * that back. The next bill would do the same.
+   */
+  async reclaim(waiting: Waiting = {}): Promise<void> {
+    await this.#askBank(waiting.signal);
+    await this.#catchUp(() => false, waiting);
+    await this.#askBank(waiting.signal);
+    await this.#whenReady(() => {
+      if (this.#state.returning > 0n) throw new NotSigned({ for: "release" });
+    }, waiting);
     await this.#writer.saved();
-    const proof = this.#proofs.get(id);
-    if (proof) return verifyFate(this.#network, id, base64.decode(proof));
+  }
+
+  /** Stops sending. What is pending stays in the journal. */
+  async close(): Promise<void> {
+    this.#open.end();
+    const deliveries = [...this.#deliveries.values()];
+    for (const { scope } of deliveries) scope.end();
+    await Promise.allSettled(deliveries.map(({ fate }) => fate));
+    await Promise.all(this.#forwarding.map((queue) => queue.close()));
+    await this.#writer.close();
+  }
+
+  /** Draws from the journal's entries what a process that has just started must. */
+  #begin(entries: Entry[], identity: string | undefined): void {
+    // It may have signed more than this copy of its journal shows.
+    if (this.#state.busy !== undefined) {
+      this.#note({ skipped: String(this.#state.busy) });
+      this.#note({ busy: null });
+    }
+    const before = entries.flatMap((entry) => ("identity" in entry ? [entry.identity] : [])).at(-1);
+    if (identity !== undefined && identity !== before) {
+      if (before !== undefined) this.#note({ behind: true });
+      this.#note({ identity });
+    }
+    this.#endWhatIsOver();
+  }
+
+  async #fetch(id: Hex, signal?: AbortSignal): Promise<Paid> {
+    const paid = await fetchReceipt(this.#network, this.#courier.archives, id, signal);
+    ensure(paid, "unknown_payment", `no archive has a receipt for payment ${id}`);
+    return paid;
+  }
+
+  async #fate(id: Hex, { signal }: Waiting): Promise<Fate> {
+    await this.#writer.saved();
+    if (this.#state.get(id).state !== "pending") return this.#savedFate(id);
     this.#ensureOpen();
     let delivery = this.#deliveries.get(id);
     if (!delivery) {
@@ -214,75 +298,79 @@ export class Wallet {
     });
   }
 
-  /** Finishes every pending payment. */
-  resume(waiting: Waiting = {}): Promise<Fate[]> {
-    const pending = this.payments.filter(({ state }) => state === "pending");
-    return Promise.all(pending.map(({ id }) => this.fate(id, waiting)));
-  }
-
-  /**
-   * Races a payment with a cancel, and returns the payment's fate: `dead` if the cancel won, and then the bank
-   * releases it; `confirmed` if it came too late. If the payment was sent, the vote may split and throw `contested`.
-   */
-  async cancel(id: Hex, waiting: Waiting = {}): Promise<Fate> {
-    const cancels = await Promise.all(
-      this.#state.cancel(Date.now(), id).map((cancel) => this.#hold(cancel, false)),
-    );
-    const [fate] = await Promise.all([
-      this.fate(id, waiting),
-      ...cancels.map((cancel) => this.fate(cancel, waiting)),
-    ]);
-    return fate;
-  }
-
-  /**
-   * Learns from every archive what this key has signed, for a wallet whose journal was lost. All of it is pending
-   * until `resume`. An archive cannot invent a payment, but can hide one. So the wallet signs no new payment until all
-   * of them have answered, and throws `no_archive` meanwhile.
-   */
-  restore({ signal }: Waiting = {}): Promise<void> {
-    if (!this.#isBehind && this.#courier.archives.length > 0) this.#note({ behind: true });
-    return this.#learn(0n, PATIENCE_MS, signal);
-  }
-
-  /** Stops sending. What is pending stays in the journal. */
-  async close(): Promise<void> {
-    this.#closed = true;
-    const deliveries = [...this.#deliveries.values()];
-    for (const { scope } of deliveries) scope.end();
-    await Promise.allSettled(deliveries.map(({ fate }) => fate));
-    await Promise.all(this.#forwarding.map((queue) => queue.close()));
-    await this.#writer.close();
-  }
-
-  async #fetch(id: Hex, signal?: AbortSignal): Promise<Paid> {
-    const paid = await fetchReceipt(this.#network, this.#courier.archives, id, signal);
-    ensure(paid, "unknown_payment", `no archive has a receipt for payment ${id}`);
-    return paid;
+  async #savedFate(id: Hex): Promise<Fate> {
+    await this.#writer.saved();
+    const proof = this.#proofs.get(id);
+    ensure(proof, "released", `cancel ${id} has no receipt and needs none: the bank gives its money back`);
+    return verifyFate(this.#network, id, base64.decode(proof));
   }
 
   async #deliver(id: Hex, signal: AbortSignal): Promise<Fate> {
-    const withheld = () => this.#state.isWithheld(id);
-    const fill = (holes: Range[]) => this.#fill(holes, signal);
-    const onOverlap = () => this.#overlapping.add(id);
-    const fate = await this.#courier.deliver(this.#state.get(id).payment, {
+    const outgoing = this.#state.get(id);
+    const isLost = () => this.#state.line.closed.some((it) => overlap(it, rangeOf(outgoing.payment.terms)));
+    const delivered = this.#courier.deliver(outgoing.payment, {
       signal,
-      withheld,
-      fill,
-      onOverlap,
+      isOld: this.#adopted.has(id),
+      withheld: () => (this.#held.has(id) || this.#state.isWithheld(id)) && !isLost(),
+      fill: (holes) => this.#fill(holes, signal),
+      onVotes: (votes) => this.#learn([votes]),
     });
-    // A rival that the wallet does not know was signed elsewhere. The next payment must start above it.
-    const rivals = fate.verdict === "dead" ? fate.rivals : [];
-    if (rivals.some(({ terms }) => !this.#state.has(paymentId(this.#network, terms)))) {
-      this.#note({ behind: true });
-    }
-    await Promise.all(rivals.map((rival) => this.#hold(rival, true)));
-    const entry = { id, state: fate.verdict, atMs: Date.now(), proof: base64.encode(fate.proof) };
-    await this.#record(entry);
-    this.#offer(entry);
-    for (const wake of this.#heldBack.splice(0)) wake();
-    for (const queue of this.#forwarding) void queue.run();
+    // Another payment's votes may settle it first, which ends the delivery.
+    const fate = await delivered.catch((error) => {
+      if (outgoing.state === "pending") throw error;
+    });
+    if (!fate) return this.#savedFate(id);
+    if (fate.verdict === "confirmed") this.#settle(id, fate.verdict, fate.proof);
+    this.#learn(endorsementsIn(this.#network, fate));
+    await this.#writer.saved();
     return fate;
+  }
+
+  /** Takes the verified votes of one answer or proof, and draws every proof that they amount to. */
+  #learn(endorsements: Endorsement[]): void {
+    if (this.#open.signal.aborted) return;
+    const [network, { line }] = [this.#network, this.#state];
+    const known = endorsements.map((votes) => ({ votes, id: this.#hold(votes.payment, { adopted: true }) }));
+    for (const { id, votes } of known) {
+      const voters = votersIn(votes);
+      if (voters.length >= network.quorum.size && this.#state.get(id).state === "pending") {
+        this.#settle(id, "confirmed", proofFile(network, { kind: "receipt", receipt: votes }));
+      }
+      const isNews = voters.some((voter) => !line.votersOf(id).has(voter));
+      if (isNews && !covers(line.closed, rangeOf(votes.payment.terms))) this.#note({ voted: id, voters });
+    }
+    // So a cancel needs no archive to kill its payment.
+    for (const { id, payment } of this.#state.pending) {
+      const against = known.filter((it) => it.id !== id && compete(it.votes.payment.terms, payment.terms));
+      const rivals = against.map(({ votes }) => votes);
+      if (new Set(rivals.flatMap(votersIn)).size >= network.quorum.fatal) {
+        this.#settle(id, "dead", proofFile(network, { kind: "death", death: { payment, rivals } }));
+      }
+    }
+    this.#endWhatIsOver();
+  }
+
+  #settle(id: Hex, state: Fate["verdict"], proof: Uint8Array): void {
+    if (this.#state.get(id).state !== "pending") return;
+    const entry = { id, state, atMs: Date.now(), proof: base64.encode(proof) };
+    const forward = () => {
+      this.#offer(entry);
+      for (const queue of this.#forwarding) void queue.run();
+    };
+    this.#record(entry).then(forward, () => {});
+    this.#deliveries.get(id)?.scope.end();
+  }
+
+  /** Settles the cancels whose money is released. Once every point is taken, the wallet has caught up, and may be quiet. */
+  #endWhatIsOver(): void {
+    const state = this.#state;
+    for (const { id } of state.released) {
+      this.#note({ released: id, atMs: Date.now() });
+      this.#deliveries.get(id)?.scope.end();
+    }
+    if (state.untaken) return;
+    if (state.isBehind && state.isListed) this.#note({ behind: false });
+    if (state.busy !== undefined && this.#queued === 0) this.#note({ busy: null });
   }
 
   async #fill(holes: Range[], signal: AbortSignal): Promise<void> {
@@ -293,112 +381,178 @@ export class Wallet {
     }
   }
 
-  /** An old copy of the journal would pay a bill again. Once that is suspected, no bill is signed until it is restored. */
-  async #catchUp({ signal }: Waiting): Promise<void> {
-    if (this.#heard === "none" && !this.#isBehind && this.#archivePatienceMs > 0) {
-      // The wallet goes on paying when no archive answers.
-      this.#checking ??= this.#learn(this.#unchecked ?? this.#state.next, this.#archivePatienceMs)
-        .catch(() => {})
-        .finally(() => {
-          this.#checking = undefined;
-        });
-      await until(this.#checking, signal);
-    }
-    if (this.#isBehind) await this.restore({ signal });
+  async #prepare(bill: Bill, waiting: Waiting, isHeld: boolean): Promise<Hex> {
+    const banks = [parseAccount(this.account).bank, parseAccount(bill.payee).bank] as const;
+    if (this.#network.refusal(...banks)) await fetchAmendments(this.#network, [...banks], waiting.signal);
+    // An old journal would say that nothing was paid.
+    const isExpired = bill.expiresAt !== undefined && BigInt(Date.now()) * 1000n >= bill.expiresAt;
+    if (isExpired && !this.#state.paymentFor(bill)) await until(this.#list(GLANCE_MS), waiting.signal);
+    return this.#sign(() => this.#state.pay(Date.now(), bill), waiting, isHeld);
   }
 
-  /**
-   * An old journal's first payment takes a range that has been spent since, and dies. A bill that went ahead of it could
-   * land beyond all that was spent, and confirm. So none does, until the archives have answered or had their full time.
-   */
-  #ahead(): Hex | undefined {
-    const isAsking = this.#archivePatienceMs > 0 && this.#courier.archives.length > 0;
-    const [from, to] = [this.#unchecked, this.#firstSigned ?? this.#state.next];
-    if (!isAsking || from === undefined || this.#isExhausted) return undefined;
-    return this.payments.find(
-      ({ state, payment: { terms } }) => state === "pending" && from <= terms.offset && terms.offset <= to,
-    )?.id;
-  }
-
-  /** It throws if no archive answers, and validators say that the range of the payment `ahead` is taken. */
-  async #turn(ahead: Hex): Promise<void> {
-    this.#asking ??= soon(() => this.#learn(this.#unchecked ?? this.#state.next, PATIENCE_MS))
-      .catch((error) => {
-        if (this.#heard === "none" && this.#overlapping.has(ahead)) throw error;
-        this.#isExhausted = true;
-      })
-      .finally(() => {
-        this.#asking = undefined;
-      });
-    await Promise.race([this.#asking, new Promise<void>((wake) => this.#heldBack.push(wake))]);
-  }
-
-  /**
-   * Takes on the key's payments that end above `from`. It waits for every archive, since one that is quick may be
-   * behind, or lie, and throws unless all answer.
-   */
-  async #learn(from: bigint, patienceMs: number, signal?: AbortSignal): Promise<void> {
-    const { archives } = this.#courier;
-    ensure(archives.length > 0, "no_archive", "there is no archive to restore from");
-    const [asked, found] = [
-      { network: this.#network, of: { payer: this.account }, patienceMs, signal },
-      new Map<Hex, Payment>(),
-    ];
-    const attempts = archives.map(async (archive) => {
-      for await (const [id, payment] of history(archive, asked)) {
-        found.set(id, payment);
-        if (rangeOf(payment.terms).end <= from) break;
+  /** Saves what `decide` signs, once it is that bill's turn. */
+  async #sign(decide: () => Payment, waiting: Waiting, isHeld: boolean): Promise<Hex> {
+    // The state takes the payment before anything is awaited, so no other call can claim its range.
+    const sign = () => {
+      const payment = decide();
+      const id = paymentId(this.#network, payment.terms);
+      if (this.#state.has(id)) return id;
+      this.#ensureOpen();
+      // If others wait behind it, its receipt will let them all go.
+      if (this.#queued > 1 && !this.#state.isWithinReach(rangeOf(payment.terms).end)) {
+        this.#note({ busy: String(reachOf(payment.terms)) });
+        this.#state.leader = id;
       }
+      return this.#hold(payment, isHeld ? { held: true } : {});
+    };
+    this.#queued++;
+    const id = await this.#whenReady(sign, waiting).finally(() => {
+      this.#queued--;
+      this.#endWhatIsOver();
     });
-    const answered = (await Promise.allSettled(attempts)).filter(
-      ({ status }) => status === "fulfilled",
-    ).length;
-    const isEnough = answered > 0 && from <= (this.#isBehind ? 0n : (this.#unchecked ?? this.#state.next));
-    const news = [...found].filter(([id]) => !this.#state.has(id));
-    // In this order, a crash after any entry leaves a wallet that asks again.
-    if (news.length > 0 && !this.#isBehind) this.#note({ behind: true });
-    const saved = Promise.all(news.reverse().map(([, payment]) => this.#hold(payment, true)));
-    if (isEnough) {
-      this.#heard = answered === archives.length ? "all" : "some";
-      const unchecked = this.#heard === "all" ? undefined : from;
-      if (unchecked !== this.#unchecked) this.#note({ unchecked: unchecked?.toString() ?? null });
-      if (this.#isBehind && this.#heard === "all") this.#note({ behind: false });
-    }
-    await saved;
-    signal?.throwIfAborted();
-    if (answered < archives.length) throw noArchive();
+    await this.#writer.saved();
+    return id;
   }
 
-  #sign(decide: () => Payment): Promise<Hex> {
-    const [next, payment] = [this.#state.next, decide()];
-    // It may have learned that it is behind while the caller waited for something else.
-    if (this.#isBehind && payment.terms.offset >= next) {
-      throw new TallylineError(
-        "needs_restore",
-        "this key has made payments that the wallet lacks; try again",
-        true,
-      );
-    }
-    if (this.#heard !== "all" && this.#unchecked === undefined && payment.terms.offset >= next) {
-      this.#note({ unchecked: String(next) });
-    }
-    if (payment.terms.offset >= next) this.#firstSigned ??= next;
-    return this.#hold(payment, false);
+  /** Works until every point below the next bill is taken, or the wallet has learned enough. */
+  #catchUp(isEnough: () => boolean, waiting: Waiting): Promise<void> {
+    return this.#whenReady(() => {
+      const wait = this.#state.wait(Date.now());
+      if (wait && !isEnough()) throw new NotSigned(wait);
+    }, waiting);
   }
 
-  /** The state takes the payment before anything is awaited, so no other call can claim its range. */
-  async #hold(payment: Payment, restored: boolean): Promise<Hex> {
+  /** Asks `decide` until it no longer lacks its turn or money, and meanwhile works for what it lacks. Time only ends the waiting. */
+  async #whenReady<T>(decide: () => T, { signal }: Waiting): Promise<T> {
+    const [patience, began] = [new Scope(signal).endAfter(this.#patienceMs), performance.now()];
+    let [hasAskedBank, listingMs] = [false, GLANCE_MS];
+    try {
+      for (;;) {
+        try {
+          return decide();
+        } catch (lack) {
+          if (lack instanceof NotSigned) {
+            const [{ wait }, isLate] = [lack, performance.now() > began + PATIENCE_MS];
+            // Nothing but its owner will send a payment that is only prepared.
+            if (
+              isLate &&
+              wait.for === "payment" &&
+              this.#held.has(wait.id) &&
+              !this.#state.isWithheld(wait.id)
+            )
+              throw lack;
+            await until(this.#step(wait, listingMs), patience.signal).catch((error) => {
+              if (signal?.aborted && signal.reason?.name !== "TimeoutError") throw signal.reason;
+              if (patience.signal.aborted) throw lack;
+              if (!error?.retry || performance.now() > began + PATIENCE_MS) throw error;
+              return pause(POLL_MS, patience.signal);
+            });
+            // An archive that is frozen costs a second. If the others' lists turn out short, it is given longer.
+            if (wait.for === "history") listingMs = PATIENCE_MS;
+          } else if (lack instanceof TallylineError && lack.code === "insufficient" && !hasAskedBank) {
+            hasAskedBank = true;
+            await this.#askBank(signal);
+          } else throw lack;
+        }
+      }
+    } finally {
+      patience.end();
+    }
+  }
+
+  #step(wait: Wait, listingMs: number): Promise<void> {
+    this.#ensureOpen();
+    const name = wait.for === "payment" ? wait.id : wait.for;
+    const step = this.#steps.get(name) ?? this.#work(wait, listingMs).finally(() => this.#steps.delete(name));
+    this.#steps.set(name, step);
+    return step;
+  }
+
+  async #work(wait: Wait, listingMs: number): Promise<void> {
+    const [state, { signal }] = [this.#state, this.#open];
+    switch (wait.for) {
+      case "history":
+        if (!(await this.#list(listingMs))) throw noArchive();
+        return;
+      case "sweep":
+        for (const cancel of state.sweep(Date.now())) this.#hold(cancel);
+        return this.#writer.saved();
+      case "payment": {
+        const inTheWay = state.pending.filter(
+          ({ payment }) => !covers(state.line.taken, rangeOf(payment.terms)),
+        );
+        for (const id of [wait.id, ...inTheWay.slice(0, WINDOW).map(({ id }) => id)]) {
+          if (!this.#held.has(id) && !this.#deliveries.has(id)) this.#fate(id, {}).catch(() => {});
+        }
+        await this.#nextEntry();
+        return this.#writer.saved();
+      }
+      case "proofs": {
+        await this.#list(PATIENCE_MS);
+        // The dead payments' own votes may be what takes those points.
+        const dead = this.payments.filter(
+          (it) => it.state === "dead" && overlap(rangeOf(it.payment.terms), wait.range),
+        );
+        const ask = (archive: string, id: Hex) =>
+          fetchVotes(this.#network, archive, id, signal).then((votes) => this.#learn([votes]));
+        await Promise.allSettled(
+          this.#courier.archives.flatMap((archive) => dead.map(({ id }) => ask(archive, id))),
+        );
+        return state.wait(Date.now())?.for === "proofs" ? this.#nextEntry() : undefined;
+      }
+      case "release":
+        await pause(POLL_MS, signal);
+        return this.#askBank(signal);
+    }
+  }
+
+  /** Or a second, since a delivery may have given up. */
+  async #nextEntry(): Promise<void> {
+    const scope = new Scope(this.#open.signal);
+    this.#watchers.push(scope.end);
+    await pause(GLANCE_MS, scope.signal).finally(scope.end);
+  }
+
+  async #askBank(signal: AbortSignal | undefined): Promise<void> {
+    const { allowance, released } = await fetchTotals(this.#network, this.account, signal);
+    this.#state.allow(allowance);
+    this.#state.releasedByBank = released;
+  }
+
+  /** Adopts the payments that the archives list, and says whether any came to the end of its list, which may be a lie. */
+  async #list(patienceMs: number): Promise<boolean> {
+    const state = this.#state;
+    const { payments, isWhole } = await listOutgoing(this.#courier.archives, {
+      network: this.#network,
+      payer: this.account,
+      from: state.untaken?.start ?? state.next,
+      isKnown: (id) => state.has(id),
+      patienceMs,
+      signal: this.#open.signal,
+    });
+    payments.sort((a, b) => Number(a.terms.offset - b.terms.offset));
+    for (const payment of payments) this.#hold(payment, { adopted: true });
+    if (isWhole && state.isBehind && !state.isListed) {
+      state.isListed = true;
+      if (state.aboveAll > state.next) this.#note({ skipped: String(state.aboveAll) });
+      this.#endWhatIsOver();
+    }
+    return isWhole;
+  }
+
+  /** Takes on a payment, unless the wallet has it. It is not durable until the journal has saved it. */
+  #hold(payment: Payment, how: { adopted?: true; held?: true } = {}): Hex {
     const id = paymentId(this.#network, payment.terms);
     if (!this.#state.has(id)) {
       this.#ensureOpen();
-      await this.#record({ signed: base64.encode(encode(Payment, payment)), ...(restored && { restored }) });
+      this.#note({ signed: base64.encode(encode(Payment, payment)), ...how });
     }
-    await this.#writer.saved();
     return id;
   }
 
   #record(entry: Entry): Promise<void> {
     this.#apply(entry);
+    for (const wake of this.#watchers.splice(0)) wake();
     return this.#writer.write(entry);
   }
 
@@ -408,16 +562,28 @@ export class Wallet {
   }
 
   #apply(entry: Entry): void {
+    const state = this.#state;
     if ("signed" in entry) {
-      const id = this.#state.hold(decode(Payment, base64.decode(entry.signed)));
-      if (entry.restored) this.#restored.add(id);
+      const id = state.hold(decode(Payment, base64.decode(entry.signed)), entry.adopted);
+      if (entry.adopted) this.#adopted.add(id);
+      if (entry.held) this.#held.add(id);
+    } else if ("sent" in entry) {
+      this.#held.delete(entry.sent);
+    } else if ("voted" in entry) {
+      state.line.vote(entry.voted, rangeOf(state.get(entry.voted).payment.terms), entry.voters);
     } else if ("state" in entry) {
-      this.#state.settle(entry.id, entry.state, entry.atMs);
+      state.settle(entry.id, entry.state, entry.atMs);
       this.#proofs.set(entry.id, entry.proof);
-    } else if ("unchecked" in entry) {
-      this.#unchecked = entry.unchecked === null ? undefined : BigInt(entry.unchecked);
+      this.#held.delete(entry.id);
+    } else if ("released" in entry) {
+      state.settle(entry.released, "released", entry.atMs);
+    } else if ("busy" in entry) {
+      [state.busy, state.leader] = [entry.busy === null ? undefined : BigInt(entry.busy), undefined];
+    } else if ("skipped" in entry) {
+      state.skip(BigInt(entry.skipped));
     } else if ("behind" in entry) {
-      this.#isBehind = entry.behind;
+      if (entry.behind) state.fallBehind();
+      else state.isBehind = false;
     }
   }
 
@@ -429,8 +595,12 @@ export class Wallet {
   }
 
   #ensureOpen(): void {
-    ensure(!this.#closed, "closed", "the wallet is closed");
+    ensure(!this.#open.signal.aborted, "closed", "the wallet is closed");
   }
+}
+
+function unlessReleased(error: unknown): undefined {
+  if (!(error instanceof TallylineError && error.code === "released")) throw error;
 }
 
 /** Archives and banks hear of a payment a moment after its payee may have. */

@@ -1,7 +1,7 @@
 // Proof files (protocol §8): what `tallyline verify` reads and the HTTP API serves.
 
 import { ensure } from "../error.js";
-import { decode, hash, variants } from "./codec.js";
+import { type Decoded, decode, encode, hash, variants } from "./codec.js";
 import { type Convicted, Evidence, verifyEvidence } from "./evidence.js";
 import type { Network } from "./network.js";
 import { PackedReceipt, unpack } from "./packed.js";
@@ -56,4 +56,20 @@ export function verifyFate(network: Network, id: string, proof: Uint8Array): Fat
     "the proof is not about this payment",
   );
   return verdict;
+}
+
+/** The votes in a payment's proof: its own if it is confirmed, and otherwise its rivals'. */
+export function endorsementsIn(network: Network, { proof }: Fate): Endorsement[] {
+  const content = decode(Proof, proof.subarray(36));
+  if (content.kind === "packed") return [unpack(network, content.packed)];
+  return content.kind === "receipt"
+    ? [content.receipt]
+    : content.kind === "death"
+      ? content.death.rivals
+      : [];
+}
+
+export function proofFile(network: Network, content: Decoded<typeof Proof>): Uint8Array {
+  const magic = new TextEncoder().encode(MAGIC);
+  return Uint8Array.from([...magic, ...encode(hash, network.id), ...encode(Proof, content)]);
 }

@@ -25,3 +25,11 @@ export function uncovered(whole: Range, taken: readonly Range[]): Range[] {
   }
   return start < whole.end ? [...pieces, { start, end: whole.end }] : pieces;
 }
+
+/** Adds a range to others that are in order and do not touch, and keeps them so. */
+export function joined(ranges: readonly Range[], range: Range): Range[] {
+  const touching = ranges.filter(({ start, end }) => start <= range.end && range.start <= end);
+  const start = least(range.start, touching[0]?.start ?? range.start);
+  const end = greatest(range.end, touching.at(-1)?.end ?? range.end);
+  return [...ranges.filter((it) => it.end < start), { start, end }, ...ranges.filter((it) => it.start > end)];
+}

@@ -14,7 +14,7 @@ export const Endorsement = struct({
   payment: Payment,
   parts: list(struct({ place: Place, votes: list(Vote) })),
 });
-type Endorsement = Decoded<typeof Endorsement>;
+export type Endorsement = Decoded<typeof Endorsement>;
 
 export const DeathProof = struct({ payment: Payment, rivals: list(Endorsement) });
 
@@ -70,7 +70,14 @@ export function verifyDeath(network: Network, { payment, rivals }: Decoded<typeo
   return { verdict: "dead", id, payment, rivals: rivals.map((rival) => rival.payment) };
 }
 
-function verifyEndorsement(network: Network, { payment, parts }: Endorsement): { id: Hex; votes: Votes } {
+/** The validators that vote in an endorsement. */
+export const votersIn = ({ parts }: Endorsement) =>
+  parts.flatMap(({ votes }) => votes.map((it) => it.validator));
+
+export function verifyEndorsement(
+  network: Network,
+  { payment, parts }: Endorsement,
+): { id: Hex; votes: Votes } {
   const id = verifyPayment(network, payment);
   const timestamps: (bigint | null)[] = network.validators.map(() => null);
   const cast = parts.flatMap(({ place, votes }) => {

@@ -11,12 +11,12 @@ use common::CommonArgs;
 use serde_json::json;
 use tallyline_protocol::{BankIndex, PaymentId, ProofFile, ReleaseProof, SecretKey, Terms};
 use tallyline_service::write_atomic;
-use tallyline_wallet::{Declined, Fate, Mark, Wallet, WalletOptions};
+use tallyline_wallet::{Declined, Error, Fate, Mark, PaymentState, Wallet, WalletOptions};
 
 use super::pay::explain;
 use crate::exit::Usage;
 use crate::tills;
-use crate::wallets::{DEFAULT_TIMEOUT_S, RouteArgs};
+use crate::wallets::RouteArgs;
 
 pub const EXAMPLES: &str = "Examples:
   tallyline wallet balance --dir net --name bob
@@ -65,7 +65,7 @@ pub enum Args {
     },
     /// Get back the money that dead or lost payments left behind
     Reclaim(SendArgs),
-    /// After putting back a backup: learn from the archives what this key has paid, and tell the till that its folder is old
+    /// After putting back a backup: learn what this key has paid, and tell the till that its folder is old
     Restore(SendArgs),
     /// Take a receipt that a payer has handed over, and see it into the archives so that the bank credits it
     Accept {
@@ -117,13 +117,14 @@ pub async fn run(args: Args) -> Result<()> {
         Args::Cancel { send_args, id } => cancel(&send_args, id).await,
         Args::Reclaim(send_args) => {
             let wallet = send_args.open(false).await?;
-            send_args.see_out(&wallet, wallet.reclaim().await?).await
+            wallet.reclaim().await.map_err(|error| explain(wallet.network(), error))?;
+            balance(&send_args.common, &wallet).await
         }
         Args::Restore(send_args) => {
             tills::requests(&send_args.common.location, &send_args.common.location.network()?)?
                 .mark_restored()?;
             let wallet = send_args.open(true).await?;
-            wallet.restore().await?;
+            wallet.restore().await.map_err(|error| explain(wallet.network(), error))?;
             send_args.see_out(&wallet, unsettled(&wallet)).await?;
             balance(&send_args.common, &wallet).await
         }
@@ -146,17 +147,24 @@ fn create(common: &CommonArgs, bank: BankIndex) -> Result<()> {
 
 async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
     let (account, balance) = (wallet.account().to_string(), wallet.refresh().await?);
-    let (spendable, in_flight, unclaimed) = (balance.spendable, balance.in_flight, balance.unclaimed);
     let money = |amount| wallet.network().currency().format(amount);
-    let mut text = format!("account    {account}\nspendable  {}", money(spendable));
-    if in_flight.0 > 0 {
-        text += &format!("\nin flight  {} (see `tallyline wallet list` and `resume`)", money(in_flight));
+    let mut text = format!("account    {account}\nspendable  {}", money(balance.spendable));
+    for (name, amount, advice) in [
+        ("in flight", balance.in_flight, "see `tallyline wallet list` and `resume`"),
+        (
+            "contested",
+            balance.contested,
+            "part of what is in flight, stuck behind a split vote; ask your bank",
+        ),
+        ("unclaimed", balance.unclaimed, "get it back with `tallyline wallet reclaim`"),
+        ("returning", balance.returning, "cancelled, and your bank has yet to give it back"),
+    ] {
+        if amount.0 > 0 {
+            text += &format!("\n{name}  {} ({advice})", money(amount));
+        }
     }
-    if unclaimed.0 > 0 {
-        text += &format!("\nunclaimed  {} (get it back with `tallyline wallet reclaim`)", money(unclaimed));
-    }
-    let json =
-        json!({"account": account, "spendable": spendable, "in_flight": in_flight, "unclaimed": unclaimed});
+    let mut json = json!(balance);
+    json["account"] = json!(account);
     common.print(json, text);
     Ok(())
 }
@@ -167,10 +175,11 @@ async fn proof(common: &CommonArgs, id: PaymentId, file: &std::path::Path, relea
     if outgoing.state.is_open() {
         bail!("payment {id} has no proof yet: it is {}", outgoing.state);
     }
-    let (network, patience) = (wallet.network(), Duration::from_secs(DEFAULT_TIMEOUT_S));
-    let fate = wallet.fate_within(id, patience).await.map_err(|error| explain(network, error))?;
-    let outgoing = wallet.payment(id).unwrap_or(outgoing);
-    let proof = if release { release_proof(&wallet, &outgoing.payment.terms).await? } else { fate.proof() };
+    let network = wallet.network();
+    let proof = match release {
+        true => release_proof(&wallet, &outgoing.payment.terms).await?,
+        false => wallet.fate(id).await?.proof(),
+    };
     write_atomic(file, proof.encode(network)).with_context(|| format!("cannot write {}", file.display()))?;
     common.show(&wallet, &outgoing);
     Ok(())
@@ -179,9 +188,9 @@ async fn proof(common: &CommonArgs, id: PaymentId, file: &std::path::Path, relea
 /// The votes in the proofs of every settled payment that claims some of the same money.
 async fn release_proof(wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
     let (network, mut payments) = (wallet.network(), Vec::new());
-    for outgoing in
-        wallet.payments().iter().filter(|it| it.state.is_settled() && it.payment.terms.overlaps(terms))
-    {
+    for outgoing in wallet.payments().iter().filter(|it| {
+        matches!(it.state, PaymentState::Confirmed | PaymentState::Dead) && it.payment.terms.overlaps(terms)
+    }) {
         match wallet.fate(outgoing.id).await? {
             Fate::Paid(paid) => payments.push(paid.receipt.0),
             Fate::Dead(death) => payments.extend(death.rivals),
@@ -197,9 +206,10 @@ async fn cancel(send_args: &SendArgs, id: PaymentId) -> Result<()> {
     let mut race = wallet.cancel(id).await?;
     race.push(id);
     send_args.see_out(&wallet, race).await?;
-    match wallet.fate(id).await? {
-        Fate::Dead(_) => Ok(()),
-        Fate::Paid(_) => bail!("it was too late to cancel: the payment is final"),
+    match wallet.fate(id).await {
+        Ok(Fate::Dead(_)) | Err(Error::Released(_)) => Ok(()),
+        Ok(Fate::Paid(_)) => bail!("it was too late to cancel: the payment is final"),
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -219,8 +229,10 @@ impl SendArgs {
         for id in ids {
             let patience = self.sending.patience().saturating_sub(started.elapsed());
             if wallet.payment(id).is_some_and(|outgoing| !outgoing.state.is_settled()) {
-                let fate = wallet.fate_within(id, patience).await;
-                outcome = outcome.and(fate.map(drop).map_err(|error| explain(wallet.network(), error)));
+                match wallet.fate_within(id, patience).await {
+                    Ok(_) | Err(Error::Released(_)) => {}
+                    Err(error) => outcome = outcome.and(Err(explain(wallet.network(), error))),
+                }
             }
             wallet.payment(id).inspect(|outgoing| self.common.show(wallet, outgoing));
         }

@@ -1,0 +1,385 @@
+//! Copies of one wallet among validators that vote by the real rule, with payments that arrive late and archives that hide some.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{
+    Allowance, Amount, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt,
+    Reference, Stamped, Timestamp, ValidatorIndex, releasable,
+};
+use tallyline_wallet::{Declined, Entry, Fate, Identity, PaymentState, Wait, WalletState};
+
+/// Of six validators, five confirm and three kill.
+const ALL: Range<u16> = 0..6;
+const FUNDS: u64 = 1000;
+
+/// The validators' logs, and the bank.
+struct World {
+    sample: Sample,
+    now: Timestamp,
+    deposited: u64,
+    stamped: BTreeMap<PaymentId, (Payment, BTreeSet<u16>)>,
+    /// The validators that wallets can reach.
+    up: Range<u16>,
+}
+
+/// A process with the wallet open, and its disk.
+struct Copy {
+    state: WalletState,
+    log: Vec<Entry>,
+}
+
+impl Copy {
+    fn snapshot(&mut self) -> Vec<Entry> {
+        self.log.extend(self.state.poll_unsaved().into_iter().map(|(entry, _)| entry));
+        self.log.clone()
+    }
+}
+
+impl World {
+    fn new() -> Self {
+        Self {
+            sample: Sample::new(1, 6),
+            now: Sample::EPOCH,
+            deposited: FUNDS,
+            stamped: BTreeMap::new(),
+            up: ALL,
+        }
+    }
+
+    fn create(&mut self) -> Copy {
+        self.open(vec![Entry::Complete(true)])
+    }
+
+    /// With an empty log, it has only the key.
+    fn open(&mut self, log: Vec<Entry>) -> Copy {
+        let identity = Identity { bank: self.sample.account(0).bank, key: self.sample.wallet(0) };
+        let mut state = WalletState::new(Arc::new(self.sample.network.clone()), identity);
+        log.iter().for_each(|entry| state.replay(entry).unwrap());
+        state.handle_opened(self.now);
+        let mut copy = Copy { state, log };
+        self.ask_bank(&mut copy);
+        copy
+    }
+
+    fn released(&self) -> u64 {
+        let summary = |(id, (payment, voters)): (&PaymentId, &(Payment, BTreeSet<u16>))| {
+            Stamped::new(*id, &payment.terms, voters.iter().copied().map(ValidatorIndex))
+        };
+        let stamped: Vec<_> = self.stamped.iter().map(summary).collect();
+        releasable(self.sample.network.quorum(), &self.sample.account(0), &stamped).amount().0
+    }
+
+    fn ask_bank(&self, copy: &mut Copy) {
+        let (sample, limit) = (&self.sample, Offset(self.deposited + self.released()));
+        copy.state.handle_allowance(Allowance::issue(
+            &sample.network,
+            &sample.banks[0],
+            &sample.account(0),
+            limit,
+        ));
+    }
+
+    fn send(&mut self, payment: Payment, validators: Range<u16>) {
+        let (id, terms) = (payment.id(&self.sample.network), payment.terms);
+        for validator in validators {
+            let mut voted = self.stamped.values().filter(|(_, voters)| voters.contains(&validator));
+            if !voted.any(|(other, _)| other.terms.overlaps(&terms) || other.terms.floor > terms.offset) {
+                self.stamped.entry(id).or_insert((payment, BTreeSet::new())).1.insert(validator);
+            }
+        }
+    }
+
+    fn votes(&self, (payment, voters): &(Payment, BTreeSet<u16>)) -> Endorsement {
+        self.sample.endorsement(&Bundle::new(&self.sample.network, vec![*payment]), 0, voters.iter().copied())
+    }
+
+    /// What an honest archive says of one of the wallet's payments.
+    fn inquire(&self, copy: &mut Copy, id: PaymentId) {
+        let payment = copy.state.outgoing(id).unwrap().payment;
+        let own = self.stamped.get(&id).map(|stamped| self.votes(stamped));
+        let rivals =
+            self.stamped.iter().filter(|(other, (it, _))| **other != id && it.terms.overlaps(&payment.terms));
+        let proof = match own.clone().filter(|own| own.votes().count() >= 5) {
+            Some(own) => ProofFile::Receipt(Receipt(own)),
+            None => {
+                ProofFile::Death(DeathProof::new(payment, rivals.map(|(_, it)| self.votes(it)).collect()))
+            }
+        };
+        match (Fate::verify(&self.sample.network, id, proof), own) {
+            (Some(fate), _) => copy.state.handle_fate(self.now, fate),
+            (None, Some(own)) => copy.state.handle_votes(self.now, &own),
+            (None, None) => {}
+        }
+    }
+
+    fn deliver(&mut self, copy: &mut Copy, id: PaymentId) {
+        if let Some(payment) = copy.state.to_send(id) {
+            self.send(payment, self.up.clone());
+        }
+        self.inquire(copy, id);
+    }
+
+    /// Asks once, and sends nothing.
+    fn sign(&mut self, copy: &mut Copy, bill: &str, amount: u64) -> Result<Payment, Declined> {
+        self.now.0 += 1;
+        let reference = Reference::new(bill.as_bytes()).unwrap();
+        let id = copy.state.pay(self.now, self.sample.account(1), Amount(amount), reference)?;
+        Ok(copy.state.outgoing(id).unwrap().payment)
+    }
+
+    /// Signs a bill while another waits behind it, and gets its receipt, so that the wallet is busy.
+    fn lead(&mut self, copy: &mut Copy, bill: &str) {
+        (0..2).for_each(|_| copy.state.handle_queued());
+        let id = self.sign(copy, bill, 10).unwrap().id(&self.sample.network);
+        self.deliver(copy, id);
+    }
+
+    /// Does what the wallet waits for, with an archive that lists only some payments.
+    fn work(&mut self, copy: &mut Copy, wait: Wait, is_listed: impl Fn(&Payment) -> bool) {
+        self.now.0 += 1;
+        match wait {
+            Wait::History | Wait::Proofs(_) => {
+                let listed = self.stamped.values().map(|(payment, _)| *payment).filter(is_listed);
+                copy.state.handle_history(listed.collect(), true);
+            }
+            Wait::Sweep => assert!(!copy.state.sweep(self.now).unwrap().is_empty()),
+            Wait::Payment(_) => copy.state.open().into_iter().for_each(|id| self.deliver(copy, id)),
+            Wait::Release => {}
+        }
+    }
+
+    /// Asks until the bill's payment is not dead, or the wallet gets nowhere.
+    fn pay(
+        &mut self,
+        copy: &mut Copy,
+        (bill, amount): (&str, u64),
+        is_listed: impl Fn(&Payment) -> bool,
+    ) -> Result<PaymentId, Declined> {
+        for _ in 0..40 {
+            self.ask_bank(copy);
+            match self.sign(copy, bill, amount).map(|payment| payment.id(&self.sample.network)) {
+                Err(Declined::Waiting(wait)) => self.work(copy, wait, &is_listed),
+                Ok(id) => {
+                    self.deliver(copy, id);
+                    if copy.state.outgoing(id).unwrap().state != PaymentState::Dead {
+                        return Ok(id);
+                    }
+                }
+                refusal => return refusal,
+            }
+        }
+        Err(self.sign(copy, bill, amount).unwrap_err())
+    }
+
+    fn times_paid(&self, bill: &str) -> usize {
+        let confirmed = self.stamped.values().filter(|(_, voters)| voters.len() >= 5);
+        confirmed.filter(|(payment, _)| payment.terms.reference.as_bytes() == bill.as_bytes()).count()
+    }
+
+    fn spendable(&self, copy: &mut Copy) -> u64 {
+        self.ask_bank(copy);
+        copy.state.balance(self.now).spendable.0
+    }
+}
+
+fn nothing(_: &Payment) -> bool {
+    false
+}
+
+#[test]
+fn a_bill_waits_for_the_votes_of_the_one_before() {
+    let mut world = World::new();
+    let mut wallet = world.create();
+    let tea = world.sign(&mut wallet, "tea", 10).unwrap();
+    let id = tea.id(&world.sample.network);
+    for (voters, is_enough) in [(0..0, false), (0..2, false), (0..3, true)] {
+        world.send(tea, voters);
+        world.inquire(&mut wallet, id);
+        wallet.state.handle_contested(id, true);
+        let expected = (!is_enough).then_some(Declined::Waiting(Wait::Payment(id)));
+        assert_eq!(world.sign(&mut wallet, "rent", 10).err(), expected);
+    }
+}
+
+/// The rent is the second of two payments in flight, and a gateway holds it until a copy has paid it again.
+#[test]
+fn a_held_payment_is_not_confirmed_beside_an_old_copys() {
+    for kept in 0.. {
+        let mut world = World::new();
+        let mut wallet = world.create();
+        world.lead(&mut wallet, "first");
+        let held = ["coffee", "rent"].map(|bill| world.sign(&mut wallet, bill, 100).unwrap());
+        // From the key alone, from just before `Busy`, and from every other moment.
+        let Some(log) = wallet.snapshot().get(..kept).map(<[_]>::to_vec) else { break };
+        let mut old = world.open(log);
+        world.pay(&mut old, ("rent", 100), nothing).unwrap();
+        world.send(held[1], ALL);
+        assert_eq!(world.times_paid("rent"), 1, "after {kept} entries");
+    }
+}
+
+#[test]
+fn a_wallet_that_has_become_quiet_opens_without_a_sweep() {
+    let mut world = World::new();
+    let mut wallet = world.create();
+    world.lead(&mut wallet, "first");
+    let both = ["coffee", "rent"].map(|bill| world.sign(&mut wallet, bill, 100).unwrap());
+    (0..2).for_each(|_| wallet.state.handle_dequeued());
+    for (payment, spendable) in both.into_iter().zip([0, 790]) {
+        world.deliver(&mut wallet, payment.id(&world.sample.network));
+        let mut reopened = world.open(wallet.snapshot());
+        assert_eq!(world.spendable(&mut reopened), spendable);
+    }
+    world.sign(&mut wallet, "tea", 1).unwrap();
+    assert!(world.sign(&mut wallet, "cake", 1).is_err(), "its permission has ended");
+}
+
+#[test]
+fn a_limit_that_rises_during_a_burst_does_not_lengthen_its_reach() {
+    let mut world = World::new();
+    let mut wallet = world.create();
+    world.lead(&mut wallet, "first");
+    let coffee = world.sign(&mut wallet, "coffee", FUNDS - 10).unwrap().id(&world.sample.network);
+    world.deposited += 500;
+    world.ask_bank(&mut wallet);
+    assert_eq!(world.sign(&mut wallet, "tea", 100), Err(Declined::Waiting(Wait::Payment(coffee))));
+    world.deliver(&mut wallet, coffee);
+    let tea = world.sign(&mut wallet, "tea", 100).unwrap().id(&world.sample.network);
+    assert_eq!(world.sign(&mut wallet, "rent", 100), Err(Declined::Waiting(Wait::Payment(tea))));
+}
+
+#[test]
+fn a_sweep_uses_up_little_of_a_rich_accounts_line() {
+    let mut world = World { deposited: 1 << 62, ..World::new() };
+    let [mut wallet, mut old] = [world.create(), world.create()];
+    world.pay(&mut wallet, ("rent", 100), nothing).unwrap();
+    world.pay(&mut old, ("tea", 1), nothing).unwrap();
+    assert_eq!(world.released(), 1 << 40);
+}
+
+#[test]
+fn a_restore_is_not_over_while_a_list_is_short() {
+    let mut world = World::new();
+    let mut wallet = world.create();
+    let backup = wallet.snapshot();
+    let paid = ["tea", "rent"].map(|bill| world.pay(&mut wallet, (bill, 100), nothing).unwrap());
+    let mut restored = world.open(backup);
+    restored.state.handle_restored();
+    while let Some(wait) = restored.state.wait(world.now) {
+        assert!(!restored.state.is_complete());
+        world.work(&mut restored, wait, nothing);
+    }
+    assert!(restored.state.is_complete() && paid.iter().all(|&id| restored.state.outgoing(id).is_some()));
+    assert_eq!(world.spendable(&mut restored), FUNDS - 200);
+}
+
+#[test]
+fn a_floor_does_not_stand_in_for_the_payments_below_it() {
+    let mut world = World::new();
+    let mut wallet = world.create();
+    let rent = world.pay(&mut wallet, ("rent", 100), nothing).unwrap();
+    world.now = world.now + 2 * tallyline_protocol::FLOOR_AGE;
+    world.pay(&mut wallet, ("tea", 1), nothing).unwrap();
+    let mut restored = world.open(Vec::new());
+    let waiting = world.pay(&mut restored, ("rent", 100), |payment| payment.terms.floor.0 == 100);
+    assert_eq!(waiting, Err(Declined::Waiting(Wait::Proofs(tallyline_protocol::Range::below(Offset(100))))));
+    assert_eq!(world.pay(&mut restored, ("rent", 100), |_| true), Ok(rent));
+}
+
+#[test]
+fn a_dead_rival_does_not_stand_in_for_the_payment_that_killed_it() {
+    let mut world = World::new();
+    let [mut wallet, mut tablet] = [world.create(), world.create()];
+    let rival = world.sign(&mut tablet, "tea", 100).unwrap();
+    world.send(rival, 5..6);
+    let rent = world.pay(&mut wallet, ("rent", 100), nothing).unwrap();
+    let mut restored = world.open(Vec::new());
+    assert_eq!(world.pay(&mut restored, ("rent", 100), |payment| *payment == rival), Ok(rent));
+}
+
+#[test]
+fn a_sweep_that_meets_two_half_stamped_payments_ends_with_a_validator_down() {
+    let mut world = World { up: 0..5, ..World::new() };
+    let mut wallet = world.create();
+    world.lead(&mut wallet, "first");
+    let snapshot = wallet.snapshot();
+    for (bill, voters) in [("coffee", 0..2), ("rent", 2..4)] {
+        let payment = world.sign(&mut wallet, bill, 100).unwrap();
+        world.send(payment, voters);
+    }
+    let mut old = world.open(snapshot);
+    world.pay(&mut old, ("tea", 5), nothing).unwrap();
+    assert_eq!(world.times_paid("tea"), 1);
+    // The sweep has split those two, and nothing else.
+    let in_flight = old.state.balance(world.now).in_flight.0;
+    assert_eq!((in_flight, world.spendable(&mut old)), (200, FUNDS - 215));
+}
+
+#[test]
+fn after_a_split_of_four_to_two_only_that_amount_is_stuck() {
+    let mut world = World::new();
+    let [mut wallet, mut tablet] = [world.create(), world.create()];
+    let [rent, tea] = [(&mut wallet, "rent", 600), (&mut tablet, "tea", 5)]
+        .map(|(copy, bill, amount)| world.sign(copy, bill, amount).unwrap());
+    world.send(rent, 0..4);
+    world.send(tea, 4..6);
+    for (copy, bill, left) in [(&mut wallet, "gas", 390), (&mut tablet, "water", 380)] {
+        world.pay(copy, (bill, 10), nothing).unwrap();
+        assert_eq!((world.times_paid(bill), world.spendable(copy)), (1, left));
+        assert_eq!(world.sign(copy, "rent", 600), Ok(rent), "it may yet have a receipt");
+    }
+}
+
+/// Copies sign, are snapshotted and restored, and hear only part of the truth, while any payment may reach any validator at
+/// any later time. In the end one more copy must still be able to pay.
+#[test]
+fn no_run_of_copies_and_late_payments_pays_a_bill_twice() {
+    const BILLS: [&str; 4] = ["a", "b", "c", "d"];
+    let mut paid = 0;
+    for seed in 0..60 {
+        let (mut world, mut random) = (World::new(), StdRng::seed_from_u64(seed));
+        let (mut copies, mut held) = ([world.create(), world.create()], Vec::new());
+        for _ in 0..50 {
+            let copy = &mut copies[usize::from(random.random_ratio(1, 4))];
+            match random.random_range(0..12) {
+                0..5 => {
+                    (0..2).for_each(|_| copy.state.handle_queued());
+                    world.ask_bank(copy);
+                    for _ in 0..3 {
+                        match world.sign(copy, BILLS[random.random_range(0..4)], 10) {
+                            Ok(payment) => held.push(payment),
+                            Err(Declined::Waiting(wait)) if random.random() => {
+                                world.work(copy, wait, nothing)
+                            }
+                            Err(_) => {}
+                        }
+                    }
+                    (0..2).for_each(|_| copy.state.handle_dequeued());
+                }
+                5..8 if !held.is_empty() => {
+                    let validators = if random.random() { ALL } else { random.random_range(0..6)..6 };
+                    world.send(held[random.random_range(0..held.len())], validators);
+                }
+                8 => copy.state.open().into_iter().for_each(|id| world.inquire(copy, id)),
+                9 => _ = copy.state.open().pop().map(|id| copy.state.cancel(world.now, id)),
+                _ => {
+                    let log = copy.snapshot();
+                    let kept = random.random_range(0..=log.len());
+                    copies[random.random_range(0..2)] = world.open(log[..kept].to_vec());
+                }
+            }
+        }
+        let mut last = world.open(Vec::new());
+        world.pay(&mut last, ("last", 1), |_| true).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        BILLS.iter().for_each(|bill| _ = world.pay(&mut last, (bill, 10), nothing));
+        held.into_iter().for_each(|payment| world.send(payment, ALL));
+        assert!(BILLS.iter().all(|bill| world.times_paid(bill) <= 1), "seed {seed}");
+        paid += BILLS.iter().map(|bill| world.times_paid(bill)).sum::<usize>();
+    }
+    assert!(paid > 180, "only {paid} bills were paid");
+}
