@@ -50,6 +50,8 @@ pub enum Fault {
     TooLong,
     #[error("the source gives this log too slowly")]
     TooSlow,
+    #[error("it took far longer than a quorum of the others")]
+    Straggling,
     #[error("{0}")]
     Unavailable(String),
 }
@@ -91,6 +93,12 @@ pub enum Error {
 }
 
 impl Fault {
+    /// Whether a lying validator can bring it about in an honest archive's copy. A long or fat log is a slow one.
+    pub fn may_be_the_validators(&self) -> bool {
+        matches!(self, Self::BrokenLink(_) | Self::MissingBody(_) | Self::TooManyLost)
+            || matches!(self, Self::TooLong | Self::TooSlow | Self::Straggling)
+    }
+
     pub(crate) fn at(self, validator: ValidatorIndex, sequence: Sequence) -> Flaw {
         Flaw { validator, sequence, fault: self }
     }

@@ -115,13 +115,8 @@ impl LogSources {
         let only_copies =
             self.from.iter().all(|source| matches!(source, LogSource::Archive(_) | LogSource::Folder(_)));
         for flaw in &flaws {
-            // A validator may be away or lie. An archive or a folder that cannot make good its word is damaged, but a
-            // lying validator can bring about these flaws in an honest archive's copy.
-            let may_be_a_lie = matches!(
-                flaw.fault,
-                Fault::BrokenLink(_) | Fault::MissingBody(_) | Fault::TooManyLost | Fault::TooLong
-            );
-            if only_copies && !may_be_a_lie {
+            // A validator may be away or lie. An archive or a folder that cannot make good its word is damaged.
+            if only_copies && !flaw.fault.may_be_the_validators() {
                 return Err(flaw.clone()).context("this source cannot be relied on; try another");
             }
             tracing::warn!("the cut stops short at {flaw}");

@@ -1,7 +1,7 @@
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { open } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -95,6 +95,16 @@ test("the lock lasts just as long as its holder, whatever the claim is called", 
   await once(holder, "exit");
   claimAs(`${process.ppid}-0`);
   deepEqual(await visit(path), []);
+});
+
+test("any user can find out whether the lock's holder lives, so a claim that root left blocks nobody", async (t) => {
+  const path = newPath(t);
+  const journal = await FileJournal.open(path);
+  const modes = readdirSync(`${path}.lock`).map(
+    (claim) => statSync(join(`${path}.lock`, claim)).mode & 0o222,
+  );
+  await journal.close();
+  deepEqual(modes, [0o222]);
 });
 
 test("of many that open a journal at once, at most one has it", async (t) => {

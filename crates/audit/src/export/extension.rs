@@ -195,7 +195,8 @@ impl<'a> Extension<'a> {
             let batch = missing.by_ref().take(BATCH_BODIES).collect::<Result<Vec<_>, _>>()?;
             let is_last = batch.len() < BATCH_BODIES;
             let withheld = self.fetch_batch(&mut strand.sources, batch, stragglers)?;
-            let is_silent = matches!(withheld, Some(Flaw { fault: Fault::Unavailable(_), .. }));
+            let is_silent =
+                matches!(withheld, Some(Flaw { fault: Fault::Unavailable(_) | Fault::Straggling, .. }));
             strand.withheld = strand.withheld.take().or(withheld);
             if is_last || is_silent {
                 return Ok(());

@@ -44,7 +44,7 @@ impl Stragglers {
 
     fn check(&self) -> Result<(), Fault> {
         if self.deadline.get().is_some_and(|&deadline| Instant::now() > deadline) {
-            return Err(Fault::Unavailable("it took far longer than a quorum of the others".into()));
+            return Err(Fault::Straggling);
         }
         Ok(())
     }

@@ -70,10 +70,12 @@ impl Source for Archive<'_> {
     }
 
     fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>, Fault> {
-        let end = after(self.heads()?.get(validator.as_usize()).and_then(Option::as_ref));
-        let held =
-            |sequence| self.page(validator, sequence).map(|page| page.first().map(|_| sequence)).transpose();
-        (from.0..end.0).map(Sequence).find_map(held).transpose()
+        self.heads()?;
+        self.ask(validator, |call| {
+            call.send(&ToArchive::FirstHeld(vec![from; validator.as_usize() + 1]))?;
+            let FromArchive::FirstHeld(held) = call.receive()? else { return Err(call.unexpected()) };
+            held.get(validator.as_usize()).copied().ok_or_else(|| call.unexpected())
+        })
     }
 
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {

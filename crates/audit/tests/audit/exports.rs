@@ -145,7 +145,8 @@ fn an_endless_log_does_not_hold_up_the_others() {
     let (transcript, folder) = (Transcript::busy(2), tempdir().unwrap());
     let flaws =
         extend(transcript.network(), folder.path(), &[&Endless(&transcript, 3)], Goal::Newest).unwrap();
-    assert!(matches!(flaws[..], [Flaw { validator: ValidatorIndex(3), fault: Fault::Unavailable(_), .. }]));
+    assert!(matches!(flaws[..], [Flaw { validator: ValidatorIndex(3), fault: Fault::Straggling, .. }]));
+    assert!(flaws[0].fault.may_be_the_validators(), "an archive that serves such a log is not to blame");
     assert_eq!(audit(transcript.network(), folder.path()).unwrap().count(Fate::Confirmed), 4);
 }
 

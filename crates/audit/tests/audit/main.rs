@@ -6,5 +6,6 @@ mod log;
 mod losses;
 mod model;
 mod money;
+mod remote;
 mod statements;
 mod transcript;

@@ -202,7 +202,7 @@ async fn bank(probe: &Probe, index: BankIndex, info: &BankInfo, http: &str) -> R
     let serving = !row.ready
         && match ask.await {
             Ok(_) => true,
-            Err(CallError::Refused(problem)) => problem.code != "catching_up",
+            Err(CallError::Refused(problem)) => problem.code == "unknown_account",
             Err(_) => false,
         };
     Row { serving, ..row }

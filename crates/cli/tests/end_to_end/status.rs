@@ -1,9 +1,14 @@
 //! `status` fails just when wallets cannot pay, and says what each node runs.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
 use serde_json::{Value, json};
 use tallyline_devnet::Role::{Archive, Bank, Gateway, Witness};
+use tallyline_protocol::sample::Sample;
+use tallyline_service::Problem;
 
-use crate::program::eventually;
+use crate::program::{eventually, run};
 use crate::rig::Rig;
 
 const STATUS: &str = "status --network network.toml";
@@ -29,6 +34,27 @@ fn status_fails_without_any_gateway_or_any_bank_and_not_for_less() {
         (banks.filter(|row| !row.ends_with("ready")).count() == 2).then_some(status)
     });
     assert_eq!(status.expect(0).stdout.matches("SERVING, but").count(), 2);
+}
+
+/// A bank says this once its disk has failed.
+#[test]
+fn a_bank_that_refuses_every_question_is_not_called_serving() {
+    let (bank, folder) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+    let mut file = Sample::new(1, 6).network.file().clone();
+    file.validators.iter_mut().for_each(|validator| validator.address = "127.0.0.1:1".into());
+    file.banks[0].http = Some(format!("http://{}", bank.local_addr().unwrap()));
+    std::fs::write(folder.path().join("network.toml"), toml::to_string(&file).unwrap()).unwrap();
+    let body = serde_json::to_string(&Problem::unavailable("stopping", "the bank is stopping")).unwrap();
+    let answer =
+        format!("HTTP/1.1 503 \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    std::thread::spawn(move || {
+        for mut stream in bank.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let _ = stream.write_all(answer.as_bytes());
+        }
+    });
+    let status = run(folder.path(), STATUS).expect(1);
+    assert!(status.stderr.contains("no bank is ready"), "{}", status.stdout);
 }
 
 #[test]

@@ -69,10 +69,10 @@ fn service_resumes_at_once_when_validators_stop_calling_bundles_bad() {
 
 /// A known miss: a quorum's answers make room even if they hold no votes, so all are sent and must be retried.
 #[test]
-#[should_panic]
+#[should_panic(expected = "were sent")]
 fn little_is_sent_while_too_many_validators_call_bundles_bad() {
     let (world, sent) = too_many_slanderers();
-    assert!(sent < 1700, "{sent}");
+    assert!(sent < 1700, "{sent} were sent");
     assert!(slowest_ms(&world, 1) <= 110);
 }
 

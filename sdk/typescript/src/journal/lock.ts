@@ -3,7 +3,7 @@
 
 import { createHash, randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdir, open, readdir, realpath, rename, rm } from "node:fs/promises";
+import { chmod, mkdir, open, readdir, realpath, rename, rm } from "node:fs/promises";
 import { connect, createServer, type Server } from "node:net";
 import { join } from "node:path";
 import { ensure, TallylineError } from "../error.js";
@@ -33,9 +33,12 @@ export async function lock(folder: string): Promise<() => Promise<void>> {
   try {
     // Until it listens it looks dead, and may be swept away. So it gets its lasting name only afterwards.
     server = await listen(shortPath(`${own}.new`));
-    await rename(join(folder, `${own}.new`), join(folder, own)).catch((error) => {
+    const swept = (error: NodeJS.ErrnoException) => {
       throw error.code === "ENOENT" ? inUse(folder) : error;
-    });
+    };
+    // Only those who may write to a socket can find out that it is dead.
+    await chmod(join(folder, `${own}.new`), 0o666).catch(swept);
+    await rename(join(folder, `${own}.new`), join(folder, own)).catch(swept);
     for (const other of (await readdir(folder)).filter((name) => name !== own)) {
       if (await isAlive(shortPath(other))) throw inUse(folder);
       await rm(join(folder, other), { force: true });
