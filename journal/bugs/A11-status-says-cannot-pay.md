@@ -13,4 +13,7 @@ reason, and it counts.
 **Tests.** `status::status_fails_without_any_gateway_or_any_bank_and_not_for_less`. `known/status-says-cannot-pay` showed the bug, and now
 passes.
 
+**Found in review.** Any refusal but `catching_up` counted as an answer, so a bank that was stopping on a failed disk was called serving. Now only `unknown_account` does.
+`status::a_bank_that_refuses_every_question_is_not_called_serving` failed before.
+
 **Cost.** None.

@@ -10,4 +10,7 @@ Status: fixed
 
 **Tests.** The end of `each_statement_takes_a_bounded_number_of_new_notices_until_the_log_counts_again`. `reader/five-notices-block-archive-audits` and `reader/first-seal-blocks-archive-audits`: BUG before, ok after.
 
+**Found in review.** A liar's long log still failed every audit from an archive, since the deadline for stragglers was taken for the archive's fault. Slowness is now
+among the flaws that a validator can bring about. `reader/long-log-blocks-archive-audits`: BUG before, ok after. `an_endless_log_does_not_hold_up_the_others` pins the kind of flaw.
+
 **Cost.** An archive that withholds bodies from up to n − α logs gets a warning, where it got an error.

@@ -6,6 +6,7 @@ mod log;
 mod losses;
 mod model;
 mod money;
+mod patchy;
 mod remote;
 mod statements;
 mod transcript;
