@@ -4,6 +4,8 @@ There is one entry for each design decision, with the problem, the options and t
 is history: its figures, names and paths are those of its day. [docs/](../docs) describes the system as it is now, and
 [docs/performance.md](../docs/performance.md) has the current figures. A superseded entry says at its top what replaced it.
 
+[bugs/](bugs) has one entry for each bug that was found in the last review: how it showed, its cause, its fix and its test.
+
 ## The ten that matter most
 
 1. [Money as ranges](protocol/spending-ranges.md): how validators that never talk refuse a double spend, and why not balances.

@@ -1,6 +1,6 @@
 # M1. A bank that is restored as documented pays its shops' final sales back
 
-Status: fixed
+Status: fixed, given a true `complete`
 
 **How it showed.** With both disks lost, a bank refused 783 orders to reopen a shop's account while it caught up, and meanwhile paid back
 48 of the shop's 145 confirmed sales. Nobody lied.
@@ -16,4 +16,4 @@ The Rust tests have not been run without the fix.
 
 **Cost.** After the loss of both disks, pay-backs wait for the operator. See also [M2](M2-credited-and-paid-back.md).
 
-**What remains.** An operator who says `complete` with an account missing has its payments sent back.
+**What remains.** An operator who says `complete` with an account missing has its payments sent back. `bank/complete-with-an-account-missing` shows that.

@@ -1,0 +1,118 @@
+# Bugs
+
+There is one entry for each bug, or for each part of one that had a cause of its own. A fixed bug's entry may end with what the fix leaves.
+The scripts that they name are in [reproductions/](../../reproductions).
+
+## Confirmed data was lost
+
+| | Bug | Status |
+|---|---|---|
+| L1 | [The slim witness lost confirmed payments](L1-slim-witness.md) | fixed |
+| L2 | [A resynced validator or witness was ready before it had its log](L2-ready-before-whole.md) | fixed |
+| L3 | [A wiped witness never got older entries once its validator pruned](L3-resync-never-finishes.md) | fixed |
+| L4 | [After one hole, replacing an archive's disk lost all later history](L4-refill-stops-at-a-hole.md) | fixed |
+| L5 | [An archive never looked for rot](L5-unnoticed-rot.md) | fixed |
+| L6 | [Replacing archives' disks in turn lost receipts that both had acknowledged](L6-receipts-not-refilled.md) | fixed |
+| L7 | [An archive refused for ever a good receipt whose body was lost](L7-archive-refuses-receipt.md) | fixed |
+| L7 | [A final payment whose body was lost was never audited or settled](L7-lost-body-never-settled.md) | fixed |
+| L8 | [One hole in the history ended settlement and auditing for good](L8-hole-ends-settlement.md) | fixed |
+| L9 | [After 8,192 lost payments an honest validator's log was never read again](L9-lost-payments-end-a-log.md) | fixed |
+| L10 | [The SDK believed a damaged journal](L10-sdk-journal-damage.md) | fixed |
+| L11 | [An SDK journal never opened again past 512 MiB](L11-sdk-journal-too-long.md) | fixed |
+| L12 | [`member init`, run again, replaced keys that had been moved away](L12-init-replaces-moved-keys.md) | fixed |
+| L13 | [By default a bank's mirror was on its data's disk](L13-mirror-on-the-same-disk.md) | fixed |
+| L14 | [A bank refuses a journal that is whole between its two copies](L14-journal-whole-between-its-copies.md) | fixed |
+| L15 | [New folders' names were not synced](L15-new-folders-not-synced.md) | fixed |
+
+## Money was made, paid twice or stranded
+
+| | Bug | Status |
+|---|---|---|
+| M1 | [A bank that is restored as documented pays its shops' final sales back](M1-restored-bank-pays-back.md) | fixed |
+| M2 | [A bank both credits a payment and pays it back](M2-credited-and-paid-back.md) | fixed |
+| M3 | [A bank that was merely moved serves nobody while one archive is down, and strands a payment](M3-moved-bank-serves-nobody.md) | fixed |
+| M4 | [A declared restore paid a bill twice](M4-restore-pays-twice.md) | fixed |
+| M5 | [A wallet on a snapshot paid a bill twice](M5-snapshot-pays-twice.md) | fixed |
+| M6 | [A payment in flight at a restore was confirmed beside the new one](M6-in-flight-at-restore.md) | fixed |
+| M7 | [A request was paid by money that had gone back, or was for something else](M7-request-paid-by-other-money.md) | fixed |
+| M8 | [A restored till changed outcomes, and paid back a sale](M8-restored-till-changes-outcome.md) | partly fixed |
+| M9 | [A payment that was saved in time expired, and was paid back](M9-saved-in-time-but-expired.md) | fixed |
+| M10 | [A pay-back was dropped for good](M10-pay-back-dropped.md) | fixed |
+| M11 | [One archive's false "contested" stranded a payment](M11-false-contested.md) | fixed |
+| M12 | [A suspended bank went on paying under a second index](M12-suspended-bank-second-index.md) | fixed |
+| M13 | [After a lost journal the SDK lost money, and showed money that was spent](M13-sdk-lost-journal.md) | fixed |
+| M14 | [A cancel that won without a quorum was counted twice](M14-cancel-counted-twice.md) | fixed |
+| M15 | [A wrong date locked the money and the bill until that date](M15-wrong-date.md) | fixed |
+| M16 | [The SDK's `cancel` showed an archive the unsent payment](M16-cancel-shows-payment.md) | fixed |
+| M17 | [An honest payer's split vote strands that amount](M17-split-vote.md) | open |
+
+## Wrong answers
+
+| | Bug | Status |
+|---|---|---|
+| A1 | [A restarted archive took back "confirmed"](A1-archive-takes-back-confirmed.md) | fixed |
+| A2 | [An archive said "confirmed" before the votes were on its disk](A2-verdict-before-sync.md) | fixed |
+| A3 | [A reader listed a confirmed payment as pending again, and widened its range](A3-reader-forgets.md) | fixed |
+| A4 | [A restarted reader skipped what validators had pruned, though archives had it](A4-start-is-moved.md) | fixed |
+| A5 | [A late reader confirmed a payment below a past-perfect time that it had reported](A5-late-reader.md) | fixed |
+| A6 | [`audit` and `settle` disagreed with readers about the same logs](A6-audit-counts-other-votes.md) | fixed |
+| A7 | [A witness's slow clock made a validator hide an outage](A7-witness-clock-hides-outage.md) | fixed |
+| A8 | [A stranger's payment and one flipped bit made an honest validator sign a fork](A8-forged-record.md) | fixed |
+| A9 | [The explorer showed refused payments as stamped, and incomplete figures as whole](A9-explorer-overstates.md) | fixed |
+| A10 | [The checkout example showed a paid sale as expired](A10-checkout-shows-expired.md) | fixed |
+| A11 | [`status` said that wallets could not pay while they could](A11-status-says-cannot-pay.md) | fixed |
+
+## The one second was missed
+
+| | Bug | Status |
+|---|---|---|
+| Z1 | [An idle network collapsed once the quorum took over 350 ms](Z1-slow-quorum.md) | fixed |
+| Z2 | [New payments took 6 s after an outage](Z2-new-payments-after-an-outage.md) | partly fixed |
+| Z3 | [Lying validators stalled every gateway with large frames](Z3-garbage-from-validators.md) | fixed |
+| Z4 | [One lying gateway holds payments for 10 s](Z4-splitting-gateway.md) | open |
+| Z5 | [Two hung gateways cost the second, and with none a wallet waits](Z5-hung-gateways.md) | open |
+| Z6 | [Stand-alone wallets take seconds after an outage](Z6-stand-alone-rebound.md) | open |
+| Z7 | [A courier's backlog waited with room to spare](Z7-courier-backlog.md) | partly fixed |
+| Z8 | [With f liars hiding votes, readers take 2.2 s](Z8-hidden-votes.md) | open |
+| Z9 | [Eight simulated fault tests miss their limits](Z9-simulated-misses.md) | open |
+
+## One party stopped or exhausted the others
+
+| | Bug | Status |
+|---|---|---|
+| H1 | [One customer stalled every reader, archive and bank with bundles of its own for each validator](H1-lone-bundles.md) | fixed |
+| H2 | [One archive that was down filled every validator's disk, and a full validator never started again](H2-archive-fills-validators.md) | fixed |
+| H3 | [One liar wedged a bank's feed for good, with padded records](H3-fat-records.md) | fixed |
+| H4 | [One liar stalled or filled every archive, with repeated stamps or copies](H4-repeated-stamps-and-copies.md) | partly fixed |
+| H5 | [One member's public part could hold a whole quorum, and hide that](H5-one-part-many-validators.md) | fixed |
+| H6 | [Liars' forgeries stopped an account's restores and refunds](H6-padded-history.md) | partly fixed |
+| H7 | [One liar took gigabytes of every reader's and archive's memory](H7-liar-takes-memory.md) | fixed |
+| H8 | [One lying archive takes gigabytes of a bank's memory](H8-lying-archive-floods-a-bank.md) | fixed |
+| H9 | [One address delayed all credits, or took an archive's memory or threads](H9-feed-flood.md) | fixed |
+| H10 | [One slow liar or archive hung `audit` and `settle`](H10-slow-source-hangs-settlement.md) | fixed |
+| H11 | [One liar made audits from every archive fail for good](H11-liar-spoils-archive-audits.md) | fixed |
+| H12 | [One archive that was down stopped a whole till](H12-one-archive-stops-a-till.md) | fixed |
+| H12 | [One archive that was down or lied stopped refunds, restores and the SDK's payments](H12-one-archive-stops-a-wallet.md) | fixed |
+| H13 | [Output that could not be written aborted nodes and commands](H13-unwritable-output-aborts.md) | fixed |
+| H14 | [Anyone could write into the permanent log, from a bank that does not exist](H14-unknown-bank-in-the-log.md) | fixed |
+| H15 | [One bank halted a validator for good, with a checkpoint too large for its witness](H15-oversized-checkpoint.md) | partly fixed |
+| H16 | [After a corrected clock leap a validator never pruned](H16-clock-leap-stops-pruning.md) | fixed |
+| H17 | [Liars or one archive held a reader back by tens of seconds](H17-reader-held-back.md) | fixed |
+| H18 | [One liar bloated the books, and made audits quadratic](H18-liar-bloats-the-books.md) | partly fixed |
+| H19 | [Another bank keeps a payer from being paid back](H19-pay-backs-starved.md) | fixed |
+| H19 | [An archive's repeats filled a till's disk](H19-repeats-fill-a-till.md) | fixed |
+| H19 | [Replayed payments fill a gateway's memory](H19-replays-fill-a-gateway.md) | open |
+| H20 | [One /24 keeps all strangers from the validators](H20-one-prefix-takes-every-seat.md) | open |
+| H21 | [The SDK's lock blocked for ever, or admitted two processes](H21-sdk-journal-lock.md) | fixed |
+| H22 | [A config error printed a whole secret](H22-secret-in-config-error.md) | fixed |
+
+## Found since
+
+| | Bug | Status |
+|---|---|---|
+|  | [A restarted archive believed pages whose sync had failed](N-archive-page-cache.md) | fixed |
+|  | [`settle` deleted other files in its `index` folder](N-audit-settle-deletes-other-files.md) | fixed |
+|  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | fixed |
+|  | [Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
+|  | [A validator with two old disks signs before a slow archive can stop it](N-validator-signs-before-a-slow-archive.md) | open |
+|  | [An unfinished refund shortened a pay-back](N-wallet-refund-shortens-pay-back.md) | fixed |
