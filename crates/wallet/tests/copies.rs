@@ -213,7 +213,8 @@ fn a_held_payment_is_not_confirmed_beside_an_old_copys() {
         let mut world = World::new();
         let mut wallet = world.create();
         world.lead(&mut wallet, "first");
-        let held = ["coffee", "rent"].map(|bill| world.sign(&mut wallet, bill, 100).unwrap());
+        let held = [("coffee", 500), ("rent", 100)]
+            .map(|(bill, amount)| world.sign(&mut wallet, bill, amount).unwrap());
         // From the key alone, from just before `Busy`, and from every other moment.
         let Some(log) = wallet.snapshot().get(..kept).map(<[_]>::to_vec) else { break };
         let mut old = world.open(log);
@@ -350,6 +351,12 @@ fn no_run_of_copies_and_late_payments_pays_a_bill_twice() {
                 0..5 => {
                     (0..2).for_each(|_| copy.state.handle_queued());
                     world.ask_bank(copy);
+                    if random.random()
+                        && let Ok(first) = world.sign(copy, "", 1)
+                    {
+                        world.deliver(copy, first.id(&world.sample.network));
+                        held.extend(world.sign(copy, "", 50));
+                    }
                     for _ in 0..3 {
                         match world.sign(copy, BILLS[random.random_range(0..4)], 10) {
                             Ok(payment) => held.push(payment),

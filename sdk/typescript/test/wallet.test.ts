@@ -173,7 +173,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       });
       const wallet = await devnet.wallet(key, { journal: inMemory(lines), gateways: [holder], archives: [] });
       await wallet.balance();
-      for (const one of [bill(5n, "first"), bill(5n, "first again"), bill(100n, "coffee"), rent])
+      for (const one of [bill(5n, "first"), bill(5n, "first again"), bill(500n, "coffee"), rent])
         wallet.pay(one).catch(() => {});
       await eventually("two are in flight at once", () => held.size === 2);
       await wallet.close();
