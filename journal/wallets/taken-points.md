@@ -40,3 +40,10 @@ a payment across a restore. Each earlier fix had added a question to the archive
 
 A busy process that is cloned with its memory has two holders of one permission, and they can pay a bill twice. A sweep can split the vote
 on a lost payment that is half stamped ([M17](../bugs/M17-split-vote.md)).
+
+## How it was checked
+
+`crates/wallet/tests/copies.rs` runs copies of one wallet against validators that vote by the real rule. Nine of its eleven tests fail if
+a bill does not wait for its turn, and three if adopting a payment does not skip to its reach. That second trial first showed that the test of a held
+payment could not fail, since the held range happened to overlap the old copy's next. The tests of a released cancel, a wrong date and an unfinished refund
+were also seen to fail with their fixes taken out. The other new tests were not. The scripts in `reproductions/` ran on a debug build.

@@ -70,12 +70,12 @@ def a_wallet_gives_up_on_its_gateways_and_cancels(h):
 
 @caught_by("a_wallet_ends_with_its_funds_less_what_it_paid")
 def a_reclaim_gets_one_too_few(h):
-    command(h, "balance", "overtaken")["lines"][0]["spendable"] -= 1
+    command(h, "balance", "overtaken", last=True)["lines"][0]["spendable"] -= 1
 
 
 @caught_by("a_wallet_ends_with_its_funds_less_what_it_paid")
 def a_race_mints_money(h):
-    command(h, "balance", "cancel_in_a_race")["lines"][0]["spendable"] += 1000
+    command(h, "balance", "cancel_in_a_race", last=True)["lines"][0]["spendable"] += 1000
 
 
 @caught_by("a_wallets_proofs_hold_and_a_release_is_of_nothing_paid")
