@@ -142,6 +142,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [The independent check](testing/independent-check.md): each promise against what clients got, here and beside the peak load, and the misses.
 - [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
 - [Attacks on the storage fixes](testing/attacks-storage.md): three faults found, and the changed tests reviewed.
+- [Attacks on the fixes to banks and tills](testing/attacks-banks-and-tills.md): no money made, three faults in tills, and the changed tests reviewed.
 - [Changed fault tests](testing/changed-tests.md): each one against its original, and which are weaker.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 

@@ -28,8 +28,12 @@ mirror.
 expiry. A frozen archive delays each such answer by 3 s. Without a mirror, a sale that was open in a backup needs the merchant's word. A till whose
 clock is slow by more than a request's life returns every payment.
 
-**What remains.** Without a mirror, an answer can still change, though the money is kept: `reproductions/wallet/snapshot-changes-outcome.py` shows
+**What remains.** Without a mirror, an answer can still change: `reproductions/wallet/snapshot-changes-outcome.py` shows
 both ways. After a snapshot that nobody declares, a paid request expires if the only archive that answers hides its payment, and with none it may name
 a duplicate for a while. A request that the backup lacks is opened anew, and its old payment shows as unrequested. Nothing but a second record can
-tell these from a till that never made the sale. By reasoning only: after such a snapshot, a request can also be paid by a payment whose pay-back was
-signed but is still held on its way.
+tell these from a till that never made the sale.
+
+After such a snapshot the money can also be lost. A till that heard of a timely payment only after the expiry returns it. If that pay-back is still held
+on its way, no archive can show it, and the restored till calls the request paid: `wallet: money_whose_pay_back_is_held_on_its_way_pays_no_request_after_a_snapshot`
+is expected to fail. By reasoning, so it does if the merchant had returned the payment by numbered refunds. There are two cures, neither built: leave
+every such request undecided, or never return a timely payment unasked. Each costs the merchant's word for a payment that a till was too late to hear.

@@ -25,6 +25,8 @@ struct World {
     anchor: Account,
     /// What each validator stamped at each offset.
     line: BTreeMap<Offset, [Option<Marker>; 6]>,
+    /// The highest floor that each has stamped.
+    floors: [Offset; 6],
     disk: Disk,
     signer: Signer,
     random: u64,
@@ -44,6 +46,7 @@ impl World {
             sample,
             anchor,
             line: BTreeMap::new(),
+            floors: [Offset(0); 6],
             disk: Disk::default(),
             signer: Signer::new(true),
             random: 0,
@@ -86,7 +89,14 @@ impl World {
 
     fn stamp(&mut self, marker: Marker, validators: impl IntoIterator<Item = usize>) {
         let stamps = self.line.entry(marker.offset).or_default();
-        validators.into_iter().for_each(|validator| _ = stamps[validator].get_or_insert(marker));
+        for validator in validators {
+            if marker.offset >= self.floors[validator]
+                && *stamps[validator].get_or_insert(marker) == marker
+                && marker.purpose == Purpose::Skip
+            {
+                self.floors[validator] = marker.offset;
+            }
+        }
     }
 
     /// What an archive proves of a marker from the votes of these validators. Where it could prove either, it `prefers_death`.
@@ -529,5 +539,80 @@ proptest! {
         let mut replayed = Ledger::new(&world.sample.network, world.anchor, &empty);
         world.disk.journal.iter().for_each(|news| assert_eq!(replayed.handle_news(news.clone()), Ok(true)));
         prop_assert_eq!(replayed.into_changes().1, world.disk.books);
+    }
+}
+
+/// What the first validator, which lies, and the operator add to those events.
+#[derive(Clone, Debug)]
+enum Harsher {
+    Event(Event),
+    /// The liar's vote at a marker's offset is now for that marker, whatever it was before.
+    Equivocate(usize),
+    /// The bank asks again about a marker that the line has passed.
+    Watch(usize, u8, bool),
+    Skip,
+}
+
+fn harsher() -> impl Strategy<Value = Harsher> {
+    prop_oneof![
+        40 => event().prop_map(Harsher::Event),
+        8 => (0..4usize).prop_map(Harsher::Equivocate),
+        3 => (0..9usize, 0..64u8, any::<bool>()).prop_map(|(at, shown, death)| Harsher::Watch(at, shown, death)),
+        1 => Just(Harsher::Skip),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn nor_is_one_both_with_a_validator_that_votes_twice_and_an_operator_who_skips(events in prop::collection::vec(harsher(), 0..250)) {
+        let (mut world, mut disks, mut signed) = (World::new(), vec![Disk::default()], Vec::<Marker>::new());
+        let (account, mut opened) = (|number: u8| PublicKey([number % 3 + 1; 32]), BTreeSet::new());
+        let (mut credited, mut returned) = (BTreeSet::new(), BTreeSet::new());
+        for event in events {
+            let found = match event {
+                Harsher::Event(Event::Open(number)) => { world.open(account(number)); None }
+                Harsher::Event(Event::Hear(number)) => { world.hear(account(number), payment(number)); None }
+                Harsher::Event(Event::Work(reached, shown, death)) => world.poll().and_then(|marker| {
+                    signed.push(marker);
+                    world.stamp(marker, members(reached));
+                    world.find(marker, members(shown), death)
+                }),
+                Harsher::Event(Event::Late(..) | Event::Feed(_)) | Harsher::Equivocate(_) if signed.is_empty() => None,
+                Harsher::Event(Event::Late(at, reached)) => { world.stamp(signed[at % signed.len()], members(reached)); None }
+                Harsher::Event(Event::Feed(at)) => world.find(signed[at % signed.len()], EVERYONE, false).filter(|it| it.0.len() == 1 && it.is_final()),
+                Harsher::Event(Event::Snapshot) => { disks.push(world.disk.clone()); None }
+                Harsher::Event(Event::Restore(disk)) => {
+                    disks.push(world.disk.clone());
+                    world.restart_on(&disks[disk % disks.len()]);
+                    None
+                }
+                Harsher::Event(Event::Complete) => {
+                    if world.signer.has_started() {
+                        opened.iter().for_each(|account| world.open(*account));
+                        world.tell(News::Complete);
+                    }
+                    None
+                }
+                Harsher::Equivocate(back) => {
+                    let marker = signed[signed.len() - 1 - back % signed.len()];
+                    world.line.entry(marker.offset).or_default()[0] = Some(marker);
+                    None
+                }
+                Harsher::Watch(at, shown, death) => {
+                    let undecided = world.anchor().undecided;
+                    undecided.get(at % undecided.len().max(1)).and_then(|it| world.find(it.0, members(shown), death))
+                }
+                Harsher::Skip => { _ = world.write(|ledger, signer, random| signer.skip(ledger, random)); None }
+            };
+            found.into_iter().for_each(|it| world.tell(News::Found(it)));
+            opened.extend(world.disk.books.totals.iter().filter(|(_, it)| it.open).map(|(key, _)| *key));
+            for (credit, (_, posting)) in &world.disk.books.credits {
+                credited.extend((*posting == Posting::Credited).then_some(*credit));
+                returned.extend(matches!(posting, Posting::PaidBack | Posting::Marked).then_some(*credit));
+            }
+            prop_assert!(credited.is_disjoint(&returned));
+        }
     }
 }

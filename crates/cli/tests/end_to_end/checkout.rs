@@ -441,6 +441,26 @@ fn a_request_that_a_backup_lacks_is_not_paid_by_what_went_back_when_it_is_opened
     assert!(rig.request("--reference tea --wait").expect(1).stdout.contains("\"expired\""));
 }
 
+/// The merchant's refund takes the number of the till's own pay-back, which is all that a restored till looks for.
+#[test]
+fn a_refunded_payment_that_the_till_had_turned_down_pays_no_request_after_a_restore() {
+    let mut rig = Rig::whole();
+    rig.kill(Role::Archive, 0..2);
+    let till = rig.running_till();
+    let request = rig.request("--reference cake --expires-in-s 10").json();
+    rig.back_up_bob();
+    let unheard = rig.pay_bob(0, 100, reference(&request));
+    assert_eq!(rig.answer("cake")["state"], "expired");
+    drop(till);
+    rig.restart(Role::Archive, 0..2);
+    rig.wait_archived(&unheard);
+    let refund = || rig.run(&format!("refund --dir . --name bob --payment {unheard}"));
+    eventually("the bank has credited it", || (refund().code == Some(0)).then_some(()));
+    rig.assert_paid_back(&[(&unheard, 100)]);
+    rig.restore_bob();
+    assert_eq!(rig.outcome("cake")["state"], "expired");
+}
+
 #[test]
 fn a_timely_payment_pays_a_request_though_the_till_was_off_and_a_late_one_goes_back() {
     let rig = Rig::whole();

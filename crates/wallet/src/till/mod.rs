@@ -99,6 +99,7 @@ impl Till {
         let Some(mark) = store.mark(from.next)?.filter(fits) else {
             return requests.mark_restored().and(Err(Error::OtherTill(from)));
         };
+        requests.files.mend()?;
         let (reaching, reachable) = watch::channel(network.file().archives.len());
         let http = client::new().map_err(Error::Archive)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
@@ -165,11 +166,13 @@ impl Till {
             open_wallet: Box::new(move || Box::pin(open())),
             wallet: Default::default(),
         });
+        // Payments that named no request may name one of a new mirror's, so the note counts only beside this one.
+        let (takings, mirror) = (seal(&self.store), self.requests.files.mirror_mark());
         let saved = Arc::downgrade(&self.store);
         self.paying_back = Some(WorkQueue::start(
             self.home.join(PAID_BACK),
             self.count.clone(),
-            seal(&self.store),
+            move |done| Some(takings(done)? + &mirror),
             move |number| {
                 let (pay_backs, taking) = (pay_backs.clone(), read(&saved, number));
                 async move { pay_backs.settle(taking?).await }

@@ -72,20 +72,32 @@ impl RequestFiles {
 
     /// Marks every request that has not ended as a copy. A damaged one says so when it is used.
     pub fn mark_copies(&self) -> Result<(), Error> {
-        self.update_all(|opened| opened.is_copy |= !opened.has_ended())
+        self.update_all(|_| true, |opened| opened.is_copy |= !opened.has_ended())
     }
 
-    /// From now on, keeps every request under `parent` too. Returns whether that is news.
-    pub fn set_mirror(&self, parent: &Path) -> Result<bool, Error> {
+    /// Gives each folder what only the other has. Otherwise one that was put back would stay old until the other was lost too.
+    pub fn mend(&self) -> Result<(), Error> {
+        let [own, mirror] = &self.folders()?[..] else { return Ok(()) };
+        let differs = |stem: &[u8]| read(&path(own, stem)).ok() != read(&path(mirror, stem)).ok();
+        self.update_all(differs, |_| {})
+    }
+
+    /// Changes whenever the till gets another mirror, and so perhaps requests that it did not know.
+    pub fn mirror_mark(&self) -> String {
+        hex::encode(fs::read(self.home.join(MIRROR)).unwrap_or_default())
+    }
+
+    /// From now on, keeps every request under `parent` too.
+    pub fn set_mirror(&self, parent: &Path) -> Result<(), Error> {
         let name = self.home.file_name().expect("a till's folder has a name");
         let (mirror, note) = (parent.canonicalize().map_err(at(parent))?.join(name), self.home.join(MIRROR));
         if self.folders().is_ok_and(|folders| folders.contains(&mirror)) {
-            return Ok(false);
+            return Ok(());
         }
         create_folder_durably(&mirror).map_err(at(&mirror))?;
         self.lock()
             .and_then(|_lock| write_atomic(&note, mirror.as_os_str().as_bytes()).map_err(at(&note)))?;
-        self.update_all(|_| {}).map(|()| true)
+        self.mend()
     }
 
     /// Whether the bank has ever said that the account is open.
@@ -121,7 +133,7 @@ impl RequestFiles {
         }
     }
 
-    fn update_all(&self, change: impl Fn(&mut Opened)) -> Result<(), Error> {
+    fn update_all(&self, is_due: impl Fn(&[u8]) -> bool, change: impl Fn(&mut Opened)) -> Result<(), Error> {
         for folder in self.folders()? {
             let entries = match fs::read_dir(&folder) {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
@@ -129,7 +141,8 @@ impl RequestFiles {
             };
             let paths =
                 entries.iter().map(|it| it.path()).filter(|it| it.extension() == Some(EXTENSION.as_ref()));
-            for stem in paths.filter_map(|path| hex::decode(path.file_stem()?.as_bytes()).ok()) {
+            let stems = paths.filter_map(|path| hex::decode(path.file_stem()?.as_bytes()).ok());
+            for stem in stems.filter(|stem| is_due(stem)) {
                 match self.update(&stem, |opened, _| opened.iter_mut().for_each(&change)) {
                     Err(error) if !is_damage(&error) => return Err(error),
                     _ => {}

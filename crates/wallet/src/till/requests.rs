@@ -39,13 +39,10 @@ impl Requests {
     }
 
     /// From now on, writes each request under `folder` too, which should be on another disk. Then either folder can be
-    /// lost or put back from a backup, and no outcome changes. The till's own folder remembers this. It blocks.
+    /// lost or put back from a backup, and no outcome changes. Only the till's own folder remembers this, so say it
+    /// again after that is lost. It blocks.
     pub fn mirror_to(&self, folder: &Path) -> Result<(), Error> {
-        if self.files.set_mirror(folder)? {
-            // Payments that named no request may name one of the mirror's.
-            _ = std::fs::remove_file(self.files.home.join(super::PAID_BACK));
-        }
-        Ok(())
+        self.files.set_mirror(folder)
     }
 
     /// Opens a request, durably. Opening the same `label` again gives the first. Its reference is the label and a random

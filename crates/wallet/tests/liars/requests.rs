@@ -106,6 +106,12 @@ impl Shop {
     }
 }
 
+/// Leaves `to` with just what `from` has. With `-al` they are the very same files, as in a snapshot of a disk.
+fn copy(options: &str, from: &Path, to: &Path) {
+    std::fs::remove_dir_all(to).unwrap();
+    assert!(std::process::Command::new("cp").arg(options).args([from, to]).status().unwrap().success());
+}
+
 #[tokio::test]
 async fn a_request_that_was_not_watched_expires_only_once_an_archive_has_all_of_its_time() {
     let shop = Shop::new().await;
@@ -142,6 +148,25 @@ async fn money_that_has_gone_back_pays_no_request_though_one_archive_hides_that(
     shop.show(1, &[&paid.receipt, &shop.pay_back(&paid, 0)]);
     assert_eq!(shop.state(&request).await, RequestState::Expired);
     assert_eq!(shop.requests().disposition(&paid).await.unwrap(), Disposition::Late);
+}
+
+/// The same, but a gateway holds the signed pay-back, and can have it confirmed at any time. Every archive is honest.
+#[tokio::test]
+#[should_panic = "it is paid by money that is going back"]
+async fn money_whose_pay_back_is_held_on_its_way_pays_no_request_after_a_snapshot() {
+    let (shop, snapshot) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let till = shop.till();
+    let request = shop.open(Duration::ZERO).await;
+    copy("-al", shop.folder.path(), snapshot.path());
+    let paid = shop.pay(&request, QUORUM);
+    assert!(shop.requests().pay_back(&paid).await.unwrap().is_some());
+    till.close().await;
+
+    copy("-al", snapshot.path(), shop.folder.path());
+    let _till = shop.till();
+    (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
+    let is_paid = matches!(shop.state(&request).await, RequestState::Paid(_));
+    assert!(!is_paid, "it is paid by money that is going back");
 }
 
 #[tokio::test]
@@ -219,6 +244,60 @@ async fn a_till_that_cannot_write_a_request_takes_no_payment_for_it_and_ends_its
     assert!(matches!(till.next().await, Err(Error::TillStopped)));
     std::fs::rename(&away, &mounted).unwrap();
     assert_eq!(shop.state(&request).await, RequestState::Open);
+}
+
+#[tokio::test]
+async fn no_outcome_changes_when_the_mirror_is_put_back_and_later_the_tills_own_folder_is_lost() {
+    for is_in_the_backup in [false, true] {
+        let (shop, [mirror, backup]) = (Shop::new().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        shop.requests().mirror_to(mirror.path()).unwrap();
+        let mut till = shop.till();
+        copy("-a", mirror.path(), backup.path());
+        let request = shop.open(PATIENCE).await;
+        is_in_the_backup.then(|| copy("-a", mirror.path(), backup.path()));
+        let paid = till.accept(&shop.file(&shop.pay(&request, QUORUM))).await.unwrap();
+        till.close().await;
+
+        copy("-a", backup.path(), mirror.path());
+        shop.till().close().await;
+        std::fs::remove_dir_all(&shop.folder).unwrap();
+        shop.requests().mirror_to(mirror.path()).unwrap();
+        assert_eq!(shop.open(PATIENCE).await, request);
+        assert_eq!(shop.state(&request).await, RequestState::Paid(paid.confirmation.id()));
+    }
+}
+
+/// The lost folder was all that named the mirror, so the till starts without it, and takes a late payment for a gift.
+#[tokio::test]
+async fn a_till_that_is_given_its_mirror_while_it_runs_drops_no_pay_back() {
+    let (shop, mirror) = (Shop::new().await, tempfile::tempdir().unwrap());
+    shop.requests().mirror_to(mirror.path()).unwrap();
+    let late = shop.pay(&shop.open(Duration::ZERO).await, 0);
+    std::fs::remove_dir_all(&shop.folder).unwrap();
+    let (asks, mut asked) = tokio::sync::mpsc::unbounded_channel();
+    let start = || {
+        let (mut till, asks) = (shop.till(), asks.clone());
+        till.pay_back_with(move || {
+            _ = asks.send(());
+            std::future::pending()
+        });
+        till
+    };
+
+    let mut till = start();
+    till.accept(&shop.file(&late)).await.unwrap();
+    till.paid_back().await;
+    shop.requests().mirror_to(mirror.path()).unwrap();
+    let gift = receipt(&shop.sample, shop.sample.payment(2, 0, 0, 1), QUORUM);
+    till.accept(&ProofFile::Receipt(gift).encode(&shop.network)).await.unwrap();
+    till.paid_back().await;
+    till.close().await;
+
+    let till = start();
+    tokio::select! {
+        () = till.paid_back() => panic!("it owes nothing"),
+        _ = asked.recv() => {}
+    }
 }
 
 #[tokio::test]
