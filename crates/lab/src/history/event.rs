@@ -28,6 +28,10 @@ pub enum Event {
         sway: Sway,
         at_us: Timestamp,
     },
+    /// A bank's marker, which a bank signs as it starts. No fleet sent it, and it moves no money.
+    Marker {
+        id: PaymentId,
+    },
     /// How far a reader had followed a validator when it stopped.
     Head {
         validator: ValidatorIndex,

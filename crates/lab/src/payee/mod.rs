@@ -236,6 +236,9 @@ impl Payee {
                 self.sighted.insert(seen.id());
                 self.unpolled.push_back((now + POLL_AFTER, seen.id()));
             }
+            Event::Confirmed(seen, _) | Event::Earlier(seen, _) if is_marker(seen) => {
+                self.history.record(history::Event::Marker { id: seen.id() });
+            }
             Event::Confirmed(seen, _) => self.count(now, seen),
             Event::PastPerfect(timestamp) => self.past_perfect = *timestamp,
             Event::Gap(validator, gap) => _ = self.watched.gaps.insert(validator.0, gap.to),
@@ -263,6 +266,13 @@ impl Payee {
             _ => {}
         }
     }
+}
+
+/// Whether it is one unit from an account to itself, with a marker's reference.
+fn is_marker(seen: &Seen) -> bool {
+    let terms = &seen.payment().terms;
+    let is_tagged = matches!(terms.reference.as_bytes(), [0xfe, rest @ ..] if rest.len() == 33);
+    terms.payer == terms.payee && terms.amount.0 == 1 && is_tagged
 }
 
 /// For each validator, whether the reader has its vote, unless it does not remember the payment.
