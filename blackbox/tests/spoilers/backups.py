@@ -7,7 +7,8 @@ from .registry import caught_by
 
 
 def skip_one_log(h: History) -> dict:
-    id = next(id for id, votes in h.ledger.votes.items() if len(votes) == h.quorum.n)
+    # A bank's first marker is issued at 0, which is above no horizon.
+    id = next(id for id, votes in h.ledger.votes.items() if len(votes) == h.quorum.n and h.confirmed[id].issued_at)
     return passing(h, HORIZON, "skipped", pruned=[1], horizons=[None] * 3, states={id: "confirmed"})
 
 
