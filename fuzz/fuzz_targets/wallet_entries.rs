@@ -17,7 +17,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if entries.iter().any(|entry| wallet.replay(entry).is_err()) {
         return;
     }
-    wallet.handle_opened(Sample::EPOCH);
+    wallet.handle_opened();
     let (earlier, _) = (wallet.payments(), wallet.balance(Sample::EPOCH));
     if let Ok(id) = wallet.pay(Sample::EPOCH, HISTORY.sample.account(1), Amount(1), Reference::EMPTY) {
         let terms = wallet.outgoing(id).unwrap().payment.terms;

@@ -6,7 +6,8 @@ Status: fixed
 
 **Cause.** Such a cancel never has a receipt or a proof of death, and only those settled a payment.
 
-**Fix.** The wallet verifies the cancel's own votes. A cancel whose range they release ends in a new state, `released`.
+**Fix.** The wallet verifies the cancel's own votes. A cancel whose range they release ends in a new state, `released`, once
+[the bank agrees](N-wallet-hidden-vote-ends-a-cancel.md).
 
 **Tests.** `a_cancel_that_wins_without_a_quorum_is_counted_once`, `a_cancel_that_wins_without_a_quorum_is_settled_and_kills_its_payment`,
 and the SDK's "a cancel that wins without a quorum needs no receipt". `wallet/cancel-counted-twice` showed the bug, and now passes.

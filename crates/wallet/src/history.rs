@@ -35,13 +35,15 @@ pub(crate) struct Question {
     pub votes: usize,
 }
 
-/// What the archives showed. All but the last has been verified.
+/// What the archives showed. The proof and the votes have been verified.
 #[derive(Debug, Default)]
 pub(crate) struct Answer {
     pub fate: Option<Fate>,
     pub votes: Vec<Endorsement>,
     /// Their word, if any answered.
     pub is_contested: Option<bool>,
+    /// For a cancel that has no proof, the total that the bank says it has released.
+    pub released_by_bank: Option<u128>,
 }
 
 impl Inquirer {
@@ -52,10 +54,13 @@ impl Inquirer {
         while all.fate.is_none()
             && let Some(answer) = answers.next().await
         {
-            let Some(Answer { fate, votes, is_contested }) = answer else { continue };
+            let Some(Answer { fate, votes, is_contested, .. }) = answer else { continue };
             all.fate = fate;
             all.votes.extend(votes);
             all.is_contested = all.is_contested.into_iter().chain(is_contested).min();
+        }
+        if let Some(cancel) = question.payment.filter(|it| all.fate.is_none() && it.terms.is_self_payment()) {
+            all.released_by_bank = self.ask_bank(&cancel.terms.payer, "").await.ok().map(|(_, total)| total);
         }
         all
     }
@@ -120,9 +125,9 @@ impl Inquirer {
         let is_news = status.votes > votes && (adds_up || status.votes >= network.quorum().fatal());
         let votes = if is_news { self.endorsement_at(archive, id).await } else { None };
         Some(Answer {
-            fate: None,
             votes: Vec::from_iter(votes),
             is_contested: Some(status.state == State::Contested),
+            ..Answer::default()
         })
     }
 

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
     Allowance, Amount, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt,
-    Reference, Stamped, Timestamp, ValidatorIndex, releasable,
+    Reference, Stamped, Terms, Timestamp, ValidatorIndex, releasable,
 };
 use tallyline_wallet::{Declined, Entry, Fate, Identity, PaymentState, Wait, WalletState};
 
@@ -60,7 +60,7 @@ impl World {
         let identity = Identity { bank: self.sample.account(0).bank, key: self.sample.wallet(0) };
         let mut state = WalletState::new(Arc::new(self.sample.network.clone()), identity);
         log.iter().for_each(|entry| state.replay(entry).unwrap());
-        state.handle_opened(self.now);
+        state.handle_opened();
         let mut copy = Copy { state, log };
         self.ask_bank(&mut copy);
         copy
@@ -82,6 +82,7 @@ impl World {
             &sample.account(0),
             limit,
         ));
+        copy.state.handle_released_by_bank(self.now, self.released().into());
     }
 
     fn send(&mut self, payment: Payment, validators: Range<u16>) {
@@ -334,6 +335,79 @@ fn after_a_split_of_four_to_two_only_that_amount_is_stuck() {
         assert_eq!((world.times_paid(bill), world.spendable(copy)), (1, left));
         assert_eq!(world.sign(copy, "rent", 600), Ok(rent), "it may yet have a receipt");
     }
+}
+
+/// The gateway gives the sweep to two honest validators and a liar, whose vote is in no log. Only the wallet is shown all three.
+#[test]
+fn a_liars_hidden_vote_does_not_end_a_cancel_that_the_bank_cannot_release() {
+    let mut world = World::new();
+    let mut wallet = world.create();
+    world.pay(&mut wallet, ("rent", 100), nothing).unwrap();
+    let mut restored = world.open(Vec::new());
+    world.work(&mut restored, Wait::History, |_| true);
+    restored.state.open().into_iter().for_each(|id| world.inquire(&mut restored, id));
+    for id in restored.state.sweep(world.now).unwrap() {
+        let sweep = restored.state.to_send(id).unwrap();
+        world.send(sweep, 0..2);
+        restored.state.handle_votes(world.now, &world.votes(&(sweep, [0, 1, 5].into())));
+    }
+    world.deposited += 10;
+    world.now = world.now + 2 * tallyline_protocol::FLOOR_AGE;
+    world.pay(&mut restored, ("tea", 10), nothing).unwrap();
+
+    world.up = 0..4;
+    restored.state.open().into_iter().for_each(|id| world.deliver(&mut restored, id));
+    assert_eq!((world.spendable(&mut restored), restored.state.open()), (FUNDS - 100, Vec::new()));
+}
+
+/// The rent loses to another copy's tea. The wallet takes the rest of its range for released, and so never cancels it.
+#[test]
+#[should_panic(expected = "money is stuck")]
+fn a_liars_hidden_vote_for_a_payment_that_dies_strands_nothing() {
+    let mut world = World::new();
+    let [mut wallet, mut tablet] = [world.create(), world.create()];
+    let [rent, tea] = [(&mut wallet, "rent", 100), (&mut tablet, "tea", 10)]
+        .map(|(copy, bill, amount)| world.sign(copy, bill, amount).unwrap());
+    world.send(rent, 0..2);
+    wallet.state.handle_votes(world.now, &world.votes(&(rent, [0, 1, 5].into())));
+    world.send(tea, 2..6);
+    world.inquire(&mut wallet, rent.id(&world.sample.network));
+    world.pay(&mut wallet, ("gas", 5), |_| true).unwrap();
+    // The tea itself has split the vote.
+    assert!(world.spendable(&mut wallet) == FUNDS - 15, "money is stuck");
+}
+
+/// Two cancels released the first points between them, and validators take neither any more.
+#[test]
+fn a_cancel_below_a_floor_does_not_keep_the_wallet_from_asking_for_the_rest() {
+    let mut world = World::new();
+    let cancel = world.sample.terms(0, 0, 0, 10);
+    let other = Terms { issued_at: Timestamp(cancel.issued_at.0 + 1), ..cancel };
+    let tea = Terms { floor: Offset(10), ..world.sample.terms(0, 1, 10, 5) };
+    for (terms, voters) in [(cancel, 0..2), (other, 2..3), (tea, ALL)] {
+        let allowance = world.create().state.allowance().unwrap();
+        world.send(Terms { allowance, ..terms }.sign(&world.sample.network, &world.sample.wallet(0)), voters);
+    }
+    let mut restored = world.open(Vec::new());
+    let is_listed = |it: &Payment| !it.terms.is_self_payment() || it.terms.issued_at != other.issued_at;
+    world.work(&mut restored, Wait::History, is_listed);
+    world.pay(&mut restored, ("rent", 100), |_| true).unwrap();
+}
+
+/// Neither can tell the payment from its own, so one never skips to the reach within which the other signs.
+#[test]
+#[should_panic(expected = "the rent is paid twice")]
+fn two_copies_that_sign_one_bill_at_the_same_instant_pay_no_other_twice() {
+    let mut world = World::new();
+    let [mut wallet, mut twin] = [world.create(), world.create()];
+    let instant = world.now;
+    world.lead(&mut wallet, "first");
+    world.now = instant;
+    world.pay(&mut twin, ("first", 10), nothing).unwrap();
+    let held = ["coffee", "rent"].map(|bill| world.sign(&mut wallet, bill, 100).unwrap());
+    world.pay(&mut twin, ("rent", 100), nothing).unwrap();
+    world.send(held[1], ALL);
+    assert!(world.times_paid("rent") == 1, "the rent is paid twice");
 }
 
 /// Copies sign, are snapshotted and restored, and hear only part of the truth, while any payment may reach any validator at

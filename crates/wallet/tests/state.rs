@@ -198,7 +198,7 @@ fn an_unknown_rival_makes_the_wallet_sweep_all_that_no_live_payment_covers() {
     let later = later.id(&bench.sample.network);
     assert_eq!(bench.pay_bill(1, ""), Err(Declined::Waiting(Wait::Payment(later))));
     bench.confirm(later);
-    bench.wallet.handle_released_by_bank(0);
+    bench.wallet.handle_released_by_bank(bench.now, 0);
     assert_eq!(bench.pay_bill(75, ""), Err(Declined::Waiting(Wait::Release)));
     assert_eq!(bench.pay_bill(76, ""), Err(Declined::Insufficient { spendable: Amount(0) }));
 }
@@ -219,6 +219,9 @@ fn a_cancel_that_wins_without_a_quorum_is_settled_and_kills_its_payment() {
     let id = bench.pay(40);
     let cancel = bench.wallet.cancel(bench.now, id).unwrap()[0];
     bench.vote(cancel, 2..6);
+    bench.wallet.handle_released_by_bank(bench.now, 0);
+    assert!(bench.wallet.to_send(cancel).is_some(), "the bank may not have seen those votes");
+    bench.wallet.handle_released_by_bank(bench.now, 40);
     assert_eq!((bench.state(id), bench.state(cancel)), (PaymentState::Dead, PaymentState::Released));
     assert_eq!((bench.balance(), bench.wallet.open()), (balance(60, 0, 0), Vec::new()));
 }

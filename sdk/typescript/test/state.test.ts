@@ -1,4 +1,4 @@
-import { deepEqual, equal, throws } from "node:assert/strict";
+import { deepEqual, equal, ok, throws } from "node:assert/strict";
 import { appendFileSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -109,7 +109,25 @@ test("a cancel that wins without a quorum needs no receipt", () => {
   vote(cancel, FATAL.slice(1));
   deepEqual(wallet.released, []);
   vote(cancel);
+  // One of those votes may be a liar's, and in no log.
+  for (wallet.releasedByBank of [undefined, 0n]) deepEqual(wallet.released, []);
+  wallet.releasedByBank = 10n;
   deepEqual(wallet.released, [wallet.get(cancel)]);
+});
+
+test("a cancel below a floor does not keep the wallet from asking for the rest", () => {
+  const original = funded();
+  const [cancel] = original.wallet.cancel(1, original.hold(original.pay(0))) as [Payment];
+  original.wallet.settle(original.hold(cancel), "confirmed", 0);
+  const { wallet, vote } = funded();
+  wallet.settle(wallet.hold(original.pay(2 * HOUR_MS), true), "confirmed", 0);
+  vote(wallet.hold(cancel, true), FATAL.slice(1));
+  wallet.isListed = true;
+  deepEqual(wallet.wait(2 * HOUR_MS), { for: "proofs", range: { start: 0n, end: 10n } });
+});
+
+test("copies that sign one bill in the same millisecond do not all sign the same payment", () => {
+  ok(new Set(Array.from({ length: 8 }, () => funded().pay(0).terms.issuedAt)).size > 1);
 });
 
 test("a cancel with a wrong date gives way to a fresh one", () => {

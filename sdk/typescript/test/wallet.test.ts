@@ -18,6 +18,7 @@ import {
   verifyFate,
 } from "@tallyline/sdk";
 import { post } from "../src/client/http.js";
+import { JournalWriter } from "../src/journal/journal.js";
 import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
@@ -183,6 +184,34 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       for (const body of held) equal(await passOn(body), null, `after ${kept} lines`);
       equal(await old.balance(), 890n);
     }
+  });
+
+  test("pays after a kill just as it became busy with money that its journal does not show", async () => {
+    const [key, lines] = [await devnet.customer(), [] as string[]];
+    const wallet = await devnet.wallet(key, { journal: inMemory(lines), patienceMs: 1 });
+    await Promise.allSettled([wallet.prepare(bill(5n)), wallet.prepare(bill(6n))]);
+    ok(lines[0]?.includes("busy"));
+    const killed = await devnet.wallet(key, { journal: inMemory(lines.slice(0, 1)) });
+    await killed.pay(bill(7n));
+    equal(await killed.balance(), 993n);
+  });
+
+  test("goes on sending a cancel that has no receipt until the bank has released its money", async (t) => {
+    const [key, lines] = [await devnet.customer(), [] as string[]];
+    const wallet = await devnet.wallet(key, { journal: inMemory(lines), gateways: ["http://127.0.0.1:1"] });
+    const id = await wallet.prepare(bill(400n));
+    await rejects(wallet.cancel(id, { signal: AbortSignal.timeout(1) }));
+    await wallet.close();
+    // It has counted votes that are in no log.
+    const [journal, cancel] = [new JournalWriter(inMemory(lines)), wallet.payments[1]?.id ?? ""];
+    await journal.read();
+    await journal.write({ voted: cancel, voters: [0, 1, 2] });
+    const keeper = await liar(t, (_, body) => passOn(body));
+    const options = { journal: inMemory(lines), gateways: [keeper], archives: [] };
+    const misled = await devnet.wallet(key, options);
+    await rejects(misled.fate(cancel), { code: "released" });
+    await misled.reclaim();
+    equal(await misled.balance(), 1000n);
   });
 
   test("opens without a sweep once a burst has ended", async () => {

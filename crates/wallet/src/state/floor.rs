@@ -15,7 +15,7 @@ pub(super) struct Floor {
 }
 
 impl Floor {
-    /// At `now`, the lowest point that is neither confirmed nor released is `offset`. That never goes down.
+    /// At `now`, the lowest point that is neither confirmed nor released is `offset`. What it has passed stays passed.
     pub fn note(&mut self, now: Timestamp, offset: Offset) {
         // Rounding up, and never before the last mark, can only delay the floor.
         let minute = Timestamp(now.0.div_ceil(MINUTE_US).saturating_mul(MINUTE_US));

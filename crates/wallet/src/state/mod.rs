@@ -40,7 +40,7 @@ pub struct WalletState {
     /// Whether an archive has listed the account's payments since the wallet was opened, and since it last adopted one.
     is_listed: bool,
     allowance: Option<Allowance>,
-    /// How much the bank last said that it has released. Nothing proves it, and it decides only whether to wait.
+    /// How much the bank last said that it has released. Nothing proves it, and it decides only whether to wait, and to go on sending.
     released_by_bank: Option<u128>,
     /// Where the next bill starts.
     next: Offset,
@@ -72,6 +72,8 @@ pub struct WalletState {
     open: BTreeMap<PaymentId, Range>,
     /// Those of them that may overlap another. Normally there are none, and nothing is searched.
     contending: BTreeSet<PaymentId>,
+    /// The open cancels, by where they start.
+    cancels: BTreeSet<(Offset, PaymentId)>,
     entries: u64,
     unsaved: Vec<(Entry, Option<Fate>)>,
 }
@@ -102,6 +104,7 @@ impl WalletState {
             bills: BTreeMap::new(),
             open: BTreeMap::new(),
             contending: BTreeSet::new(),
+            cancels: BTreeSet::new(),
             entries: 0,
             unsaved: Vec::new(),
         }
@@ -115,8 +118,9 @@ impl WalletState {
     }
 
     /// The total that the bank says it has released.
-    pub fn handle_released_by_bank(&mut self, total: u128) {
+    pub fn handle_released_by_bank(&mut self, now: Timestamp, total: u128) {
         self.released_by_bank = Some(total);
+        self.settle_released(now);
     }
 
     /// A payment's end, already verified.
@@ -134,7 +138,6 @@ impl WalletState {
         if endorsement.votes().count() >= self.network.quorum().fatal() {
             self.kill_rivals(now, endorsement);
         }
-        self.settle_released(now);
         self.end_what_is_over();
     }
 
@@ -193,6 +196,11 @@ impl WalletState {
         let mut open: Vec<_> = self.open.keys().copied().collect();
         open.sort_by_key(|id| self.open[id]);
         open
+    }
+
+    /// Those of them that are cancels.
+    pub(crate) fn open_cancels(&self) -> impl Iterator<Item = PaymentId> {
+        self.cancels.iter().map(|&(_, id)| id)
     }
 
     /// The other open payments that claim some of the same money as the open payment `id`.
@@ -268,7 +276,6 @@ impl WalletState {
         if self.is_unsettled(id) {
             self.record(Entry::Dead(id, now), Some(Fate::Dead(proof)));
         }
-        self.settle_released(now);
     }
 
     fn count_votes(&mut self, now: Timestamp, endorsement: &Endorsement) {
@@ -280,14 +287,13 @@ impl WalletState {
         }
     }
 
-    /// A cancel that the vote leaves short of a quorum never gets a proof, and needs none once its money is released.
+    /// A cancel that the vote leaves short of a quorum never gets a proof, and needs none once its money is released. Only the
+    /// bank can say so: the wallet may have counted a liar's vote that is in no log, and then the cancel must go on being sent.
     fn settle_released(&mut self, now: Timestamp) {
-        let is_done = |(id, range): &(&PaymentId, &Range)| {
-            self.released.overlaps(range)
-                && covers(&self.released, **range)
-                && self.outgoing[id].payment.terms.is_self_payment()
-        };
-        let done: Vec<_> = self.open.iter().filter(is_done).map(|(id, _)| *id).collect();
+        if !self.complete || self.returning().0 > 0 {
+            return;
+        }
+        let done: Vec<_> = self.open_cancels().filter(|id| covers(&self.released, self.open[id])).collect();
         done.into_iter().for_each(|id| self.record(Entry::Released(id, now), None));
     }
 }

@@ -80,6 +80,7 @@ impl WalletState {
             self.contending.extend(overlapping.chain([id]));
         }
         self.open.insert(id, range);
+        self.cancels.extend(terms.is_self_payment().then_some((terms.offset, id)));
         (self.next, self.end) = (self.next.max(range.end), self.end.max(range.end));
         self.highest_floor = self.highest_floor.max(terms.floor);
         self.allow(terms.allowance);
@@ -97,6 +98,7 @@ impl WalletState {
         let terms = outgoing.payment.terms;
         self.open.remove(&id);
         self.contending.remove(&id);
+        self.cancels.remove(&(terms.offset, id));
         if state == PaymentState::Confirmed {
             self.voters.remove(&id);
             self.close(terms.range(), terms.is_self_payment());
@@ -145,10 +147,12 @@ impl WalletState {
         }
     }
 
-    /// Validators refuse everything below a floor, so it passes only what is proved to be spent or released.
+    /// Validators refuse everything below a floor, so it passes only what is proved to be spent or released, and no
+    /// cancel that is still being sent.
     fn note_floor(&mut self, at: Timestamp) {
         let lowest = self.closed.missing(Range::below(self.next)).next();
-        self.floor.note(at, lowest.map_or(self.next, |hole| hole.start));
+        let lowest = lowest.map_or(self.next, |hole| hole.start);
+        self.floor.note(at, self.cancels.first().map_or(lowest, |&(start, _)| lowest.min(start)));
     }
 }
 

@@ -31,7 +31,7 @@ pub enum Declined {
     Unknown(PaymentId),
     #[error("payment {0} is final, so it cannot be cancelled")]
     AlreadyPaid(PaymentId),
-    #[error("the request has expired, and nothing was paid; ask for a new one")]
+    #[error("the request has expired, and this wallet knows of no payment for it; ask for a new one")]
     Expired,
     #[error("that is a pay-back's reference, and only a refund may use one")]
     ReservedReference,
@@ -251,7 +251,7 @@ impl WalletState {
         Amount(self.limit().0 - self.next.0)
     }
 
-    fn returning(&self) -> Amount {
+    pub(super) fn returning(&self) -> Amount {
         let by_bank = self.released_by_bank.and_then(|total| total.try_into().ok()).unwrap_or(u64::MAX);
         Amount(self.released.amount().0.saturating_sub(by_bank))
     }

@@ -52,12 +52,11 @@ pub(super) fn is_postdated_cancel(outgoing: &OutgoingPayment, now: Timestamp) ->
 
 impl WalletState {
     /// Every saved entry has been replayed. If the wallet was busy, it may have signed more than this copy of its log shows.
-    pub fn handle_opened(&mut self, now: Timestamp) {
+    pub fn handle_opened(&mut self) {
         if let Some(reach) = self.busy {
             self.record(Entry::Skipped(reach), None);
             self.record(Entry::Quiet, None);
         }
-        self.settle_released(now);
     }
 
     /// Its owner says that it may be an old copy.
@@ -111,8 +110,13 @@ impl WalletState {
         }
         let hole = self.lowest_untaken()?;
         let point = Range { start: hole.start, end: Offset(hole.start.0 + 1) };
+        // Below a floor a cancel gets no more votes. If its own are too few, the rest are other payments'.
+        let is_stalled = |it: &OutgoingPayment| {
+            hole.start < self.highest_floor && it.payment.terms.is_self_payment() && self.votes(it.id) > 0
+        };
         let holds = |it: &&OutgoingPayment| {
-            it.state.is_open() && it.payment.terms.range().overlaps(&point) && !is_postdated_cancel(it, now)
+            let is_coming = it.state.is_open() && !is_postdated_cancel(it, now) && !is_stalled(it);
+            is_coming && it.payment.terms.range().overlaps(&point)
         };
         // Nearly always it starts there, and the others need not be searched.
         let mut all = self.payments_around(point).chain(self.open.keys().map(|id| &self.outgoing[id]));

@@ -149,10 +149,12 @@ impl Driver {
         }
     }
 
-    fn take_answer(&mut self, id: PaymentId, Answer { fate, votes, is_contested }: Answer) {
+    fn take_answer(&mut self, id: PaymentId, answer: Answer) {
+        let Answer { fate, votes, is_contested, released_by_bank } = answer;
         let (mut state, now) = (self.shared.state.lock(), SystemClock.now());
         fate.into_iter().for_each(|fate| state.handle_fate(now, fate));
         votes.iter().for_each(|votes| state.handle_votes(now, votes));
+        released_by_bank.into_iter().for_each(|total| state.handle_released_by_bank(now, total));
         is_contested.into_iter().for_each(|is_contested| state.handle_contested(id, is_contested));
         self.tracker.handle_inquired(self.uptime(), &state, id);
     }

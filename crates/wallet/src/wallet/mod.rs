@@ -93,7 +93,7 @@ impl Wallet {
             patiently(|| ready(storage::open(folder.as_ref())), |error| matches!(error, Error::InUse(_)))
                 .await?;
         storage::replay(&log.reader(), &network, &mut state)?;
-        state.handle_opened(SystemClock.now());
+        state.handle_opened();
         let routes = if options.routes.is_empty() { Route::gateways(&network) } else { options.routes };
         // The state bounds the payments in flight.
         let (seed, max_in_flight) = (rand::random(), usize::MAX);

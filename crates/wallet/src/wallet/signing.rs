@@ -152,6 +152,9 @@ impl Wallet {
             if failure.is_some() {
                 sleep(POLL).await;
             }
+            if matches!(wait, Some(Wait::Release | Wait::Proofs(_))) {
+                self.resume_cancels();
+            }
             failure = match wait {
                 None | Some(Wait::Release) => {
                     let asked = self.ask_bank().await;
@@ -199,11 +202,19 @@ impl Wallet {
         self.shared.changed.notify_one();
     }
 
+    /// Has the driver take up the cancels, whose votes may be what the bank or the wallet lacks.
+    fn resume_cancels(&self) {
+        let state = self.shared.state.lock();
+        self.shared.resumed.lock().extend(state.open_cancels());
+        self.shared.changed.notify_one();
+    }
+
     async fn ask_bank(&self) -> Result<(), Error> {
         let (allowance, released) = self.shared.inquirer.ask_bank(&self.account(), "").await?;
         let mut state = self.shared.state.lock();
         state.handle_allowance(allowance);
-        state.handle_released_by_bank(released);
+        state.handle_released_by_bank(SystemClock.now(), released);
+        self.shared.changed.notify_one();
         Ok(())
     }
 

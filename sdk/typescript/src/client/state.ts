@@ -123,7 +123,7 @@ export class WalletState {
   busy: bigint | undefined;
   /** The payment that this process signed after saying so. Its receipt is the permission. */
   leader: Hex | undefined;
-  /** How much the bank last said that it has released. It decides only whether to wait. */
+  /** How much the bank last said that it has released. It decides only whether to wait, and to go on sending. */
   releasedByBank: bigint | undefined;
   #allowance: Allowance = { limit: 0n, signature: "00".repeat(64) };
 
@@ -169,8 +169,9 @@ export class WalletState {
     return greatest(0n, released - (this.releasedByBank ?? released));
   }
 
-  /** The cancels that need no receipt any more. */
+  /** The cancels that need no receipt any more. Only the bank can say so, since a liar's vote may be in no log. */
   get released(): OutgoingPayment[] {
+    if (this.isBehind || this.releasedByBank === undefined || this.returning > 0n) return [];
     return this.pending.filter((it) => isCancel(it.payment.terms) && covers(this.line.released, claimOf(it)));
   }
 
@@ -228,7 +229,12 @@ export class WalletState {
     const hole = this.untaken;
     if (!hole) return undefined;
     const point = { start: hole.start, end: hole.start + 1n };
-    const holder = this.pending.find((it) => overlap(claimOf(it), point) && !isPostdatedCancel(it, nowMs));
+    // Below a floor a cancel gets no more votes. If its own are too few, the rest are other payments'.
+    const isStalled = ({ id, payment }: OutgoingPayment) =>
+      hole.start < this.#highestFloor && isCancel(payment.terms) && this.line.votersOf(id).size > 0;
+    const holder = this.pending.find(
+      (it) => overlap(claimOf(it), point) && !isPostdatedCancel(it, nowMs) && !isStalled(it),
+    );
     if (holder) return { for: "payment", id: holder.id };
     if (hole.start >= this.#highestFloor) return { for: "sweep" };
     return { for: "proofs", range: { start: hole.start, end: least(hole.end, this.#highestFloor) } };
@@ -323,7 +329,11 @@ export class WalletState {
     }
     const isInTime = expiresAt === undefined || BigInt(nowMs) * 1000n < expiresAt;
     if (!isInTime && this.isBehind) this.#ensureTurn(nowMs);
-    ensure(isInTime, "expired", "the request has expired, and nothing was paid; ask for a new one");
+    ensure(
+      isInTime,
+      "expired",
+      "the request has expired, and this wallet knows of no payment for it; ask for a new one",
+    );
     // A payment that no validator will stamp would hold its money until it was cancelled. A pay-back is owed anyway.
     const refusal = this.network.refusal(parseAccount(this.account).bank, parseAccount(payee).bank);
     if (refusal && !payBackOf({ reference: bytes })) throw refusal;
@@ -399,6 +409,8 @@ export class WalletState {
   }
 
   #sign(nowMs: number, payee: Account, { start, end }: Range, reference: Uint8Array): Payment {
+    // Two copies that signed the very same bill could not tell it from their own, and the clock has only milliseconds.
+    const micros = payee === this.account ? 0n : BigInt(Math.floor(Math.random() * 1000));
     const payment = signPayment(this.network, this.key, {
       network: this.network.tag,
       payer: this.account,
@@ -406,7 +418,7 @@ export class WalletState {
       offset: start,
       amount: end - start,
       floor: least(this.#floor(nowMs), start),
-      issuedAt: BigInt(nowMs) * 1000n,
+      issuedAt: BigInt(nowMs) * 1000n + micros,
       reference,
       allowance: this.#allowance,
     });

@@ -308,6 +308,8 @@ export class Wallet {
   async #deliver(id: Hex, signal: AbortSignal): Promise<Fate> {
     const outgoing = this.#state.get(id);
     const isLost = () => this.#state.line.closed.some((it) => overlap(it, rangeOf(outgoing.payment.terms)));
+    const isReleased = () =>
+      isCancel(outgoing.payment.terms) && covers(this.#state.line.released, rangeOf(outgoing.payment.terms));
     const delivered = this.#courier.deliver(outgoing.payment, {
       signal,
       isOld: this.#adopted.has(id),
@@ -315,15 +317,33 @@ export class Wallet {
       fill: (holes) => this.#fill(holes, signal),
       onVotes: (votes) => this.#learn([votes]),
     });
-    // Another payment's votes may settle it first, which ends the delivery.
-    const fate = await delivered.catch((error) => {
-      if (outgoing.state === "pending") throw error;
+    // Another payment's votes or the bank's word may settle it first, which ends the delivery.
+    const watch = new Scope(signal);
+    if (isCancel(outgoing.payment.terms)) void this.#watchRelease(isReleased, watch.signal);
+    const fate = await delivered.finally(watch.end).catch((error) => {
+      if (outgoing.state !== "pending") return undefined;
+      if (error?.code === "contested" && isReleased()) return this.#deliver(id, signal);
+      throw error;
     });
     if (!fate) return this.#savedFate(id);
     if (fate.verdict === "confirmed") this.#settle(id, fate.verdict, fate.proof);
     this.#learn(endorsementsIn(this.#network, fate));
     await this.#writer.saved();
     return fate;
+  }
+
+  /** Asks the bank while a cancel has votes enough, and no proof. */
+  async #watchRelease(isReleased: () => boolean, signal: AbortSignal): Promise<void> {
+    for (let asked = 0; !signal.aborted; await pause(backoffMs(asked++), signal)) {
+      if (isReleased()) await this.#askBank(signal).catch(() => {});
+    }
+  }
+
+  /** Their votes may be what the bank or the wallet lacks. */
+  #resumeCancels(): void {
+    for (const { id, payment } of this.#state.pending) {
+      if (isCancel(payment.terms) && !this.#deliveries.has(id)) this.#fate(id, {}).catch(() => {});
+    }
   }
 
   /** Takes the verified votes of one answer or proof, and draws every proof that they amount to. */
@@ -475,6 +495,8 @@ export class Wallet {
         if (!(await this.#list(listingMs))) throw noArchive();
         return;
       case "sweep":
+        // The journal has only the allowances of its payments, and may have skipped further.
+        if (state.spendable < 0n) await this.#askBank(signal);
         for (const cancel of state.sweep(Date.now())) this.#hold(cancel);
         return this.#writer.saved();
       case "payment": {
@@ -488,6 +510,7 @@ export class Wallet {
         return this.#writer.saved();
       }
       case "proofs": {
+        this.#resumeCancels();
         await this.#list(PATIENCE_MS);
         // The dead payments' own votes may be what takes those points.
         const dead = this.payments.filter(
@@ -501,6 +524,7 @@ export class Wallet {
         return state.wait(Date.now())?.for === "proofs" ? this.#nextEntry() : undefined;
       }
       case "release":
+        this.#resumeCancels();
         await pause(POLL_MS, signal);
         return this.#askBank(signal);
     }
@@ -517,6 +541,7 @@ export class Wallet {
     const { allowance, released } = await fetchTotals(this.#network, this.account, signal);
     this.#state.allow(allowance);
     this.#state.releasedByBank = released;
+    if (!this.#open.signal.aborted) this.#endWhatIsOver();
   }
 
   /** Adopts the payments that the archives list, and says whether any came to the end of its list, which may be a lie. */
