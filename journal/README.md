@@ -143,6 +143,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
 - [Attacks on the storage fixes](testing/attacks-storage.md): three faults found, and the changed tests reviewed.
 - [Attacks on the fixes to banks and tills](testing/attacks-banks-and-tills.md): no money made, three faults in tills, and the changed tests reviewed.
+- [Attacks on the wallet's turn](testing/attacks-wallets.md): a stranded sweep, two stalls, one way to pay twice, and the changed tests reviewed.
 - [Changed fault tests](testing/changed-tests.md): each one against its original, and which are weaker.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 

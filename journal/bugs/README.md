@@ -116,4 +116,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
 |  | [A till's mirror that was put back stayed old, and a late mirror dropped pay-backs](N-till-mirror-stays-old.md) | fixed |
 |  | [A validator with two old disks signs before a slow archive can stop it](N-validator-signs-before-a-slow-archive.md) | open |
+|  | [A liar's hidden vote ended a cancel that the bank never released](N-wallet-hidden-vote-ends-a-cancel.md) | partly fixed |
+|  | [A wallet did not ask for what it lacked, and paid nothing more](N-wallet-never-catches-up.md) | fixed |
+|  | [Two copies that sign one bill at the same instant can pay another twice](N-wallet-same-instant.md) | open |
 |  | [An unfinished refund shortened a pay-back](N-wallet-refund-shortens-pay-back.md) | fixed |

@@ -27,4 +27,6 @@ A review of [a bill's turn](../wallets/taken-points.md) in Rust and TypeScript, 
 - The test of a suspension now expects a wallet to be held up by its refused payment. That is a recorded cost.
 - The black box excuses only a snapshot's payment that was dead when signed, and sweeps by a wallet that went back. The promises' judge leaves out only
   payments to oneself. The two scripts keep their faults and assertions. Nothing had to be put back.
+- Three of the SDK's checkout tests counted a restored wallet's payments, and passed only if they did so before its sweep. They now count after it,
+  and leave the sweep out.
 - This review changed the two tests of a cancel that wins without a quorum. They now also demand that it stays open until the bank's word.

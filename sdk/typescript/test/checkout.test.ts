@@ -55,6 +55,9 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     payments
       .filter(({ state }) => state !== "dead")
       .flatMap(({ payment }) => payBackOf(payment.terms)?.original ?? []);
+  /** A wallet from a backup also sweeps its line. */
+  const toOthers = ({ payments, account }: Wallet) =>
+    payments.filter(({ payment }) => payment.terms.payee !== account);
   const withBankAt = (url: string) =>
     Network.fromToml(
       readFileSync(`${devnet.dir}/network.toml`, "utf8").replace(
@@ -152,7 +155,7 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const { till, wallet } = await shop.open();
     deepEqual([await ended(till, "tea"), (await till.next()).disposition], [{ state: "expired" }, "late"]);
     await eventually("it has found its pay-back", () => wallet.payments[0]?.state === "confirmed");
-    deepEqual([wallet.payments.length, await wallet.balance()], [1, 1000n]);
+    deepEqual([await wallet.balance(), toOthers(wallet).length], [1000n, 1]);
   });
 
   for (const inPlace of [false, true]) {
@@ -183,7 +186,7 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       deepEqual(await till.outcome("tea"), { state: "paid", id });
       deepEqual(await till.request({ amount: 1n, reference: "cake" }), cake);
       await eventually("it has found its pay-back", () => wallet.payments[0]?.state === "confirmed");
-      deepEqual([wallet.payments.length, await wallet.balance()], [1, 1100n]);
+      deepEqual([await wallet.balance(), toOthers(wallet).length], [1100n, 1]);
     });
   }
 
