@@ -68,7 +68,7 @@ groups:
         expr: tallyline_archive_damaged > 0
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} has a damaged journal that it cannot salvage yet" }
+        annotations: { summary: "{{ $labels.instance }} has a damaged journal that no other archive has mended" }
       - alert: PaymentsInDoubt
         expr: tallyline_archive_bundles_in_doubt > 0
         for: 10m

@@ -21,6 +21,9 @@ no earlier than more than β of the level logs put it (`an_archive_whose_clock_i
 
 Refusing to be ready until every log is level would have been simpler, and would let one validator that is down stop every archive.
 
+At first a bank's feed had no such `horizon`, and so ended as if it were whole while it lacked a payment that it had once shown. The
+feeds of the payee's bank now have it (`a_feed_that_may_lack_a_payment_does_not_end_without_a_horizon`, which failed before).
+
 **Tests.** `a_verdict_that_needs_a_missing_log_is_not_taken_back`, `a_death_that_needs_a_missing_log_is_not_taken_back` and
 `a_vote_on_the_other_side_of_a_fork_comes_from_the_archive_that_saw_it`. `archive/takes-back-confirmed` went from BUG to ok.
 
@@ -29,4 +32,4 @@ start that a missing validator or archive could decide is answered with 503 unti
 
 **What remains.** A dead payment whose only votes are in logs that no reachable validator or archive has is `unknown_payment` after a lost
 disk; `lookup` by its bytes is right. A death that rested on one side of a liar's fork is not fetched from the archive that saw that side.
-A bank's feed carries no `horizon` for a payment in doubt: it arrives there once it is confirmed again.
+The first of these is [shown by a test](N-archive-dead-becomes-unknown.md).

@@ -11,11 +11,15 @@ A salvage with that option likewise dropped every damaged stretch, even one that
 validator has pruned, or that a damaged journal lacks, it asks every other archive for the first record that it holds from there on. The log
 goes to the lowest that anyone offers, the damaged journal included. If any archive does not answer, nothing is skipped, and `/ready` names it.
 
+At first an archive that was itself held up in a salvage offered nothing of what was still only in its damaged journal, and the other skipped
+that for good. It now offers every whole record that waits there, and the other waits until it is served
+(`nothing_is_skipped_that_another_archive_has_only_in_its_damaged_journal`, which failed before).
+
 **Tests.** `a_refill_skips_only_the_hole_that_the_other_archive_has` and `a_salvage_that_may_skip_still_takes_what_the_other_archive_has`.
 `storage/refill-stops-at-a-hole` went from BUG to ok.
 
 **Cost.** One new message (`FirstHeld`). Each hole takes 2 to 3 s, and in a salvage perhaps another pass. An archive that is down, or that claims
 a record and withholds it, holds up the skipping until the operator takes it out of the network file.
 
-**What remains.** An archive that is itself held up in a salvage offers nothing of what is still only in its damaged journal, so finish its
-salvage before another skips. The log of a validator that is gone for good is not copied past a hole.
+**What remains.** A record that one archive has without its bundle is not offered, so another may skip it though it has the bundle. The first still
+gets it whole. The log of a validator that is gone for good is not copied past a hole.

@@ -7,14 +7,18 @@ Status: fixed
 **Cause.** Nothing reread old entries of the journal.
 
 **Fix.** A scrubber rereads the whole journal in rounds, for a fifth of the time and at low priority. On damage it logs it and sets
-`tallyline_archive_damaged`. It begins the existing salvage, which takes what is missing from the other archives, once another archive is
-ready and the disk has room for a copy. Repair in place was rejected: outcomes exist only in this journal, and point at its addresses.
+`tallyline_archive_damaged`. The index says which bundles and records lay there. Each is fetched from another archive and written back in its place,
+a bundle if it has the root, and a record if it is the head or the next record names its hash. The archive serves all the while.
 
-**Tests.** `rot_is_found_and_mended_before_the_other_disk_is_lost`. `storage/unnoticed-rot` went from BUG to ok.
+The first fix began a salvage instead, as soon as another archive said that it was ready. If that one lacked the entry or withheld it, the
+salvage never ended, and an archive that had served all but one entry served nothing. The scrubber now never begins one.
 
-**Cost.** Up to a fifth of a core, and its reads. A salvage copies the whole journal, and that archive does not answer meanwhile.
+**Tests.** `rot_is_found_and_mended_before_the_other_disk_is_lost`, `only_the_very_entry_that_was_lost_is_taken_to_mend_a_journal`, and
+`rot_that_no_archive_can_mend_leaves_all_else_served`, which failed with the first fix. `storage/unnoticed-rot` went from BUG to ok.
 
-**What remains.** At full size a round takes days or weeks, and a salvage wants as much room again; neither was measured. A read may be served
+**Cost.** Up to a fifth of a core, and its reads. While there is damage, it also rereads the index's lists of bundles and records.
+
+**What remains.** At full size a round takes days or weeks, and neither that nor a mending was measured. A read may be served
 from the page cache. A sector that fails with an I/O error only raises the alarm, and the disk must be replaced.
-If no other archive gives the damaged entry, because it lacks it or withholds it, the salvage that the scrubber began does not end. The archive is then
-not ready until the operator allows skipping, where before it served all but that entry. Two damaged archives may also begin within the same moment. Both are by reasoning only.
+Damage to an entry of another kind (an outcome, a posted receipt, a loss notice), or to a record before a hole or in a log with a broken link,
+also only raises the alarm. The operator must then begin a salvage before the other archive's disk is replaced.

@@ -9,11 +9,11 @@ The fixes to the validator, the witness, the log and the archive were read by so
 | An old disk that ends in an unsigned seal, with the other copy damaged there | The [whole resync](../bugs/L2-ready-before-whole.md) passed over the damage, and an honest validator served a fork. It now refuses that disk. |
 | An old disk with little room | The resync kept what the other copy had pruned, and failed on a full disk. It now drops that first. |
 | An archive on a snapshot, its clock behind, one validator away | It [took back "confirmed"](../bugs/A1-archive-takes-back-confirmed.md). The level logs now say when the start was. |
+| Rot in the same bundle at both archives | [The scrubber's salvage](../bugs/L5-unnoticed-rot.md) began, and could not end. It now mends in place, or goes on serving. |
+| Two salvages, one allowed to skip | It [skipped](../bugs/L4-refill-stops-at-a-hole.md) what the other had only in its damaged journal. It now waits for that. |
 
 ## Left, by reasoning only
 
-- [The scrubber's salvage](../bugs/L5-unnoticed-rot.md) leaves an archive not ready if no other gives the damaged entry. It waits, and says why.
-- [An archive may skip](../bugs/L4-refill-stops-at-a-hole.md) what another has only in its damaged journal. The scrubber now begins salvages unasked, so `skip_lost_history` should not be left on.
 - One silent archive keeps a restarted one from answering about old double spends with α − β votes. That is the stated cost of taking nothing back.
 
 ## Read, and nothing found

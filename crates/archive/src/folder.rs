@@ -1,4 +1,4 @@
-//! The data folder, and what becomes of a journal that does not replay, or in which the scrubber finds damage.
+//! The data folder, and what becomes of a journal that does not replay.
 //!
 //! It is renamed `damaged-N` in one step and never written again, and a new journal is filled from it. Once it has nothing
 //! more to give it is renamed `salvaged-N`, which only the operator removes. A crash anywhere repeats a pass.
@@ -20,8 +20,6 @@ use crate::writer::{Stall, Writer};
 /// What a running archive has learnt that the next opening of its folder must act on.
 #[derive(Default)]
 pub(crate) struct SalvagePlan {
-    /// Where the scrubber found the journal damaged.
-    pub damage: Mutex<Option<u64>>,
     /// For each log that is held up, the record before which nobody else has what it lacks.
     pub skip_until: Mutex<BTreeMap<ValidatorIndex, Sequence>>,
 }
@@ -38,8 +36,7 @@ pub(crate) fn open(
     let (journal, index) = (data.join("journal"), data.join("index"));
     let replay =
         || Writer::open(network.clone(), Arc::new(RealDisk::open(&journal)?), &index, config.checkpoint_kib);
-    let damage = plan.damage.lock().take();
-    let mut writer = match damage.map_or_else(replay, |byte| Err(Error::DamagedJournal(byte))) {
+    let mut writer = match replay() {
         Err(Error::DamagedJournal(byte)) => {
             let number = numbered(data, "damaged")?.into_iter().chain(numbered(data, "salvaged")?).max();
             let aside = path(data, "damaged", number.map_or(1, |last| last + 1));
@@ -65,7 +62,7 @@ fn salvage(writer: &mut Writer, data: &Path, number: u32, plan: &SalvagePlan) ->
         rename(data, &damaged, &salvaged)?;
         tracing::warn!(kept_as = %salvaged.display(), "salvaged the damaged journal; its disk wants replacing");
     }
-    for Stall { validator, next, body, last } in &stalls {
+    for Stall { validator, next, body, last, .. } in &stalls {
         let lacks = if body.is_some() { "a bundle of the record" } else { "the record" };
         tracing::warn!(%validator, record = next.0, last = last.0, lacks, "damage holds up a log; asking others");
     }

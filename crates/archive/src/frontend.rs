@@ -19,7 +19,7 @@ use crate::error::{Error, Result};
 use crate::metrics::Metrics;
 use crate::query::QueryContext;
 use crate::store::Store;
-use crate::writer::Input;
+use crate::writer::{Input, Stall};
 
 const THREADS_PER_POOL: usize = 2;
 /// About a millisecond.
@@ -51,15 +51,22 @@ pub(crate) struct Frontend {
     pub store: Arc<Store>,
     pub metrics: Arc<Metrics>,
     pub writer: SyncSender<Input>,
+    /// What is still only in a damaged journal.
+    pub stalls: Arc<[Stall]>,
     /// Triggered when a read finds a block of the index that fails its checksum.
     pub index_damaged: Shutdown,
     pools: Arc<[Semaphore; 8]>,
 }
 
 impl Frontend {
-    pub fn new(store: Arc<Store>, metrics: Arc<Metrics>, writer: SyncSender<Input>) -> Self {
+    pub fn new(
+        store: Arc<Store>,
+        metrics: Arc<Metrics>,
+        writer: SyncSender<Input>,
+        stalls: Vec<Stall>,
+    ) -> Self {
         let pools = Arc::new(std::array::from_fn(|_| Semaphore::new(THREADS_PER_POOL)));
-        Self { store, metrics, writer, index_damaged: Shutdown::new(), pools }
+        Self { store, metrics, writer, stalls: stalls.into(), index_damaged: Shutdown::new(), pools }
     }
 
     pub async fn read<T>(

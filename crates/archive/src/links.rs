@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use tallyline_link::{Link, Listener, Receiver, Sender};
-use tallyline_protocol::BundleRoot;
 use tallyline_protocol::wire::{self, FromArchive, MAX_BODY_REQUESTS, ToArchive};
+use tallyline_protocol::{BundleRoot, Sequence, ValidatorIndex};
 use tallyline_service::Problem;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::frontend::{Frontend, Pool};
 use crate::query::missed::Receipts;
+use crate::store::Store;
+use crate::writer::Stall;
 
 /// The longest request is a list of roots, or of as many ids.
 pub(crate) const MAX_REQUEST_BYTES: usize = 16 + MAX_BODY_REQUESTS * size_of::<BundleRoot>();
@@ -90,13 +92,27 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -
             frontend
                 .read(Pool::Bulk, |held| {
                     let logs = held.network.validators().zip(from);
-                    logs.map(|((validator, _), from)| held.index.first_held(validator, from)).collect()
+                    logs.map(|((validator, _), from)| first_held(held, &frontend.stalls, validator, from))
+                        .collect()
                 })
                 .await?,
         ),
         ToArchive::Bodies(roots) => return send_bodies(&roots, frontend, answers).await,
     };
     Ok(answers.send(&answer).await?)
+}
+
+/// Whoever asks may skip all that lies before the answer, so it counts what a salvage has yet to copy.
+fn first_held(
+    store: &Store,
+    stalls: &[Stall],
+    validator: ValidatorIndex,
+    from: Sequence,
+) -> crate::error::Result<Option<Sequence>> {
+    let uncopied = from.max(store.summary.read().validators[validator.as_usize()].next());
+    let runs = stalls.iter().filter(|stall| stall.validator == validator).flat_map(|stall| &stall.whole);
+    let waiting = runs.filter(|run| uncopied < run.end).map(|run| run.start.max(uncopied));
+    Ok(waiting.chain(store.index.first_held(validator, from)?).min())
 }
 
 async fn send_bodies(roots: &[BundleRoot], frontend: &Frontend, answers: &mut Sender) -> Result<(), Hangup> {

@@ -66,7 +66,7 @@ impl Metrics {
             peers_not_copied: gauge("peers_not_copied", "Other archives whose history has not all been copied since the start"),
             unrecalled_payments: gauge("unrecalled_payments", "Payments from before the start that a missing log or archive may confirm"),
             scrubs: counter("scrubs", "Times that the whole journal has been reread and found sound"),
-            damaged: gauge("damaged", "Whether damage to the journal has been found and not yet salvaged"),
+            damaged: gauge("damaged", "Whether damage to the journal has been found and not yet mended"),
             query_seconds: monitor.histogram("archive_query_seconds", "Time to answer about one payment"),
             confirmed: counter("confirmed_payments", "Payments confirmed, ever"),
             rate: gauge("payments_per_second", "Payments confirmed in the last second"),

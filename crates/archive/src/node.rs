@@ -95,7 +95,7 @@ impl Node {
         let (stop, metrics) = (self.shutdown.child(), Arc::new(Metrics::new(&self.network)));
         let ((inputs, inbox), (resends, resent)) =
             (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_RESENDS));
-        let frontend = Frontend::new(writer.store.clone(), metrics.clone(), inputs.clone());
+        let frontend = Frontend::new(writer.store.clone(), metrics.clone(), inputs.clone(), stalls.clone());
 
         let following = on_thread("follow", {
             let (store, metrics, stop) = (writer.store.clone(), metrics.clone(), stop.clone());
@@ -112,8 +112,8 @@ impl Node {
         });
         let scrubbing = on_thread("scrub", {
             let (store, metrics) = (writer.store.clone(), metrics.clone());
-            let (plan, stop) = (self.plan.clone(), stop.clone());
-            move || block_on(scrubber::run(&store, &metrics, &plan), &stop)
+            let (identity, stop) = (self.identity.clone(), stop.clone());
+            move || block_on(scrubber::run(&store, &metrics, &identity), &stop)
         });
         let writing = on_thread("write", {
             let stop = stop.clone();

@@ -66,6 +66,13 @@ pub(crate) struct Stamped {
     pub unvoted: Bitmap,
 }
 
+/// What another archive can be asked for.
+#[derive(Clone, Copy)]
+pub(crate) enum Name {
+    Bundle(BundleRoot),
+    Record(ValidatorIndex, Sequence),
+}
+
 pub(crate) fn account_tag(account: &Account) -> u64 {
     words(&Domain::Account.hash(account).0)[0]
 }
@@ -134,6 +141,19 @@ impl Index {
 
     pub fn bundle(&self, root: &BundleRoot) -> Result<Option<Address>> {
         self.roots.get(words(&root.0))
+    }
+
+    /// Every bundle, and then every log's records in order, each with its address.
+    pub fn names(&self) -> impl Iterator<Item = Result<(Name, Address)>> {
+        let bundle = |(words, address): ([u64; 4], _)| {
+            let root = std::array::from_fn(|byte| words[byte / 8].to_be_bytes()[byte % 8]);
+            (Name::Bundle(BundleRoot(root)), address)
+        };
+        let record = |([validator, sequence], address): ([u64; 2], _)| {
+            (Name::Record(ValidatorIndex(validator as u16), Sequence(sequence)), address)
+        };
+        let bundles = self.roots.walk([0; 4]..=[u64::MAX; 4]).map(move |row| row.map(bundle));
+        bundles.chain(self.logs.walk([0; 2]..=[u64::MAX; 2]).map(move |row| row.map(record)))
     }
 
     pub fn tally<T>(&self, bundle: Address, look: impl FnOnce(&Tally) -> T) -> Result<T> {

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -142,9 +143,17 @@ impl Journal {
         Address(starts.iter().nth(rand::random_range(0..starts.len())).copied().unwrap_or(0))
     }
 
-    /// With a tenth to spare, for what comes meanwhile.
-    pub fn has_room_for_a_copy(&self) -> Result<bool> {
-        Ok(self.disk.free_bytes()? > self.written().0 / 10 * 11)
+    /// Puts an entry back, durably, at the start of some damaged bytes. One that would reach beyond them is not written.
+    pub fn write_back(&self, damaged: Range<Address>, entry: &Entry) -> Result<()> {
+        let (address, bytes) = (damaged.start, wire::encode(entry));
+        if address.0 + (HEADER_BYTES + bytes.len()) as u64 > damaged.end.0 {
+            return Ok(());
+        }
+        let (start, file) = self.file_of(address.0)?;
+        file.write_at(address.0 - start, &[&header_of(address, &bytes)[..], &bytes].concat())?;
+        // A failure is reported only once, and may be of what the writer has appended.
+        let mut synced = self.synced.lock();
+        Ok(file.sync().inspect_err(|_| synced.failed = true)?)
     }
 
     /// The address after the last entry that can be read.

@@ -19,7 +19,7 @@ pub(crate) use checkpoint::Checkpoint;
 pub(crate) use entry::{Entry, Outcome, VoidReport};
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use index::TABLES;
-pub(crate) use index::{Index, Stamped, account_tag, id_tag, reference_tag};
+pub(crate) use index::{Index, Name, Stamped, account_tag, id_tag, reference_tag};
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use journal::header_of;
 pub(crate) use journal::{Appender, Journal};

@@ -54,6 +54,7 @@ impl Store {
 impl QueryContext<'_> {
     /// The page after `cursor`, and whether there is anything on it.
     pub fn feed(&mut self, bank: BankIndex, cursor: Cursor) -> Result<(FeedPage, bool)> {
+        self.raise_horizon(bank);
         let (from, end) = self.store.unread(cursor);
         let mut page = Page::default();
         let next = self.fill(&mut page, bank, from, end)?;
@@ -62,6 +63,7 @@ impl QueryContext<'_> {
 
     /// The same for the bank's exceptions.
     pub fn exceptions(&mut self, bank: BankIndex, cursor: Cursor) -> Result<(FeedPage, bool)> {
+        self.raise_horizon(bank);
         let ((from, end), bank, mut page) = (self.store.unread(cursor), bank.0.into(), Page::default());
         for row in self.store.index.exceptions.walk([bank, from.0]..=[bank, end.0 - 1]) {
             let location = Location(row?.0[1]);
@@ -71,6 +73,11 @@ impl QueryContext<'_> {
             self.add_exception(&mut page, location)?;
         }
         self.finish(page, end, end)
+    }
+
+    /// It must come before the feed's end is read, so that a payment in doubt is either covered or before that end.
+    fn raise_horizon(&mut self, bank: BankIndex) {
+        self.horizon = self.horizon.max(self.store.recall.read().horizons.get(&bank.0.into()).copied());
     }
 
     fn add_exception(&mut self, page: &mut Page, location: Location) -> Result<()> {

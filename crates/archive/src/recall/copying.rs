@@ -33,7 +33,6 @@ pub(super) struct Report {
     pub is_copied: bool,
     /// Whether the last attempt failed.
     pub has_failed: bool,
-    pub is_ready: bool,
 }
 
 pub(super) struct Copier<'a> {
@@ -49,7 +48,7 @@ impl Copier<'_> {
         loop {
             let Err(error) = self.session(&mut open).await;
             tracing::debug!(archive = self.info.name, %error, "cannot copy from another archive");
-            self.report.update(|report| Report { has_failed: true, is_ready: false, ..report });
+            self.report.update(|report| Report { has_failed: true, ..report });
             sleep(POLL).await;
         }
     }
@@ -60,11 +59,11 @@ impl Copier<'_> {
         self.report.update(|report| Report { has_failed: false, ..report });
         let mut ask_again_at = Instant::now();
         loop {
-            let is_ready = self.copy_imported(&mut peer).await?;
+            self.copy_imported(&mut peer).await?;
             self.ask_about(&mut peer, open).await?;
             let lacks = |head: &Seal| store.summary.read().lacks(head);
             let is_copied = self.report.get().is_copied || !heads.iter().flatten().any(lacks);
-            self.report.set(Report { has_given_receipts: true, is_copied, has_failed: false, is_ready });
+            self.report.set(Report { has_given_receipts: true, is_copied, has_failed: false });
 
             let began = Instant::now();
             let has_fork =
@@ -77,19 +76,19 @@ impl Copier<'_> {
         }
     }
 
-    /// Reads on to the end of its imported receipts, and returns whether it says that it is ready.
-    async fn copy_imported(&self, peer: &mut Peer) -> Result<bool> {
+    /// Reads on to the end of its imported receipts.
+    async fn copy_imported(&self, peer: &mut Peer) -> Result<()> {
         let saved =
             self.frontend.store.summary.read().copied.get(&self.info.name).cloned().unwrap_or_default();
         let mut from = saved.clone();
         loop {
             let answer = peer.ask(&ToArchive::Imported(from.clone())).await?;
-            let FromArchive::Imported { receipts, cursor, is_ready } = answer else { Err(wrong_answer())? };
+            let FromArchive::Imported { receipts, cursor, .. } = answer else { Err(wrong_answer())? };
             if receipts.is_empty() {
                 if from != saved {
                     _ = self.frontend.writer.send(Input::Copied(self.info.name.clone(), from));
                 }
-                return Ok(is_ready);
+                return Ok(());
             }
             self.import(receipts).await?;
             from = cursor.parse::<Cursor>()?.to_string();

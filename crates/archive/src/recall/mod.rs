@@ -29,9 +29,8 @@ pub(crate) struct Recall {
     pub has_quorum: bool,
     /// Whether the archive may call itself ready.
     pub may_answer: bool,
-    /// Whether another archive is ready, and answering.
-    pub has_ready_peer: bool,
-    /// For the tag of each payee and reference whose list may lack a payment, when the latest such was issued.
+    /// For each list that may lack a payment, by the tag of its payee or reference or the number of its bank, when the
+    /// latest such was issued.
     pub horizons: HashMap<u64, Timestamp>,
 }
 

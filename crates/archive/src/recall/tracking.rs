@@ -98,7 +98,6 @@ async fn watch(
                 || !recall.arriving.is_empty()
                 || not_copied.clone().any(|report| !report.has_failed);
             recall.may_answer |= !is_waiting || began >= deadline;
-            recall.has_ready_peer = reports.iter().any(|report| report.is_ready);
         }
         // However many payments a cheat has left undecided, they get a tenth of a core.
         sleep(POLL.max(10 * began.elapsed())).await;
@@ -111,7 +110,7 @@ fn update_horizons(store: &Store, open: &mut Vec<PaymentId>) -> Result<()> {
     for id in std::mem::take(open) {
         let Some(known) = context.find(id)?.filter(|known| context.may_be_unlisted(known)) else { continue };
         let terms = known.payment.terms;
-        for tag in [account_tag(&terms.payee), reference_tag(&terms.reference)] {
+        for tag in [account_tag(&terms.payee), reference_tag(&terms.reference), terms.payee.bank.0.into()] {
             let horizon = horizons.entry(tag).or_insert(terms.issued_at);
             *horizon = terms.issued_at.max(*horizon);
         }

@@ -10,6 +10,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub(crate) struct Stall {
     pub body: Option<BundleRoot>,
     /// The last record that waits.
     pub last: Sequence,
+    /// The records after `next` that wait with all their bundles.
+    pub whole: Vec<Range<Sequence>>,
 }
 
 /// How far a pass has got with one log.
@@ -96,7 +99,18 @@ impl Writer {
         let body = if follows { self.missing_body(record)? } else { None };
         strand.unbroken = follows && body.is_none();
         if !strand.unbroken {
-            strand.stall.get_or_insert(Stall { validator, next, body, last: sequence }).last = sequence;
+            let stall = strand.stall.get_or_insert(Stall {
+                validator,
+                next,
+                body,
+                last: sequence,
+                whole: Vec::new(),
+            });
+            stall.last = sequence;
+            if sequence > next && self.missing_body(record)?.is_none() {
+                let run = stall.whole.pop_if(|run| run.end == sequence);
+                stall.whole.push(run.map_or(sequence, |run| run.start)..sequence.next());
+            }
             return Ok(());
         }
         strand.stall = None;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tallyline_protocol::{Bundle, Payment, ProofFile, Receipt};
-use tallyline_service::api::archive::{History, PaymentStatus, Positions, Proof, State};
+use tallyline_service::api::archive::{FeedPage, History, PaymentStatus, Positions, Proof, State};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
 
@@ -109,6 +109,34 @@ async fn a_death_that_needs_a_missing_log_is_not_taken_back() {
     assert_eq!(said(&rig, &payment).await, Err("catching_up".to_owned()));
     let _other = rig.spawn(1);
     comes_to_say(&rig, &payment, State::Dead).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has taken back a death")]
+async fn a_dead_payment_that_only_a_missing_log_shows_is_not_called_unknown() {
+    let rig = Rig::new().await;
+    let [payment, rival] = [70, 71].map(|amount| rig.payment(0, 1, 0, amount));
+    let archive = rig.start(0).await;
+    rig.stamp(&[payment], [0], &[]);
+    rig.stamp(&[rival], 1..6, &[]);
+    assert_eq!(rig.state(&payment).await, State::Dead);
+    rig.committee.logs[0].go_away();
+    let _archive = rig.replace_disk(0, archive).await;
+    assert_ne!(said(&rig, &payment).await, Err("unknown_payment".to_owned()), "it has taken back a death");
+}
+
+#[tokio::test]
+async fn a_feed_that_may_lack_a_payment_does_not_end_without_a_horizon() {
+    let rig = Rig::new().await;
+    let (archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 70));
+    rig.stamp(&[payment], 1..6, &[]);
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+    rig.committee.logs[1].go_away();
+    let _archive = rig.replace_disk(0, archive).await;
+    for feed in ["feed", "exceptions"] {
+        let page: FeedPage = rig.get(&format!("/v1/banks/1/{feed}?wait_ms=0")).await.unwrap();
+        assert!(page.more || page.horizon >= Some(payment.terms.issued_at), "the feed seems whole");
+    }
 }
 
 #[tokio::test]

@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tallyline_protocol::{Bundle, Payment, Terms, wire};
-use tallyline_service::api::archive::{PaymentStatus, State};
+use tallyline_service::api::archive::{PaymentStatus, State, Status};
 use tallyline_service::{Clock, SystemClock};
 
 use crate::faults::{acknowledged_and_pruned, assert_has_all, pay};
@@ -94,7 +95,7 @@ async fn a_salvage_survives_kills_and_draws_on_an_archive_that_still_runs_on_its
     remove_index(&rig, 0);
     for life in 0..20 {
         let _archive = rig.spawn(0);
-        tokio::time::sleep(std::time::Duration::from_millis(10 * life)).await;
+        tokio::time::sleep(Duration::from_millis(10 * life)).await;
     }
     let _archives = [rig.spawn(0), rig.spawn(1)];
     assert_salvaged(&rig, &payments, &damaged).await;
@@ -140,24 +141,79 @@ async fn the_only_archive_waits_and_when_told_to_skip_loses_only_what_was_damage
     assert!(fs::read(rig.data(0).join("salvaged-1").join(FILE)).unwrap() == damaged);
 }
 
+async fn alarm_becomes(rig: &Rig, archive: usize, value: u8) {
+    let url = format!("{}/metrics", rig.committee.url(archive));
+    eventually("the alarm changes", async || {
+        let metrics = rig.http.get(&url).send().await.ok()?.text().await.ok()?;
+        metrics.contains(&format!("archive_damaged {value}")).then_some(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn rot_is_found_and_mended_before_the_other_disk_is_lost() {
     let (rig, payments, bundle) = only_copies().await;
-    let damaged = damage_body(&rig, 0, &bundle);
+    let whole = fs::read(journal(&rig, 0)).unwrap();
+    damage_body(&rig, 0, &bundle);
+    for round in payments[..200].chunks(20) {
+        damage_stamps(&rig, 0, &rig.committee.bundle(round.to_vec()));
+    }
+    rig.committee.forget_bodies();
     let _archive = rig.start(0).await;
-    eventually("it raises the alarm", async || {
-        let metrics = rig.request("/metrics").send().await.ok()?.text().await.ok()?;
-        metrics.contains("archive_damaged 1").then_some(())
-    })
-    .await;
-    assert!(!rig.data(0).join("damaged-1").exists(), "it goes on serving while no other archive can");
+    alarm_becomes(&rig, 0, 1).await;
 
     let other = rig.spawn(1);
-    eventually("it is salvaged", async || rig.data(0).join("salvaged-1").exists().then_some(())).await;
+    alarm_becomes(&rig, 0, 0).await;
     drop(other);
     rig.catch_up(0).await;
     assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
-    assert!(fs::read(rig.data(0).join("salvaged-1").join(FILE)).unwrap().starts_with(&damaged));
+    assert!(fs::read(journal(&rig, 0)).unwrap().starts_with(&whole));
+}
+
+/// To each, the other is just like a liar who says that it is ready and withholds the bundle.
+#[tokio::test]
+async fn rot_that_no_archive_can_mend_leaves_all_else_served() {
+    let (rig, mut payments, bundle) = only_copies().await;
+    let lost = payments.pop().unwrap();
+    (0..2).for_each(|archive| _ = damage_body(&rig, archive, &bundle));
+    let _archive = rig.start(0).await;
+    alarm_becomes(&rig, 0, 1).await;
+    let _other = rig.spawn(1);
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert!((0..2).all(|archive| !rig.data(archive).join("damaged-1").exists()));
+
+    alarm_becomes(&rig, 1, 1).await;
+    rig.catch_up(1).await;
+    for payment in &payments {
+        assert_eq!(rig.state(payment).await, State::Confirmed);
+    }
+    let status = rig.get::<PaymentStatus>(&format!("/v1/payments/{}", rig.id(&lost))).await;
+    assert_eq!(status.unwrap_err().code, "damaged");
+}
+
+#[tokio::test]
+async fn nothing_is_skipped_that_another_archive_has_only_in_its_damaged_journal() {
+    let (rig, mut payments, bundle) = only_copies().await;
+    payments.pop();
+    for archive in 0..2 {
+        damage_body(&rig, archive, &bundle);
+        remove_index(&rig, archive);
+    }
+    damage_stamps(&rig, 0, &rig.committee.bundle(payments[180..200].to_vec()));
+    rig.allow_skipping(0);
+    let (other, _archive) = (rig.spawn(1), rig.spawn(0));
+    eventually("it skips what both have lost", async || {
+        rig.request("/v1/status").send().await.ok()?.json::<Status>().await.ok()?.horizon
+    })
+    .await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(!rig.data(0).join("salvaged-1").exists(), "it has skipped the rest too");
+
+    drop(other);
+    rig.allow_skipping(1);
+    let _other = rig.spawn(1);
+    rig.catch_up(0).await;
+    assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
 }
 
 /// Both archives have lost the bundle of the last payment, which is taken off the list. The first has lost more.
