@@ -4,14 +4,14 @@ There is one entry for each design decision, with the problem, the options and t
 is history: its figures, names and paths are those of its day. [docs/](../docs) describes the system as it is now, and
 [docs/performance.md](../docs/performance.md) has the current figures. A superseded entry says at its top what replaced it.
 
-[bugs/](bugs) has one entry for each bug that was found in the last review: how it showed, its cause, its fix and its test.
+[bugs/](bugs) has one entry for each bug that was found: how it showed, its cause, its fix and its test.
 
 ## The ten that matter most
 
 1. [Money as ranges](protocol/spending-ranges.md): how validators that never talk refuse a double spend, and why not balances.
 2. [One design for overload](overload/overload.md): why the network did not recover from an outage, and the four rules that replaced some 35.
 3. [The witness](validators/witness.md): restarting on an old or empty disk without ever signing twice.
-4. [A witness that keeps no payments](validators/slim-witness.md): half the bytes, loss notices, the probes at full size, and one clock for batches and seals.
+4. [Markers](banks/markers.md): how a bank on an old disk learns from the validators what it has decided.
 5. [A reader misses nothing](readers/reader-misses-nothing.md): why readers passed late payments and lost confirmed ones, and what they get from archives.
 6. [Receipts](protocol/receipts.md): a signature on each stamp, against Merkle paths and BLS.
 7. [Bounded disputes](archives/bounded-disputes.md): how one customer stopped its bank's credits, and why none now can.
@@ -34,10 +34,11 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 ## Wallets and tills
 
 - [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives.
-- [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups.
+- [A bill's turn](wallets/taken-points.md): why an old copy of a wallet pays no bill twice, whatever the archives say.
+- [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups. *Partly superseded.*
 - [A wallet's saved state](wallets/purse.md): never paying a bill twice, across crashes and lost disks. *Partly superseded.*
 - [Old copies](wallets/old-copies.md): a wallet or a till that is put back from a backup, or whose disk fills. *Partly superseded.*
-- [A frozen archive](wallets/frozen-archive.md): how long a wallet waits to learn that it is an old snapshot, and what that buys.
+- [A frozen archive](wallets/frozen-archive.md): how long a wallet waits to learn that it is an old snapshot, and what that buys. *Superseded.*
 - [The TypeScript SDK](wallets/typescript-sdk.md): a second implementation, and the vectors that hold both to the document.
 
 ## Overload
@@ -68,7 +69,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 ## Validators and witnesses
 
 - [The witness](validators/witness.md): restarting on an old or empty disk without ever signing twice. *Partly superseded.*
-- [A witness that keeps no payments](validators/slim-witness.md): half the bytes, loss notices, the probes at full size, and one clock for batches and seals.
+- [A witness that keeps no payments](validators/slim-witness.md): half the bytes, loss notices, the probes at full size, and one clock for batches and seals. *Partly superseded: a witness keeps every body again.*
 - [Repairing the log](validators/mending-the-log.md): whose a folder is, finding damage in time, and voting before a refill is over.
 - [The checkpoint](validators/checkpoint-in-the-log.md): slices of the ranges ride in the log itself.
 - [Restart time](validators/restart-time.md): loading shards as they lie in memory, and not replaying what they already hold. *Partly superseded.*
@@ -144,6 +145,8 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Attacks on the storage fixes](testing/attacks-storage.md): three faults found, and the changed tests reviewed.
 - [Attacks on the fixes to banks and tills](testing/attacks-banks-and-tills.md): no money made, three faults in tills, and the changed tests reviewed.
 - [Attacks on the wallet's turn](testing/attacks-wallets.md): a stranded sweep, two stalls, one way to pay twice, and the changed tests reviewed.
+- [Attacks on readers, audits and operations](testing/attacks-readers-and-operations.md): four faults found, and the changed tests reviewed.
+- [The remaining changed tests](testing/changed-tests-reviewed.md): three judges that excuse more than they need, and the rest.
 - [Changed fault tests](testing/changed-tests.md): each one against its original, and which are weaker.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 

@@ -4,14 +4,14 @@ By someone who did not write them. None found lost data or a wrong verdict on a 
 
 | Fix | What was tried | How it ended |
 |---|---|---|
-| H11 | A liar's long log, and an auditor on a slow link | **Broke**: the audit failed and blamed the archive. Fixed. |
-| L8, H10 | A long hole, and an archive that lies about its head | **Broke**: a question for each missing record, with no deadline. Fixed. |
-| A11 | A bank that refuses every question | **Broke**: it was called serving. Fixed. |
-| H21 | A killed holder that ran as root | **Broke**: the journal's own user was locked out for ever. Fixed. |
-| L8 | Holes with a fork, withheld bodies, failed runs and another bank's cuts | Held in 180 generated histories. Eight run in `crates/audit/tests/audit/patchy.rs`. |
-| A3, A4, A5, H1, H7, H17 | Read only: forgetting with copies and forgers' bundles, jumps before the start, refunds of the strangers' budget, bounds against what honest nodes send | Nothing new. |
-| A6, L7, L9, H18 | Read only: a payment that notices, votes and a receipt all name, in any order | It is settled once. |
-| L10 to L13, L15, M12, H5, H13, H22, Z1, Z3, H14 | Read only | Nothing but what follows. |
+| Audits from archives | A liar's long log, and an auditor on a slow link | **Broke**: the audit failed and blamed the archive. Fixed. |
+| Holes, and slow sources | A long hole, and an archive that lies about its head | **Broke**: a question for each missing record, with no deadline. Fixed. |
+| `status` | A bank that refuses every question | **Broke**: it was called serving. Fixed. |
+| The SDK's lock | A killed holder that ran as root | **Broke**: the journal's own user was locked out for ever. Fixed. |
+| Holes | Holes with a fork, withheld bodies, failed runs and another bank's cuts | Held in 180 generated histories. Eight run in `crates/audit/tests/audit/patchy.rs`. |
+| The reader's | Read only: forgetting with copies and forgers' bundles, jumps before the start, refunds of the strangers' budget, bounds against what honest nodes send | Nothing new. |
+| Votes and notices in settlement | Read only: a payment that notices, votes and a receipt all name, in any order | It is settled once. |
+| The SDK's journal, `member`, joining, output and the gateway's | Read only | Nothing but what follows. |
 
 ## Reasoned, and not run
 

@@ -1,6 +1,6 @@
 # A checkout that ends definitely
 
-The rules for backups and early payments below have since been replaced: see [M7](../bugs/M7-request-paid-by-other-money.md) and [M8](../bugs/M8-restored-till-changes-outcome.md).
+The rules for backups and early payments below have since been replaced: see [requests and other money](../bugs/M7-request-paid-by-other-money.md) and [a restored till](../bugs/M8-restored-till-changes-outcome.md).
 
 **Problem.** With no quorum, `pay` timed out after 10 s and `cancel` after 15 s. At 30 s the quorum returned, and the merchant was paid as if
 nothing had happened. A second customer could pay the same order too. Neither side could say "this sale is over".

@@ -1,5 +1,7 @@
 # A frozen archive, and the promise of one second
 
+This was replaced by [a bill's turn](taken-points.md): a wallet no longer asks the archives before it pays.
+
 **Problem.** The [independent check](../testing/independent-check.md) saw `tallyline pay` take 3.0 s while one archive was frozen. Before its first bill, a wallet asked every
 archive whether it is an old snapshot, and waited as long as for any request. With all of them frozen, every bill waited that long.
 

@@ -39,7 +39,7 @@ a payment across a restore. Each earlier fix had added a question to the archive
 ## What it does not do
 
 A busy process that is cloned with its memory has two holders of one permission, and they can pay a bill twice. A sweep can split the vote
-on a lost payment that is half stamped ([M17](../bugs/M17-split-vote.md)).
+on a lost payment that is half stamped ([a split vote](../bugs/M17-split-vote.md)).
 
 ## How it was checked
 

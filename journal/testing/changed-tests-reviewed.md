@@ -1,0 +1,46 @@
+# The remaining changed tests, reviewed
+
+The attacks on [storage](attacks-storage.md), [readers](attacks-readers-and-operations.md), [banks and tills](attacks-banks-and-tills.md) and
+[wallets](attacks-wallets.md) each reviewed the tests that the fixes had changed. Somebody who wrote none of them read the rest, and every change
+from `aeb8a07` to `8e23a58` in the judges of the black box, the lab and the simulator. Nothing was run.
+
+## Weaker than they need be
+
+Each old judge was wrong, since it failed sound behaviour. Each new one excuses more than that behaviour.
+
+| Judge | What it had to allow | What else it lets pass | What would close that |
+|---|---|---|---|
+| The promises' judge of requests, in `till-snapshots-unmirrored` | A request that only the lost disk had never ends, and its payments are kept. | Such a request is also left out of "both kept and returned". So a sale that was reported paid could go back unnoticed. | Fail if a lost request was paid, and its payment has a pay-back number 0. |
+| `a_wallet_never_cancels_unasked` | A wallet that went back sweeps its line. | The new clause looks only at bills that are not dead, so such a wallet passes once its unasked cancel has killed a live bill. | Also look at dead bills that it signed after going back, unless earlier payments had killed them. |
+| `a_bill_is_paid_anew_only_when_its_payment_is_dead` | A silent snapshot's first payment is dead from the start. | Any rival counts, up to 250 ms after the signing. So a second payment that was alive passes if it is cancelled promptly. None that passes can be confirmed. | Count only rivals from before the snapshot was put back. |
+
+No spoiler tries the new clauses of the last two.
+
+## Rightly changed
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| The lab's "confirmed, which nobody sent" | Yes. A restarted bank signs a marker. | It excuses only one unit from an account to itself, with a marker's reference, which no payment of the fleet has. It does not check that the payer is an anchor. |
+| The black box's amendments | Yes. A bank now joins suspended. | As strict: an exact list, one longer. The spoilers still hit the suspension and the resumption. |
+| The promises' "a bill was paid twice" | Yes. Sweeps all have the empty reference. | As strict for every payment to another account. |
+| The promises' "a limit fell" | It had no case of both disks lost. | It excuses only an answer with a horizon, between that loss and `complete`. Final balances are still exact. |
+| The promises' recorder | Yes. It killed a reader that was still confirming, and gave up on a refund that was not yet signed. | The deadline is the same. |
+| `rot_is_found_and_mended_before_the_other_disk_is_lost` | Yes. It demanded the salvage that could not end. | Stricter: more rot, and the journal must have its old bytes again. That it serves on meanwhile has a test of its own. |
+| The SDK's three counts of a restored wallet's payments | Yes. They raced its sweep. | As strict about money: the same balance, and exactly one payment to others. |
+| The two tests of a cancel that wins without a quorum | Yes. They asserted a release on the wallet's own count. | Stricter. |
+| The audit's endless log, and the simulator's slanderers | Too loose. | Stricter, with the same limits. |
+| The validators in the tests of markers | They ignored a skip's floor. | Nearer to real ones. No assertion changed. |
+| The spoilers of a balance and of a horizon; `storage/bank-copies-whole-together` | They no longer hit what they aimed at. | The same damage. |
+
+## Changes that nobody had listed
+
+| Change | Verdict |
+|---|---|
+| The wallet's tests of a held payment sign 500 in place of 100, and the random one holds more | Stricter. The held payment now lies beyond the old copy's next range. |
+| The black box beside the peak leaves out an audit's `lost` rows | As strict. There were no such rows before. |
+| `lost-history` orders a skip, and no longer takes the absent archive out of the bank's network file | As strict, with one more archive down. |
+| A purse whose journal has a flipped bit counts as gone back | It may now sweep, as the first table says. |
+| The simulator's scenarios | Old seeds draw the same dice. Those that lose disks in turn are new. |
+| Schemathesis expects 409 from a bank's `skip` | The order is new, and a bank that has started has nothing to skip. |
+
+No limit, time, rate or seed of those judges and their scenarios was eased.
