@@ -6,11 +6,13 @@ Status: fixed
 
 **Cause.** Only an archive's own word could set the horizon.
 
-**Fix.** Every answer has a `horizon` until each archive's feed has been read to its end once since the start.
+**Fix.** Every answer has a `horizon` until each archive's feed has been read to its end once since the start. At first any end would do, even that of an
+honest archive whose logs had stopped long before. Its `caught_up_to` must now have passed the bank's start.
 
 **Tests.** `bank: a_bank_that_has_heard_only_an_archive_which_hides_payments_says_that_credits_may_be_missing`.
-The Rust tests have not been run without the fix.
+It has not been run without the fix. `a_bank_says_that_credits_may_be_missing_while_a_feed_ends_before_its_start` has, and failed.
 
-**Cost.** A bank that starts while an archive is down shows a horizon until that one is back.
+**Cost.** A bank that starts while an archive is down or behind shows a horizon until that one is back.
 
-**What remains.** An honest archive that is behind can end its feed without the newest payments. They follow as it catches up.
+**What remains.** The start is by the bank's own clock, so one that is behind accepts an older feed. An archive that has passed the start with a quorum of
+logs may still lack a payment that needs another log. It follows as the archive catches up.

@@ -20,7 +20,7 @@ use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::gateway::{Confirmed, Submission};
 use tallyline_service::api::text::Base64;
-use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, Shutdown, write_private};
+use tallyline_service::{Clock, HttpConfig, NodeConfig, NodeKeys, Shutdown, SystemClock, write_private};
 use tallyline_store::{Log, Options, RealDisk};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
@@ -37,6 +37,8 @@ struct Holdings {
     horizon: Option<Timestamp>,
     /// Its answers are no pages.
     is_broken: bool,
+    /// Its logs stop before the bank started.
+    is_behind: bool,
 }
 
 /// Bank 0, where wallet 0 starts with 1,000 and wallet 3 has no account yet.
@@ -54,11 +56,11 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
     let http = format!("http://{}", listener.local_addr().unwrap());
     let feed = async move || {
         tokio::time::sleep(Duration::from_millis(200 * index as u64)).await;
-        let Holdings { proofs, horizon, is_broken } = archive.lock().clone();
+        let Holdings { proofs, horizon, is_broken, is_behind } = archive.lock().clone();
         Json((!is_broken).then(|| FeedPage {
             cursor: "end".to_owned(),
             more: false,
-            caught_up_to: Timestamp::ZERO,
+            caught_up_to: if is_behind { Timestamp::ZERO } else { SystemClock.now() },
             horizon,
             extract: Base64(wire::encode(&Extract::default())),
             proofs,
@@ -573,6 +575,18 @@ async fn a_bank_that_has_heard_only_an_archive_which_hides_payments_says_that_cr
     let early = rig.state(0).await.unwrap();
     assert_eq!((early.limit, early.horizon.is_some()), (1000, true));
     rig.archives[1].lock().is_broken = false;
+    assert_eq!(rig.until(0, |state| state.horizon.is_none()).await.limit, 1030);
+}
+
+#[tokio::test]
+async fn a_bank_says_that_credits_may_be_missing_while_a_feed_ends_before_its_start() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    rig.archives[1].lock().is_behind = true;
+    rig.restart_without(&[]).await;
+    assert!(rig.state(0).await.unwrap().horizon.is_some(), "it takes an old feed for a whole one");
+    rig.publish(1, (1, 0, 0, 30), 5);
+    rig.archives[1].lock().is_behind = false;
     assert_eq!(rig.until(0, |state| state.horizon.is_none()).await.limit, 1030);
 }
 

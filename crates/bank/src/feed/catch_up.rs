@@ -55,9 +55,9 @@ impl CatchUp {
         self.awaited.entry(*archive).and_modify(|down_since| *down_since = down_since.or(Some(now)));
     }
 
-    /// Whether some archive's feed has never ended.
-    pub fn awaits_any(&self) -> bool {
-        !self.awaited.is_empty()
+    /// Whether some archive's feed has never ended, or has ended short of `time`.
+    pub fn awaits_any(&self, time: Timestamp) -> bool {
+        !self.awaited.is_empty() || self.ended.values().any(|reach| reach.caught_up_to < time)
     }
 
     pub fn is_done(&self, now: Instant) -> bool {

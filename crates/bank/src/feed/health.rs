@@ -37,6 +37,7 @@ pub struct Health {
     monitor: Monitor,
     status: watch::Receiver<Status>,
     catch_up: CatchUp,
+    started: Timestamp,
     has_caught_up: bool,
     /// For each kind, when it was last taken whole and to its end at any archive. `None` if there is no archive.
     ended: [(Option<Instant>, Gauge); 2],
@@ -53,6 +54,7 @@ impl Health {
         });
         let mut health = Self {
             catch_up: CatchUp::new(archives.iter().map(|archive| archive.link_key)),
+            started: SystemClock.now(),
             has_caught_up: false,
             status,
             ended,
@@ -95,7 +97,7 @@ impl Health {
     }
 
     pub fn awaits_an_archive(&self) -> bool {
-        self.catch_up.awaits_any()
+        self.catch_up.awaits_any(self.started)
     }
 
     pub fn check_caught_up(&self) -> Result<(), &'static str> {
