@@ -113,6 +113,8 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A restarted archive believed pages whose sync had failed](N-archive-page-cache.md) | fixed |
 |  | [`settle` deleted other files in its `index` folder](N-audit-settle-deletes-other-files.md) | fixed |
 |  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | fixed |
+|  | [An audit lacks an honest payment whose receipt was handed in](N-check-audit-lacks-handed-in.md) | open |
+|  | [With skewed clocks a request never ends](N-check-request-never-ends.md) | open |
 |  | [Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
 |  | [A till's mirror that was put back stayed old, and a late mirror dropped pay-backs](N-till-mirror-stays-old.md) | fixed |
 |  | [A validator with two old disks signs before a slow archive can stop it](N-validator-signs-before-a-slow-archive.md) | open |

@@ -48,10 +48,12 @@ def hidden_receipt(net: Net, forger: int, payment: Payment, rival: Payment, sequ
         votes = asyncio.run(asyncio.wait_for(split(), 10))
     except (OSError, EOFError):
         return None
-    if not all(votes):
-        return None
+    return forged_receipt(net, forger, payment, [votes[v] for v in voters], sequence) if all(votes) else None
+
+
+def forged_receipt(net: Net, forger: int, payment: Payment, votes: list[bytes], sequence: int) -> bytes:
     key = SecretKey(bytes.fromhex(tomllib.loads((net.dir / "keys" / f"validator-{forger}.key").read_text())["signing"]))
     numbers = integer(forger) + integer(sequence) + integer(now())
     forged = numbers + b"\0\0" + key.sign(b"tl/vote", digest(b"tl/vote", net.network.id + numbers + Stamp(root(payment), b"").leaf()))
-    part = payment.signature + b"\0\1\0" + listed([votes[v] for v in voters] + [forged])
+    part = payment.signature + b"\0\1\0" + listed([*votes, forged])
     return b"TLY1" + net.network.id + b"\0" + payment.encode() + listed([part])
