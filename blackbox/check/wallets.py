@@ -73,9 +73,8 @@ def a_bill_is_paid_anew_only_when_its_payment_is_dead(h: History):
         if account in snapshots:
             # A snapshot learns that it is one by signing a payment that is dead from the start.
             def is_stillborn(line: dict, account=account) -> bool:
-                return line["issued_at"] > snapshots[account] and _is_dead(
-                    h, line, payments[account], line["issued_at"]
-                )
+                earlier = [p for p in payments[account] if p.issued_at < snapshots[account]]
+                return line["issued_at"] > snapshots[account] and _is_dead(h, line, earlier, line["issued_at"])
 
             attempts = [line for line in attempts if not is_stillborn(line)]
         for old, new in zip(attempts, attempts[1:]):
@@ -102,12 +101,21 @@ def a_cancel_says_who_won(h: History):
 def a_wallet_never_cancels_unasked(h: History):
     """One that may be an old copy sweeps its line, but cancels none of the bills that it knows to be alive."""
     asked = {command["purse"] for action in ("cancel", "reclaim") for command in _commands(h, action)}
-    old = {c["purse"] for c in _commands(h, "restore")} | {event["account"] for event in h.events["gone back"]}
+    returns = [(c["at"], c["purse"]) for c in _commands(h, "restore")]
+    returns += [(event["at"], event["account"]) for event in h.events["gone back"]]
+    old, payments = {purse: at for at, purse in sorted(returns)}, _by_payer(h)
+
+    def was_alive(purse: str, bill: dict) -> bool:
+        if bill["state"] != "dead":
+            return True
+        earlier = [p for p in payments[purse] if p.issued_at < bill["issued_at"]]
+        return bill["issued_at"] > old.get(purse, 0) and not _is_dead(h, bill, earlier, bill["issued_at"])
+
     for command in (command for command in _commands(h, "list") if command["purse"] not in asked):
         cancels = [line for line in command["lines"] if line["payee"] == line["payer"]]
         if cancels and command["purse"] not in old:
             yield f"{_name(command)} has a cancel of its own accord"
-        for bill in (line for line in command["lines"] if line not in cancels and line["state"] != "dead"):
+        for bill in (line for line in command["lines"] if line not in cancels and was_alive(command["purse"], line)):
             start, end = bill["offset"], bill["offset"] + bill["amount"]
             if any(start < c["offset"] + c["amount"] and c["offset"] < end and c["state"] != "dead" for c in cancels):
                 yield f"{_name(command)} is cancelling {bill['id']} of its own accord"

@@ -4,9 +4,9 @@ The attacks on [storage](attacks-storage.md), [readers](attacks-readers-and-oper
 [wallets](attacks-wallets.md) each reviewed the tests that the fixes had changed. Somebody who wrote none of them read the rest, and every change
 from `aeb8a07` to `8e23a58` in the judges of the black box, the lab and the simulator. Nothing was run.
 
-## Weaker than they need be
+## Weaker than they needed to be
 
-Each old judge was wrong, since it failed sound behaviour. Each new one excuses more than that behaviour.
+Each old judge was wrong, since it failed sound behaviour. Each new one excused more than that behaviour, and has since been closed as the last column says.
 
 | Judge | What it had to allow | What else it lets pass | What would close that |
 |---|---|---|---|
