@@ -16,7 +16,7 @@ the skip can credit a held payment that the operator has also deposited. A bank 
 |---|---|
 | The mirror is put back, and later the till's own folder is lost | A paid request was lost in Rust. [Fixed](../bugs/N-till-mirror-stays-old.md). |
 | The mirror is given to a till that runs | A pay-back was dropped in Rust. Fixed there too. |
-| A pay-back is held across a silent snapshot | "Paid", with no money. [Open](../bugs/M8-restored-till-changes-outcome.md), with a test that is expected to fail. The SDK has the same rule. |
+| A pay-back is held across a silent snapshot | "Paid", with no money. [Fixed](../bugs/M8-restored-till-changes-outcome.md) since, in Rust and the SDK. |
 | A reference is flooded until archives cannot answer in time | By reading: a request stays open or undecided, and no money moves. |
 | The wallet adopts payments while a duplicate goes back | By reading: it signs nothing again by itself, so each new pay-back passes the check for the kept payment's. |
 | Rust against TypeScript | By reading: the outcomes agree. A mark that does not fit makes Rust doubt the mirror too, which is only more careful. |

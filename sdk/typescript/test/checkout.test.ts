@@ -299,7 +299,7 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     );
   });
 
-  test("is paid by a timely payment though the till was off, once every archive has answered", async (t) => {
+  test("waits for the merchant if the till was off from before a timely payment until the expiry", async (t) => {
     const [shop, payer] = await Promise.all([merchant(t), customer()]);
     const first = await shop.open();
     const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 8000 });
@@ -310,7 +310,9 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual(await second.till.outcome("tea"), { state: "undecided", payments: [id] });
     await second.close();
     const { till } = await shop.open();
-    deepEqual(await ended(till, "tea"), { state: "paid", id });
+    deepEqual(await till.outcome("tea"), { state: "undecided", payments: [id] });
+    await till.settle("tea", { state: "paid", id });
+    deepEqual(await till.outcome("tea"), { state: "paid", id });
   });
 
   test("is paid by a payment that was saved in time, though a crash follows at once", async (t) => {

@@ -66,6 +66,13 @@ test("money that has gone back pays no request, though one archive hides that", 
   equal(handlePayment(request, quorum, EXPIRY, false, pay(5)), "late");
 });
 
+test("money whose pay-back is held on its way pays no request after a snapshot", () => {
+  const [request, snapshot] = [open(), open()];
+  equal(handlePayment(request, quorum, EXPIRY, true, pay(5)), "late");
+  equal(ask(snapshot, [pay(5)], [FOREVER, FOREVER]), "undecided");
+  equal(ask(snapshot, [pay(5)], [FOREVER, FOREVER], ["01"]), "expired");
+});
+
 test("a payment with a late receipt cannot be settled as the sale by another receipt", () => {
   const request = open();
   equal(handlePayment(request, quorum, EXPIRY, false, pay(1)), "late");

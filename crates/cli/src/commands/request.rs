@@ -32,8 +32,8 @@ have it. Running the same command again opens nothing new, and shows the `state`
 A request ends once and for good: `paid`, by the first payment of the right amount that the validators signed before the
 expiry, or else `expired`. The till runs in `request --wait` or in `wallet watch`. If it has run ever since the request was
 opened, it ends it alone, by what it has heard at the expiry. Otherwise it asks the archives, and says `undecided` if it may
-have given another answer from a disk that is lost. While it runs, it also pays back, once, each payment that names a
-request but comes late, twice or in the wrong amount."
+have given another answer from a disk that is lost, as when it first hears of a timely payment after the expiry. While it
+runs, it also pays back, once, each payment that names a request but comes late, twice or in the wrong amount."
 )]
 pub struct Args {
     #[command(subcommand)]

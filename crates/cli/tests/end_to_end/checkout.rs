@@ -400,7 +400,7 @@ fn old_receipts_cannot_hide_a_payment_from_a_restored_till() {
     }
     wait_for_expiry(&request);
     rig.restore_bob();
-    assert_eq!(rig.outcome("tea")["id"], paid["id"]);
+    assert_eq!(rig.answer("tea")["undecided"], json!([paid["id"]]));
 }
 
 /// A customer guesses the merchant's next labels. One payment is refunded, and the till hears of none before the requests.
@@ -462,16 +462,19 @@ fn a_refunded_payment_that_the_till_had_turned_down_pays_no_request_after_a_rest
 }
 
 #[test]
-fn a_timely_payment_pays_a_request_though_the_till_was_off_and_a_late_one_goes_back() {
+fn a_timely_payment_that_the_till_was_off_for_waits_for_the_merchant_and_a_late_one_goes_back() {
     let rig = Rig::whole();
     let [tea, cake] = ["tea --expires-in-s 10", "cake --expires-in-s 0"]
         .map(|it| rig.request(&format!("--reference {it}")).json());
     let [timely, late] = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
     wait_for_expiry(&tea);
-    assert_eq!(rig.outcome("tea")["id"], timely);
+    rig.wait_archived(&timely);
+    let unsure = rig.answer("tea");
+    assert_eq!((&unsure["state"], &unsure["undecided"]), (&json!("undecided"), &json!([timely])));
     assert_eq!(rig.answer("cake")["state"], "expired");
     let _till = rig.till();
     rig.assert_paid_back(&[(&late, 100)]);
+    assert_eq!(rig.settle(&format!("--reference tea --paid-by {timely}")).json()["id"], timely);
 }
 
 /// The two requests leave the same backup and the same kind of payments, and were given opposite answers.

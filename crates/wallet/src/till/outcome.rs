@@ -186,14 +186,10 @@ impl Opened {
         let all_answered = !caught_up_to.is_empty() && caught_up_to.iter().all(|&at| at >= wanted);
         let one_saw_the_end = caught_up_to.iter().any(|&at| at >= self.expires_at);
         self.state = match kept.iter().find(|it| it.is_timely && asked.contains(&it.id)) {
-            // A payment that was turned down has a pay-back, which only one archive may be willing to show. In a known
-            // copy, that pay-back may not even have been signed.
-            Some(first) => match (self.is_copy, cannot_have_expired) {
-                (false, true) => RequestState::Paid(first.id),
-                (false, false) if all_answered => RequestState::Paid(first.id),
-                (true, true) if all_answered && kept.len() == 1 => RequestState::Paid(first.id),
-                _ => RequestState::Undecided,
-            },
+            // A run that called it expired has returned the payment, and no archive can show a pay-back that is on its way.
+            Some(_) if !cannot_have_expired => RequestState::Undecided,
+            Some(_) if self.is_copy && !(all_answered && kept.len() == 1) => RequestState::Undecided,
+            Some(first) => RequestState::Paid(first.id),
             None if !is_over || kept.iter().any(|it| !asked.contains(&it.id)) => self.state,
             None if !kept.is_empty() || cannot_have_expired => RequestState::Undecided,
             None if !one_saw_the_end => self.state,

@@ -152,7 +152,6 @@ async fn money_that_has_gone_back_pays_no_request_though_one_archive_hides_that(
 
 /// The same, but a gateway holds the signed pay-back, and can have it confirmed at any time. Every archive is honest.
 #[tokio::test]
-#[should_panic = "it is paid by money that is going back"]
 async fn money_whose_pay_back_is_held_on_its_way_pays_no_request_after_a_snapshot() {
     let (shop, snapshot) = (Shop::new().await, tempfile::tempdir().unwrap());
     let till = shop.till();
@@ -165,8 +164,9 @@ async fn money_whose_pay_back_is_held_on_its_way_pays_no_request_after_a_snapsho
     copy("-al", snapshot.path(), shop.folder.path());
     let _till = shop.till();
     (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
-    let is_paid = matches!(shop.state(&request).await, RequestState::Paid(_));
-    assert!(!is_paid, "it is paid by money that is going back");
+    assert_eq!(shop.state(&request).await, RequestState::Undecided);
+    shop.show(1, &[&paid.receipt, &shop.pay_back(&paid, 0)]);
+    assert_eq!(shop.state(&request).await, RequestState::Expired);
 }
 
 #[tokio::test]
@@ -175,7 +175,9 @@ async fn a_strangers_pay_back_does_not_undo_a_sale() {
     let request = shop.open(Duration::ZERO).await;
     let paid = shop.pay(&request, QUORUM);
     (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt, &shop.pay_back(&paid, 2)]));
-    assert_eq!(shop.state(&request).await, RequestState::Paid(paid.confirmation.id()));
+    assert_eq!(shop.state(&request).await, RequestState::Undecided);
+    let id = paid.confirmation.id();
+    assert_eq!(shop.requests().settle(request.reference, Some(id)).await.unwrap(), RequestState::Paid(id));
 }
 
 #[tokio::test]

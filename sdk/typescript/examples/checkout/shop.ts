@@ -40,7 +40,7 @@ export async function runShop(network: Network, wallet: Wallet): Promise<void> {
     if (outcome.state === "expired")
       return show("shop-status", "bad", "Expired. What comes late is paid back.");
     if (outcome.state === "undecided")
-      return show("shop-status", "wait", "Undecided. Reload once every archive is up.");
+      return show("shop-status", "wait", "Undecided. The merchant may have to settle it.");
 
     // Each button has a number of its own, so pressing it twice refunds once.
     const refund = (number: number, amount?: bigint) => async () => {

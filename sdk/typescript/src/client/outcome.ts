@@ -140,11 +140,8 @@ export function decide(
   const allAnswered = caughtUpTo.every((time) => time >= wanted);
   const first = candidates.find(({ id, isTimely }) => isTimely && asked.includes(id));
   if (first) {
-    // A payment that was turned down has a pay-back, which only one archive may be willing to show. In a known copy,
-    // that pay-back may not even have been signed.
-    const isSure = isCopy
-      ? wasNeverExpired && allAnswered && candidates.length === 1
-      : wasNeverExpired || allAnswered;
+    // A run that called it expired has returned the payment, and no archive can show a pay-back that is on its way.
+    const isSure = wasNeverExpired && (!isCopy || (allAnswered && candidates.length === 1));
     if (isSure) end(request, first.id);
     else request.state = "undecided";
   } else if (isOver && candidates.every(({ id }) => asked.includes(id))) {
