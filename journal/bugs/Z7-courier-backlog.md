@@ -16,4 +16,7 @@ and cost nothing. The lock is released in the ordinary way, and the table of pay
 **Cost.** On a path that takes over 300 ms when it is empty, a courier's backlog drains at only 512 payments a round trip. A payment whose votes were cast
 just before an outage can wait until validators have forgotten them, and its receipt then comes from an archive.
 
-**What remains.** `overload/courier-timers-starve` has not been seen to pass: the machine was too busy for its control.
+**What remains.** `overload/courier-timers-starve` still fails. The old and the new code [ran in turn on a quiet machine](../../docs/performance.md#what-the-correctness-fixes-cost), with the
+script's 24,000 a second but on 24 cores instead of ten, since these had no IFMA. Every control passed. Of a backlog of about 188,000, the old code had 160,000, 155,000 and 149,000 left after 14 s,
+and the new 145,000, 129,000 and 147,000, where the script allows a quarter. The last receipt came in second 32, 30 and 31, and now in 29, 27 and 28. The new code's best seconds confirmed
+36,000 to 42,000, with 21,000 due in each. It was not established whether the courier or the cores held the backlog back.
