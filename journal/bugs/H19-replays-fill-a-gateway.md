@@ -9,6 +9,6 @@ count.
 
 **Fix.** None yet. A gateway should keep only the places that it needs of an earlier bundle, and bound the bytes that it fetches.
 
-**Tests.** `reproductions/security/replayed-fat-bundles.py` shows it.
+**Tests.** `reproductions/security/replayed-fat-bundles.py` showed it. After the other fixes it said `ok` in two runs on a busy machine, with 128 MiB in one. The cause is still there, and why the script no longer reaches it was not looked into.
 
 **Cost.** None.

@@ -16,3 +16,8 @@ The scripts are `known/one-archive-halts-the-network`, which now has three archi
 
 **Cost.** With two archives and one down, payments still wait once the disks are full. That is by choice. A full validator signs no heartbeats, so readers see it as down.
 With three archives, one down and another lying, pruned history is in one archive only.
+
+**The script was wrong.** Its load made a new account for each payment. On a machine that carries that load, two checkpoint cycles outgrow the 48 MiB disks in the second round,
+and it failed with every archive up as well. It now has 20,000 accounts a round, at the same rate and for the same time. Like that it fails on the old code, and both cases pass.
+
+**What remains.** A validator whose disk cannot hold two checkpoint cycles stops until it is given more room, and its reason speaks of archives too.

@@ -28,7 +28,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 
 | | Bug | Status |
 |---|---|---|
-| M1 | [A bank that is restored as documented pays its shops' final sales back](M1-restored-bank-pays-back.md) | fixed |
+| M1 | [A bank that is restored as documented pays its shops' final sales back](M1-restored-bank-pays-back.md) | fixed, given a true `complete` |
 | M2 | [A bank both credits a payment and pays it back](M2-credited-and-paid-back.md) | fixed |
 | M3 | [A bank that was merely moved serves nobody while one archive is down, and strands a payment](M3-moved-bank-serves-nobody.md) | fixed |
 | M4 | [A declared restore paid a bill twice](M4-restore-pays-twice.md) | fixed |
@@ -110,6 +110,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 
 | | Bug | Status |
 |---|---|---|
+|  | [After a lost disk, an archive calls a dead payment unknown](N-archive-dead-becomes-unknown.md) | open |
 |  | [A restarted archive believed pages whose sync had failed](N-archive-page-cache.md) | fixed |
 |  | [`settle` deleted other files in its `index` folder](N-audit-settle-deletes-other-files.md) | fixed |
 |  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | fixed |
@@ -120,5 +121,6 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A validator with two old disks signs before a slow archive can stop it](N-validator-signs-before-a-slow-archive.md) | open |
 |  | [A liar's hidden vote ended a cancel that the bank never released](N-wallet-hidden-vote-ends-a-cancel.md) | partly fixed |
 |  | [A wallet did not ask for what it lacked, and paid nothing more](N-wallet-never-catches-up.md) | fixed |
-|  | [Two copies that sign one bill at the same instant can pay another twice](N-wallet-same-instant.md) | open |
+|  | [`pay` may exit before the archives have its receipt](N-wallet-receipt-waits-for-next-use.md) | open |
 |  | [An unfinished refund shortened a pay-back](N-wallet-refund-shortens-pay-back.md) | fixed |
+|  | [Two copies that sign one bill at the same instant can pay another twice](N-wallet-same-instant.md) | open |
