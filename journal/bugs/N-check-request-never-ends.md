@@ -9,6 +9,9 @@ requests were paid within half a second after their expiry. They stayed `undecid
 that has not run ever since the request was opened leaves that to the merchant. It cannot tell a restart from an old disk. The stretch in which this happens
 is as wide as the validators' clocks are apart.
 
+Since a payment that is first heard of after the expiry also leaves a request undecided, no skew is needed. In `wallet-snapshots` the archives were down for 8 s, and
+4 of 44 requests never ended, though their tills' disks were sound.
+
 **Tests.** `promises/request-never-ends` says BUG. At `aeb8a07` it says ok.
 
 **What remains.** All of it. `tallyline request settle` ends such a request by hand.
