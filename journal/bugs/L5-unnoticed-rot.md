@@ -22,3 +22,10 @@ salvage never ended, and an archive that had served all but one entry served not
 from the page cache. A sector that fails with an I/O error only raises the alarm, and the disk must be replaced.
 Damage to an entry of another kind (an outcome, a posted receipt, a loss notice), or to a record before a hole or in a log with a broken link,
 also only raises the alarm. The operator must then begin a salvage before the other archive's disk is replaced.
+
+By reasoning only:
+
+- Damage is remembered only in memory. A restart clears the alarm until a round gets there again, which may be weeks. An operator who trusts it meanwhile may
+  replace the disk that has the only whole copy.
+- An I/O error ends the round, and the next begins at the first byte. So until a restart, nothing beyond a bad sector is reread or mended.
+- The alarm is raised only once the end of the damage is found, by trying every byte. For a file that is lost or cut short, that is long after its beginning was seen.

@@ -39,3 +39,11 @@ tell these from a till that never made the sale.
 By reasoning only, such a snapshot can still give "paid" by money that has gone back, in two ways, unless an archive shows its pay-back number 0. The
 till's clock may have gone back to before the expiry too, so that it believes that no run can have called the request expired. Or the snapshot holds a
 payment that was saved in time, and the merchant had since settled the request as expired. A mirror prevents both.
+
+Also by reasoning only, in Rust and the SDK alike, with no mirror:
+
+- The second of those needs no silent snapshot. A known backup is paid too, once every archive has answered, if that is its only kept payment and the pay-back is held.
+- One payment that was saved in time vouches for all the others. So a payment that is first heard of after the expiry can still pay a request unasked, though
+  the protocol says never. Say that a snapshot has saved A and not yet ended the request. The lost run says "paid by A", then hears of B, which is dated earlier, and
+  returns it. If that pay-back is held, the restored till says "paid by B", with every archive honest and answering. It then tries to return A, and only the wallet
+  can stop both from going back. Letting only a payment that was itself saved in time pay after the expiry would close that case.

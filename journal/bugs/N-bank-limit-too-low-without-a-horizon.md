@@ -16,3 +16,9 @@ It has not been run without the fix. `a_bank_says_that_credits_may_be_missing_wh
 
 **What remains.** The start is by the bank's own clock, so one that is behind accepts an older feed. An archive that has passed the start with a quorum of
 logs may still lack a payment that needs another log. It follows as the archive catches up.
+
+By reasoning only, a limit can still be too low with no horizon, in two more ways:
+
+- The feeds of exceptions are not waited for, and their horizons are ignored. They alone carry payments whose votes are scattered, and the votes that release
+  money. A restored bank drops its horizon once the feeds of credits have ended.
+- One feed that claims to be whole cancels another's horizon. If the honest archive says that it may lack a payment, a liar can hide that payment and give no horizon.

@@ -44,3 +44,21 @@ No spoiler tries the new clauses of the last two.
 | Schemathesis expects 409 from a bank's `skip` | The order is new, and a bank that has started has nothing to skip. |
 
 No limit, time, rate or seed of those judges and their scenarios was eased.
+
+## The last changes
+
+Read by somebody who wrote none of them. Nothing was run.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| The three judges of the first table, as closed | Too loose. | Each now does what the last column says, and excuses nothing new. A wallet that went back twice is judged only for dead bills from after the second time. Still no spoiler tries the new clauses. |
+| `a_strangers_pay_back_does_not_undo_a_sale`, and the till that was off, in Rust and the SDK | Yes. They demanded "paid" where a till with no mirror cannot rule out a held pay-back. | As strict: the payment must be kept, and settling by it must succeed. The Rust one about a till that was off now also waits until the payment is archived, so it no longer asks an archive that lags. |
+| `old_receipts_cannot_hide_a_payment_from_a_restored_till` | Yes, likewise. | As strict about hiding: exactly that payment must be listed. It does not go on to settle. |
+| `money_whose_pay_back_is_held_on_its_way_pays_no_request_after_a_snapshot` | It was expected to fail. | Stricter: undecided, and then expired. |
+| `known/one-archive-halts-the-network` and `known/one-of-two-archives-returns`, with 20,000 accounts | Yes, going by its author's run in which it failed with every archive up. Its own control was one round, too short to show that. | The load did change. It is as strict about archives: the same rate, time and disks, pruning is judged directly, and with two archives the disks must still fill. No script now shows a checkpoint outgrowing a disk. |
+| `validator/confirmed-payments-lost` | Yes. It counted the banks' markers. | As strict: an exact count, and none of its payments goes to its own payer. |
+| `wallet/refunded-payment-pays-request` | Yes. It waited for a witness that cannot be ready before its validator. | Only the set-up changed. |
+
+The late fixes to the till, the scrubber and the feeds' horizons were read too. No way was found to make the scrubber write a wrong entry, or to make Rust and
+TypeScript end a request differently. What was found is at the end of the files on [the till](../bugs/M8-restored-till-changes-outcome.md),
+[rot](../bugs/L5-unnoticed-rot.md), [the bank's horizon](../bugs/N-bank-limit-too-low-without-a-horizon.md) and [the archive's](../bugs/A1-archive-takes-back-confirmed.md).
