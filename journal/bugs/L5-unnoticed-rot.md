@@ -1,6 +1,6 @@
 # L5. An archive never looked for rot
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** One bit flipped at one archive, unnoticed. When the other's disk was replaced, a final payment was lost.
 

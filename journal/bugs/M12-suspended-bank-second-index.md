@@ -14,7 +14,8 @@ amendment, signed once the first is in effect, to let the bank pay. So an abando
 **Tests.** `no_draft_lets_a_bank_pay_until_its_index_is_in_effect`, in the protocol's tests. `known/suspended-bank-second-index` showed the
 bug, and now passes.
 
-**Cost.** Adding a bank takes two rounds of signatures.
+**Cost.** Adding a bank takes two rounds of signatures. With that round, and with slower resyncs and starts of banks, the faults of the black box's `amendments` outlasted
+its load of 60 s on a busy machine, by up to 5 s, which fails the record. The load now lasts 80 s, with the same faults and checks.
 
 **What remains.** An abandoned draft of a resumption can be completed later too, until a suspension with a higher version replaces it. The
 operators' instructions say to publish one.

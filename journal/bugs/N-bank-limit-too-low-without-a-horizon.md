@@ -1,6 +1,6 @@
 # A starting bank signs limits that are too low, and does not say so
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** By reading. A starting bank does not wait long for an archive that is down. If the other hid payments, the bank answered without them and with no `horizon`.
 

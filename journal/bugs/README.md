@@ -11,7 +11,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 | L2 | [A resynced validator or witness was ready before it had its log](L2-ready-before-whole.md) | fixed |
 | L3 | [A wiped witness never got older entries once its validator pruned](L3-resync-never-finishes.md) | fixed |
 | L4 | [After one hole, replacing an archive's disk lost all later history](L4-refill-stops-at-a-hole.md) | fixed |
-| L5 | [An archive never looked for rot](L5-unnoticed-rot.md) | fixed |
+| L5 | [An archive never looked for rot](L5-unnoticed-rot.md) | partly fixed |
 | L6 | [Replacing archives' disks in turn lost receipts that both had acknowledged](L6-receipts-not-refilled.md) | fixed |
 | L7 | [An archive refused for ever a good receipt whose body was lost](L7-archive-refuses-receipt.md) | fixed |
 | L7 | [A final payment whose body was lost was never audited or settled](L7-lost-body-never-settled.md) | fixed |
@@ -113,7 +113,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [After a lost disk, an archive calls a dead payment unknown](N-archive-dead-becomes-unknown.md) | open |
 |  | [A restarted archive believed pages whose sync had failed](N-archive-page-cache.md) | fixed |
 |  | [`settle` deleted other files in its `index` folder](N-audit-settle-deletes-other-files.md) | fixed |
-|  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | fixed |
+|  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | partly fixed |
 |  | [An audit lacks an honest payment whose receipt was handed in](N-check-audit-lacks-handed-in.md) | open |
 |  | [With skewed clocks a request never ends](N-check-request-never-ends.md) | open |
 |  | [Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
