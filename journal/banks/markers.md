@@ -13,8 +13,8 @@ return a sale followed. A snapshot of both disks leaves no sign at all, so the f
 | **One line of markers for each bank** | One account for each bank. Validators order openings and pay-backs, and need no change. |
 
 [The protocol](../../docs/protocol.md#a-bank) has the rules. They rest on one fact: the signer of a confirmed marker knew every confirmed
-marker below it. So whoever opens an account knows every earlier pay-back, and whoever pays back knows of every earlier opening, or at
-least that there was one which it has forgotten. A marker does not say which account was opened, and so only the operator can end that doubt.
+marker below it. So whoever opens an account knows every earlier pay-back, and whoever pays back knows every account that was
+opened earlier, since markers [name them](../bugs/M1-restored-bank-pays-back.md).
 
 Markers are separate from pay-backs, since a suspended bank's pay-back would block the line.
 
@@ -42,11 +42,11 @@ issued more than 30 s ahead, and a marker that sends a payment back has that pay
 
 ## Cost
 
-Starts and orders need a quorum and a round trip, and two more writes to the journal. Pay-backs go one to a round trip. A payment to an account
+Starts and orders need a quorum and a round trip, and two more writes to the journal. Pay-backs go one to a round trip, and new accounts three. A payment to an account
 that is not open takes two more rows in the books while it waits. Logs, audits and statements count the markers among their payments.
 
 ## What remains
 
-- An operator who says `complete` with an account missing makes money. Repeating deposits needs the same trust.
+- The operator is trusted to repeat every deposit, once.
 - A payment stays uncredited if its marker is split under a later one, and liars hide the votes that killed it. `BankMarkerUndecided` shows that.
 - After a skip, the operator decides each held payment by hand.

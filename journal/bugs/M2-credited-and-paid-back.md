@@ -20,4 +20,4 @@ The Rust tests have not been run without the fix.
 for each bank, and logs, audits and statements count its markers. The journal and the books have a new format, and the API has two new orders. A bank that has lost both disks
 and its markers no longer credits a payment whose receipt is posted later: it holds it.
 
-**What remains.** The operator is trusted to repeat every account before `complete`. A payment can stay uncredited if its marker is split and liars hide the votes that killed it.
+**What remains.** A payment can stay uncredited if its marker is split and liars hide the votes that killed it.

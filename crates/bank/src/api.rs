@@ -10,8 +10,8 @@ use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use sha2::{Digest, Sha256};
-use tallyline_protocol::{Account, Amount, PaymentId, PublicKey, Retry};
-use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit, Recovery};
+use tallyline_protocol::{Account, Amount, Offset, PaymentId, PublicKey, Retry};
+use tallyline_service::api::bank::{AccountState, CompleteQuery, CreditQuery, Deposit, Recovery};
 use tallyline_service::{Problem, http};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
@@ -43,7 +43,7 @@ struct Api {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tallyline bank", description = "Accounts, deposits and allowances."),
-    paths(state, credit, open, deposit, complete, skip),
+    paths(state, credit, open, deposit, recovery, complete, skip),
     modifiers(&OperatorToken)
 )]
 struct Document;
@@ -66,6 +66,7 @@ pub fn router(bank: Arc<Bank>, follower: Follower, token: &str, failures: mpsc::
         .route("/v1/accounts/{account}", put(open).route_layer(authorize.clone()).merge(get(state)))
         .route("/v1/accounts/{account}/credits/{id}", get(credit))
         .route("/v1/accounts/{account}/deposits/{name}", put(deposit).route_layer(authorize.clone()))
+        .route("/v1/recovery", get(recovery).route_layer(authorize.clone()))
         .route("/v1/recovery/complete", post(complete).route_layer(authorize.clone()))
         .route("/v1/recovery/skip", post(skip).route_layer(authorize))
         .with_state(api)
@@ -89,6 +90,7 @@ async fn state(
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
     api.check_caught_up()?;
+    api.check_not_missing(key).await?;
     api.state(key).await
 }
 
@@ -114,6 +116,7 @@ async fn credit(
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
     api.check_caught_up()?;
+    api.check_not_missing(key).await?;
     let absent = api.check_complete();
     if !api.at_disk(move |bank| bank.is_credited(key, &(issued_at, id))).await? {
         absent?;
@@ -178,23 +181,46 @@ async fn deposit(
     api.order(key, Order::Deposit(key, name, Amount(amount))).await
 }
 
-/// Says, after a restore, that every account has been opened again and every deposit repeated.
-///
-/// The bank then pays back whatever was paid to any other account. If it had once credited that, money is made.
+/// What a restored bank waits for. Read it before repeating any order, since `complete` needs its `restore`.
 #[utoipa::path(
-    post,
-    path = "/v1/recovery/complete",
+    get,
+    path = "/v1/recovery",
     security(("operator" = [])),
     responses(
-        (status = 200, description = "The accounts count as complete", body = Recovery),
+        (status = 200, description = "How the restore stands, if there is one", body = Recovery),
         (status = "default", description = "`unauthorized` or `catching_up`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
-async fn complete(State(api): State<Arc<Api>>) -> Result<Json<Recovery>, Problem> {
-    let too_early =
-        || Problem::unavailable("catching_up", "it is still learning what it did before it started");
-    api.at_disk(Bank::complete).await?.then(|| api.recovery()).ok_or_else(too_early)
+async fn recovery(State(api): State<Arc<Api>>) -> Result<Json<Recovery>, Problem> {
+    api.check_started().map(|()| api.recovery())
+}
+
+/// Says, after a restore, that every account has been opened again and every deposit repeated.
+///
+/// The bank then pays back what was paid to accounts that it never opened. What is paid to one that is still missing waits for it.
+#[utoipa::path(
+    post,
+    path = "/v1/recovery/complete",
+    params(CompleteQuery),
+    security(("operator" = [])),
+    responses(
+        (status = 200, description = "The accounts count as complete", body = Recovery),
+        (status = "default", description = "`malformed`, `unauthorized`, `other_restore` or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+async fn complete(
+    State(api): State<Arc<Api>>,
+    Query(CompleteQuery { restore }): Query<CompleteQuery>,
+) -> Result<Json<Recovery>, Problem> {
+    api.check_started()?;
+    let detail = "this is not the restore that the order names: read `restore` at GET /v1/recovery, and then repeat every order";
+    let stale = || Problem::new(StatusCode::CONFLICT, "other_restore", Retry::No, detail);
+    api.at_disk(move |bank| bank.complete(restore.map(Offset)))
+        .await?
+        .then(|| api.recovery())
+        .ok_or_else(stale)
 }
 
 /// Lets a bank start whose earlier markers no archive has any more.
@@ -243,7 +269,13 @@ impl Api {
     }
 
     fn recovery(&self) -> Json<Recovery> {
-        Json(Recovery { waiting_orders: self.bank.status.borrow().waiting_orders })
+        Json(self.bank.status.borrow().recovery())
+    }
+
+    fn check_started(&self) -> Result<(), Problem> {
+        let too_early =
+            || Problem::unavailable("catching_up", "it is still learning what it did before it started");
+        self.bank.status.borrow().has_started.then_some(()).ok_or_else(too_early)
     }
 
     /// What the books lack, the operator may not have repeated yet.
@@ -297,10 +329,17 @@ impl Api {
         // Read first, since the books can only gain on it.
         let (horizon, absent) = (self.follower.horizon(), self.check_complete());
         let horizon = horizon.max(absent.is_err().then(|| self.bank.status.borrow().time));
-        let state = self.at_disk(move |bank| bank.state(key, horizon)).await?;
-        state
-            .map(Json)
-            .ok_or_else(|| absent.err().unwrap_or(Problem::not_found("unknown_account", Refused::NotOpen)))
+        match self.at_disk(move |bank| bank.state(key, horizon)).await? {
+            Some(state) => Ok(Json(state)),
+            None => absent.and(Err(Problem::not_found("unknown_account", Refused::NotOpen))),
+        }
+    }
+
+    /// An account that the operator has left out of a restore is not unknown.
+    async fn check_not_missing(&self, key: PublicKey) -> Result<(), Problem> {
+        let detail = "the account was to be opened, and the bank waits for its operator to repeat that order";
+        let is_missing = self.at_disk(move |bank| bank.is_missing(&key)).await?;
+        if is_missing { Err(Problem::unavailable("catching_up", detail)) } else { Ok(()) }
     }
 
     async fn at_disk<T: Send + 'static>(

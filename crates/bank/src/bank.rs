@@ -8,7 +8,7 @@ use tallyline_protocol::{
     Timestamp,
 };
 use tallyline_service::api::archive::Feed;
-use tallyline_service::api::bank::AccountState;
+use tallyline_service::api::bank::{AccountState, Recovery};
 use tallyline_service::{ConfigError, NodeKeys, load_network};
 use tallyline_store::MirrorError;
 use tokio::sync::{Notify, watch};
@@ -16,8 +16,8 @@ use tokio::sync::{Notify, watch};
 use crate::database::{Database, Position};
 use crate::journal::Journal;
 use crate::ledger::{
-    AnchorKey, Books, Credit, Finding, Ledger, Marker, Misdirected, News, Order, Posting, Progress, Refused,
-    Signer, Totals,
+    AnchorKey, Books, Credit, Finding, Ledger, Marker, Misdirected, Name, News, Order, Posting, Progress,
+    Refused, Signer, Totals,
 };
 use crate::{Config, Error, OpeningDeposit};
 
@@ -45,8 +45,19 @@ pub struct Status {
     pub time: Timestamp,
     /// How many orders wait for a marker.
     pub waiting_orders: usize,
+    /// See [`Recovery::missing_accounts`].
+    pub missing_accounts: u64,
+    /// Names the latest restore.
+    pub restore: Offset,
     /// The offset of the next marker.
     pub next: Offset,
+}
+
+impl Status {
+    pub fn recovery(&self) -> Recovery {
+        let &Self { waiting_orders, missing_accounts, .. } = self;
+        Recovery { restore: self.is_incomplete.then_some(self.restore.0), missing_accounts, waiting_orders }
+    }
 }
 
 pub struct Bank {
@@ -97,11 +108,13 @@ impl Bank {
         Ok(progress)
     }
 
-    /// Takes the operator's word that no account or deposit is missing, unless the bank may yet learn of more. Says which.
-    pub fn complete(&self) -> Result<bool, Error> {
+    /// Takes the operator's word that no account or deposit is missing, unless it is about another restore. Says which.
+    pub fn complete(&self, restore: Option<Offset>) -> Result<bool, Error> {
         let complete = |ledger: &mut Ledger<Database>| {
-            let has_started = self.signer.lock().has_started();
-            has_started.then(|| ledger.handle_news(News::Complete)).transpose().map(|_| has_started)
+            let anchor = &ledger.pending()?.anchor;
+            let fits = !anchor.is_incomplete || restore == Some(anchor.restore);
+            let is_taken = fits && self.signer.lock().has_started();
+            is_taken.then(|| ledger.handle_news(News::Complete)).transpose().map(|_| is_taken)
         };
         Ok(self.write(None, complete)?.0)
     }
@@ -166,6 +179,11 @@ impl Bank {
         Ok(self.database.posting(credit)? == Some((key, Posting::Credited)))
     }
 
+    /// Whether a marker names this account, and it is not open.
+    pub fn is_missing(&self, key: &PublicKey) -> Result<bool, Error> {
+        Ok(self.database.named(Name::of(key))?.is_some_and(|named| !named.is_open))
+    }
+
     /// An open account's totals, and an allowance for them.
     pub fn state(&self, key: PublicKey, horizon: Option<Timestamp>) -> Result<Option<AccountState>, Error> {
         let (account, totals) = (Account { bank: self.index, key }, self.database.totals(&key)?);
@@ -218,10 +236,12 @@ impl Bank {
             let mut ledger = self.ledger();
             let (outcome, pending) = (decide(&mut ledger)?, ledger.pending()?);
             let status = Status {
-                has_started: self.signer.lock().has_started(),
+                has_started: self.signer.lock().is_up_to_date(),
                 is_incomplete: pending.anchor.is_incomplete,
                 time: pending.anchor.time() + MAX_ISSUED_AHEAD,
                 waiting_orders: pending.orders.len(),
+                missing_accounts: pending.missing_accounts,
+                restore: pending.anchor.restore,
                 next: pending.anchor.next(),
             };
             let (news, changes) = ledger.into_changes();

@@ -198,7 +198,7 @@ impl Messenger {
             let status = *self.bank.status.borrow();
             if incomplete.set(status.is_incomplete.into()) == 0 && status.is_incomplete {
                 tracing::warn!(
-                    "the journal lacks orders that this bank once took: open every account and repeat every deposit, then POST /v1/recovery/complete"
+                    "the journal lacks orders that this bank once took: GET /v1/recovery, open every account and repeat every deposit, then POST /v1/recovery/complete"
                 );
             }
             orders.set(status.waiting_orders as i64);

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 
 use proptest::prelude::*;
 use tallyline_bank::ledger::{
-    Books, Changes, Count, Credit, Incoming, Ledger, News, Order, Pending, Posting, Progress, Refused,
-    Stretch, Totals, Unclaimed,
+    Books, Changes, Count, Credit, Incoming, Ledger, Name, Named, News, Order, Pending, Posting, Progress,
+    Refused, Stretch, Totals, Unclaimed,
 };
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
@@ -136,6 +136,10 @@ impl Books for Counting<'_> {
     fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Infallible> {
         self.1.set(self.1.get() + 1);
         self.0.stretch(count, point)
+    }
+
+    fn named(&self, name: Name) -> Result<Option<Named>, Infallible> {
+        self.0.named(name)
     }
 
     fn pending(&self) -> Result<Pending, Infallible> {

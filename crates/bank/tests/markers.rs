@@ -236,6 +236,60 @@ fn a_restored_bank_pays_nothing_back_until_its_accounts_are_complete() {
 }
 
 #[test]
+fn an_account_that_the_operator_leaves_out_has_nothing_paid_back_and_holds_up_no_other_pay_back() {
+    let mut world = World::started();
+    let accounts: Vec<_> = (1..=8).map(|key| PublicKey([key; 32])).collect();
+    accounts.iter().for_each(|account| world.open(*account));
+    world.run();
+    assert!(accounts.iter().all(|account| world.is_open(*account)));
+
+    world.restart_on(&Disk::default());
+    (1..=8).for_each(|number| world.hear(PublicKey([number; 32]), payment_from(1, 1, number)));
+    let stray = payment_from(1, 1, 99);
+    world.hear(PublicKey([99; 32]), stray);
+    world.run();
+    world.tell(News::Complete);
+    (0..9).for_each(|_| world.run());
+    assert_eq!(world.disk.books.misdirected, [stray].into());
+    assert_eq!(world.disk.books.pending().unwrap().missing_accounts, 8);
+
+    // They have their names already, so one marker covers them all.
+    let before = world.anchor().next();
+    accounts.iter().for_each(|account| world.open(*account));
+    world.run();
+    assert!(accounts.iter().all(|account| world.disk.books.totals[account].received == 7));
+    let missing = world.disk.books.pending().unwrap().missing_accounts;
+    assert_eq!((world.anchor().next().0, missing), (before.0 + 1, 0));
+}
+
+#[test]
+fn a_process_is_not_up_to_date_until_every_order_that_it_found_is_carried_out() {
+    let mut world = World::new();
+    (1..=8).for_each(|key| world.open(PublicKey([key; 32])));
+    while let Some(marker) = world.poll() {
+        assert!(!world.signer.is_up_to_date());
+        world.stamp(marker, EVERYONE);
+        world.learn(marker);
+    }
+    assert!(world.signer.is_up_to_date() && world.is_open(PublicKey([8; 32])));
+}
+
+#[test]
+fn a_bank_that_has_skipped_the_names_of_its_accounts_pays_back_only_later_payments() {
+    let mut world = World::started();
+    world.open(SHOP);
+    world.run();
+    world.restart_on(&Disk::default());
+    assert_eq!(world.write(|ledger, signer, random| signer.skip(ledger, random)), Ok(true));
+    world.run();
+    let later = Misdirected { credit: (Timestamp(2 * NOW.0), PaymentId([2; 32])), ..payment(2) };
+    [payment(1), later].into_iter().for_each(|payment| world.hear(SHOP, payment));
+    world.tell(News::Complete);
+    world.run();
+    assert_eq!(world.disk.books.misdirected, [later].into());
+}
+
+#[test]
 fn a_bank_that_has_missed_no_orders_needs_no_operator() {
     let mut world = World::started();
     world.open(SHOP);
@@ -265,12 +319,14 @@ fn a_receipt_for_a_marker_that_a_snapshot_had_in_flight_opens_no_account() {
     world.run();
     world.tell(News::Complete);
     world.run();
-    assert_eq!(world.posting(payment(1)), Some(Posting::PaidBack));
+    assert!(matches!(world.posting(payment(1)), Some(Posting::Waiting(_))));
 
     world.restart_on(&snapshot);
     assert_eq!(world.poll(), Some(in_flight));
+    world.learn(in_flight);
+    assert!(world.poll().is_some() && !world.is_open(SHOP));
     world.run();
-    assert_eq!((world.is_open(SHOP), world.posting(payment(1))), (true, Some(Posting::PaidBack)));
+    assert_eq!((world.is_open(SHOP), world.posting(payment(1))), (true, Some(Posting::Credited)));
 }
 
 #[test]
@@ -451,7 +507,7 @@ enum Event {
     Feed(usize),
     Snapshot,
     Restore(usize),
-    /// The operator repeats every opening that ever took effect, and says that they are complete.
+    /// The operator says that the accounts are complete. Only after a skip need that be true.
     Complete,
 }
 
@@ -479,10 +535,9 @@ proptest! {
     #[test]
     fn no_payment_is_both_credited_and_paid_back_whatever_is_restored(events in prop::collection::vec(event(), 0..150)) {
         let (mut world, mut disks, mut signed) = (World::new(), vec![Disk::default()], Vec::new());
-        let (account, mut opened) = (|number: u8| PublicKey([number % 3 + 1; 32]), BTreeSet::new());
+        let (account, mut ordered) = (|number: u8| PublicKey([number % 3 + 1; 32]), BTreeSet::new());
         let mut outcomes = BTreeMap::<Credit, Posting>::new();
-        let mut check = |world: &World, opened: &mut BTreeSet<PublicKey>| {
-            opened.extend(world.disk.books.totals.iter().filter(|(_, it)| it.open).map(|(key, _)| *key));
+        let mut check = |world: &World| {
             for (credit, (_, posting)) in &world.disk.books.credits {
                 let posting = if *posting == Posting::Marked { Posting::PaidBack } else { *posting };
                 if !matches!(posting, Posting::Waiting(_)) {
@@ -492,7 +547,10 @@ proptest! {
         };
         for event in events {
             match event {
-                Event::Open(number) => world.open(account(number)),
+                Event::Open(number) => {
+                    ordered.insert(account(number));
+                    world.open(account(number));
+                }
                 Event::Hear(number) => world.hear(account(number), payment(number)),
                 Event::Work(reached, shown, prefers_death) => if let Some(marker) = world.poll() {
                     signed.push(marker);
@@ -510,19 +568,16 @@ proptest! {
                     disks.push(world.disk.clone());
                     world.restart_on(&disks[disk % disks.len()]);
                 }
-                Event::Complete if world.signer.has_started() => {
-                    opened.iter().for_each(|account| world.open(*account));
-                    world.tell(News::Complete);
-                }
+                Event::Complete if world.signer.has_started() => world.tell(News::Complete),
                 Event::Complete => {}
             }
-            check(&world, &mut opened);
+            check(&world);
         }
 
-        // Once the faults end, every payment has an outcome.
+        // Once the faults end and every order is repeated, every payment has an outcome.
         world.run();
-        check(&world, &mut opened);
-        opened.iter().for_each(|account| world.open(*account));
+        check(&world);
+        ordered.iter().for_each(|account| world.open(*account));
         world.tell(News::Complete);
         (1..7).for_each(|number| world.hear(account(number), payment(number)));
         world.run();
@@ -530,7 +585,7 @@ proptest! {
             world.stamp(marker, EVERYONE);
             world.learn(marker);
         }
-        check(&world, &mut opened);
+        check(&world);
         for number in 1..7 {
             prop_assert!(matches!(world.posting(payment(number)), Some(Posting::Credited | Posting::PaidBack)), "{number}");
         }
@@ -569,7 +624,7 @@ proptest! {
     fn nor_is_one_both_with_a_validator_that_votes_twice_and_an_operator_who_skips(events in prop::collection::vec(harsher(), 0..250)) {
         let (mut world, mut disks, mut signed) = (World::new(), vec![Disk::default()], Vec::<Marker>::new());
         let (account, mut opened) = (|number: u8| PublicKey([number % 3 + 1; 32]), BTreeSet::new());
-        let (mut credited, mut returned) = (BTreeSet::new(), BTreeSet::new());
+        let (mut credited, mut returned, mut has_skipped) = (BTreeSet::new(), BTreeSet::new(), false);
         for event in events {
             let found = match event {
                 Harsher::Event(Event::Open(number)) => { world.open(account(number)); None }
@@ -590,7 +645,7 @@ proptest! {
                 }
                 Harsher::Event(Event::Complete) => {
                     if world.signer.has_started() {
-                        opened.iter().for_each(|account| world.open(*account));
+                        opened.iter().filter(|_| has_skipped).for_each(|account| world.open(*account));
                         world.tell(News::Complete);
                     }
                     None
@@ -604,7 +659,7 @@ proptest! {
                     let undecided = world.anchor().undecided;
                     undecided.get(at % undecided.len().max(1)).and_then(|it| world.find(it.0, members(shown), death))
                 }
-                Harsher::Skip => { _ = world.write(|ledger, signer, random| signer.skip(ledger, random)); None }
+                Harsher::Skip => { has_skipped |= world.write(|ledger, signer, random| signer.skip(ledger, random)).unwrap(); None }
             };
             found.into_iter().for_each(|it| world.tell(News::Found(it)));
             opened.extend(world.disk.books.totals.iter().filter(|(_, it)| it.open).map(|(key, _)| *key));

@@ -16,7 +16,7 @@ use tallyline_protocol::{
     Timestamp, wire,
 };
 use tallyline_service::api::archive::FeedPage;
-use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit};
+use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit, Recovery};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::gateway::{Confirmed, Submission};
 use tallyline_service::api::text::Base64;
@@ -539,7 +539,7 @@ async fn a_bank_refuses_a_mirror_that_would_be_lost_with_its_data() {
 #[tokio::test]
 async fn a_bank_whose_markers_are_lost_waits_for_its_operator_and_then_holds_what_may_have_gone_back() {
     let mut rig = Rig::start().await;
-    let order = async |rig: &Rig, name| {
+    let order = async |rig: &Rig, name: &str| {
         let request = rig.http.post(format!("http://{}/v1/recovery/{name}", rig.config.http.listen));
         client::open(request.bearer_auth(TOKEN)).await.map(drop).map_err(|error| code(Err(error)))
     };
@@ -561,7 +561,9 @@ async fn a_bank_whose_markers_are_lost_waits_for_its_operator_and_then_holds_wha
     order(&rig, "skip").await.unwrap();
     let state = rig.until(3, |state| state.received > 0).await;
     assert_eq!((state.limit, state.held, state.horizon.is_some()), (20, 7, true));
-    order(&rig, "complete").await.unwrap();
+    let recovery = rig.http.get(format!("http://{}/v1/recovery", rig.config.http.listen)).bearer_auth(TOKEN);
+    let restore = call::<Recovery>(recovery, PATIENCE).await.unwrap().restore.unwrap();
+    order(&rig, &format!("complete?restore={restore}")).await.unwrap();
     assert_eq!(rig.state(3).await.unwrap().horizon, None);
 }
 

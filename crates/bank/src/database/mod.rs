@@ -11,7 +11,7 @@ use tallyline_store::{Batch, Layout, Tables};
 
 use crate::Error;
 use crate::ledger::{
-    Books, Changes, Count, Credit, Misdirected, Pending, Posting, Stretch, Totals, Unclaimed,
+    Books, Changes, Count, Credit, Misdirected, Name, Named, Pending, Posting, Stretch, Totals, Unclaimed,
 };
 
 const LAYOUT: Layout = Layout {
@@ -24,6 +24,7 @@ const LAYOUT: Layout = Layout {
         "misdirected",
         "by payee",
         "by payer",
+        "names",
     ],
     log_bytes: 16 << 20,
 };
@@ -34,9 +35,10 @@ const STRETCHES: u8 = 3;
 const POSITIONS: u8 = 4;
 /// Those whose pay-backs are not yet known to be final, by payer.
 const MISDIRECTED: u8 = 5;
-/// These two have the payments that wait for their accounts to be opened.
+/// These two have the payments that wait for their accounts to be opened. The second lacks those that are kept.
 const UNCLAIMED_BY_PAYEE: u8 = 6;
 const UNCLAIMED_BY_PAYER: u8 = 7;
+const NAMES: u8 = 8;
 /// No key is above this.
 const END: [u8; 128] = [0xff; 128];
 const ENTRIES_KEY: &[u8] = b"orders";
@@ -114,6 +116,12 @@ impl Database {
                 }
             }
         }
+        for Unclaimed { payer, number, .. } in &changes.kept {
+            batch.remove(UNCLAIMED_BY_PAYER, [&payer_key(payer)[..], &number.to_be_bytes()].concat());
+        }
+        for (name, named) in &changes.names {
+            batch.insert(NAMES, name.0, wire::encode(named));
+        }
         if let Some(pending) = &changes.pending {
             batch.insert(POSITIONS, PENDING_KEY, wire::encode(pending));
         }
@@ -177,6 +185,10 @@ impl Books for Database {
         let Some(after) = point.0.checked_add(1) else { return Ok(None) };
         let [first, last] = [after, u64::MAX].map(|end| stretch_key(count, Offset(end)));
         self.0.first(STRETCHES, &first..=&last)?.map(|(_, stretch)| decode(&stretch)).transpose()
+    }
+
+    fn named(&self, name: Name) -> Result<Option<Named>, Error> {
+        self.read(NAMES, &name.0)
     }
 
     fn pending(&self) -> Result<Pending, Error> {

@@ -21,8 +21,12 @@ pub struct Anchor {
     pub confirmed: Option<(Marker, Timestamp)>,
     /// Those that send a payment back and are neither confirmed nor dead, each with whether it is [`Proved::Unrivalled`].
     pub undecided: Vec<(Marker, bool)>,
-    /// Whether accounts may have been opened that this journal lacks, and the operator has not yet made that good.
+    /// Whether orders may have been carried out that this journal lacks, and the operator has not yet repeated them.
     pub is_incomplete: bool,
+    /// Where the highest marker ends that has made it so. That differs for each restore after which orders were given.
+    pub restore: Offset,
+    /// A payment issued by this time may have been credited to an account that only a skipped marker names.
+    pub kept_until: Option<Timestamp>,
     /// A payment issued by this time may have gone back under a marker that was skipped.
     pub skipped_until: Option<Timestamp>,
 }
@@ -60,7 +64,9 @@ impl Anchor {
         if !self.is_taken(&first) {
             let own = self.signed.take_if(|own| own.offset == first.offset);
             let others = markers.iter().map(|(marker, _)| *marker).filter(|marker| Some(*marker) != own);
-            self.is_incomplete |= others.clone().any(|marker| marker.purpose == Purpose::Orders);
+            if others.clone().any(|marker| marker.purpose == Purpose::Orders) {
+                self.lack_orders_up_to(&first);
+            }
             let backs = others.chain(own).filter(|marker| marker.purpose == Purpose::Back);
             self.undecided.extend(backs.map(|marker| (marker, false)));
             self.taken.insert(Range { start: first.offset, end: first.end() });
@@ -85,6 +91,17 @@ impl Anchor {
         decided
     }
 
+    /// This process has started, so all that an earlier one credited was confirmed before the highest marker.
+    pub(super) fn handle_complete(&mut self) {
+        if std::mem::take(&mut self.is_incomplete) && self.skipped_until.is_some() {
+            self.kept_until = self.kept_until.max(Some(self.time() + MAX_ISSUED_AHEAD));
+        }
+    }
+
+    fn lack_orders_up_to(&mut self, marker: &Marker) {
+        (self.is_incomplete, self.restore) = (true, self.restore.max(marker.end()));
+    }
+
     fn confirm(&mut self, marker: Marker, time: Timestamp) {
         if self.confirmed.is_none_or(|(highest, _)| highest.offset < marker.offset) {
             self.confirmed = Some((marker, time));
@@ -94,7 +111,7 @@ impl Anchor {
             // marker that is ever confirmed, so that marker, and the payment that it names, was issued by this time.
             self.skipped_until = self.skipped_until.max(Some(time + MAX_ISSUED_AHEAD));
             self.taken.insert(Range::below(marker.offset));
-            self.is_incomplete = true;
+            self.lack_orders_up_to(&marker);
             let own = self.signed.take_if(|own| own.offset < marker.offset);
             self.undecided.extend(own.filter(|own| own.purpose == Purpose::Back).map(|own| (own, false)));
         }

@@ -9,6 +9,7 @@ use tallyline_protocol::{Account, Amount, Offset, PublicKey};
 use super::Order;
 use super::anchor::Anchor;
 use super::line::{Count, Stretch, Stretches};
+use super::names::{Name, Named};
 use super::pay_back::{Misdirected, Unclaimed};
 use super::totals::{Credit, Posting, Totals};
 
@@ -25,11 +26,13 @@ pub trait Books {
     fn posting(&self, credit: &Credit) -> Result<Option<(PublicKey, Posting)>, Self::Error>;
     /// The first stretch of a count that ends after `point`.
     fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Self::Error>;
+    /// What is known of a name, if a marker or an opening has had it.
+    fn named(&self, name: Name) -> Result<Option<Named>, Self::Error>;
     /// What is under way.
     fn pending(&self) -> Result<Pending, Self::Error>;
     /// The payments that wait for an account to be opened.
     fn unclaimed_by(&self, account: &PublicKey) -> Result<Vec<Unclaimed>, Self::Error>;
-    /// The payment that has waited longest for any account, of the first payer after this one that has any.
+    /// The payment that has waited longest for any account and is not kept, of the first payer after this one that has any.
     fn unclaimed_after(&self, payer: Account) -> Result<Option<Unclaimed>, Self::Error>;
 }
 
@@ -42,6 +45,8 @@ pub struct Pending {
     pub orders: Vec<Order>,
     /// How many payments have ever been unclaimed.
     pub unclaimed: u64,
+    /// How many accounts markers name that are not open.
+    pub missing_accounts: u64,
 }
 
 /// Writes to the books, to be made all together or not at all. Gathered from the beginning, they are books too.
@@ -57,6 +62,10 @@ pub struct Changes {
     pub misdirected: BTreeSet<Misdirected>,
     /// Whether each of these now waits for its account to be opened.
     pub unclaimed: BTreeMap<Unclaimed, bool>,
+    /// Those that are never to go back.
+    pub kept: BTreeSet<Unclaimed>,
+    /// What is now known of these names.
+    pub names: BTreeMap<Name, Named>,
     /// What is now under way, if that has changed.
     pub pending: Option<Pending>,
     /// Who has stamped void payments where.
@@ -71,6 +80,8 @@ impl Changes {
         self.credits.extend(later.credits);
         self.misdirected.extend(later.misdirected);
         self.unclaimed.extend(later.unclaimed);
+        self.kept.extend(later.kept);
+        self.names.extend(later.names);
         self.pending = later.pending.or(self.pending.take());
         self.stretches.extend(later.stretches);
     }
@@ -99,6 +110,10 @@ impl Books for Changes {
         Ok(self.stretches.after(count, point))
     }
 
+    fn named(&self, name: Name) -> Result<Option<Named>, Infallible> {
+        Ok(self.names.get(&name).copied())
+    }
+
     fn pending(&self) -> Result<Pending, Infallible> {
         Ok(self.pending.clone().unwrap_or_default())
     }
@@ -108,6 +123,7 @@ impl Books for Changes {
     }
 
     fn unclaimed_after(&self, payer: Account) -> Result<Option<Unclaimed>, Infallible> {
-        Ok(self.all_unclaimed().filter(|it| it.payer > payer).min_by_key(|it| (it.payer, it.number)))
+        let later = self.all_unclaimed().filter(|it| it.payer > payer && !self.kept.contains(it));
+        Ok(later.min_by_key(|it| (it.payer, it.number)))
     }
 }

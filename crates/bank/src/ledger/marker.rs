@@ -38,7 +38,8 @@ pub struct Marker {
     pub offset: Offset,
     /// What it says.
     pub purpose: Purpose,
-    /// For [`Purpose::Back`], the payment's id. Otherwise random, so that no other process has signed the same marker.
+    /// For [`Purpose::Back`], the payment's id. Otherwise random, so that no other process has signed the same marker,
+    /// but for the [names](Marker::names) in one for [`Purpose::Orders`].
     pub subject: [u8; 32],
     /// For [`Purpose::Back`], the payment's. Otherwise the time of the last receipt, since the bank's clock may be wrong.
     pub issued_at: Timestamp,

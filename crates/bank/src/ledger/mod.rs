@@ -12,15 +12,15 @@
 //! A payment is either credited or paid back. The journal cannot be trusted with that choice, since it may be an old copy, and
 //! nothing shows that. So the validators order the two things that decide it, as [`Marker`]s:
 //!
-//! - An account is opened only under a confirmed marker. Its signer knew every lower one, and never credits a payment that
-//!   one of those may send back.
-//! - A payment goes back only under a confirmed marker. Its signer knew every lower one too. If it had signed them, it knew
-//!   that the account was not open. If not, it waited for the operator to say that no account is missing.
+//! - An account is opened only under a confirmed marker, and only once one has [named](Name) it. Its signer knew every lower
+//!   one, and never credits a payment that one of those may send back.
+//! - A payment goes back only under a confirmed marker. Its signer knew every lower one too, and none of them names the account.
 
 mod anchor;
 mod books;
 mod line;
 mod marker;
+mod names;
 mod pay_back;
 mod signer;
 mod totals;
@@ -32,6 +32,7 @@ pub use anchor::Anchor;
 pub use books::{Books, Changes, Pending};
 pub use line::{Count, Stretch, Stretches};
 pub use marker::{AnchorKey, Finding, Marker, Proved, Purpose};
+pub use names::{Name, Named};
 pub use pay_back::{Misdirected, Unclaimed};
 use serde::{Deserialize, Serialize};
 pub use signer::Signer;
@@ -78,6 +79,8 @@ pub enum News {
     CarriedOut(usize),
     /// The operator has said that no account and no deposit is missing.
     Complete,
+    /// This payment may have been credited by books that are lost. It waits for its account, and never goes back.
+    Kept(Unclaimed),
 }
 
 /// As much of a confirmed payment as its payee's bank needs.
@@ -189,7 +192,8 @@ impl<'a, B: Books> Ledger<'a, B> {
             News::Signed(marker) => self.change(|pending| pending.anchor.handle_signed(*marker))?,
             News::Found(finding) => self.take_finding(finding)?,
             News::CarriedOut(count) => self.carry_out(*count)?,
-            News::Complete => self.change(|pending| pending.anchor.is_incomplete = false)?,
+            News::Complete => self.change(|pending| pending.anchor.handle_complete())?,
+            News::Kept(unclaimed) => self.changes.kept.insert(*unclaimed),
         };
         self.news.extend(is_new.then_some(news));
         Ok(is_new)
@@ -258,6 +262,7 @@ impl<'a, B: Books> Ledger<'a, B> {
 
     fn open(&mut self, account: &PublicKey) -> Result<(), B::Error> {
         self.totals_mut(account)?.open = true;
+        self.note_name(Name::of(account), |named| named.is_open = true)?;
         let Ok(unwritten) = self.changes.unclaimed_by(account);
         // In one order however the writes were batched, since it decides what is held if the line has too little room.
         let mut unclaimed = [self.books.unclaimed_by(account)?, unwritten].concat();
@@ -301,6 +306,12 @@ impl<'a, B: Books> Ledger<'a, B> {
     fn take_finding(&mut self, finding: &Finding) -> Result<bool, B::Error> {
         let mut decided = Vec::new();
         let mut is_new = self.change(|pending| decided = pending.anchor.handle_finding(finding))?;
+        for (marker, proved) in finding.0.iter().filter(|(_, proved)| *proved != Proved::Dead) {
+            for name in marker.names() {
+                let is_confirmed = matches!(proved, Proved::Confirmed(_));
+                is_new |= self.note_name(name, |named| named.is_confirmed |= is_confirmed)?;
+            }
+        }
         let confirmed = finding.0.iter().filter(|(_, proved)| matches!(proved, Proved::Confirmed(_)));
         for credit in confirmed.filter_map(|(marker, _)| marker.sends_back()) {
             is_new |=
@@ -336,6 +347,11 @@ impl<'a, B: Books> Ledger<'a, B> {
     fn is_unclaimed(&self, unclaimed: &Unclaimed) -> Result<bool, B::Error> {
         Ok(self.posting(&unclaimed.credit)? == Some(Posting::Waiting(*unclaimed))
             && !self.totals(&unclaimed.to)?.open)
+    }
+
+    /// Whether the bank may have credited this payment on other disks.
+    fn may_be_credited(&mut self, unclaimed: &Unclaimed) -> Result<bool, B::Error> {
+        Ok(Some(unclaimed.credit.0) <= self.pending()?.anchor.kept_until || self.is_named(&unclaimed.to)?)
     }
 
     fn credit(&mut self, Incoming { credit, from, to, amount }: Incoming) -> Result<(), B::Error> {

@@ -18,9 +18,11 @@ const MOST_LOOKS: usize = 256;
 #[derive(Debug)]
 pub struct Signer {
     pays_back: bool,
-    /// The marker with random bytes that this process has in flight, and how many orders were waiting when it was signed.
+    /// The marker with random bytes that this process has in flight, and how many of the orders that wait it covers.
     fresh: Option<(Marker, usize)>,
     has_started: bool,
+    /// How many of the orders still wait that did so at its first turn. An earlier process may have carried them out.
+    inherited: Option<usize>,
     /// The paying bank whose turn is next, or one below it.
     turn: BankIndex,
     /// For each paying bank, the payer whose turn was last, and how many payments had been unclaimed when that round began.
@@ -30,12 +32,24 @@ pub struct Signer {
 impl Signer {
     /// For a process that has just begun.
     pub fn new(pays_back: bool) -> Self {
-        Self { pays_back, fresh: None, has_started: false, turn: BankIndex(0), rounds: BTreeMap::new() }
+        Self {
+            pays_back,
+            fresh: None,
+            has_started: false,
+            inherited: None,
+            turn: BankIndex(0),
+            rounds: BTreeMap::new(),
+        }
     }
 
     /// Whether this process has shown that it knows all that the bank did before it.
     pub fn has_started(&self) -> bool {
         self.has_started
+    }
+
+    /// Whether it has also carried out the orders that it found waiting.
+    pub fn is_up_to_date(&self) -> bool {
+        self.has_started && self.inherited == Some(0)
     }
 
     /// Does what the ledger now allows, and returns the marker whose fate is to be learned next. Send it only once the
@@ -46,11 +60,12 @@ impl Signer {
         random: [u8; 32],
     ) -> Result<Option<Marker>, B::Error> {
         let anchor = ledger.pending()?.anchor.clone();
+        let inherited = self.inherited.get_or_insert(ledger.pending()?.orders.len());
         if let Some((marker, orders)) = self.fresh.take_if(|(marker, _)| anchor.is_taken(marker))
             && anchor.confirmed.is_some_and(|(confirmed, _)| confirmed == marker)
             && anchor.taken.end() == marker.end()
         {
-            self.has_started = true;
+            (self.has_started, *inherited) = (true, inherited.saturating_sub(orders));
             ledger.handle_news(News::CarriedOut(orders))?;
         }
         if anchor.signed.is_some() {
@@ -64,7 +79,8 @@ impl Signer {
             Some(&(marker, false)) => return Ok(Some(marker)),
             None if orders > 0 || !self.has_started || !is_highest => {
                 let purpose = if orders > 0 { Purpose::Orders } else { Purpose::Start };
-                let marker = Marker { offset, purpose, subject: random, issued_at: anchor.time() };
+                let (orders, subject) = if orders > 0 { ledger.next_orders(random)? } else { (0, random) };
+                let marker = Marker { offset, purpose, subject, issued_at: anchor.time() };
                 self.fresh.insert((marker, orders)).0
             }
             None if self.pays_back && !anchor.is_incomplete => {
@@ -115,7 +131,10 @@ impl Signer {
                 self.rounds.insert(bank, (next.payer.key, end));
                 // The books do not show yet what the ledger has only just done.
                 if next.number < end && ledger.is_unclaimed(&next)? {
-                    return Ok(Some(next));
+                    if !ledger.may_be_credited(&next)? {
+                        return Ok(Some(next));
+                    }
+                    ledger.handle_news(News::Kept(next))?;
                 }
             }
         }

@@ -10,7 +10,7 @@ use tallyline_devnet::Role::{Archive, Bank, Gateway};
 use tallyline_devnet::{OPENING_DEPOSIT, Plan};
 use tallyline_protocol::{Account, BankIndex, Payment, Timestamp, wire};
 use tallyline_service::api::archive::History;
-use tallyline_service::api::bank::AccountState;
+use tallyline_service::api::bank::{AccountState, Recovery};
 use tallyline_service::api::client::{self, CallError, call};
 
 use crate::program::{PATIENCE, eventually};
@@ -53,12 +53,25 @@ fn open(rig: &Rig, account: Account) -> AccountState {
     eventually("the account opens", || ask(rig, reqwest::Method::PUT, account).ok())
 }
 
-fn complete(rig: &Rig) {
-    let url = format!("{}/v1/recovery/complete", rig.node(Bank.node(1)).http);
-    let request = || client::new().unwrap().post(&url).bearer_auth(rig.devnet.operator_token(1).unwrap());
-    eventually("the bank takes the order", || {
-        rig.runtime.block_on(async { client::open(request()).await }).ok()
-    });
+fn recovery(rig: &Rig, method: reqwest::Method, path: &str) -> Result<Recovery, CallError> {
+    let url = format!("{}/v1/recovery{path}", rig.node(Bank.node(1)).http);
+    let request =
+        client::new().unwrap().request(method, url).bearer_auth(rig.devnet.operator_token(1).unwrap());
+    rig.runtime.block_on(async { call(request, PATIENCE).await })
+}
+
+/// Returns the order's path, and its answer.
+fn complete(rig: &Rig) -> (String, Recovery) {
+    let before = eventually("the bank has started", || recovery(rig, reqwest::Method::GET, "").ok());
+    let path = format!("/complete?restore={}", before.restore.unwrap());
+    let after = recovery(rig, reqwest::Method::POST, &path).unwrap();
+    (path, after)
+}
+
+#[track_caller]
+fn refusal<T: std::fmt::Debug>(answer: Result<T, CallError>) -> u16 {
+    let Err(CallError::Refused(problem)) = answer else { panic!("{answer:?}") };
+    problem.status
 }
 
 fn pay(rig: &Rig, payee: Account, amount: u64) -> serde_json::Value {
@@ -86,16 +99,40 @@ fn a_bank_that_has_lost_both_disks_returns_no_sale_and_says_what_it_waits_for() 
     rig.wait_ready();
     rig.assert_spendable("alice", START - 37);
     assert!(ask(&rig, reqwest::Method::GET, bob).unwrap().horizon.is_some());
-    let unknown = |rig: &Rig, account| match ask(rig, reqwest::Method::GET, account) {
-        Err(CallError::Refused(problem)) => problem.status,
-        other => panic!("{other:?}"),
-    };
+    let unknown = |rig: &Rig, account| refusal(ask(rig, reqwest::Method::GET, account));
     assert_eq!(unknown(&rig, carol), 503);
 
     assert_limit(&rig, carol, 30);
     complete(&rig);
     rig.assert_spendable("alice", START - 30);
-    assert_eq!((open(&rig, carol).horizon, unknown(&rig, nobody)), (None, 404));
+    eventually("it has read every feed", || open(&rig, carol).horizon.is_none().then_some(()));
+    assert_eq!(unknown(&rig, nobody), 404);
+    rig.assert_audit(3);
+}
+
+#[test]
+fn an_operator_who_leaves_out_an_account_or_repeats_an_old_complete_makes_no_money() {
+    let (mut rig, carol, nobody) = start();
+    open(&rig, carol);
+    pay(&rig, carol, 30);
+    assert_limit(&rig, carol, 30);
+    while_stopped(&mut rig, "rm -r $0");
+    rig.wait_ready();
+    let (first, answer) = complete(&rig);
+    assert_eq!((answer.restore, answer.missing_accounts), (None, 1));
+    assert_eq!(refusal(ask(&rig, reqwest::Method::GET, carol)), 503);
+    // One payer's payments go back in their order, so the sale has had its turn by the time that this one is back.
+    pay(&rig, nobody, 7);
+    rig.assert_spendable("alice", START - 30);
+    assert_limit(&rig, carol, 30);
+
+    while_stopped(&mut rig, "rm -r $0");
+    rig.wait_ready();
+    for stale in [&first, "/complete"] {
+        assert_eq!(refusal(recovery(&rig, reqwest::Method::POST, stale)), 409);
+    }
+    assert_limit(&rig, carol, 30);
+    assert_eq!(complete(&rig).1.missing_accounts, 0);
     rig.assert_audit(3);
 }
 

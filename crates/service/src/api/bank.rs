@@ -6,7 +6,8 @@
 //! | `GET /v1/accounts/{account}/credits/{id}` | anyone | [`CreditQuery`] → [`AccountState`], if that payment is in its limit; 404 `not_credited` |
 //! | `PUT /v1/accounts/{account}` | the operator | opens it → [`AccountState`] |
 //! | `PUT /v1/accounts/{account}/deposits/{name}` | the operator | [`Deposit`] → [`AccountState`]; 409 `deposit_conflict`, `deposit_too_large` |
-//! | `POST /v1/recovery/complete` | the operator | says after a restore that no account or deposit is missing → [`Recovery`] |
+//! | `GET /v1/recovery` | the operator | [`Recovery`] |
+//! | `POST /v1/recovery/complete` | the operator | [`CompleteQuery`] says that no account or deposit is missing → [`Recovery`]; 409 `other_restore` |
 //! | `POST /v1/recovery/skip` | the operator | starts it without the markers that no archive has → [`Recovery`]; 409 `already_started` |
 //!
 //! The operator sends `Authorization: Bearer <token>`. Repeating a `PUT` changes nothing. One that gets 503 may be saved, and
@@ -78,9 +79,22 @@ pub struct Deposit {
     pub amount: u64,
 }
 
-/// The answer to an order about a restore, which is durable.
+/// Which restore the operator has finished.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CompleteQuery {
+    /// The `restore` that the bank showed before the orders were repeated.
+    #[param(maximum = 18446744073709551615u64)]
+    pub restore: Option<u64>,
+}
+
+/// How a restore stands. It shows only what is durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Recovery {
+    /// Names the restore, while the bank waits for its operator to repeat its orders.
+    pub restore: Option<u64>,
+    /// How many accounts the bank's markers name that are not open. What is paid to them waits.
+    pub missing_accounts: u64,
     /// How many openings and deposits are saved, and have yet to take effect.
     pub waiting_orders: usize,
 }
