@@ -12,7 +12,7 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
-from . import local
+from . import local, promises
 from .check import judge, sum_up
 from .journal import Journal
 from .local.scenarios import SCENARIOS
@@ -83,6 +83,18 @@ def _local(options) -> bool:
     return all(passed)
 
 
+def _promises(options) -> bool:
+    if options.list:
+        print("\n".join(promises.chosen(options.names)))
+        return True
+    if options.table:
+        return promises.report(options.table)
+    # A shell starts a background job deaf to SIGINT, and the runs would inherit that.
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.default_int_handler)
+    return promises.check(promises.chosen(options.names), options.out, options.scale, options.jobs)
+
+
 def main() -> int:
     def path(text: str) -> Path:
         return Path(text).resolve()
@@ -93,7 +105,16 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m blackbox", description=__doc__)
     commands = parser.add_subparsers(required=True)
 
-    command = commands.add_parser("local", parents=[shared], help="run, record and check every scenario here")
+    command = commands.add_parser("promises", help="run everything here, and say of each promise whether it held")
+    command.set_defaults(run=_promises)
+    command.add_argument("names", nargs="*", help="only these: `heavy/power`, `power`, `heavy`, `local`, `scripts`")
+    command.add_argument("--out", type=path, help="the folder for the results, which add to those that it has")
+    command.add_argument("--scale", type=float, help="of the heavy rates [default: what a run with no fault carries]")
+    command.add_argument("--jobs", type=int, default=1, help="runs side by side, each on its share of the cores")
+    command.add_argument("--list", action="store_true", help="only name the runs")
+    command.add_argument("--table", type=path, metavar="OUT", help="only print the table of this folder's results")
+
+    command = commands.add_parser("local", parents=[shared], help="run, record and check the light scenarios here")
     command.set_defaults(run=_local)
     command.add_argument("--out", type=path, help="the folder to make for the records")
     command.add_argument("--older", type=path, help="the programs that `upgrade` starts on [default: --bin]")

@@ -41,8 +41,9 @@ def a_receipt_had_to_be_handed_in(h: History):
 
 @exemption("P1")
 def a_reader_started_late(h: History):
+    starts = {name: h.start(name) for name in h.readers}
     for name, id in _lacking(h):
-        if h.must_converge(id) and not h.answers_for(h.start(name), id):
+        if h.must_converge(id) and not h.answers_for(starts[name], id):
             yield f"{name} lacks {id}"
 
 

@@ -147,10 +147,11 @@ class History:
         return faults
 
     def outages(self, *excuses: str) -> list[tuple[int, float]]:
-        """The times with more than f validators faulty, and with whichever of `EXCUSES` are asked for."""
+        """The times with more than f validators out, and with whichever of `EXCUSES` are asked for."""
         found = [(f.start, f.end) for f in self.faults if f.kind == "overload" and "overload" in excuses]
+        out = [fault for fault in self.faults if fault.kind != "skew"]
         for start, end in itertools.pairwise(sorted({edge for f in self.faults for edge in (f.start, f.end)})):
-            nodes = [node for fault in self.faults if fault.start <= start < fault.end for node in fault.nodes]
+            nodes = [node for fault in out if fault.start <= start < fault.end for node in fault.nodes]
             too_many = len(indexes(nodes, "validator", *{"witness"} & {*excuses})) > self.quorum.beta
             if too_many or ("gateway" in excuses and len(indexes(nodes, "gateway")) == len(self.network.gateways)):
                 found.append((start, end))

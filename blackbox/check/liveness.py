@@ -108,6 +108,22 @@ def a_returning_validator_votes_again(h: History):
                 yield f"validator {v} did not vote after {fault.kind}, which ended {circumstances(h, fault.end)}"
 
 
+@check("P4", SLOW)
+def a_validator_is_back_ten_seconds_after_its_start(h: History):
+    """By then it has voted. Counting from when it is ready would let any slow resync pass."""
+    for fault in (fault for fault in h.events["fault"] if "returned" in fault):
+        returned, deadline = fault["returned"], fault["returned"] + VOTES_AGAIN
+        for v in indexes(fault["nodes"], "validator", "witness") - h.unreliable:
+            own = (f for f in h.faults if v in indexes(f.nodes, "validator", "witness") and f.start != fault["start"])
+            # With a later fault, or no load, nothing says that it could not have voted.
+            unknown = deadline > h.events["started"][0]["until"] or any(
+                f.start < deadline and returned < f.end for f in own
+            )
+            voted = any(stamps and returned < seal.timestamp <= deadline for seal, stamps in h.export.logs[v])
+            if not voted and (fault["end"] > deadline or not unknown):
+                yield f"validator {v} had not voted 10 s after {fault['kind']} {circumstances(h, returned)}"
+
+
 @check("P1", STUCK)
 def readers_finish_what_a_payer_abandons(h: History):
     """A payment with an honest vote and no rival is sent on by the readers until it is confirmed."""
@@ -119,13 +135,11 @@ def readers_finish_what_a_payer_abandons(h: History):
 
 @check("bank", SLOW)
 def received_money_can_be_spent_within_a_second(h: History):
-    """Claimed only while the banks and an archive are sound."""
-    excused = [(start, end + RECOVERY) for start, end in outages(h)] + [
-        (fault.start, fault.end + RECOVERY)
-        for fault in h.faults
-        if indexes(fault.nodes, "bank") or len(indexes(fault.nodes, "archive")) == len(h.network.archives)
-    ]
+    """Claimed only while the payee's own bank and an archive are up."""
+    no_archive = [f for f in h.faults if len(indexes(f.nodes, "archive")) == len(h.network.archives)]
     for event in h.events["spendable"]:
         took = event["at"] - event["paid"]
+        no_bank = [fault for fault in h.faults if event["bank"] in indexes(fault.nodes, "bank")]
+        excused = outages(h) + [(fault.start, fault.end) for fault in no_archive + no_bank]
         if took > LIMIT and not any(start - LIMIT <= event["paid"] <= end for start, end in excused):
             yield f"{event['id'][:12]} took {took // 1000} ms {circumstances(h, event['paid'])}"

@@ -1,5 +1,6 @@
 """P8, banks and wallets."""
 
+from bisect import bisect_left
 from collections import Counter, defaultdict
 
 from ..protocol.account import Account
@@ -66,7 +67,8 @@ def _most_releasable(h: History, own: list[Payment]) -> int:
             for point in _points([payment]):
                 voters[point].update(h.ledger.votes[payment.id])
     paid = [p for p in own if p.id in h.confirmed and p.payee != p.payer]
-    return sum(enough(voters[x]) and not any(p.offset <= x < p.end for p in paid) for x in voters)
+    void = sorted(x for x in voters if enough(voters[x]))
+    return len(void) - len({x for p in paid for x in void[bisect_left(void, p.offset) : bisect_left(void, p.end)]})
 
 
 def _entitlements(h: History) -> dict[str, dict[str, tuple[int, int]]]:

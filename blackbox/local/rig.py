@@ -61,12 +61,12 @@ def is_ready(url: str) -> bool:
         return False
 
 
-def wait_until(condition, patience_s: float = PATIENCE_S) -> bool:
+def wait_until(condition, patience_s: float = PATIENCE_S, step_s: float = 0.05) -> bool:
     deadline = time.monotonic() + patience_s
     while not condition():
         if time.monotonic() > deadline:
             return False
-        time.sleep(0.05)
+        time.sleep(step_s)
     return True
 
 
@@ -144,10 +144,13 @@ class Rig:
         """A fault lasts from before its first act until all of its nodes say that they are ready again."""
         start = now()
         yield
+        returned = now()
         returning = [node for node in nodes if str(node) not in self.retired]
         if not wait_until(lambda: all(node.is_ready() for node in returning), 30):
             self.journal.write("not back", nodes=[str(node) for node in returning if not node.is_ready()], kind=kind)
-        self.journal.write("fault", kind=kind, nodes=list(map(str, nodes)), start=start, end=now(), **notes)
+        self.journal.write(
+            "fault", kind=kind, nodes=list(map(str, nodes)), start=start, end=now(), returned=returned, **notes
+        )
 
     def stay_away(self, nodes: list[Node], seconds: float) -> None:
         """Waits, and records a time in which these nodes certainly received nothing."""

@@ -169,7 +169,7 @@ class Stories:
         while middle.limit < 500:
             await asyncio.sleep(0.1)
             await middle.refresh()
-        self.session.journal.write("spendable", id=payment.id, paid=paid)
+        self.session.journal.write("spendable", id=payment.id, bank=middle.account.bank, paid=paid)
         await self._honestly(middle.sign(payer.account, 0, 500))
         await self._once(middle.sign(payer.account, 500, 1), "hopeless")
 

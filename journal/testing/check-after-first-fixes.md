@@ -1,6 +1,6 @@
 # The check after the first fixes
 
-Someone who wrote none of the fixes ran [the check](../../reproductions/promises) against [the list of promises](../../docs/promise-list.md), with every node its own
+Someone who wrote none of the fixes ran [the check](../../blackbox/heavy) against [the list of promises](../../docs/promise-list.md), with every node its own
 process on one machine. All 38 scenarios ran: the 31 of the check at `aeb8a07`, and seven new ones. The counts are of 55 runs, with 5.1 million honest payments,
 54,000 cheats and 684 faults.
 

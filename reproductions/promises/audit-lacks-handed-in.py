@@ -8,9 +8,7 @@ import csv
 import time
 import tomllib
 
-from hidden import forged_receipt, offer
-from record import Record, Scenario
-from rig import call, wait_until
+from rig import Record, Scenario, call, forged_receipt, offer, wait_until
 from small import main, need
 
 from blackbox.protocol.account import Account

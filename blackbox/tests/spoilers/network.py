@@ -423,6 +423,12 @@ def a_validator_only_beats_after_its_crash(h):
         record.stamps.clear()
 
 
+@caught_by("a_validator_is_back_ten_seconds_after_its_start")
+def a_resync_is_slow(h):
+    long_ago = {"start": SECOND, "returned": 2 * SECOND, "end": h.events["started"][0]["at"]}
+    h.events["fault"].append({"kind": "empty disk", "nodes": ["validator-1"]} | long_ago)
+
+
 @caught_by("every_honest_payment_confirms")
 def an_early_payment_never_gets_its_turn(h):
     h.events["sent"].append(sent(h, "hopeless") | {"kind": "early", "payment": spent_again(h)})

@@ -3,13 +3,12 @@
 import asyncio
 import tomllib
 
-from rig import Net, now
-
-from blackbox.protocol.log import Stamp
-from blackbox.protocol.payment import Payment
-from blackbox.protocol.signatures import SecretKey, digest, merkle_root
-from blackbox.protocol.wire import Decoder, integer, listed, sized
-from blackbox.record.impostors.link import Link
+from ..protocol.log import Stamp
+from ..protocol.payment import Payment
+from ..protocol.signatures import SecretKey, digest, merkle_root
+from ..protocol.wire import Decoder, integer, listed, sized
+from ..record.impostors.link import Link
+from .rig import Net, now
 
 
 def root(payment: Payment) -> bytes:
@@ -36,13 +35,15 @@ async def offer(net: Net, address: str, payment: Payment, together: asyncio.Barr
 
 
 def hidden_receipt(net: Net, forger: int, payment: Payment, rival: Payment, sequence: int) -> bytes | None:
-    """One too few vote for the payment, and the rest for its rival. The forger is among the rest, and signs a vote for the payment too."""
+    """One too few vote for the payment, and the rest for its rival. Among those the forger signs for both."""
     addresses = [validator["address"] for validator in tomllib.loads(net.file.read_text())["validators"]]
     voters = [v for v in range(len(addresses)) if v != forger][: net.network.quorum.alpha - 1]
 
     async def split() -> list:
         together = asyncio.Barrier(len(addresses))
-        return await asyncio.gather(*(offer(net, address, payment if v in voters else rival, together) for v, address in enumerate(addresses)))
+        return await asyncio.gather(
+            *(offer(net, address, payment if v in voters else rival, together) for v, address in enumerate(addresses))
+        )
 
     try:
         votes = asyncio.run(asyncio.wait_for(split(), 10))
@@ -54,6 +55,10 @@ def hidden_receipt(net: Net, forger: int, payment: Payment, rival: Payment, sequ
 def forged_receipt(net: Net, forger: int, payment: Payment, votes: list[bytes], sequence: int) -> bytes:
     key = SecretKey(bytes.fromhex(tomllib.loads((net.dir / "keys" / f"validator-{forger}.key").read_text())["signing"]))
     numbers = integer(forger) + integer(sequence) + integer(now())
-    forged = numbers + b"\0\0" + key.sign(b"tl/vote", digest(b"tl/vote", net.network.id + numbers + Stamp(root(payment), b"").leaf()))
+    forged = (
+        numbers
+        + b"\0\0"
+        + key.sign(b"tl/vote", digest(b"tl/vote", net.network.id + numbers + Stamp(root(payment), b"").leaf()))
+    )
     part = payment.signature + b"\0\1\0" + listed([*votes, forged])
     return b"TLY1" + net.network.id + b"\0" + payment.encode() + listed([part])
