@@ -137,7 +137,8 @@ class Stories:
         payer = self.random.choice(self.payers)
         real = self._next_payment(payer)
         payee, offset, amount = real.payee, real.offset, real.amount
-        elsewhere = replace(self.session.network, id=self.session.network.id[:-1] + b"?")
+        *prefix, last = self.session.network.id
+        elsewhere = replace(self.session.network, id=bytes([*prefix, last ^ 1]))
         bad = self.random.choice(
             [
                 lambda: replace(real, signature=self._next_signature(payer)),  # the same id as the real one

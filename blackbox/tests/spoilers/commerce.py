@@ -13,17 +13,31 @@ def add(h: History, payment: Payment, **changes) -> None:
     h.confirmed[changed.id] = changed
 
 
-def a_pay_back(h: History, number: int) -> Payment:
-    return next(p for p in h.confirmed.values() if p.pays_back and p.pays_back.number == number)
+def a_pay_back(h: History) -> Payment:
+    """Of a whole payment, by a till or a bank."""
+    return next(p for p in h.confirmed.values() if p.pays_back and p.pays_back.number == 0)
 
 
-def last_word(h: History, order: str) -> dict:
-    lines = [line for c in h.events["command"] if c.get("action") == "request" for line in c["lines"]]
-    return [line for line in lines if line["label"] == f"{order}-0"][-1]
+def a_refund(h: History) -> Payment:
+    """One whose command succeeded. A command that was killed may have made one too, and claims nothing."""
+    arguments = next(c for c in h.events["command"] if c.get("action") == "refund" and c["code"] == 0)["arguments"]
+    id, number = (arguments[arguments.index(option) + 1] for option in ("--payment", "--number"))
+    return next(p for p in h.confirmed.values() if p.pays_back == (id, int(number)))
 
 
-def payments_for(h: History, order: str) -> list[Payment]:
-    return [payment for payment in h.confirmed.values() if payment.reference.startswith(f"{order}-0.".encode())]
+def last_words(h: History) -> dict[bytes, dict]:
+    """Of each request, by its reference."""
+    commands = (command for command in h.events["command"] if command.get("action") == "request")
+    return {line["reference"].encode(): line for command in commands for line in command["lines"]}
+
+
+def a_sale(h: History) -> dict:
+    return next(line for line in last_words(h).values() if line["state"] == "paid")
+
+
+def call_expired(h: History, sale: dict) -> None:
+    line = sale | {"state": "expired", "id": None}
+    h.events["command"].append({"action": "request", "at": 2**62, "lines": [line]})
 
 
 def publication(h: History, suspended: bool) -> dict:
@@ -60,14 +74,15 @@ def one_signature_short_is_enough(h):
 @caught_by("nothing_is_stamped_for_an_unknown_or_suspended_bank", "amendments")
 def a_validator_stamps_for_a_bank_before_it_joins(h):
     first = next(sent for sent in h.events["sent"] if sent["kind"] == "amended")
-    h.ledger.votes[first["payment"].id][0] = first["at"]
+    h.ledger.votes[first["payment"].id][0] = h.events["started"][0]["at"]
 
 
 @caught_by("nothing_is_stamped_for_an_unknown_or_suspended_bank", "amendments")
 def a_validator_forgets_a_suspension(h):
-    later = (sent for sent in h.events["sent"] if sent["due"] > publication(h, True)["at"] + SECOND)
-    first = next(sent for sent in later if sent["payment"].payer.bank == 2 != sent["payment"].payee.bank)
-    h.ledger.votes[first["payment"].id][0] = first["at"]
+    suspended = publication(h, True)["at"]
+    later = (payment for payment in h.ledger.payments.values() if payment.issued_at > suspended)
+    first = next(payment for payment in later if payment.payer.bank == 2 != payment.payee.bank)
+    h.ledger.votes[first.id][0] = suspended + 1
 
 
 @caught_by("nothing_is_stamped_on_an_added_banks_forged_allowance", "amendments")
@@ -99,59 +114,61 @@ def a_bank_neither_pays_back_nor_credits(h):
 
 @caught_by("pay_backs_go_to_the_payer_and_never_exceed_the_payment", "amendments")
 def a_bank_pays_back_twice(h):
-    add(h, a_pay_back(h, 0), offset=10**6)
+    add(h, a_pay_back(h), offset=10**6)
 
 
 @caught_by("pay_backs_go_to_the_payer_and_never_exceed_the_payment", "checkouts")
 def refunds_exceed_the_payment(h):
-    refund = a_pay_back(h, 1)
+    refund = a_refund(h)
     add(h, refund, amount=100, reference=pay_back_reference(refund.pays_back.id, 9))
 
 
 @caught_by("pay_backs_go_to_the_payer_and_never_exceed_the_payment", "checkouts")
 def a_pay_back_is_paid_back(h):
-    back = a_pay_back(h, 0)
+    back = a_pay_back(h)
     add(h, back, payer=back.payee, payee=back.payer, reference=pay_back_reference(back.id, 0))
 
 
 @caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
 def a_paid_request_expires(h):
-    last_word(h, "by-wallet").update(state="expired", id=None)
+    call_expired(h, a_sale(h))
 
 
 @caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
 def a_late_payment_pays_a_request(h):
-    for line in (line for c in h.events["command"] if c.get("action") == "request" for line in c["lines"]):
-        if line["label"] == "late-0":
-            line.update(state="paid", id=payments_for(h, "late")[0].id)
+    sale = a_sale(h)
+    sale["expires_at"] = min(timing.min for _, timing in h.timings[sale["id"]])
 
 
 @caught_by("what_paid_no_request_goes_back_and_what_paid_one_stays", "checkouts")
-def a_till_keeps_a_late_payment(h):
-    h.pay_backs[payments_for(h, "late")[0].id].clear()
+def a_till_keeps_a_payment_for_an_expired_request(h):
+    expired = {reference for reference, line in last_words(h).items() if line["state"] == "expired"}
+    h.pay_backs[next(id for id, payment in h.confirmed.items() if payment.reference in expired)].clear()
 
 
 @caught_by("what_paid_no_request_goes_back_and_what_paid_one_stays", "checkouts")
 def a_till_returns_what_paid_a_request(h):
-    h.pay_backs[last_word(h, "by-wallet")["id"]].append(a_pay_back(h, 0))
+    h.pay_backs[a_sale(h)["id"]].append(a_pay_back(h))
 
 
 @caught_by("a_wallet_pays_a_request_once_and_not_after_its_expiry", "checkouts")
 def a_wallet_pays_a_request_twice(h):
-    add(h, payments_for(h, "by-wallet")[0], offset=10**4)
+    paid = h.confirmed[a_sale(h)["id"]]
+    h.events["purse"].append({"account": str(paid.payer)})
+    add(h, paid, offset=10**4)
 
 
 @caught_by("a_refund_that_succeeds_is_confirmed_and_some_are_refused", "checkouts")
 def a_refund_is_only_said_to_be_made(h):
-    h.pay_backs[a_pay_back(h, 1).pays_back.id].clear()
+    refund = a_refund(h)
+    h.pay_backs[refund.pays_back.id].remove(refund)
 
 
 @caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
 def a_restored_till_changes_its_mind(h):
-    line = last_word(h, "by-wallet")
-    at = h.events["finished"][0]["at"]
-    h.events["put back"].append({"account": line["payee"], "at": at, "mirrored": False})
-    h.events["command"].append({"action": "request", "at": at + 1, "lines": [line | {"state": "expired", "id": None}]})
+    sale = a_sale(h)
+    h.events["put back"].append({"account": sale["payee"], "at": h.events["finished"][0]["at"], "mirrored": False})
+    call_expired(h, sale)
 
 
 @caught_by("a_payment_to_an_account_that_is_not_open_goes_back", "amendments")

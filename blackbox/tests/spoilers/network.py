@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from ...check import CHECKS, History
 from ...check.history import Fault
+from ...check.ledger import stamped
 from ...journal import SECOND
 from ...protocol.log import Loss, Stamp
 from ...protocol.proof import Endorsement, Vote
@@ -20,7 +21,9 @@ def receipts(h: History) -> list[dict]:
 
 
 def confirmations(h: History) -> list[dict]:
-    return [event for event in h.readers["reader-first"] if event["event"] == "confirmed"]
+    """Of the checker's own honest payments."""
+    honest = {sent["payment"].id for sent in h.events["sent"] if sent["kind"] == "honest"}
+    return [event for event in h.readers["reader-first"] if event["event"] == "confirmed" and event["id"] in honest]
 
 
 def last_lookup(h: History) -> dict:
@@ -103,12 +106,15 @@ def an_archive_stays_pending(h):
 
 @caught_by("liars_keep_timestamps_among_the_honest_ones")
 def a_payment_is_backdated(h):
-    confirmations(h)[0]["timestamp"] -= 10 * SECOND
+    first = confirmations(h)[0]
+    first["timestamp"] = min(h.ledger.votes[first["id"]].values()) - 1
 
 
 @caught_by("no_two_observers_order_payments_differently")
 def the_last_payment_is_put_first(h):
-    h.readers["reader-odd"] = [confirmations(h)[0], confirmations(h)[-1] | {"min": 1, "timestamp": 1, "max": 1}]
+    first = min(confirmations(h), key=lambda event: event["max"])
+    last = max(confirmations(h), key=lambda event: event["min"])
+    h.readers["reader-odd"] = [first, last | {"min": 1, "timestamp": 1, "max": 1}]
 
 
 @caught_by("nothing_appears_below_past_perfect")
@@ -136,6 +142,8 @@ def past_perfect_never_moves(h):
 
 @caught_by("an_archive_knows_all_below_its_past_perfect")
 def an_archive_claims_what_it_lacks(h):
+    lookup = last_lookup(h)
+    h.events["status"].append(lookup | {"body": {"ready": True, "past_perfect": lookup["at"]}})
     an_archive_forgets(h)
 
 
@@ -230,7 +238,8 @@ def a_file_of_evidence_proves_nothing(h):
 
 @caught_by("the_background_loads_payments_take_a_second_at_most")
 def the_background_load_is_late_once(h):
-    h.background[0]["seconds"][-1]["max_ms"] = 1001
+    last = h.background[0]["seconds"][-1]
+    last["max_ms"] = max(last["max_ms"] or 0, 1000) + 1
 
 
 @caught_by("whoever_forks_is_caught")
@@ -359,7 +368,7 @@ def a_credit_never_comes(h):
 
 @caught_by("a_wallet_pays_each_bill_once")
 def a_bill_is_paid_twice(h):
-    h.confirmed["again"] = next(payment for payment in h.confirmed.values() if payment.reference == b"bill-0")
+    h.confirmed["again"] = h.confirmed[h.till[0]["id"]]
 
 
 @caught_by("a_till_shows_only_real_payments_and_each_once")
@@ -379,18 +388,22 @@ def a_till_loses_what_came_while_it_was_offline(h):
 
 @caught_by("a_till_that_was_offline_gets_what_it_missed_and_no_more")
 def a_till_starts_over(h):
-    h.stall.append(h.commands("stall")[0]["lines"][0])
+    h.stall.append(h.till[0])
+
+
+def longest_history(h: History) -> list[list]:
+    return max((event["rows"] for event in h.events["history"] if event["direction"] == "outgoing"), key=len)
 
 
 @caught_by("an_accounts_history_has_each_payment_once")
 def a_page_skips_a_payment(h):
-    rows = h.events["history"][0]["rows"]
+    rows = longest_history(h)
     rows.remove(next(row for row in rows if row[1] == "confirmed"))
 
 
 @caught_by("an_accounts_history_has_each_payment_once")
 def a_page_repeats_a_payment(h):
-    h.events["history"][0]["rows"] *= 2
+    longest_history(h).append(longest_history(h)[0])
 
 
 @caught_by("the_audit_orders_payments_by_their_ranges")
@@ -405,14 +418,14 @@ def verify_refuses_everything(h):
 
 @caught_by("nothing_is_stamped_below_a_floor")
 def a_floor_is_ignored(h):
-    stamp_in_secret(
-        h, next(e["payment"] for e in h.events["sent"] if (e["kind"], e["payment"].end) == ("hopeless", 100))
-    )
+    raised = next(payment for _, payment in stamped(h.export, 1) if payment.floor)
+    stamp_in_secret(h, replace(raised, offset=raised.floor - 1, amount=1, floor=0))
 
 
 @caught_by("readers_finish_what_a_payer_abandons")
 def a_payment_keeps_one_vote(h):
-    id = sent(h, "abandoned")["payment"].id
+    abandoned = (sent["payment"].id for sent in h.events["sent"] if sent["kind"] == "abandoned")
+    id = next(id for id in abandoned if id in h.ledger.confirmed)
     del h.confirmed[id], h.timings[id]
 
 

@@ -24,7 +24,8 @@ def the_bill(h: History, story: str):
 
 @caught_by("a_wallet_calls_nothing_paid_or_dead_that_is_not")
 def a_wallet_believes_a_false_receipt(h):
-    command(h, "list", "cancel")["lines"][-1]["state"] = "confirmed"
+    lines = command(h, "list", "cancel", last=True)["lines"]
+    next(line for line in lines if line["state"] == "dead")["state"] = "confirmed"
 
 
 @caught_by("a_wallet_calls_nothing_paid_or_dead_that_is_not")
