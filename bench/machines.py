@@ -101,7 +101,7 @@ class Run:
             options.append(f"--audit-at-s={2 if place % 2 else scenarios.EARLY_S + 1}")
         else:
             options += [f"--faults={self.folder}/faults.json", f"--seconds={scenario.seconds}"]
-            options.append(f"--patience-s={scenario.patience_s}")
+        options.append(f"--patience-s={scenario.patience_s}")
         path = os.pathsep.join([str(Path(__file__).resolve().parents[1]), os.environ.get("PYTHONPATH", "")])
         command = [sys.executable, "-P", "-m", "blackbox", "beside", *options]
         self.spawn("record", command, env=os.environ | {"PYTHONPATH": path})

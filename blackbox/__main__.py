@@ -24,7 +24,7 @@ def _record(options) -> bool:
     keys, tallyline = options.keys or options.network.parent / "keys", str(options.bin / "tallyline")
     session = new_session(options.network, keys, options.out, tallyline, options.seed)
     session.suspects = set(options.suspect)
-    asyncio.run(Recording(session, options.also).run(options.seconds, options.rate))
+    asyncio.run(Recording(session, options.also).run(options.seconds, options.rate, options.until_told))
     return True
 
 
@@ -34,7 +34,7 @@ def _beside(options) -> bool:
     # So that a recording that is cut short still stops its reader.
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     if options.reader:
-        asyncio.run(beside.reader(session, options.reader, options.log, options.audit_at_s))
+        asyncio.run(beside.reader(session, options.reader, options.log, options.audit_at_s, options.patience_s))
     else:
         faults = json.loads(options.faults.read_text()) if options.faults else []
         asyncio.run(beside.customers(session, faults, options.seconds, options.rate, options.patience_s))
@@ -131,6 +131,7 @@ def main() -> int:
     )
     command.add_argument("--out", type=path, required=True)
     command.add_argument("--seconds", type=float, required=True)
+    command.add_argument("--until-told", action="store_true", help="go on after that until the standard input ends")
     command.add_argument("--rate", type=float, default=20, help="plain payments a second, besides all the mischief")
     command.add_argument("--suspect", type=int, action="append", default=[], help="a validator that may hide votes")
     extras = "; ".join(f"{name}: {what}" for name, what in EXTRAS.items())

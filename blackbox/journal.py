@@ -6,6 +6,8 @@ import weakref
 from pathlib import Path
 
 SECOND = 1_000_000
+# What overruns the time that it is allowed is waited for this much longer, to tell late from never.
+OVERTIME_S = 120
 LIES = {"backdate", "postdate", "equivocate", "withhold"}
 
 
@@ -24,6 +26,10 @@ class Journal:
 
     def write(self, event: str, **fields) -> None:
         self._file.write(json.dumps({"event": event, "at": now(), **fields}) + "\n")
+
+    def note_if_overdue(self, what: str, due: int) -> None:
+        if now() > due:
+            self.write("overdue", what=what, due=due)
 
 
 def json_lines(text: str) -> list[dict]:

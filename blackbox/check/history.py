@@ -49,6 +49,8 @@ class History:
             if "payment" in event:
                 event["payment"] = decode(base64.b64decode(event["payment"]), lambda d: Payment.decode(self.network, d))
             self.events[event["event"]].append(event)
+        for event in self.events["prolonged"]:
+            self.events["started"][0] |= {"planned": self.events["started"][0]["until"], "until": event["until"]}
         for event in self.events["newcomer"]:
             self.network.add_bank(bytes.fromhex(event["key"]))
         self.readers = {file.stem: journal.read(file) for file in sorted(folder.glob("reader-*.jsonl"))}

@@ -80,6 +80,14 @@ def everything_comes_back_and_the_recording_ends(h: History):
 
 
 @check("P4", SLOW)
+def everything_comes_back_and_ends_in_the_time_allowed(h: History):
+    for event in h.events["overdue"]:
+        yield f"{event['what']} was {(event['at'] - event['due']) // 1000} ms overdue {circumstances(h, event['due'])}"
+    if any(fault.start > h.events["started"][0].get("planned", math.inf) for fault in h.faults):
+        yield "the background load ended before the last fault began"
+
+
+@check("P4", SLOW)
 def honest_payments_take_a_second_at_most(h: History):
     excused = outages(h)
     for sent, latency in latencies(h):

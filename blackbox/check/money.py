@@ -1,6 +1,6 @@
 """P8, banks and wallets."""
 
-from bisect import bisect_left
+import itertools
 from collections import Counter, defaultdict
 
 from ..protocol.account import Account
@@ -51,24 +51,22 @@ def refusals_are_true_and_say_whether_to_retry(h: History):
             yield f"{payment.id} is {'valid' if status == 422 else 'invalid'}, and got {status} {body.get('code')}"
 
 
-def _points(payments: list[Payment]) -> set[int]:
-    return {point for payment in payments for point in range(payment.offset, payment.end)}
-
-
 def _most_releasable(h: History, own: list[Payment]) -> int:
     """By the release rule, supposing that each unreliable validator has stamped every point in secret."""
 
     def enough(validators: set[int]) -> bool:
         return len(validators | h.unreliable) >= h.quorum.fatal
 
-    voters = defaultdict(set)
-    for payment in own:
-        if payment.payee == payment.payer or enough(h.ledger.against[payment.id]):
-            for point in _points([payment]):
-                voters[point].update(h.ledger.votes[payment.id])
+    void = [p for p in own if p.payee == p.payer or enough(h.ledger.against[p.id])]
     paid = [p for p in own if p.id in h.confirmed and p.payee != p.payer]
-    void = sorted(x for x in voters if enough(voters[x]))
-    return len(void) - len({x for p in paid for x in void[bisect_left(void, p.offset) : bisect_left(void, p.end)]})
+
+    def is_releasable(x: int) -> bool:
+        voters = [h.ledger.votes[p.id] for p in void if p.offset <= x < p.end]
+        return bool(voters) and enough(set().union(*voters)) and not any(p.offset <= x < p.end for p in paid)
+
+    # All the points between two neighbouring edges are alike.
+    edges = sorted({edge for p in own for edge in (p.offset, p.end)})
+    return sum(end - start for start, end in itertools.pairwise(edges) if is_releasable(start))
 
 
 def _entitlements(h: History) -> dict[str, dict[str, tuple[int, int]]]:

@@ -127,6 +127,8 @@ def a_wallet_ends_with_its_funds_less_what_it_paid(h: History):
     payments, last = _by_payer(h), {c["purse"]: c for c in _commands(h, "balance") if c.get("last")}
     for purse in (purse for purse in h.events["purse"] if purse["account"] not in h.markets):
         left = purse["funds"] - sum(payment.amount for payment in _paid_out(h, payments[purse["account"]]))
+        # A till gives back a payment that reached the validators after its request had expired.
+        left += sum(p.amount for p in h.confirmed.values() if p.pays_back and str(p.payee) == purse["account"])
         command = last.get(purse["account"], {"lines": []})
         spendable = [line["spendable"] for line in command["lines"]]
         if not spendable or spendable[0] > left or (command["exact"] and spendable[0] < left):

@@ -11,7 +11,7 @@ from .rig import Rig
 from .scenarios import Scenario
 
 # Its customers insist for ever, so a bank that never comes back would hang the run.
-HUNG_AFTER_S = 300
+HUNG_AFTER_S = 420
 
 
 def run(scenario: Scenario, folder: Path, programs: Path, seed: int, older: Path | None = None) -> None:
@@ -21,13 +21,15 @@ def run(scenario: Scenario, folder: Path, programs: Path, seed: int, older: Path
         scenario.start(rig)
         shared = ["--network", rig.network, "--seconds", scenario.seconds, "--seed", seed]
         record = [sys.executable, "-m", "blackbox", "record", *shared, "--out", folder, "--bin", programs]
-        record += [f"--also={extra}" for extra in scenario.extras]
+        record += ["--until-told", *(f"--also={extra}" for extra in scenario.extras)]
         record += [f"--suspect={validator}" for validator in scenario.suspects]
-        recorder = rig.spawn("record", record, stdout=subprocess.PIPE)
+        recorder = rig.spawn("record", record, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         if not recorder.stdout.readline():
             raise RuntimeError(f"the recording did not start: see {rig.folder}/logs/record.log")
-        rig.load("background", *shared, "--rate", scenario.background_rate, "--mischief-percent", 5)
+        load = rig.load("background", *shared, "--rate", scenario.background_rate, "--mischief-percent", 5)
         scenario.faults(rig)
+        load.wait(scenario.seconds + HUNG_AFTER_S)
+        recorder.stdin.close()
         recorder.wait(scenario.seconds + HUNG_AFTER_S)
         rig.note_who_is_not_ready()
         scenario.afterwards(rig)

@@ -14,9 +14,10 @@ import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 
-from ..journal import Journal, now
+from ..journal import OVERTIME_S, SECOND, Journal, now
 
 PATIENCE_S = 60
+BACK_WITHIN_S = 30
 
 
 @dataclass
@@ -104,8 +105,8 @@ class Rig:
                 child.wait(10)
             except subprocess.TimeoutExpired:
                 child.kill()
-            if child.stdout:
-                child.stdout.close()
+            for pipe in filter(None, (child.stdin, child.stdout)):
+                pipe.close()
 
     def spawn(self, name: str, argv: list, **streams) -> subprocess.Popen:
         logs = self.folder / "logs"
@@ -145,12 +146,22 @@ class Rig:
         start = now()
         yield
         returned = now()
-        returning = [node for node in nodes if str(node) not in self.retired]
-        if not wait_until(lambda: all(node.is_ready() for node in returning), 30):
-            self.journal.write("not back", nodes=[str(node) for node in returning if not node.is_ready()], kind=kind)
+        self._await_return(nodes, kind, BACK_WITHIN_S)
         self.journal.write(
             "fault", kind=kind, nodes=list(map(str, nodes)), start=start, end=now(), returned=returned, **notes
         )
+
+    def _await_return(self, nodes: list[Node], kind: str, allowed_s: float) -> None:
+        def missing() -> list[str]:
+            return [str(node) for node in nodes if str(node) not in self.retired and not node.is_ready()]
+
+        if not (awaited := missing()):
+            return
+        due = now() + int(allowed_s * SECOND)
+        if wait_until(lambda: not missing(), allowed_s + OVERTIME_S):
+            self.journal.note_if_overdue(f"the return of {awaited} after {kind}", due)
+        else:
+            self.journal.write("not back", nodes=missing(), kind=kind)
 
     def stay_away(self, nodes: list[Node], seconds: float) -> None:
         """Waits, and records a time in which these nodes certainly received nothing."""
@@ -216,9 +227,7 @@ class Rig:
             raise RuntimeError(f"a node did not take {settings}: see {self.folder}/logs")
 
     def note_who_is_not_ready(self) -> None:
-        missing = [name for name, node in self.nodes.items() if name not in self.retired and not node.is_ready()]
-        if missing:
-            self.journal.write("not back", nodes=missing, kind="the end")
+        self._await_return(list(self.nodes.values()), "the end", 0)
 
 
 def _copy_edited(source: Path, target: Path, edits: dict[str, str]) -> None:

@@ -297,7 +297,7 @@ SCENARIOS = {
     "disks": Scenario(64, disks, suspects=(10,)),
     "overload": Scenario(96, overload, start_rationed, background_rate=30),
     "crashes": Scenario(56, crashes),
-    "amendments": Scenario(80, lambda rig: amendments.run(rig, RECOVER_S), start_with_a_newcomer, extras=("newcomer",)),
+    "amendments": Scenario(60, lambda rig: amendments.run(rig, RECOVER_S), start_with_a_newcomer, extras=("newcomer",)),
     "checkouts": Scenario(32, busy_day, start_few, extras=("checkouts",)),
     "clocks-and-cuts": hosted(
         50,

@@ -1,7 +1,9 @@
 """Uses a running network as its clients would, and writes down all that they send and get back. It judges nothing."""
 
 import asyncio
+import contextlib
 import shutil
+import sys
 from pathlib import Path
 
 from ..journal import SECOND, now
@@ -63,19 +65,20 @@ class Recording:
         self.users += [Gibberish(session)] if "frames" in extras else []
         self.users += [Blinkered(session, self.observers)] if "blinkered" in extras else []
 
-    async def run(self, seconds: float, rate: float) -> None:
+    async def run(self, seconds: float, rate: float, until_told: bool) -> None:
         session, wallets, observers = self.session, self.wallets, self.observers
+        session.prolonged = until_told
         try:
-            async with asyncio.timeout(PATIENCE_S):
+            async with session.within(PATIENCE_S, "opening the accounts"):
                 await asyncio.gather(self.stories.open(), wallets.open(), *(user.open() for user in self.users))
             await observers.reader("first", "oldest")
             await observers.reader("second", "oldest")
             await observers.follow("till", "wallet", "watch", "--wallet", "shop")
             await self._use(seconds, rate)
-            await asyncio.sleep(CONVERGE_S)
+            await self._converge(observers.catch_up(now()))
             await asyncio.gather(wallets.restore(), self.latecomers.wake(), *(user.close() for user in self.users))
             await observers.follow("stall", "wallet", "watch", "--wallet", "stall", "--start", wallets.shown_by_stall)
-            await asyncio.sleep(CONVERGE_S)
+            await self._converge(observers.catch_up(now()), wallets.tills_catch_up())
             await self._ask_about_everything()
             await books.close(session)
             await observers.stop()
@@ -95,8 +98,9 @@ class Recording:
         session.journal.write("started", until=session.until, extras=self.extras)
         print("recording", flush=True)
         try:
-            async with asyncio.timeout(seconds + PATIENCE_S):
+            async with session.within(seconds + PATIENCE_S, "the last client"):
                 await asyncio.gather(
+                    self._prolong(),
                     self.stories.run(rate),
                     self.wallets.run(),
                     *(user.run() for user in self.users),
@@ -112,6 +116,24 @@ class Recording:
                 )
         except TimeoutError:
             session.journal.write("out of patience")
+
+    async def _prolong(self) -> None:
+        """Faults take as long as the machine needs. Books closed before the last is healed would leave it out."""
+        session = self.session
+        if session.prolonged:
+            await asyncio.to_thread(sys.stdin.read)
+            session.prolonged, session.until = False, max(session.until, now())
+            session.journal.write("prolonged", until=session.until)
+
+    async def _converge(self, *waits) -> None:
+        """Whoever never catches up is left to the checks of what it lacks."""
+
+        async def wait() -> None:
+            with contextlib.suppress(TimeoutError):
+                async with self.session.within(CONVERGE_S, "catching up"):
+                    await asyncio.gather(*waits)
+
+        await asyncio.gather(asyncio.sleep(CONVERGE_S), wait())
 
     async def _ask_about_everything(self) -> None:
         session = self.session

@@ -7,7 +7,6 @@ of everybody else's that happen to begin so too, and every event that is not abo
 import asyncio
 import base64
 import contextlib
-import json
 import os
 import shutil
 import sys
@@ -25,7 +24,7 @@ from ..watch import state_of
 from .books import save_evidence
 from .http import call
 from .impostors import server
-from .observers import Observers
+from .observers import Observers, archives_have_passed, past_perfect
 from .session import Session, encoded
 from .stories import Stories
 from .wallets import FUNDS, Wallets
@@ -40,8 +39,9 @@ POLL_S = 0.5
 AT_RISK = 30
 LOOKUPS_AT_ONCE = 32
 PAGE = 300
-# How long after the load the wallet may hold up the end, and how long its till or an audit may after that.
-GRACE_S, LAST_STEPS_S = 3, 8
+# As shares of the recording's patience: how long after the load the wallet may hold up the end, and how long its till
+# or an audit may after that.
+GRACE, LAST_STEPS = 0.3, 0.8
 # No fault strikes this early, so the validators alone can give a cut.
 NO_FAULT_S = 3
 # The retry rule (protocol.md, section 9).
@@ -105,7 +105,7 @@ class LargeSession(Session):
 
 
 @contextlib.asynccontextmanager
-async def _softly(session: Session, what: str, until: int | None = None):
+async def _softly(session: Session, what: str, until: float | None = None):
     """What breaks or overruns in here becomes a finding, and the rest of the recording goes on."""
     try:
         async with asyncio.timeout(until and (until - now()) / SECOND):
@@ -174,7 +174,7 @@ class Customers:
                     session.every(1 / rate, stories.pay),
                     *(session.every(interval_s, story, quiet) for interval_s, story in mischief),
                     self._try_their_memory(quiet),
-                    self._use_the_wallet(),
+                    self._use_the_wallet(patience_s),
                     session.every(0.5, self.observers.ask_archives, quiet),
                     session.every(0.2, self.observers.ask_status, quiet),
                     session.every(0.1, self.observers.note_load),
@@ -182,8 +182,8 @@ class Customers:
         except TimeoutError:
             session.journal.write("out of patience")
 
-    async def _use_the_wallet(self) -> None:
-        async with _softly(self.session, "the wallet", self.session.until + GRACE_S * SECOND):
+    async def _use_the_wallet(self, patience_s: float) -> None:
+        async with _softly(self.session, "the wallet", self.session.until + GRACE * patience_s * SECOND):
             await self.wallets.open()
             await self.observers.follow("till", "wallet", "watch", "--wallet", "shop")
             await self.wallets.run()
@@ -256,12 +256,6 @@ class Logs:
             await asyncio.sleep(1)
 
 
-async def _archives_have_passed(session: Session, time: int) -> None:
-    for url in session.network.archives:
-        while (await call("GET", f"{url}/v1/status")).body.get("caught_up_to", 0) < time:
-            await asyncio.sleep(0.1)
-
-
 async def _told() -> int:
     return int(await asyncio.to_thread(sys.stdin.readline))
 
@@ -290,10 +284,10 @@ async def customers(session: LargeSession, faults: list[dict], seconds: float, r
         async with _meanwhile(*(actors.poll(*validator) for validator in enumerate(session.network.validators))):
             await actors.pay(rate, patience_s)
         print("paid", flush=True)
-        await _archives_have_passed(session, now())
+        await archives_have_passed(session, now())
         await actors.ask_about_everything()
         journal.write("finished")
-        async with _softly(session, "the archive's evidence, or the till", now() + LAST_STEPS_S * SECOND):
+        async with _softly(session, "the archive's evidence, or the till", now() + LAST_STEPS * patience_s * SECOND):
             await save_evidence(session)
             await actors.wallets.close()
     finally:
@@ -326,7 +320,9 @@ async def _await_receipts(session: Session, file: Path) -> None:
             await asyncio.sleep(0.25)
 
 
-async def reader(session: Session, name: str, validators: list[int], audit_at_s: float | None) -> None:
+async def reader(
+    session: Session, name: str, validators: list[int], audit_at_s: float | None, patience_s: float
+) -> None:
     """Says `ready`, is told the start, and is told a time up to which it must read."""
     file, (out, into) = session.folder / f"reader-{name}.jsonl", os.pipe()
     with file.open("w") as kept, (session.folder / f"reader-{name}.log").open("w") as log:
@@ -342,10 +338,10 @@ async def reader(session: Session, name: str, validators: list[int], audit_at_s:
         audits = [_audit(session, name, start, audit_at_s)] if audit_at_s else []
         async with _meanwhile(logs.follow(), *audits) as (_, *audits):
             until = await _told() * SECOND
-            while follow.returncode is None and _past_perfect(file) < until:
+            while follow.returncode is None and past_perfect(file) < until:
                 await asyncio.sleep(0.1)
-            await _archives_have_passed(session, until)
-            async with _softly(session, "an audit", until + LAST_STEPS_S * SECOND):
+            await archives_have_passed(session, until)
+            async with _softly(session, "an audit", until + LAST_STEPS * patience_s * SECOND):
                 await asyncio.gather(*audits)
         await logs.catch_up()
         async with _softly(session, "the wait for receipts"):
@@ -355,10 +351,3 @@ async def reader(session: Session, name: str, validators: list[int], audit_at_s:
         with contextlib.suppress(ProcessLookupError):
             follow.kill()
         await asyncio.gather(follow.wait(), grep.wait())
-
-
-def _past_perfect(file: Path) -> int:
-    with file.open("rb") as lines:
-        lines.seek(max(0, file.stat().st_size - 65536))
-        whole = lines.read().split(b"\n")[1:-1]
-    return next((json.loads(line)["timestamp"] for line in reversed(whole) if b'"past_perfect"' in line), 0)

@@ -34,6 +34,7 @@ class Shop:
         self.session, self.number = session, number
         self.purse, self.payer = (Purse(session, f"{role}-{number}", sdk=False) for role in ("checkout", "shopper"))
         self.customer, self.sent, self.requests = Customer(session), [], {}
+        self.refund_codes: set[int] = set()
         self.outcomes, self.mirror = {}, session.folder / f"{self.purse.name}-mirror" if number % 2 else None
 
     async def run(self) -> None:
@@ -104,13 +105,14 @@ class Shop:
     async def _finish(self) -> None:
         """Until every request has ended, and whatever paid none has gone back."""
         await self._ask_all()
-        while True:
+        for attempt in itertools.count(1):
             paying = {request["id"] for request in self.requests.values()}
             unwanted = [payment for payment in self.sent if payment.id not in paying]
             if all(request["state"] in ENDED for request in self.requests.values()):
                 if all(await asyncio.gather(*map(self._has_gone_back, unwanted))):
                     break
-            await self.purse.wallet("watch", timeout_s=self.session.random.uniform(0.2, 2))
+            # In the end it is left alone for long enough, however slow the machine.
+            await self.purse.wallet("watch", timeout_s=self.session.random.uniform(0.2, max(2, attempt / 2)))
             await self._ask_all()
         await self.purse.wallet("watch", timeout_s=1)
         await self._ask_all()
@@ -130,7 +132,7 @@ class Shop:
         for number, amount in enumerate((30, 50, 30, 20), 1):
             for id, timeout_s in itertools.product(twice, (self.session.random.uniform(0.005, 0.15), 20)):
                 terms = ["--payment", id, "--amount", amount, "--number", number, "--timeout-s", 10]
-                await self.purse.command("refund", *terms, timeout_s=timeout_s)
+                self.refund_codes.add((await self.purse.command("refund", *terms, timeout_s=timeout_s))["code"])
             if backup and number == 2:
                 self._put_back(backup)
 
@@ -144,6 +146,9 @@ class Checkouts:
 
     async def run(self) -> None:
         await self.session.every(2, self._next, self.session.until - STORY_S * SECOND)
+        # Faults and a slow machine may have kept every shop so far from a sale, or from its bank.
+        while not any({0, 1} <= shop.refund_codes for shop in self.shops):
+            await self._next(now())
 
     async def close(self) -> None:
         await asyncio.gather(*(shop.payer.close(exact=False) for shop in self.shops))

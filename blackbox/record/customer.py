@@ -2,19 +2,24 @@
 
 import asyncio
 
-from ..journal import now
+from ..journal import OVERTIME_S, SECOND, now
 from ..protocol.account import Account
 from ..protocol.payment import Payment, allowance_hash
 from ..protocol.signatures import SecretKey
 from .http import Answer, call
 from .session import Session
 
+ANSWER_S = 2
+
 
 async def ask_bank(session: Session, account: str, method="GET", path="", body=None, **notes) -> Answer:
     bank = Account.parse(account).bank
     asked = now()
     url = f"{session.network.banks[bank]}/v1/accounts/{account}{path}"
-    answer = await call(method, url, body, None if notes.get("stranger") else session.tokens[bank], timeout_s=2)
+    token = None if notes.get("stranger") else session.tokens[bank]
+    answer = await call(method, url, body, token, timeout_s=ANSWER_S + OVERTIME_S * notes.get("last", 0))
+    if notes.get("last"):
+        session.journal.note_if_overdue(f"an answer of bank {bank}", asked + ANSWER_S * SECOND)
     session.journal.write("bank", account=account, asked=asked, **vars(answer), **notes)
     return answer
 

@@ -98,7 +98,7 @@ class Deceived:
         """One gateway works, so each payment has its second."""
         purse, gateways, route = await self._behind_impostors("one-liar")
         for number, gateways.trick in enumerate(itertools.cycle(TRICKS)):
-            if not self.session.running():
+            if number and not self.session.running():
                 return
             bill = self.market.account, PRICE, f"bill-{number}"
             await purse.insist(*bill, trick=gateways.trick, timed=True, owed=True, **route)
@@ -113,7 +113,8 @@ class Deceived:
             purse, gateways, route = await self._behind_impostors(f"all-liars-{number}", archives=archives)
             gateways.trick, gateways.both = trick, True
             bill = self.market.account, PRICE, "the bill"
-            await purse.pay(*bill, ALONE_WITH_LIARS_S, trick=trick, hopeless=True, **route)
+            while not gateways.tricksters:  # Its time may be up before it has reached them.
+                await purse.pay(*bill, ALONE_WITH_LIARS_S, trick=trick, hopeless=True, **route)
             await purse.wallet("list", trick=trick, hopeless=True)
             await purse.insist(*bill, owed=True)
 

@@ -1,13 +1,30 @@
 """Those who only look: readers, a till, and someone who keeps asking the archives and banks."""
 
 import asyncio
+import json
 import os
+from pathlib import Path
 
 from .customer import ask_bank
 from .http import call, gauge
 from .session import Session
 
 PAGE = 7
+POLL_S = 0.1
+
+
+def past_perfect(file: Path) -> int:
+    """The last that a reader has written there."""
+    with file.open("rb") as lines:
+        lines.seek(max(0, file.stat().st_size - 65536))
+        whole = lines.read().split(b"\n")[1:-1]
+    return next((json.loads(line)["timestamp"] for line in reversed(whole) if b'"past_perfect"' in line), 0)
+
+
+async def archives_have_passed(session: Session, time: int) -> None:
+    for url in session.network.archives:
+        while (await call("GET", f"{url}/v1/status")).body.get("caught_up_to", 0) < time:
+            await asyncio.sleep(POLL_S)
 
 
 class Observers:
@@ -23,6 +40,14 @@ class Observers:
     async def reader(self, name: str, start: str, after_s: float = 0) -> None:
         await asyncio.sleep(after_s)
         await self.follow(f"reader-{name}", "follow", "--from", start, "--evidence", f"evidence/{name}")
+
+    async def catch_up(self, time: int) -> None:
+        """Until the archives and the readers have read the logs up to that time."""
+        await archives_have_passed(self.session, time)
+        for name, process in self.followers.items():
+            file = self.session.folder / f"{name}.jsonl"
+            while name.startswith("reader-") and process.returncode is None and past_perfect(file) < time:
+                await asyncio.sleep(POLL_S)
 
     async def stop(self) -> None:
         for name, process in self.followers.items():

@@ -4,7 +4,7 @@ import asyncio
 import base64
 import json
 
-from ..journal import json_lines
+from ..journal import OVERTIME_S, SECOND, json_lines, now, read
 from ..protocol.signatures import SecretKey
 from .customer import Customer, ask_bank
 from .http import call
@@ -28,21 +28,33 @@ async def _read_from_the_start(session: Session) -> None:
     """A reader that starts now, with its horizon where the recording began. All but its payments is kept."""
     options = ["follow", "--from", session.began, "--no-resend", "--payee", Customer(session).account]
     process = await session.start(*options, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.DEVNULL)
-    events, loop = [], asyncio.get_running_loop()
-    deadline, caught_up = loop.time() + CATCH_UP_S, False
+    events, caught_up, due = [], False, now() + CATCH_UP_S * SECOND
+    # Past-perfect time needs only a quorum of the logs, so the gaps that an earlier reader showed may still be to come.
+    awaited = [gap for gap in read(session.folder / "reader-first.jsonl") if gap["event"] == "gap"]
+    awaited = [gap for gap in awaited if session.began < gap["to"] and gap["from"] < session.until]
     try:
-        async with asyncio.timeout_at(deadline) as limit:
+        async with asyncio.timeout(CATCH_UP_S + OVERTIME_S) as limit:
             async for line in process.stdout:
                 for event in json_lines(line.decode()):
                     news = event["event"] != "past_perfect"
                     events += [event] * news
-                    if (caught_up and news) or (not caught_up and not news and event["timestamp"] > session.until):
-                        caught_up = True
-                        limit.reschedule(min(deadline, loop.time() + QUIET_S))
+                    awaited = [gap for gap in awaited if not _is_past(event, gap)]
+                    if not (caught_up or news) and event["timestamp"] > session.until:
+                        caught_up = news = True
+                        session.journal.note_if_overdue("a reader that started at the end", due)
+                    if caught_up and news and now() < due + OVERTIME_S * SECOND:
+                        wait_s = max(QUIET_S, (due - now()) / SECOND if awaited else 0)
+                        limit.reschedule(asyncio.get_running_loop().time() + wait_s)
     except TimeoutError:
         process.kill()
     await process.communicate()
     session.journal.write("historian", horizon=session.began, caught_up=caught_up, events=events)
+
+
+def _is_past(event: dict, gap: dict) -> bool:
+    if event["event"] == "gap":
+        return event["validator"] == gap["validator"] and event["to"] >= gap["to"]
+    return event["event"] == "start" and event["timestamp"] >= gap["to"]
 
 
 async def _send_nonsense(session: Session) -> None:

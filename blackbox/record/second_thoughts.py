@@ -4,7 +4,9 @@ import asyncio
 import base64
 import itertools
 
+from ..journal import now
 from .customer import Customer
+from .observers import archives_have_passed
 from .purse import Purse
 from .session import Session
 
@@ -57,7 +59,7 @@ class SecondThoughts:
         self.session.announce(rival, "honest")
         await self.session.deliver(rival)
         await purse.wallet("resume")
-        await asyncio.sleep(ARCHIVES_HEAR_S)
+        await self._let_the_archives_hear()
         await purse.wallet("restore")  # It asks for this, once it has seen a payment that it did not make.
         for _ in range(2):
             await purse.wallet("reclaim")
@@ -79,7 +81,7 @@ class SecondThoughts:
         later = purse.owner.sign(self.payee, saved["offset"] + AMOUNT, 30, reference=b"from another device")
         self.session.announce(later, "honest")
         await self.session.deliver(later)
-        await asyncio.sleep(ARCHIVES_HEAR_S)
+        await self._let_the_archives_hear()
         purse.lose_all_but_the_key()
         await purse.wallet("restore")
         await purse.wallet("reclaim")
@@ -87,12 +89,15 @@ class SecondThoughts:
     async def damage_it(self, purse: Purse, _saved: dict) -> None:
         """The bill is paid, and then a bit flips in the wallet's files. It may refuse to go on, but not pay again."""
         await purse.insist(self.payee, AMOUNT, BILL)
-        await asyncio.sleep(ARCHIVES_HEAR_S)
+        await self._let_the_archives_hear()
         purse.flip_a_bit()
         self.session.journal.write("gone back", account=purse.account, silently=False)
         if not await purse.pay(self.payee, AMOUNT, BILL):
             purse.lose_all_but_the_key()
             await purse.wallet("restore")
+
+    async def _let_the_archives_hear(self) -> None:
+        await asyncio.gather(asyncio.sleep(ARCHIVES_HEAR_S), archives_have_passed(self.session, now()))
 
     async def _ask_for_proofs(self, purse: Purse, id: str) -> None:
         for release in () if self.sdk else ([], ["--release"]):

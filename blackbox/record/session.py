@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import itertools
 import json
 import random
@@ -9,7 +10,7 @@ import tomllib
 from functools import cached_property
 from pathlib import Path
 
-from ..journal import SECOND, Journal, json_lines, now
+from ..journal import OVERTIME_S, SECOND, Journal, json_lines, now
 from ..protocol.network import Network
 from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
@@ -43,16 +44,26 @@ class Session:
         # Validators that may give a vote which is in no log.
         self.suspects: set[int] = set()
         self.began = self.until = 0
+        # While this is set, the recording goes on though its time is up.
+        self.prolonged = False
         self.closed = False
 
     def running(self) -> bool:
-        return now() < self.until
+        return self.prolonged or now() < self.until
+
+    @contextlib.asynccontextmanager
+    async def within(self, allowed_s: float, what: str):
+        """Notes that it is overdue if it takes longer, and raises `TimeoutError` if it takes far longer."""
+        due = now() + int(allowed_s * SECOND)
+        async with asyncio.timeout(allowed_s + OVERTIME_S):
+            yield
+        self.journal.note_if_overdue(what, due)
 
     async def every(self, interval_s: float, story, until: int | None = None) -> None:
         """Starts `story` at a fixed rate whatever becomes of the earlier ones, then waits for them all."""
         due = now()
         async with asyncio.TaskGroup() as stories:
-            while due < (until or self.until):
+            while due < (until or self.until) or (self.prolonged and not until):
                 await asyncio.sleep((due - now()) / SECOND)
                 stories.create_task(story(due))
                 due += int(interval_s * SECOND)

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 
+from ..journal import read
 from .customer import deposit, insist
 from .session import Session
 
@@ -50,6 +51,12 @@ class Wallets:
         """A second till of the shop, which takes that many payments and is then offline until the end."""
         watch = ["wallet", "watch", "--wallet", "stall", "--count", count]
         self.shown_by_stall = len((await self.session.command(*watch, timeout_s=20, step="stall"))["lines"])
+
+    async def tills_catch_up(self) -> None:
+        """With every bill, and the one that the restored wallet paid."""
+        for till, shown_before in (("till", 0), ("stall", self.shown_by_stall)):
+            while shown_before + len(read(self.session.folder / f"{till}.jsonl")) <= len(self.bills):
+                await asyncio.sleep(0.1)
 
     async def restore(self) -> None:
         """From the key alone. An old bill must not be paid again, and a new one must be."""

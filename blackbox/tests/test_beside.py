@@ -17,6 +17,8 @@ HOSTS = [f"127.0.0.{number}" for number in range(2, 7)]
 LAYOUT = {"validators": 6, "groups": ["127.0.0.2..3"], "gateways": "127.0.0.2..3", "readers": "127.0.0.2"}
 LAYOUT |= {"archives": "127.0.0.3", "recorders": "127.0.0.4..6"}
 FAULTS = [{"kind": "empty_disk", "validators": [0], "at_s": 2, "for_s": 3}]
+# Each wait ends as soon as it can. These only tell late, which is not judged here, from never.
+PATIENCE = "patience_s=120,catch_up_s=120"
 
 
 def record(folder: Path) -> Sample:
@@ -24,7 +26,7 @@ def record(folder: Path) -> Sample:
     (folder / "faults.json").write_text(json.dumps(FAULTS))
     command = [sys.executable, "bench/machines.py", f"--layout={folder}/layout.json", f"--out={folder}"]
     command += [f"--programs={os.environ.get('TALLYLINE_BIN', 'target/release')}", f"--port={free_ports(64)}"]
-    command.append(f"steady,rate=200,seconds=12,record=1,faults={folder}/faults.json")
+    command.append(f"steady,rate=200,seconds=12,record=1,faults={folder}/faults.json,{PATIENCE}")
     machines = [subprocess.Popen([*command, f"--host={host}", f"--work={folder / host}"]) for host in HOSTS]
     for machine in machines:
         machine.wait()

@@ -3,6 +3,7 @@
 It records three networks, with the programs in $TALLYLINE_BIN or else target/release.
 """
 
+import copy
 import gc
 import multiprocessing
 import os
@@ -41,6 +42,8 @@ class EveryCheckCanFail(unittest.TestCase):
             TRUE.update(zip(RECORDED, pool.map(record, RECORDED)))
         # The spoilers of the larger records change no proof or log, so those are verified only once.
         assert TRUE["amendments"].confirmed and TRUE["checkouts"].confirmed
+        # Those of the small one do, and so only the signatures that a copy of it has verified are remembered.
+        assert copy.deepcopy(TRUE["smallest"]).confirmed
         gc.freeze()
         # Each in a new process, which has its own copy of the records.
         with multiprocessing.get_context("fork").Pool(2 * AT_ONCE, maxtasksperchild=1) as pool:

@@ -14,7 +14,7 @@ import {
 import { buildSync } from "esbuild";
 import type { Browser, Page } from "playwright-core";
 import { parse } from "smol-toml";
-import { Devnet, PATIENCE_MS } from "../../sdk/typescript/test/devnet.js";
+import { Devnet, eventually, PATIENCE_MS } from "../../sdk/typescript/test/devnet.js";
 import { cases, read } from "../../sdk/typescript/test/vectors.js";
 import type { Status } from "../src/archive.js";
 import { launch } from "./browser.js";
@@ -84,10 +84,12 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await shows("Net positions", "−90,071,992,547,409.93 EUR");
     const second = await wallet.pay({ payee: await shop(), amount: 7n });
     await page.locator(`a[href="#${second.id}"]`).waitFor();
-    // The two payments, and the banks' markers.
-    const { confirmed } = (await (await fetch(`${home}/v1/status`)).json()) as Status;
-    ok(confirmed >= 4);
-    await shows("Confirmed", new RegExp(`^${confirmed}$`));
+    // The two payments, and the banks' markers, of which more may come at any time.
+    await eventually("it shows the archive's count", async () => {
+      const { confirmed } = (await (await fetch(`${home}/v1/status`)).json()) as Status;
+      const count = page.getByRole("region", { name: "Confirmed", exact: true });
+      return confirmed >= 4 && count.getByText(String(confirmed), { exact: true }).first().isVisible();
+    });
     await page.locator(`a[href="#${second.id}"]`).click();
     await shows("Payment", "Receipt verified");
     await devnet.pausing("validator", [4], () => page.getByTitle("validator-4: away").waitFor());

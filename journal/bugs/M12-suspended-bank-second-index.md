@@ -15,7 +15,7 @@ amendment, signed once the first is in effect, to let the bank pay. So an abando
 bug, and now passes.
 
 **Cost.** Adding a bank takes two rounds of signatures. With that round, and with slower resyncs and starts of banks, the faults of the black box's `amendments` outlasted
-its load of 60 s on a busy machine, by up to 5 s, which fails the record. The load now lasts 80 s, with the same faults and checks.
+its load of 60 s on a busy machine, by up to 5 s, which fails the record. The recording now [goes on until they have ended](../testing/self-tests-that-hold.md).
 
 **What remains.** An abandoned draft of a resumption can be completed later too, until a suspension with a higher version replaces it. The
 operators' instructions say to publish one.

@@ -158,6 +158,12 @@ def a_wallet_pays_a_request_twice(h):
     add(h, paid, offset=10**4)
 
 
+@caught_by("a_wallet_ends_with_its_funds_less_what_it_paid", "checkouts")
+def a_shopper_has_money_that_nobody_paid_back(h):
+    balance = next(c for c in h.events["command"] if c.get("action") == "balance" and c.get("last"))
+    balance["lines"][0]["spendable"] = h.events["purse"][0]["funds"] + 1
+
+
 @caught_by("a_refund_that_succeeds_is_confirmed_and_some_are_refused", "checkouts")
 def a_refund_is_only_said_to_be_made(h):
     refund = a_refund(h)

@@ -157,6 +157,11 @@ def a_node_stays_down(h):
     h.events["not back"].append({"nodes": ["validator-0"], "kind": "kill"})
 
 
+@caught_by("everything_comes_back_and_ends_in_the_time_allowed")
+def a_node_comes_back_late(h):
+    h.events["overdue"].append({"what": "the return of validator-0", "due": 0, "at": SECOND})
+
+
 @caught_by("honest_payments_take_a_second_at_most")
 def a_payment_is_late(h):
     sent(h, "honest")["due"] -= 60 * SECOND

@@ -172,7 +172,7 @@ def a_validator_asks_another(h):
 def flood(h: History, kind: str) -> dict:
     """Over the whole record. Returns a direct payment from another address."""
     afar = next(c for c in h.events["command"] if c.get("timed"))
-    afar.update(afar=True, arguments=[*afar["arguments"], "--direct"])
+    afar.update(afar=True, asked=h.events["started"][0]["at"], arguments=[*afar["arguments"], "--direct"])
     passing(h, FLOOD, "flood", kind=kind, start=0, end=h.events["started"][0]["until"], per_second=1)
     return afar
 

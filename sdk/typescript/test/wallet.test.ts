@@ -177,6 +177,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       for (const one of [bill(5n, "first"), bill(5n, "first again"), bill(500n, "coffee"), rent])
         wallet.pay(one).catch(() => {});
       await eventually("two are in flight at once", () => held.size === 2);
+      await eventually("the two before them are paid", () => wallet.payments[1]?.state === "confirmed");
       await wallet.close();
 
       const old = await devnet.wallet(key, { journal: inMemory(lines.slice(0, kept)) });
@@ -256,7 +257,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const paying = [bill(1n), bill(1n), bill(900n, "lost"), bill(8n)].map((one) =>
       wallet.pay(one).catch(() => null),
     );
-    await archived((await paying[3])?.id ?? "");
+    for (const index of [0, 1, 3]) await archived((await paying[index])?.id ?? "");
     await wallet.close();
     const alone = await devnet.wallet(key, { journal: inMemory([]), archives: ["http://127.0.0.1:1"] });
     await rejects(alone.balance(), { code: "no_archive" });
@@ -383,20 +384,16 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       says(409, { code: "too_many_holes", holes: 7 }),
       says(422, { code: "invalid_payment", retry: false }),
     ];
-    const gateways = [
-      "http://127.0.0.1:1",
-      ...(await Promise.all(lies.map((lie) => liar(t, lie)))),
-      gateway(0),
-    ];
+    const bad = ["http://127.0.0.1:1", ...(await Promise.all(lies.map((lie) => liar(t, lie))))];
     const setbacks = new Set<string>();
-    const onSetback = (server: string) => setbacks.add(server);
-    const wallet = await devnet.wallet(await devnet.customer(), { gateways, onSetback });
+    const onSetback = (server: string, error: unknown) =>
+      /abort/i.test(String(error)) || setbacks.add(server);
+    const honest = await liar(t, async (response, body) => {
+      await eventually("none was merely waited out", () => bad.every((server) => setbacks.has(server)));
+      says(200, await passOn(body))(response);
+    });
+    const wallet = await devnet.wallet(await devnet.customer(), { gateways: [...bad, honest], onSetback });
     equal((await wallet.pay(bill(7n))).payment.terms.amount, 7n);
-    deepEqual(
-      gateways.slice(0, -1).filter((liar) => !setbacks.has(liar)),
-      [],
-      "none was merely waited out",
-    );
   });
 
   test("calls a copy a first attempt until some gateway has refused one", async (t) => {
