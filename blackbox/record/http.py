@@ -15,7 +15,9 @@ class Answer:
 
 async def call(method: str, url: str, body=None, token: str | None = None, timeout_s: float = 8) -> Answer:
     try:
-        raw = await asyncio.wait_for(_exchange(method, url, body, token), timeout_s)
+        # Not `wait_for`, which in Python 3.11 swallows a cancellation that comes together with the answer.
+        async with asyncio.timeout(timeout_s):
+            raw = await _exchange(method, url, body, token)
         head, _, content = raw.partition(b"\r\n\r\n")
         return Answer(int(head.split()[1]), json.loads(content))
     except (OSError, ValueError, IndexError):
@@ -25,7 +27,8 @@ async def call(method: str, url: str, body=None, token: str | None = None, timeo
 async def text(url: str) -> str:
     """The whole answer, head included, or nothing."""
     try:
-        return (await asyncio.wait_for(_exchange("GET", url, None, None), 2)).decode()
+        async with asyncio.timeout(2):
+            return (await _exchange("GET", url, None, None)).decode()
     except OSError:
         return ""
 
