@@ -42,6 +42,7 @@ BY_NAME = {
     "past_perfect_keeps_up": "B14 D9",
     "every_honest_payment_confirms": "B7 D7",
     "everything_comes_back_and_the_recording_ends": "B18 D16",
+    "everything_comes_back_and_ends_in_the_time_allowed": "B18 D16",
     "a_returning_validator_votes_again": "D15",
     "a_validator_is_back_ten_seconds_after_its_start": "D15",
     "a_payment_takes_a_second_from_when_the_amendments_allow_it": "B6 D44",
