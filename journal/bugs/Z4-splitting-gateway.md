@@ -1,14 +1,20 @@
-# Z4. One lying gateway holds payments for 10 s
+# Z4. One lying gateway held payments for 10 s
 
-Status: open
+Status: fixed
 
 **How it showed.** A gateway passes each payment on in a padded bundle that differs for each validator, and keeps the receipt. At 20 payments a second, a
 third took over 1 s.
 
-**Cause.** The next gateway must fetch a body from every validator. Each is cited once, so it counts as doubtful and is held to a megabyte a second.
+**Cause.** The next gateway had to fetch a body from every validator. Each was cited once, so it counted as doubtful and was held to a megabyte a second.
 
-**Fix.** None yet. A gateway should be able to ask a validator for a payment's Merkle path in place of the body, which changes the protocol.
+**Fix.** A gateway no longer fetches a bundle that at most β validators cite. It asks each of those for its payments' places (`GetPlaces`), which take
+a few hundred bytes however the bundle was padded. One validator's places settle only its own votes, so a liar that leaves some out harms nobody else. The budget
+of bytes is gone. What is left of it is 250 bundles a second for each validator, which is what liars could already make a gateway ask about.
 
-**Tests.** `reproductions/overload/splitting-gateway.py` shows it.
+**Tests.** `sim: padding_those_bundles_costs_no_payment_its_second`, with 6 and 150 validators, and `liars_who_keep_or_falsify_their_places_lose_only_their_own_votes`;
+`end_to_end: so_does_one_that_a_gateway_gave_each_validator_in_another_bundle`. The seeds' liars give false places. On a quiet machine the slowest payment of
+`overload/splitting-gateway` now takes 626 ms.
 
-**Cost.** None.
+**Cost.** Two new messages between gateways and validators. A validator hashes such a bundle a second time, in the turns that bound its reads from disk.
+A split payment still costs its gateway and its payer a quorum of signatures of its own, so a liar that splits over 250 bundles a second for each honest
+gateway overloads that path, and those payments wait.

@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::wire::{self, Answer, Failure, ToValidator};
-use tallyline_protocol::{Body, Bundle, BundleRoot, MAX_BODY_BYTES, Quorum, Timestamp, ValidatorIndex};
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, MAX_BODY_BYTES, Place, Quorum, Timestamp, ValidatorIndex,
+};
 
 use crate::fanout::FanOut;
 use crate::fetch::Fetches;
-use crate::flight::{Ballot, Flight, FlightId, Key, OWN, Positions, TIMEOUT};
+use crate::flight::{Ballot, Flight, FlightId, Key, OWN, Positions, TIMEOUT, voters};
 use crate::job::{SourceId, Work};
 use crate::output::{Measure, Output, Stage};
 use crate::shelf::Shelf;
@@ -66,7 +68,7 @@ impl Collector {
             next_id: FlightId::default(),
             weight: 0,
             distrusted_until: vec![Timestamp::ZERO; quorum.validators()],
-            fetches: Fetches::new(quorum.validators(), quorum.byzantine()),
+            fetches: Fetches::new(quorum.validators()),
             shelf: Shelf::new(quorum.validators()),
             own_checks: VecDeque::new(),
             earlier_checks: VecDeque::new(),
@@ -118,6 +120,7 @@ impl Collector {
     /// A validator's link has begun or ended.
     pub fn handle_link(&mut self, validator: ValidatorIndex) {
         self.fetches.forget_requests_to(validator);
+        self.flights.values_mut().for_each(|flight| flight.forget_request_to(validator));
     }
 
     pub fn handle_answer(&mut self, now: Timestamp, from: ValidatorIndex, answer: Answer, links: &FanOut) {
@@ -145,11 +148,24 @@ impl Collector {
         body: Option<Body>,
     ) {
         let body = body.filter(|body| body.0.len() <= MAX_BODY_BYTES);
-        if self.fetches.heard(now, from, root, body.as_ref().map(|body| body.0.len()))
+        if self.fetches.heard(now, from, root, body.is_some())
             && let Some(body) = body
         {
             self.bodies.entry(root).or_default().push((from, body));
         }
+    }
+
+    pub fn handle_places(
+        &mut self,
+        now: Timestamp,
+        from: ValidatorIndex,
+        bundle: BundleRoot,
+        places: Vec<(u16, Place)>,
+        links: &FanOut,
+    ) {
+        let Some(&id) = self.ids.get(&bundle) else { return };
+        self.flights.get_mut(&id).expect("every id has a flight").take_places(from, places);
+        self.advance(now, id, links);
     }
 
     pub fn handle_decoded(
@@ -251,15 +267,26 @@ impl Collector {
         self.shelf.put(bundle);
     }
 
-    /// A bundle that few validators cite is wanted only once a quorum's answers have not been enough without it.
+    /// Votes on a bundle that few validators cite are wanted only once a quorum's answers have not been enough without them.
     fn fetch_what_is_missing(&mut self, now: Timestamp, links: &FanOut) {
-        let mut missing = Vec::new();
+        let (mut missing, mut short) = (Vec::new(), Vec::new());
         for (&id, flight) in self.flights.iter().filter(|(_, flight)| !flight.cited().is_empty()) {
-            let short = flight.is_short_of_votes();
-            let wanted = |(_, votes): &(_, &Vec<_>)| short || votes.len() > self.quorum.byzantine();
-            missing.extend(flight.cited().iter().filter(wanted).map(|(&root, _)| (id, root)));
+            let is_real = |(_, votes): &(_, &Vec<_>)| voters(votes) > self.quorum.byzantine();
+            missing.extend(flight.cited().iter().filter(is_real).map(|(&root, _)| (id, root)));
+            short.extend(flight.is_short_of_votes().then_some(id));
         }
         missing.into_iter().for_each(|(id, root)| self.fetch(now, id, root, links));
+        short.into_iter().for_each(|id| self.ask_for_places(now, id, links));
+    }
+
+    fn ask_for_places(&mut self, now: Timestamp, id: FlightId, links: &FanOut) {
+        let flight = self.flights.get_mut(&id).expect("only live flights are short");
+        for (validator, stamps) in flight.lone_stamps() {
+            if links.is_connected(validator) && self.fetches.afford_places(now, validator, stamps.len()) {
+                let request = ToValidator::GetPlaces(Box::new(flight.ask_for_places(validator, stamps)));
+                self.progress.push_back(Progress::Output(Output::Send(validator, wire::encode(&request))));
+            }
+        }
     }
 
     fn fetch(&mut self, now: Timestamp, id: FlightId, root: BundleRoot, links: &FanOut) {

@@ -8,7 +8,7 @@
 //! 2. `job`: it is checked and packed into a bundle, on another thread.
 //! 3. `fanout`: the bundle goes to every validator, at once if that one's own `window` has room and otherwise later.
 //! 4. `collector`: the bundle's `flight` counts votes, and has them checked once they could make a quorum. If some are
-//!    on earlier bundles, `fetch` gets those bodies and the `shelf` keeps them.
+//!    on earlier bundles, `fetch` gets those bodies, which the `shelf` keeps, or only the payments' places in them.
 //! 5. `clients`: whoever awaits it gets the receipt.
 //!
 //! [`Relay`] drives a dispatcher with real links, threads and time.

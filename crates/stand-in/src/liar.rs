@@ -94,8 +94,11 @@ impl Liar {
         let shift_us = if let Conduct::Shifts(us) | Conduct::Equivocates(us) = *conduct { us } else { 0 };
         match (conduct, &mut reply) {
             (Conduct::Withholds, FromValidator::Answer(_)) => return None,
-            (Conduct::WithholdsBodies, FromValidator::Body(..)) => return None,
+            (Conduct::WithholdsBodies, FromValidator::Body(..) | FromValidator::Places(..)) => return None,
             (Conduct::FalseBodies, FromValidator::Body(_, body)) => *body = Some(Body(vec![1, 2, 3].into())),
+            (Conduct::FalseBodies, FromValidator::Places(_, places)) => {
+                places.iter_mut().for_each(|(_, place)| place.path.index ^= 1);
+            }
             (Conduct::FalseSignatures, FromValidator::Answer(answer)) => {
                 answer.vote.iter_mut().for_each(|vote| vote.timestamp.0 += 1);
             }

@@ -121,7 +121,10 @@ impl Validator {
             }
             ToValidator::Submit(root, _) => self.submitted.push(root),
             ToValidator::Archived(next) => self.archived = self.archived.max(next.0),
-            ToValidator::Follow(Start::Newest) | ToValidator::Describe | ToValidator::Amend(_) => {}
+            ToValidator::Follow(Start::Newest)
+            | ToValidator::Describe
+            | ToValidator::Amend(_)
+            | ToValidator::GetPlaces(_) => {}
         }
         answers
     }

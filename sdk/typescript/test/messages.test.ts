@@ -20,7 +20,7 @@ import {
 } from "../src/protocol/codec.js";
 import { Payment } from "../src/protocol/payment.js";
 import { Endorsement, Place } from "../src/protocol/receipt.js";
-import { LogRecord, Seal, Vote } from "../src/protocol/vote.js";
+import { LogRecord, Seal, Stamp, Vote } from "../src/protocol/vote.js";
 import { cases, outcome } from "./vectors.js";
 
 const holes = list(struct({ start: u64, end: u64 }));
@@ -69,6 +69,8 @@ const types: Record<string, Codec<unknown>> = {
     GetBodies: { wanted: list(struct({ sequence: u64, root: hash })) },
     Archived: { sequence: u64 },
     Describe: {},
+    Amend: {},
+    GetPlaces: { bundle: hash, ids: list(hash), stamps: list(struct({ sequence: u64, stamp: Stamp })) },
   }),
   FromValidator: variants({
     Welcome: { first: u64, next: u64 },
@@ -83,6 +85,7 @@ const types: Record<string, Codec<unknown>> = {
     Pruned: { first: u64 },
     Body,
     Lost,
+    Places: { bundle: hash, places: list(struct({ position: u16, place: Place })) },
   }),
   ToGateway: variants({
     Submit: { attempt: variants({ first: {}, retry: {}, backlog: {} }), payments: list(Payment) },

@@ -147,6 +147,18 @@ fn a_payment_whose_gateway_died_in_mid_broadcast_gets_a_receipt_across_bundles()
 }
 
 #[test]
+fn so_does_one_that_a_gateway_gave_each_validator_in_another_bundle() {
+    let rig = Rig::bare();
+    let payment = rig.payment(0, 10);
+    for validator in 0..6 {
+        let mut padded: Vec<_> = (10..16).map(|offset| rig.payment(offset, 1)).collect();
+        padded.insert(validator, payment);
+        assert!(rig.offer(validator, &padded).unwrap().vote.is_some());
+    }
+    rig.submit(1, &payment).unwrap();
+}
+
+#[test]
 fn of_two_payments_for_the_same_money_at_most_one_confirms() {
     let rig = Rig::bare();
     for offset in (0..100).step_by(20) {

@@ -9,8 +9,8 @@ pub use gateway::{
     Attempt, Failure, FromGateway, LONGEST_BACKOFF, LONGEST_RETRY_AFTER, SIGN_OF_LIFE_AFTER, ToGateway,
 };
 pub use validator::{
-    Answer, Description, FromValidator, Greeting, LISTED_CREDIT, MAX_BODY_REQUESTS, MAX_NAMED_HOLES, Refusal,
-    STRANGER_CREDIT, Start, ToValidator,
+    Answer, Description, FromValidator, Greeting, LISTED_CREDIT, MAX_BODY_REQUESTS, MAX_NAMED_HOLES,
+    PlacesFound, PlacesWanted, Refusal, STRANGER_CREDIT, Start, ToValidator,
 };
 
 pub use crate::encoding::{DecodeError, decode, decode_canonical, encode};

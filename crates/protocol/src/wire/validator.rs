@@ -1,15 +1,17 @@
 //! A client's link to a validator. The client greets first; after that either side speaks at any time.
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::{BankRefusal, SignedAmendment};
 use crate::bundle::MAX_BUNDLE_PAYMENTS;
-use crate::bundle::{Body, BundleError};
+use crate::bundle::{Body, Bundle, BundleError, Place};
 use crate::encoding::at_most;
-use crate::hash::{BundleRoot, NetworkId};
+use crate::hash::{BundleRoot, NetworkId, PaymentId};
 use crate::lost::LossNotice;
 use crate::range::Range;
 use crate::seal::{Record, Seal};
+use crate::stamp::Stamp;
 use crate::units::{Sequence, Timestamp};
 use crate::vote::Vote;
 
@@ -72,6 +74,53 @@ pub enum ToValidator {
     /// Brings an amendment, in place of `Describe`. The answer is a bare `Result<u32, String>`: the bank's newest
     /// version, once that is on the validator's disk and its witness's, or else why not.
     Amend(Box<SignedAmendment>),
+    /// Answered by one [`FromValidator::Places`].
+    GetPlaces(Box<PlacesWanted>),
+}
+
+/// Asks where the payments of a submitted bundle sit in the earlier bundles that its [`Answer`] cites. That takes a few
+/// hundred bytes a payment, however those bundles were padded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacesWanted {
+    /// The bundle that was submitted. It only names the answer.
+    pub bundle: BundleRoot,
+    /// Its payments.
+    #[serde(deserialize_with = "at_most::<MAX_BUNDLE_PAYMENTS, _, _>")]
+    pub ids: Vec<PaymentId>,
+    /// The earlier stamps, each with its seal.
+    #[serde(deserialize_with = "at_most::<MAX_BUNDLE_PAYMENTS, _, _>")]
+    pub stamps: Vec<(Sequence, Stamp)>,
+}
+
+/// The answer to a [`PlacesWanted`], as it is put together. It has one place for each payment at most.
+#[derive(Debug)]
+pub struct PlacesFound {
+    bundle: BundleRoot,
+    missing: HashMap<PaymentId, u16>,
+    places: Vec<(u16, Place)>,
+}
+
+impl PlacesFound {
+    /// With nothing found yet.
+    pub fn new(wanted: &PlacesWanted) -> Self {
+        Self {
+            bundle: wanted.bundle,
+            missing: wanted.ids.iter().copied().zip(0..).collect(),
+            places: Vec::new(),
+        }
+    }
+
+    /// Adds the wanted payments that `stamp` votes for in its `bundle`.
+    pub fn search(&mut self, stamp: &Stamp, bundle: &Bundle) {
+        let stamped = bundle.ids().iter().enumerate().filter(|&(index, _)| !stamp.exclusions.contains(index));
+        self.places
+            .extend(stamped.filter_map(|(index, id)| Some((self.missing.remove(id)?, bundle.place(index)))));
+    }
+
+    /// The message.
+    pub fn finish(self) -> FromValidator {
+        FromValidator::Places(self.bundle, self.places)
+    }
 }
 
 /// What a validator says of itself, for operators. Nothing in it is signed.
@@ -107,6 +156,8 @@ pub enum FromValidator {
     Body(BundleRoot, Option<Body>),
     /// The seal stamps the bundle that was asked for, but the validator has lost the body. An empty [`Self::Body`] follows.
     Lost(Box<LossNotice>),
+    /// Where payments of that submitted bundle, named by their positions, sit in the earlier ones.
+    Places(BundleRoot, #[serde(deserialize_with = "at_most::<MAX_BUNDLE_PAYMENTS, _, _>")] Vec<(u16, Place)>),
 }
 
 /// A validator's answer to a valid bundle. Only the votes are signed; the refusals are hints.
@@ -117,7 +168,7 @@ pub struct Answer {
     /// The new stamp, unless it would have left out every payment.
     pub vote: Option<Vote>,
     /// Earlier stamps that already voted for payments left out of the new one. They may be on this very
-    /// bundle. [`ToValidator::GetBodies`] tells what is in the others.
+    /// bundle. [`ToValidator::GetBodies`] or [`ToValidator::GetPlaces`] tells what is in the others.
     pub earlier: Vec<(BundleRoot, Vote)>,
     /// The payments that have neither a new vote nor a recent one, by position.
     #[serde(deserialize_with = "at_most::<MAX_BUNDLE_PAYMENTS, _, _>")]

@@ -4,8 +4,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tallyline_protocol::wire::{
-    self, Answer, Attempt, Failure, FromArchive, FromGateway, FromValidator, Greeting, Refusal, Start,
-    ToArchive, ToGateway, ToValidator,
+    self, Answer, Attempt, Failure, FromArchive, FromGateway, FromValidator, Greeting, PlacesWanted, Refusal,
+    Start, ToArchive, ToGateway, ToValidator,
 };
 use tallyline_protocol::{
     BankRefusal, BatchEntry, BatchPlace, Bundle, BundleError, Certificate, Invalid, LossNotice, LostBody,
@@ -51,6 +51,11 @@ fn to_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
         ToValidator::GetBodies(vec![(Sequence(300), root)]),
         ToValidator::Archived(Sequence(300)),
         ToValidator::Describe,
+        ToValidator::GetPlaces(Box::new(PlacesWanted {
+            bundle: root,
+            ids: bundle.ids()[..2].to_vec(),
+            stamps: vec![(Sequence(300), stamp(bundle, &[0]))],
+        })),
     ])
 }
 
@@ -79,6 +84,7 @@ fn from_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
         FromValidator::Pruned(Sequence(7)),
         FromValidator::Body(root, Some(bundle.body().clone())),
         FromValidator::Lost(loss(bundle)),
+        FromValidator::Places(root, vec![(1, bundle.place(1))]),
     ])
 }
 

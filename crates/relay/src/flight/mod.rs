@@ -5,7 +5,7 @@
 //! after that, and receipts come from `checked` alone.
 //!
 //! A payment that a validator has stamped before has its vote on an earlier bundle. Such votes wait in `cited`
-//! until that bundle's body says which of our payments they are for. Nothing else in the flight waits for them.
+//! until that bundle's body, or their validator's Merkle paths, say which of our payments they are for. Nothing else in the flight waits for them.
 
 mod positions;
 mod receipts;
@@ -24,8 +24,10 @@ use refusals::Refusals;
 pub(crate) use source::Ballot;
 use source::Source;
 use tally::Tally;
-use tallyline_protocol::wire::{Answer, Failure};
-use tallyline_protocol::{Bundle, BundleRoot, PaymentId, Quorum, Signature, Timestamp, ValidatorIndex, Vote};
+use tallyline_protocol::wire::{Answer, Failure, PlacesWanted};
+use tallyline_protocol::{
+    Bundle, BundleRoot, PaymentId, Place, Quorum, Sequence, Signature, Stamp, Timestamp, ValidatorIndex, Vote,
+};
 
 use crate::shelf::Shelf;
 use crate::window::Sent;
@@ -53,12 +55,16 @@ pub(crate) struct Flight {
     /// When a quorum had answered, with votes or without.
     pub answered_at: Option<Timestamp>,
     quorum: Quorum,
+    bundle: Arc<Bundle>,
     open: Positions,
     /// By validator.
     has_answered: Vec<bool>,
+    owes_places: Vec<bool>,
     answers: usize,
     sources: Vec<Source>,
     source_numbers: BTreeMap<BundleRoot, usize>,
+    /// The sources that are known only by places. One validator's may be incomplete, so they settle no other's votes.
+    placed_numbers: BTreeMap<BundleRoot, usize>,
     cited: BTreeMap<BundleRoot, Vec<Vote>>,
     /// Our payments' positions. Empty until an earlier bundle needs them.
     positions: HashMap<PaymentId, u16>,
@@ -77,9 +83,12 @@ impl Flight {
             quorum,
             open: Positions::all(payments),
             has_answered: vec![false; validators],
+            owes_places: vec![false; validators],
             answers: 0,
             source_numbers: BTreeMap::from([(bundle.root(), OWN)]),
-            sources: vec![Source::own(bundle, validators)],
+            placed_numbers: BTreeMap::new(),
+            sources: vec![Source::own(bundle.clone(), validators)],
+            bundle,
             cited: BTreeMap::new(),
             positions: HashMap::default(),
             claimed: Tally::new(validators, payments),
@@ -89,7 +98,7 @@ impl Flight {
     }
 
     pub fn bundle(&self) -> &Arc<Bundle> {
-        &self.sources[OWN].bundle
+        &self.bundle
     }
 
     pub fn len(&self) -> usize {
@@ -120,7 +129,7 @@ impl Flight {
         &self.cited
     }
 
-    /// Takes a validator's one answer. Returns the unknown bundles that have now been cited β + 1 times.
+    /// Takes a validator's one answer. Returns the unknown bundles that β + 1 validators have now cited.
     pub fn take_answer(
         &mut self,
         now: Timestamp,
@@ -146,8 +155,9 @@ impl Flight {
                 continue;
             }
             let votes = self.cited.entry(root).or_default();
+            let is_new_voter = votes.last().is_none_or(|last| last.validator != from);
             votes.push(vote);
-            if votes.len() == self.quorum.byzantine() + 1 {
+            if is_new_voter && voters(votes) == self.quorum.byzantine() + 1 {
                 real.push(root);
             }
         }
@@ -161,6 +171,60 @@ impl Flight {
             self.add_source(bundle);
         }
         wanted
+    }
+
+    /// The stamps on bundles that too few cite to be fetched, of each validator that has not been asked about its own.
+    pub fn lone_stamps(&self) -> BTreeMap<ValidatorIndex, Vec<(Sequence, Stamp)>> {
+        let mut stamps = BTreeMap::<_, Vec<_>>::new();
+        for (&bundle, votes) in
+            self.cited.iter().filter(|(_, votes)| voters(votes) <= self.quorum.byzantine())
+        {
+            for vote in votes.iter().filter(|vote| !self.owes_places[vote.validator.as_usize()]) {
+                let stamp = Stamp { bundle, exclusions: vote.exclusions.clone() };
+                stamps.entry(vote.validator).or_default().push((vote.sequence, stamp));
+            }
+        }
+        stamps
+    }
+
+    pub fn ask_for_places(
+        &mut self,
+        validator: ValidatorIndex,
+        stamps: Vec<(Sequence, Stamp)>,
+    ) -> PlacesWanted {
+        self.owes_places[validator.as_usize()] = true;
+        PlacesWanted { bundle: self.bundle.root(), ids: self.bundle.ids().to_vec(), stamps }
+    }
+
+    /// A link has ended, so its validator may be asked again on the next one.
+    pub fn forget_request_to(&mut self, validator: ValidatorIndex) {
+        self.owes_places[validator.as_usize()] = false;
+    }
+
+    /// Counts a validator's cited votes, for the payments that it has placed in their bundles.
+    pub fn take_places(&mut self, from: ValidatorIndex, places: Vec<(u16, Place)>) {
+        if !self.owes_places[from.as_usize()] {
+            return;
+        }
+        let mut shown = BTreeMap::<_, Vec<_>>::new();
+        for (position, place) in places.into_iter().take(self.len()) {
+            if let Some(Ok(root)) = self.bundle.ids().get(usize::from(position)).map(|id| place.bundle(id)) {
+                shown.entry(root).or_default().push((usize::from(position), place));
+            }
+        }
+        for (root, places) in shown {
+            let Some(cited) = self.cited.get_mut(&root) else { continue };
+            let votes: Vec<_> = cited.extract_if(.., |vote| vote.validator == from).collect();
+            if cited.is_empty() {
+                self.cited.remove(&root);
+            }
+            let number = *self.placed_numbers.entry(root).or_insert_with(|| {
+                self.sources.push(Source::unseen(root, self.quorum.validators()));
+                self.sources.len() - 1
+            });
+            self.sources[number].show(places);
+            votes.into_iter().for_each(|vote| self.take_vote(number, vote));
+        }
     }
 
     /// The sources whose unchecked votes could now complete a quorum. Each is named once for each check.
@@ -187,7 +251,7 @@ impl Flight {
         let source = &mut self.sources[source];
         let mut ballots = std::mem::take(&mut source.unchecked);
         ballots.retain(|ballot| !(ballot.covers & self.open).is_empty());
-        (source.bundle.root(), ballots)
+        (source.root, ballots)
     }
 
     /// Whether these are the first of its payments to be confirmed.
@@ -231,7 +295,7 @@ impl Flight {
 
     /// The receipts of the payments that [`Self::end_check`] has returned.
     pub fn receipts(&self, confirmed: Positions) -> Receipts<'_> {
-        Receipts::new(self.quorum, &self.sources, confirmed)
+        Receipts::new(self.quorum, self.bundle.ids(), &self.sources, confirmed)
     }
 
     fn take_vote(&mut self, source: usize, vote: Vote) {

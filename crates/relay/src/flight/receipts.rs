@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
 use tallyline_protocol::{
-    BatchEntry, BatchPlace, BundleRoot, Certificate, Quorum, ReceiptBatch, Vote, VoteProof,
+    BatchEntry, BatchPlace, BundleRoot, Certificate, PaymentId, Quorum, ReceiptBatch, Vote, VoteProof,
 };
 
 use super::positions::Positions;
@@ -18,20 +18,25 @@ const SEALED_VOTE_BYTES: usize = 800;
 /// Makes the receipts of some payments of the first source, each of which has a quorum of good votes.
 pub(crate) struct Receipts<'a> {
     quorum: Quorum,
+    ids: &'a [PaymentId],
     sources: &'a [Source],
     /// The usual case: one quorum of votes covers them all, and every client's receipts share it.
     common: Option<Certificate>,
 }
 
 impl<'a> Receipts<'a> {
-    pub(super) fn new(quorum: Quorum, sources: &'a [Source], confirmed: Positions) -> Self {
+    pub(super) fn new(
+        quorum: Quorum,
+        ids: &'a [PaymentId],
+        sources: &'a [Source],
+        confirmed: Positions,
+    ) -> Self {
         let (own, mut voters) = (&sources[0], Voters::new(quorum));
         let common = own.good.iter().filter(|ballot| (confirmed - ballot.covers).is_empty());
         let votes: Vec<_> =
             common.map(|ballot| &ballot.vote).filter(|vote| voters.count(vote)).cloned().collect();
-        let common =
-            (voters.needed == 0).then(|| Certificate { bundle: own.bundle.root(), votes: votes.into() });
-        Self { quorum, sources, common }
+        let common = (voters.needed == 0).then(|| Certificate { bundle: own.root, votes: votes.into() });
+        Self { quorum, ids, sources, common }
     }
 
     /// The receipts of those that one client awaits.
@@ -39,7 +44,7 @@ impl<'a> Receipts<'a> {
         if let Some(certificate) = &self.common {
             let own = &self.sources[0];
             let entry = |&position: &usize| BatchEntry {
-                id: own.bundle.ids()[position],
+                id: self.ids[position],
                 places: vec![BatchPlace { certificate: 0, place: own.place(position) }],
             };
             let (certificates, entries) = (vec![certificate.clone()], positions.iter().map(entry).collect());
@@ -50,7 +55,7 @@ impl<'a> Receipts<'a> {
             if drafts.last().is_some_and(|draft| draft.bytes > MAX_FRAME_BYTES / 2) {
                 drafts.push(Draft::default());
             }
-            drafts.last_mut().expect("there is always a draft").add(self.quorum, self.sources, position);
+            drafts.last_mut().expect("there is always a draft").add(self, position);
         }
         drafts.into_iter().map(Draft::finish).collect()
     }
@@ -67,7 +72,7 @@ struct Draft {
 }
 
 impl Draft {
-    fn add(&mut self, quorum: Quorum, sources: &[Source], position: usize) {
+    fn add(&mut self, &Receipts { quorum, ids, sources, .. }: &Receipts, position: usize) {
         let mut voters = Voters::new(quorum);
         let mut places = Vec::new();
         for (number, source) in
@@ -84,12 +89,12 @@ impl Draft {
         }
         assert_eq!(voters.needed, 0, "only payments with a quorum get receipts");
         self.bytes += PLACE_BYTES * places.len();
-        self.entries.push(BatchEntry { id: sources[0].bundle.ids()[position], places });
+        self.entries.push(BatchEntry { id: ids[position], places });
     }
 
     fn certify(&mut self, number: usize, source: &Source, useful: &[usize]) -> u16 {
         let (certificate, included) = self.certificates.entry(number).or_insert_with(|| {
-            self.votes.push((source.bundle.root(), Vec::new()));
+            self.votes.push((source.root, Vec::new()));
             (self.votes.len() - 1, vec![false; source.good.len()])
         });
         for &index in useful.iter().filter(|&&index| !std::mem::replace(&mut included[index], true)) {

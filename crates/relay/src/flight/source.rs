@@ -1,8 +1,9 @@
 //! A bundle whose votes count for a flight: its own, or an earlier one that holds some of the same payments.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyline_protocol::{Bundle, Place, Vote};
+use tallyline_protocol::{Bundle, BundleRoot, Place, Vote};
 
 use super::positions::Positions;
 
@@ -16,13 +17,22 @@ pub(crate) struct Ballot {
     pub(super) covers: Positions,
 }
 
+/// Where the flight's payments sit in a source.
+#[derive(Debug)]
+enum Layout {
+    Own(Arc<Bundle>),
+    /// With each one's position in the flight, ascending, and here.
+    Fetched(Arc<Bundle>, Vec<(u16, u16)>),
+    /// By position in the flight. The rest of the bundle is not known.
+    Placed(BTreeMap<usize, Place>),
+}
+
 #[derive(Debug)]
 pub(super) struct Source {
-    pub bundle: Arc<Bundle>,
+    pub root: BundleRoot,
     /// The flight's payments that are in it.
     pub holds: Positions,
-    /// For each of those, ascending, its position in the flight and here. `None` for the flight's own bundle.
-    translation: Option<Vec<(u16, u16)>>,
+    layout: Layout,
     votes_taken: Vec<u8>,
     pub unchecked: Vec<Ballot>,
     /// Whether a check is queued or running. One at a time is enough: the first nearly always ends the matter.
@@ -32,10 +42,14 @@ pub(super) struct Source {
 
 impl Source {
     pub fn own(bundle: Arc<Bundle>, validators: usize) -> Self {
+        Self::new(bundle.root(), Positions::all(bundle.ids().len()), Layout::Own(bundle), validators)
+    }
+
+    fn new(root: BundleRoot, holds: Positions, layout: Layout, validators: usize) -> Self {
         Self {
-            holds: Positions::all(bundle.ids().len()),
-            bundle,
-            translation: None,
+            root,
+            holds,
+            layout,
             votes_taken: vec![0; validators],
             unchecked: Vec::new(),
             checking: false,
@@ -47,15 +61,33 @@ impl Source {
         translation.sort_unstable();
         translation.dedup_by_key(|(ours, _)| *ours);
         let holds = translation.iter().map(|&(ours, _)| usize::from(ours)).collect();
-        Self { holds, translation: Some(translation), ..Self::own(bundle, validators) }
+        Self::new(bundle.root(), holds, Layout::Fetched(bundle, translation), validators)
+    }
+
+    /// A bundle of which nothing is known until it is [shown](Self::show).
+    pub fn unseen(root: BundleRoot, validators: usize) -> Self {
+        Self::new(root, Positions::default(), Layout::Placed(BTreeMap::new()), validators)
+    }
+
+    /// Takes places that lead to its root. A payment keeps its first, since votes may have been counted by that.
+    pub fn show(&mut self, shown: Vec<(usize, Place)>) {
+        if let Layout::Placed(places) = &mut self.layout {
+            shown.into_iter().for_each(|(position, place)| _ = places.entry(position).or_insert(place));
+            self.holds = places.keys().copied().collect();
+        }
     }
 
     /// Keeps a vote for checking if it covers any of `wanted`, and returns those.
     pub fn take(&mut self, vote: Vote, wanted: Positions) -> Option<Positions> {
-        let left_out: Positions = match &self.translation {
-            None => vote.exclusions.iter().collect(),
-            Some(_) if vote.exclusions.is_empty() => Positions::default(),
-            Some(pairs) => (pairs.iter().filter(|&&(_, here)| !vote.covers(usize::from(here))))
+        let left_out: Positions = match &self.layout {
+            _ if vote.exclusions.is_empty() => Positions::default(),
+            Layout::Own(_) => vote.exclusions.iter().collect(),
+            Layout::Placed(places) => places
+                .iter()
+                .filter(|(_, place)| !vote.covers(place.index()))
+                .map(|(&ours, _)| ours)
+                .collect(),
+            Layout::Fetched(_, pairs) => (pairs.iter().filter(|&&(_, here)| !vote.covers(usize::from(here))))
                 .map(|&(ours, _)| usize::from(ours))
                 .collect(),
         };
@@ -71,8 +103,12 @@ impl Source {
 
     /// Where one of the payments that it [holds](Self::holds) sits in this bundle.
     pub fn place(&self, position: usize) -> Place {
-        self.bundle.place(self.translation.as_ref().map_or(position, |pairs| {
-            usize::from(pairs[pairs.partition_point(|&(ours, _)| usize::from(ours) < position)].1)
-        }))
+        match &self.layout {
+            Layout::Own(bundle) => bundle.place(position),
+            Layout::Fetched(bundle, pairs) => {
+                bundle.place(pairs[pairs.partition_point(|&(ours, _)| usize::from(ours) < position)].1.into())
+            }
+            Layout::Placed(places) => places[&position].clone(),
+        }
     }
 }

@@ -4,10 +4,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallyline_protocol::wire::{Answer, FromValidator, Refusal, Start, ToValidator};
+use tallyline_protocol::wire::{
+    Answer, FromValidator, PlacesFound, PlacesWanted, Refusal, Start, ToValidator,
+};
 use tallyline_protocol::{
-    Body, BundleError, BundleRoot, LostBody, MAX_BUNDLE_PAYMENTS, SealHash, Sequence, Signature, Stamp,
-    Timestamp, ValidatorIndex, VoteProof,
+    Body, Bundle, BundleError, BundleRoot, LostBody, MAX_BUNDLE_PAYMENTS, SealHash, Sequence, Signature,
+    Stamp, Timestamp, ValidatorIndex, VoteProof,
 };
 use tallyline_stand_in::{Cursor, Validator};
 
@@ -123,6 +125,22 @@ impl Liar {
         context.send(link, &FromValidator::Body(root, body));
     }
 
+    /// It may name the wrong payments, or places that its votes leave out.
+    fn send_places(&self, context: &mut Context, link: LinkId, mut wanted: PlacesWanted) {
+        if context.dice().percent(self.faces[self.clients[&link].0].habits.withholds_bodies) {
+            wanted.ids.reverse();
+        }
+        let mut found = PlacesFound::new(&wanted);
+        for &(_, Stamp { bundle: root, .. }) in &wanted.stamps {
+            if let Some(Ok(bundle)) =
+                self.bodies.get(&root).map(|body| Bundle::decode(&context.scenario.network, body.clone()))
+            {
+                found.search(&Stamp { bundle: root, exclusions: Default::default() }, &bundle);
+            }
+        }
+        context.send(link, &found.finish());
+    }
+
     /// The notice names any payments at all, at any time, and may be in another validator's name.
     fn claim_loss(&self, context: &mut Context, link: LinkId, sequence: Sequence, bundle: BundleRoot) {
         let scenario = context.scenario.clone();
@@ -159,6 +177,7 @@ impl Node for Liar {
             ToValidator::GetBodies(wanted) => {
                 wanted.into_iter().for_each(|stamp| self.send_body(context, link, stamp))
             }
+            ToValidator::GetPlaces(wanted) => self.send_places(context, link, *wanted),
             other => validator.answer(other, sent, |_| None).iter().for_each(|it| context.send(link, it)),
         }
         Ok(())

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tallyline_chain::{Chain, Entry, FromWitness, ToWitness, WitnessStatus};
-use tallyline_protocol::wire::{self, FromValidator, Greeting, Start, ToValidator};
+use tallyline_protocol::wire::{self, FromValidator, Greeting, PlacesFound, Start, ToValidator};
 use tallyline_protocol::{
-    Body, BundleError, BundleRoot, KnownValid, SealOrVote, Sequence, ValidBundle, ValidatorIndex,
+    Body, Bundle, BundleError, BundleRoot, KnownValid, SealOrVote, Sequence, ValidBundle, ValidatorIndex,
 };
 use tallyline_validator::rules::{
     Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Retention, Sender, Stamper, Step,
@@ -241,10 +241,7 @@ impl Validator {
             }
             ToValidator::GetBodies(wanted) => {
                 for (sequence, root) in wanted {
-                    let body = match context.is_under_load() {
-                        true => Ok(context.meter().body(&root)),
-                        false => self.body(context, sequence, root),
-                    };
+                    let body = self.body(context, sequence, root);
                     if body.as_ref().is_err_and(|error| self.chain.scrubber().note(error)) {
                         context.close(link);
                         break;
@@ -252,6 +249,22 @@ impl Validator {
                     let frame = wire::encode(&FromValidator::Body(root, body?));
                     context.send_payments(link, frame.clone(), frame.len());
                 }
+            }
+            ToValidator::GetPlaces(wanted) => {
+                let mut found = PlacesFound::new(&wanted);
+                for (sequence, stamp) in &wanted.stamps {
+                    let body = self.body(context, *sequence, stamp.bundle);
+                    if body.as_ref().is_err_and(|error| self.chain.scrubber().note(error)) {
+                        context.close(link);
+                        return Ok(());
+                    }
+                    if let Some(Ok(bundle)) =
+                        body?.map(|body| Bundle::decode(&context.scenario.network, body))
+                    {
+                        found.search(stamp, &bundle);
+                    }
+                }
+                context.send(link, &found.finish());
             }
             ToValidator::Archived(next) => self.archived = next,
             ToValidator::Describe | ToValidator::Amend(_) => {}
@@ -274,6 +287,9 @@ impl Validator {
         sequence: Sequence,
         root: BundleRoot,
     ) -> Result<Option<Body>, tallyline_chain::Error> {
+        if context.is_under_load() {
+            return Ok(context.meter().body(&root));
+        }
         if !(self.chain.history().first()..self.servable()).contains(&sequence) {
             return Ok(None);
         }

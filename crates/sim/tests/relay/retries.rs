@@ -43,6 +43,44 @@ fn a_gateway_that_sent_each_validator_another_bundle_cannot_strand_a_payment() {
     assert!(world.receipts.iter().all(|receipt| receipt.0.parts.len() == 120));
 }
 
+/// The honest gateway hears of each payment 600 ms late, and has what is left of the second.
+#[test]
+fn padding_those_bundles_costs_no_payment_its_second() {
+    for (validators, padding, victims) in [(6, 1023, 30), (150, 200, 4)] {
+        let mut world = World::new(validators);
+        let (padding, victims) = (world.payments(padding), world.payments(victims));
+        for &victim in &victims {
+            for validator in 0..validators {
+                let mut payments = padding.clone();
+                payments.insert(validator, victim);
+                world.stamp_elsewhere(&payments, [validator]);
+            }
+        }
+        world.run(600);
+        for &victim in &victims {
+            world.submit(1, &[victim]);
+            world.run(50);
+        }
+        world.expect_confirmed(victims.len(), 250);
+        assert_eq!(world.count(Measure::Fetched), 0);
+    }
+}
+
+#[test]
+fn liars_who_keep_or_falsify_their_places_lose_only_their_own_votes() {
+    for conduct in [Conduct::WithholdsBodies, Conduct::FalseBodies] {
+        let mut world = World::new(150);
+        world.corrupt_nearest(29, &conduct);
+        let mut payments = world.payments(6);
+        for group in 0..6 {
+            payments.rotate_left(1);
+            world.stamp_elsewhere(&payments, 25 * group..25 * (group + 1));
+        }
+        world.submit(1, &payments[..3]);
+        world.expect_confirmed(3, 250);
+    }
+}
+
 #[test]
 fn an_earlier_vote_counts_only_for_the_payments_that_it_covers() {
     let mut world = World::new(11);

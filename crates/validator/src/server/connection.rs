@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use tallyline_link::{Link, Outbox, Receiver, SharedRate, outbox, source};
 use tallyline_protocol::wire::{
-    self, FromValidator, LISTED_CREDIT, MAX_BODY_REQUESTS, STRANGER_CREDIT, Start, ToValidator,
+    self, FromValidator, LISTED_CREDIT, MAX_BODY_REQUESTS, PlacesFound, PlacesWanted, STRANGER_CREDIT, Start,
+    ToValidator,
 };
 use tallyline_protocol::{BundleRoot, PublicKey, SealOrVote, Sequence, SignedAmendment};
 use tokio::sync::{mpsc, watch};
@@ -29,10 +30,15 @@ const LEAST_FRAME_BYTES: usize = 4 << 10;
 /// The same for starting a stream, which may read and sign a run of old seals.
 const FOLLOW_BYTES: usize = 64 << 10;
 
-/// Requests for bodies that may wait on one link before it is no longer read.
+/// Requests for bodies or places that may wait on one link before it is no longer read.
 const BODY_REQUESTS: usize = 4;
 
 type Answered = mpsc::UnboundedReceiver<FromValidator>;
+
+enum Request {
+    Bodies(Vec<(Sequence, BundleRoot)>),
+    Places(Box<PlacesWanted>),
+}
 
 #[derive(Clone)]
 pub(super) struct Shared {
@@ -116,8 +122,9 @@ impl Connection {
                         rate.spend(FOLLOW_BYTES).await;
                     }
                     ToValidator::GetBodies(wanted) if wanted.len() <= MAX_BODY_REQUESTS => {
-                        drop(ask.send(wanted).await)
+                        drop(ask.send(Request::Bodies(wanted)).await)
                     }
+                    ToValidator::GetPlaces(wanted) => drop(ask.send(Request::Places(wanted)).await),
                     ToValidator::Archived(next) => self.shared.pruning.handle_archived(self.peer, next),
                     ToValidator::Greeting(_)
                     | ToValidator::Describe
@@ -135,7 +142,7 @@ impl Connection {
             outcome = listen => outcome,
             outcome = self.send_answers(answers, &credit) => outcome,
             outcome = self.follow(starts) => outcome,
-            outcome = self.send_bodies(requests) => outcome,
+            outcome = self.serve_requests(requests) => outcome,
         }
     }
 
@@ -227,28 +234,43 @@ impl Connection {
         }
     }
 
-    async fn send_bodies(
-        &self,
-        mut requests: mpsc::Receiver<Vec<(Sequence, BundleRoot)>>,
-    ) -> Result<(), Hangup> {
-        while let Some(wanted) = requests.recv().await {
-            let (feed, mut held) = (&self.shared.feed, None::<Arc<Bodies>>);
-            for (sequence, root) in wanted {
-                if held.as_ref().is_none_or(|bodies| bodies.sequence != sequence) {
-                    held = feed.bodies(sequence, self.kind()).await?;
-                }
-                if held.as_ref().is_some_and(|bodies| bodies.are_lost)
-                    && let Some(notice) = feed.loss_notice(sequence, root, self.kind()).await?
-                {
-                    self.send(&FromValidator::Lost(Box::new(notice))).await?;
-                }
-                self.send(&FromValidator::Body(root, held.as_ref().and_then(|bodies| bodies.get(root))))
-                    .await?;
-                // Other links, and for a listed client the seals too, wait for this thread.
-                tokio::task::yield_now().await;
+    async fn serve_requests(&self, mut requests: mpsc::Receiver<Request>) -> Result<(), Hangup> {
+        while let Some(request) = requests.recv().await {
+            match request {
+                Request::Bodies(wanted) => self.send_bodies(wanted).await?,
+                Request::Places(wanted) => self.send_places(&wanted).await?,
             }
         }
         Ok(())
+    }
+
+    async fn send_bodies(&self, wanted: Vec<(Sequence, BundleRoot)>) -> Result<(), Hangup> {
+        let (feed, mut held) = (&self.shared.feed, None::<Arc<Bodies>>);
+        for (sequence, root) in wanted {
+            if held.as_ref().is_none_or(|bodies| bodies.sequence != sequence) {
+                held = feed.bodies(sequence, self.kind()).await?;
+            }
+            if held.as_ref().is_some_and(|bodies| bodies.are_lost)
+                && let Some(notice) = feed.loss_notice(sequence, root, self.kind()).await?
+            {
+                self.send(&FromValidator::Lost(Box::new(notice))).await?;
+            }
+            self.send(&FromValidator::Body(root, held.as_ref().and_then(|bodies| bodies.get(root)))).await?;
+            // Other links, and for a listed client the seals too, wait for this thread.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    async fn send_places(&self, wanted: &PlacesWanted) -> Result<(), Hangup> {
+        let mut found = PlacesFound::new(wanted);
+        for (sequence, stamp) in &wanted.stamps {
+            if let Some(bundle) = self.shared.feed.bundle(*sequence, stamp.bundle, self.kind()).await? {
+                found.search(stamp, &bundle);
+            }
+            tokio::task::yield_now().await;
+        }
+        self.send(&found.finish()).await
     }
 
     fn kind(&self) -> ClientKind {

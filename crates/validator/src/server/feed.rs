@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tallyline_chain::{Entry, Head, History, Scrubber};
 use tallyline_protocol::wire::{self, FromValidator, Start};
-use tallyline_protocol::{Body, BundleRoot, LossNotice, Record, SealOrVote, Sequence};
+use tallyline_protocol::{Body, Bundle, BundleRoot, LossNotice, Record, SealOrVote, Sequence};
 use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::rules::{Amnesia, Identity, check_shown, loss_notice};
@@ -163,6 +163,20 @@ impl Feed {
             Ok(Some(Bodies::new(&history.head(sequence)?, history.bodies(sequence)?)))
         };
         self.unless_gone(self.read(kind, read).await)
+    }
+
+    /// One of an entry's bundles. Hashing it is as much work as a read from the disk, and takes the same turns.
+    pub(super) async fn bundle(
+        &self,
+        sequence: Sequence,
+        root: BundleRoot,
+        kind: ClientKind,
+    ) -> Result<Option<Bundle>> {
+        let Some(body) = self.bodies(sequence, kind).await?.and_then(|bodies| bodies.get(root)) else {
+            return Ok(None);
+        };
+        let identity = self.identity.clone();
+        Ok(self.read(kind, move |_| Bundle::decode(&identity.network, body).ok()).await)
     }
 
     /// What a released entry says of a bundle whose body is not with it.

@@ -30,7 +30,7 @@ export const exclusions = limited(
 export const gap = optional(struct({ from: u64, to: u64 }));
 const position = { validator: u16, sequence: u64, timestamp: u64 };
 
-const Stamp = struct({ bundle: hash, exclusions });
+export const Stamp = struct({ bundle: hash, exclusions });
 export type Stamp = Decoded<typeof Stamp>;
 
 const SealHeader = struct({ ...position, previous: hash, stamps: hash, gap });
