@@ -7,7 +7,7 @@ import tempfile
 from dataclasses import replace
 from pathlib import Path
 
-from .judge import Verdict
+from .judge import Verdict, judge
 from .record import Record, Scenario
 from .rig import LAB, Net
 from .scenarios import SCENARIOS
@@ -26,7 +26,7 @@ def run(scenario: Scenario, scale: float = 1, keep: Path | None = None) -> Verdi
             with Net(Path(folder), *sizes, scenario.settings, scenario.faults) as net:
                 record = Record(net, scenario)
                 record.record()
-                return (verdict := Verdict(record))
+                return (verdict := judge(record))
         finally:
             if keep and (not verdict or verdict.broken or record.flaws):
                 shutil.copytree(folder, keep, ignore=shutil.ignore_patterns("data", "log", "index", "*.lock"))

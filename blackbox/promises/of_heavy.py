@@ -90,5 +90,5 @@ def result(name: str, verdict: Verdict) -> Result:
     for (promise, what), cases in sorted(verdict.broken.items()):
         begins = lambda start: f"{promise} {what} ".startswith(f"{start} ")  # noqa: E731
         also = [other for other, starts in ALSO.items() if other in found.tried and any(map(begins, starts))]
-        found.fail([promise, *also], f"{promise} {what}: {len(cases)}, such as {cases[0]}")
+        found.fail([promise, *also], f"{promise} {what}: {len(cases)}, such as {cases[0]}", "took over 1 s" in what)
     return found

@@ -1,6 +1,6 @@
 """Which promises a scenario of `local` puts to the test, and which its findings break."""
 
-from ..check import CHECKS
+from ..check import CHECKS, SLOW
 from .results import Result
 
 EVERY_RECORD = "B1 B2 B3 B4 B5 B6 B8 B11 D1 D2 D5 D6 D7 D8 D12 D23 D24 D25 D26 D27 D29 D32 D43 D47"
@@ -29,6 +29,7 @@ TRIED = {
 }
 
 # What a check's finding breaks: by its name, or else by what it is registered under.
+# It breaks the first of these promises, and those of the others that the scenario tries.
 BY_NAME = {
     "every_proof_holds_and_answers_the_question": "B1 D5",
     "nobody_confirms_without_a_quorum": "B1",
@@ -138,10 +139,11 @@ def result(name: str, verdict: dict) -> Result:
     scenario = name.partition("/")[2]
     found = Result(name, f"{EVERY_RECORD} {TRIED.get(scenario, '')}".split())
     for check, cases in verdict["findings"].items():
-        promises = BY_NAME.get(check, BY_LABEL.get(CHECKS[check].promise, "")).split()
+        named = BY_NAME.get(check, BY_LABEL.get(CHECKS[check].promise, "")).split()
+        promises = named[:1] + [promise for promise in named[1:] if promise in found.tried]
         promises += ABOUT_THE_SECOND.get(scenario, "").split() * ("B6" in promises)
         if cases:
-            found.fail(promises, f"{check}: {len(cases)}, such as {cases[0]}")
+            found.fail(promises, f"{check}: {len(cases)}, such as {cases[0]}", CHECKS[check].failure == SLOW)
     for promise, what, cases in unearned(verdict["excused"]):
         if cases:
             found.fail([promise], f"{what}: {len(cases)}, such as {cases[0]}")

@@ -15,6 +15,8 @@ BEYOND = {
     "D49": "`cargo xtask test` runs the README's commands",
 }
 NAMES_SHOWN = 4
+# Marks a finding about time alone, which a busy machine can cause.
+LATE = "late: "
 
 
 @dataclass
@@ -26,7 +28,8 @@ class Result:
     # Why the run could not be carried out as planned. It then shows nothing to hold, but its findings count.
     flaw: str | None = None
 
-    def fail(self, promises, finding: str) -> None:
+    def fail(self, promises, finding: str, is_late: bool = False) -> None:
+        finding = LATE * is_late + finding
         for promise in promises or [OTHER]:
             self.broken.setdefault(promise, []).append(finding)
 
@@ -49,8 +52,10 @@ def _some(names: list[str]) -> str:
 
 def row(promise: str, results: list[Result]) -> tuple[str, str]:
     """One run that broke a promise outweighs any number that kept it."""
-    if broke := [result.name for result in results if promise in result.broken]:
-        return "BROKEN", _some(broke)
+    if broke := [result for result in results if promise in result.broken]:
+        worse = [r.name for r in broke if not all(text.startswith(LATE) for text in r.broken[promise])]
+        late = [result.name for result in broke if result.name not in worse]
+        return "BROKEN", "; ".join(filter(None, [_some(worse), late and f"only late in {_some(late)}"]))
     if kept := [result.name for result in results if promise in result.tried and not result.flaw]:
         return "held", _some(kept)
     return "not checked", BEYOND.get(promise, "")

@@ -1,0 +1,37 @@
+"""Judges a record against docs/promise-list.md. It allows only the premises marked (i) there.
+
+Each check is given `seen`, the verdict so far, and adds to it.
+"""
+
+from ..record import Record
+from . import books, limits, logs, payments, readers, shops
+from .verdict import Verdict
+
+# In this order, since each may use what those before it have gathered.
+CHECKS = (
+    payments.read_fleet,
+    payments.read_own,
+    payments.read_audit,
+    readers.judge_readers,
+    payments.ranges,
+    limits.speed,
+    logs.signed_logs,
+    logs.audits,
+    books.money,
+    books.unopened,
+    books.banks,
+    books.archives,
+    books.hidden,
+    shops.bills_and_requests,
+    limits.memory,
+)
+
+
+def judge(record: Record) -> Verdict:
+    """The network must still be running, since some checks ask it."""
+    verdict = Verdict(record)
+    for check in CHECKS:
+        check(verdict)
+    verdict.fail("B18", "a node ended by itself", record.net.crashes)
+    verdict.fail("B18", "not ready at the end", record.not_ready)
+    return verdict

@@ -1,0 +1,101 @@
+"""Gathers the receipts and ranges that payers and the last audit gave, for the other checks to compare."""
+
+import base64
+import csv
+import json
+
+from ...protocol import proof
+from ...protocol.wire import Refused
+from .verdict import Verdict
+
+HONEST = {"pay", "hedge", "resend"}
+
+
+def read_fleet(seen: Verdict) -> None:
+    seen.due, seen.got, seen.hopeless, seen.cheats = {}, {}, set(), set()
+    for file in (seen.r.folder / "fleet").glob("fleet-*.jsonl"):
+        for event in map(json.loads, file.open()):
+            id = event.get("id")
+            if event["event"] == "receipt":
+                seen.got.setdefault(id, event["at_us"])
+                seen.dated(id, event["timestamp"], event["min"], event["max"])
+            elif event["event"] == "sent" and event["kind"] in HONEST:
+                seen.due.setdefault(id, event["due_us"])
+            elif event["event"] == "sent":
+                (seen.cheats if event["kind"] == "double_spend" else seen.hopeless).add(id)
+    seen.receipts |= seen.got.keys()
+    seen.looked["payments"] = len(seen.due)
+    seen.looked["faults"] = len(seen.net.story) + sum(
+        fault.kind not in ("chaos", "disks_in_turn") for fault in seen.net.faults
+    )
+    seen.fail(
+        "B7",
+        "an honest payment has no receipt",
+        (f"{id[:12]} due at {seen.when(seen.due[id])}" for id in seen.due.keys() - seen.got.keys()),
+    )
+    seen.fail("D1", "the lab's own check", seen.r.report["check"]["examples"] if seen.r.report["violations"] else [])
+
+
+def read_own(seen: Verdict) -> None:
+    seen.votes = set()
+    for event in seen.events["own"]:
+        id, kind, found = event["id"], event["kind"], None
+        if event["proof"]:
+            try:
+                found = proof.verify(seen.r.network, base64.b64decode(event["proof"]))
+                seen.looked["proofs verified"] += 1
+            except Refused as error:
+                seen.fail("B1", "a proof does not hold", [f"{id[:12]} from {event['source']}: {error}"])
+        if isinstance(found, proof.Endorsement) and found.payment.id == id:
+            timing = seen.quorum.timing({v: vote.timestamp for v, vote in found.votes.items()})
+            seen.dated(id, timing.timestamp, timing.min, timing.max)
+            seen.receipts.add(id)
+            seen.votes |= found.votes.items()
+            seen.fail("D1", "a late rival was confirmed", [id] * (kind == "rival"))
+        elif kind not in ("rival", "hidden"):
+            promise, what = (
+                ("B7", "an honest payment has no receipt")
+                if kind == "honest"
+                else ("D4", "a payment sent again got no receipt")
+            )
+            seen.fail(promise, what, [f"{id[:12]} at {seen.when(event['asked'])}: {event['said']}"])
+        seen.looked[f"own {kind}"] += 1
+        seen.cheats |= {id} if kind in ("rival", "hidden") else set()
+    for command in seen.events["command"]:
+        for line in command["lines"]:
+            if line.get("state") == "confirmed" and "min" in line:
+                seen.dated(line["id"], line["timestamp"], line["min"], line["max"])
+                seen.receipts.add(line["id"])
+
+
+def read_audit(seen: Verdict) -> None:
+    """`seen.log` has (payer, payee, offset, amount) for each payment that the last audit confirms."""
+    seen.log, seen.unsettled = {}, {}
+    if (file := seen.r.folder / "audit.csv").exists():
+        for id, state, payer, payee, offset, amount, votes, timestamp, low, high in list(csv.reader(file.open()))[1:]:
+            if state == "confirmed":
+                seen.log[id] = payer, payee, int(offset), int(amount)
+                seen.dated(id, int(timestamp), int(low), int(high) if high else None)
+            else:
+                seen.unsettled[id] = f"{state} with {votes} votes"
+    seen.looked["audited"] = len(seen.log)
+    # X16: only a cheat's payment may rest on a receipt alone.
+    seen.final = (seen.receipts | seen.log.keys()) - (seen.cheats if seen.liars else set())
+    seen.fail(
+        "B11",
+        "the audit does not confirm a payment that has a receipt",
+        (f"{id[:12]} {seen.unsettled.get(id, 'unknown')}" for id in seen.final - seen.log.keys()),
+    )
+
+
+def ranges(seen: Verdict) -> None:
+    """If every timestamp lies in every range, no two observers can order two payments differently (B4)."""
+    seen.looked["ranges"] = len(seen.timing)
+    seen.fail(
+        "B3",
+        "a timestamp lies outside somebody's range",
+        (f"{id}: {t}" for id, t in seen.timing.items() if t[0] < t[2] or t[1] > t[3]),
+    )
+    skew = max([0] + [abs(f.more["offset_ms"]) * 1000 for f in seen.net.faults if f.kind == "skew"]) + 1000
+    outside = (id for id, got in seen.got.items() if id in seen.due and not seen.due[id] - skew <= seen.timing[id][0])
+    seen.fail("B16", "a payment is dated before it was sent", outside)

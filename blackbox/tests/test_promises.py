@@ -1,0 +1,48 @@
+"""The table calls a promise held only if a whole run tried it and none broke it. No network runs here."""
+
+import unittest
+
+from ..check import CHECKS, EXEMPTIONS
+from ..promises import chosen, of_heavy, of_local
+from ..promises.results import OTHER, PROMISES, Result, row, table
+
+
+def local(scenario: str, findings=(), excused=()) -> Result:
+    verdict = {"findings": dict.fromkeys(CHECKS, []) | dict(findings)}
+    return of_local.result(f"local/{scenario}", verdict | {"excused": dict.fromkeys(EXEMPTIONS, []) | dict(excused)})
+
+
+class Table(unittest.TestCase):
+    def test_every_promise_of_the_list_has_a_row(self):
+        self.assertEqual(PROMISES, [*(f"B{n}" for n in range(1, 22)), *(f"D{n}" for n in range(1, 50))])
+        self.assertIn("0 held, 0 BROKEN, 70 not checked", table([]))
+
+    def test_the_runs_name_only_promises_of_the_list(self):
+        named = [of_local.EVERY_RECORD, *of_local.TRIED.values(), *of_local.BY_NAME.values(), *of_heavy.ALSO]
+        self.assertLessEqual(set(" ".join([*named, *of_local.BY_LABEL.values()]).split()), set(PROMISES))
+
+    def test_one_broken_run_outweighs_a_later_pass(self):
+        runs = [Result("a", ["B1"], {"B1": ["wrong"]}), Result("a", ["B1", "B2"])]
+        self.assertEqual([row(promise, runs)[0] for promise in ("B1", "B2", "B3")], ["BROKEN", "held", "not checked"])
+
+    def test_a_flawed_run_shows_nothing_to_hold_and_its_findings_count(self):
+        runs = [Result("a", ["B1", "B2"], {"B1": ["wrong"]}, flaw="a client died")]
+        self.assertEqual([row(promise, runs)[0] for promise in ("B1", "B2")], ["BROKEN", "not checked"])
+
+    def test_a_finding_of_no_promise_is_shown(self):
+        (result := Result("a")).fail([], "wrong")
+        self.assertIn(f"| {OTHER} | BROKEN", table([result]))
+
+    def test_every_local_check_reaches_the_table(self):
+        self.assertEqual(local("disks").broken, {})
+        for check in CHECKS:
+            self.assertTrue(local("disks", {check: ["a case"]}).broken, check)
+
+    def test_an_exemption_counts_unless_it_is_a_premise(self):
+        self.assertIn("B6", local("crashes", excused={"P4 no_gateway_was_sound": ["`pay` took 3000 ms"]}).broken)
+        self.assertIn("B2", local("crashes", excused={"P1 a_reader_started_late": ["reader-first lacks 00"]}).broken)
+        self.assertEqual(local("crashes", excused={"P1 a_reader_started_late": ["reader-late lacks 00"]}).broken, {})
+
+    def test_runs_are_chosen_by_either_part_of_their_name(self):
+        self.assertEqual(chosen(["liars", "heavy/liars"]), ["heavy/liars", "local/liars"])
+        self.assertEqual(chosen(["heavy", "local", "scripts"]), chosen([]))
