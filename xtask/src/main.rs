@@ -22,6 +22,7 @@ const STEPS: &[Step] = &[
     ("format", rust::format),
     ("lint", rust::lint),
     ("fuzz", rust::fuzz_targets),
+    ("build", rust::build_both),
     ("rust", rust::test),
     ("sdk", node::sdk),
     ("explorer", node::explorer),

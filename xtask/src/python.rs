@@ -24,7 +24,7 @@ pub fn blackbox() -> Result<()> {
 
 /// Runs the script of each bug that is still open, which is expected to fail.
 pub fn known_issues() -> Result<()> {
-    run(&mut command("cargo build --release --workspace"))?;
+    crate::rust::build_release()?;
     let mut python = Command::new(install(&[CRYPTOGRAPHY])?.join("python"));
     run(python.args(["reproductions/run", "--open", "--jobs", "4"]).current_dir(root()))
 }
