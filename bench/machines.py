@@ -99,6 +99,8 @@ class Run:
             options += [f"--reader={self.host}", f"--log={place - 1}", f"--log={scenario.validators - place}"]
             # One audit is of a cut before any fault, and one of a cut just after the early faults have struck.
             options.append(f"--audit-at-s={2 if place % 2 else scenarios.EARLY_S + 1}")
+            # A small load leaves the reader enough, and an audit that gave way to strangers would miss its handshakes' time.
+            options += ["--nice=0"] * (scenario.rate < 1000)
         else:
             options += [f"--faults={self.folder}/faults.json", f"--seconds={scenario.seconds}"]
         options.append(f"--patience-s={scenario.patience_s}")

@@ -34,7 +34,9 @@ def _beside(options) -> bool:
     # So that a recording that is cut short still stops its reader.
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     if options.reader:
-        asyncio.run(beside.reader(session, options.reader, options.log, options.audit_at_s, options.patience_s))
+        asyncio.run(
+            beside.reader(session, options.reader, options.log, options.audit_at_s, options.patience_s, options.nice)
+        )
     else:
         faults = json.loads(options.faults.read_text()) if options.faults else []
         asyncio.run(beside.customers(session, faults, options.seconds, options.rate, options.patience_s))
@@ -145,6 +147,7 @@ def main() -> int:
     command.add_argument("--reader", metavar="NAME", help="run a full reader, instead of the customers")
     command.add_argument("--log", type=int, action="append", default=[], help="a reader copies this validator's log")
     command.add_argument("--audit-at-s", type=float, help="a reader audits the log as it is then, from two sources")
+    command.add_argument("--nice", type=int, default=10, help="how far a reader's audits give way to other processes")
     command.add_argument("--faults", type=path, help="what `tallyline-lab host` was given")
     command.add_argument("--seconds", type=float, default=30)
     command.add_argument("--rate", type=float, default=12, help="plain payments a second, besides all the mischief")

@@ -321,7 +321,7 @@ async def _await_receipts(session: Session, file: Path) -> None:
 
 
 async def reader(
-    session: Session, name: str, validators: list[int], audit_at_s: float | None, patience_s: float
+    session: Session, name: str, validators: list[int], audit_at_s: float | None, patience_s: float, nice: int
 ) -> None:
     """Says `ready`, is told the start, and is told a time up to which it must read."""
     file, (out, into) = session.folder / f"reader-{name}.jsonl", os.pipe()
@@ -330,7 +330,7 @@ async def reader(
         follow = await session.start("follow", "--evidence", f"evidence/{name}", stdout=into, stderr=log)
     os.close(out)
     os.close(into)
-    os.nice(10)  # The audits take only what the reader leaves.
+    os.nice(nice)  # Beside a large load, the audits take only what the reader leaves.
     logs = Logs(session, validators if session.network.archives else [])
     try:
         print("ready", flush=True)

@@ -10,6 +10,7 @@ spoiled one is caught. They failed now and then. No cause was in the product.
 | A validator declared no gap | The faults outlasted the recording, so the books were closed before its last crash. | The recording goes on until the faults and the background load have ended. |
 | A wallet had too much money | A till had paid back its late payment, which the check did not count. | The check adds what was paid back. |
 | A copied log broke its chain | Python 3.11's `wait_for` swallows a cancellation that comes together with the answer. The task that copied the log then ran on beside the last copying, and a page was saved twice. | `asyncio.timeout`. |
+| An audit's handshake was cut off | Probably because audits ran at a low priority, on a machine with twelve times more work than cores. It was seen once. | Beside a small load they keep their priority. |
 | A client never finished | It had 30 s, on a machine with ten times more work than cores. | See below. |
 
 The second and third were each seen once, in records that were not kept, so those causes are found by reading and were not confirmed
