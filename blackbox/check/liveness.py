@@ -1,5 +1,6 @@
 """P4, and the other promises about time."""
 
+import itertools
 import math
 from collections.abc import Iterator
 
@@ -144,10 +145,12 @@ def readers_finish_what_a_payer_abandons(h: History):
 @check("bank", SLOW)
 def received_money_can_be_spent_within_a_second(h: History):
     """Claimed only while the payee's own bank and an archive are up."""
-    no_archive = [f for f in h.faults if len(indexes(f.nodes, "archive")) == len(h.network.archives)]
+    down = ([f for f in h.faults if f"archive-{index}" in f.nodes] for index in range(len(h.network.archives)))
+    overlaps = ((max(f.start for f in faults), min(f.end for f in faults)) for faults in itertools.product(*down))
+    no_archive = [(start, end) for start, end in overlaps if start < end]
     for event in h.events["spendable"]:
         took = event["at"] - event["paid"]
         no_bank = [fault for fault in h.faults if event["bank"] in indexes(fault.nodes, "bank")]
-        excused = outages(h) + [(fault.start, fault.end) for fault in no_archive + no_bank]
+        excused = outages(h) + no_archive + [(fault.start, fault.end) for fault in no_bank]
         if took > LIMIT and not any(start - LIMIT <= event["paid"] <= end for start, end in excused):
             yield f"{event['id'][:12]} took {took // 1000} ms {circumstances(h, event['paid'])}"

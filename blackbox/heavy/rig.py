@@ -9,12 +9,14 @@ import random
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import threading
 import time
 import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from ..check.history import indexes
 from ..journal import LIES, now
@@ -105,6 +107,8 @@ class Net:
         self.hosted = any(fault.kind in HOSTED for fault in self.faults)
         self.argv, self.http, self.running, self.away, self.crashes = {}, {}, {}, [], []
         self.children, self.closed, self.story = [], False, []
+        # When a node that the host was to kill at some time was first seen to be dead.
+        self.gone: dict[tuple[str, int], int] = {}
         # Called with a bank that has lost both its folders, and when, once it has been started again.
         self.on_restore = lambda name, start: None
         ports = 3 * (2 * validators + gateways + archives + 2)
@@ -287,6 +291,8 @@ class Net:
         for folder in folders if kind in ("empty_disk", "old_disk") else ():
             shutil.rmtree(folder)
             os.rename(f"{folder}.old", folder) if kind == "old_disk" else folder.mkdir()
+        if kind in ABSENT - {"pause"}:
+            self._see_gone([name for name in fault.nodes if name not in own], start, start + fault.for_s * 1e6)
         sleep_until(start + fault.for_s * 1e6)
         end = now()
         for name in own:
@@ -310,6 +316,18 @@ class Net:
                         )
                     )
             time.sleep(0.05)
+
+    def _see_gone(self, names: list[str], start: int, until: float) -> None:
+        """The lab's host kills one node at a time, which for dozens of them takes seconds."""
+        while (alive := [name for name in names if (name, start) not in self.gone]) and now() < until:
+            for address, name in ((urlsplit(self.http[name]), name) for name in alive):
+                try:
+                    socket.create_connection((address.hostname, address.port), 0.2).close()
+                except ConnectionRefusedError:
+                    self.gone[name, start] = now()
+                except OSError:
+                    pass
+            time.sleep(0.02)
 
     def _disks_in_turn(self, fault: Fault) -> None:
         """Each disk is replaced as soon as the node before it is ready again."""

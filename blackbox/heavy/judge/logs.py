@@ -46,7 +46,7 @@ def signed_logs(seen: Verdict) -> None:
         ):
             seen.looked["absences"] += 1
             for who, (gaps, began) in seen.gaps.items():
-                reached = max(start + SECOND // 2, began)
+                reached = max(start + SECOND // 2, began, seen.net.gone.get((name, start), 0))
                 for low, high in sorted(gaps.get(v, [])):
                     reached = max(reached, high) if low <= reached else reached
                 seen.fail(
