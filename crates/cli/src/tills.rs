@@ -1,6 +1,7 @@
 //! Running a wallet's till, for the commands that need one.
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,9 +16,17 @@ const FORWARDING_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub const CUT_OFF: &str = "The till can reach no archive. It hears of a payment only if the payer hands over the receipt (`tallyline wallet accept`).";
 
-/// The till's requests, which need no till to be running.
+/// The till's requests, which need no till to be running. They open the wallet beside it when they need it.
 pub fn requests(location: &WalletLocation, network: &Arc<Network>) -> Result<Requests> {
-    Ok(Requests::new(location.till(), network.clone(), Wallet::account_in(location.folder())?))
+    let requests = Requests::new(location.till(), network.clone(), Wallet::account_in(location.folder())?);
+    let (folder, network) = (location.folder(), network.clone());
+    requests.use_wallet(move || open_wallet(folder.clone(), network.clone()));
+    Ok(requests)
+}
+
+/// What must wait is tried again later, and meanwhile other commands can use the wallet.
+async fn open_wallet(folder: PathBuf, network: Arc<Network>) -> Result<Wallet, Error> {
+    Wallet::open(folder, network, WalletOptions { patience: LOCK_WAIT / 2, ..WalletOptions::default() }).await
 }
 
 /// Opens the till, which pays back from the wallet beside it. It waits until `deadline` for another process to close it.
@@ -37,9 +46,7 @@ pub async fn open(
             opened => break opened?,
         }
     };
-    // A pay-back that must wait is tried again later, and meanwhile other commands can use the wallet.
-    let options = WalletOptions { patience: LOCK_WAIT / 2, ..WalletOptions::default() };
-    till.pay_back_with(move || Wallet::open(folder.clone(), network.clone(), options.clone()));
+    till.pay_back_with(move || open_wallet(folder.clone(), network.clone()));
     Ok(till)
 }
 

@@ -74,7 +74,7 @@ pub use network::{
     BankInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo, explain_toml,
 };
 pub use packed::{PackedReceipt, PackedVote};
-pub use payback::PayBack;
+pub use payback::{Keep, PayBack};
 pub use payment::{Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms};
 pub use proof_error::ProofError;
 pub use range::{Range, RangeSet};

@@ -12,7 +12,7 @@ use crate::units::{Amount, Timestamp};
 const SCHEME: &str = "tallyline:";
 const BASE32: &[u8; 32] = b"abcdefghijklmnopqrstuvwxyz234567";
 /// How many random characters end a request's reference. They are 65 bits.
-const NONCE: usize = 13;
+pub(crate) const NONCE: usize = 13;
 /// What a reference has left for the label, beside those and a dot.
 const STEM: usize = Reference::MAX_BYTES - NONCE - 1;
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tallyline_protocol::Amount;
 use tallyline_service::load_network;
-use tallyline_wallet::{Mark, RequestState, Requests, Till, Wallet, WalletOptions};
+use tallyline_wallet::{Mark, RequestState, Till, Wallet, WalletOptions};
 
 const PRICE: Amount = Amount(350);
 
@@ -27,13 +27,13 @@ pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::er
     let (wallet, folder) = (devnet.join("wallets/bob"), devnet.join("wallets/bob/till"));
     let bob = Wallet::account_in(&wallet)?;
 
-    // Only paying back what comes late, twice or in the wrong amount needs Bob's key.
+    // Bob's key pays back what comes late, twice or in the wrong amount, and records a sale that could be in doubt.
     let mut till = Till::open(&folder, network.clone(), bob, Mark::START)?;
     let own = network.clone();
     till.pay_back_with(move || Wallet::open(wallet.clone(), own.clone(), WalletOptions::default()));
 
     // Kill this program anywhere and run it again: it is the same request, with the same outcome.
-    let requests = Requests::new(&folder, network.clone(), bob);
+    let requests = till.requests();
     let request = requests.open(PRICE, bill, Duration::from_secs(300)).await?;
     println!("{}\nThe bill to pay is {:?}.", request.to_uri(&network), request.reference);
     let RequestState::Paid(id) = requests.outcome(request.reference).await? else {

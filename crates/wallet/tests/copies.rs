@@ -464,3 +464,48 @@ fn no_run_of_copies_and_late_payments_pays_a_bill_twice() {
     }
     assert!(paid > 180, "only {paid} bills were paid");
 }
+
+/// Old copies sign keeps and pay-backs of one payment, and any of these may be held, or reach only some validators, at any time.
+#[test]
+fn a_payment_is_never_both_kept_and_paid_back() {
+    let (mut kept, mut returned) = (0, 0);
+    for seed in 0..60 {
+        let (mut world, mut rng) = (World::new(), StdRng::seed_from_u64(seed));
+        let reference = Reference::new(b"tea.aaaaaaaaaaaaa").unwrap();
+        let sale = Terms { reference, ..world.sample.terms(1, 0, 0, 10) };
+        let unasked = tallyline_wallet::Refund { number: Some(0), ..Default::default() };
+        let (mut copy, mut held) = (world.create(), Vec::<Payment>::new());
+        let mut snapshots = vec![copy.snapshot()];
+        for _ in 0..30 {
+            world.now.0 += 1;
+            world.ask_bank(&mut copy);
+            let signed = match rng.random_range(0..8) {
+                0 => {
+                    snapshots.push(copy.snapshot());
+                    copy = world.open(snapshots[rng.random_range(0..snapshots.len())].clone());
+                    continue;
+                }
+                1 if !held.is_empty() => {
+                    world.send(held[rng.random_range(0..held.len())], 0..rng.random_range(1..7));
+                    continue;
+                }
+                1..4 => copy.state.keep(world.now, &sale),
+                4..7 => copy.state.pay_back(world.now, &sale, unasked),
+                _ => copy.state.pay(world.now, world.sample.account(1), Amount(3), Reference::EMPTY),
+            };
+            match signed {
+                Ok(id) => held.push(copy.state.outgoing(id).unwrap().payment),
+                Err(Declined::Waiting(wait)) => world.work(&mut copy, wait, |_| seed % 2 == 0),
+                Err(_) => {}
+            }
+        }
+        held.into_iter().for_each(|payment| world.send(payment, ALL));
+        let has = |tag: u8| {
+            let mut confirmed = world.stamped.values().filter(|(_, voters)| voters.len() >= 5);
+            confirmed.any(|(payment, _)| payment.terms.reference.as_bytes().first() == Some(&tag))
+        };
+        assert!(!(has(0xfd) && has(0xff)), "seed {seed}");
+        (kept, returned) = (kept + u32::from(has(0xfd)), returned + u32::from(has(0xff)));
+    }
+    assert!(kept > 10 && returned > 10, "{kept} were kept, and {returned} paid back");
+}

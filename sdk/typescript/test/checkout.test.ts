@@ -2,7 +2,6 @@ import { deepEqual, equal, match, rejects } from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { copyFileSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { after, before, describe, type TestContext, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import {
   call,
@@ -19,7 +18,20 @@ import { Devnet, eventually, PATIENCE_MS, stranger, TALLYLINE } from "./devnet.j
 import { liar, says } from "./liar.js";
 
 const NOWHERE = "http://127.0.0.1:1";
-const untilExpiry = ({ expiresAt }: PaymentRequest) => sleep(Number(expiresAt / 1000n) - Date.now());
+const hasExpired = ({ expiresAt }: PaymentRequest) => BigInt(Date.now()) * 1000n >= expiresAt;
+const untilExpiry = (request: PaymentRequest) => eventually("it has expired", () => hasExpired(request));
+/**
+ * Runs `begin`, which opens a request with the life that it is given, and returns once that has expired. All of `begin` has then
+ * happened before the expiry, on any machine: if it has not, it starts again with twice the life.
+ */
+async function beforeTheExpiry<T extends { request: PaymentRequest }>(
+  begin: (expiresInMs: number) => Promise<T>,
+) {
+  for (let lifeMs = 3000; ; lifeMs *= 2) {
+    const begun = await begin(lifeMs);
+    if (!hasExpired(begun.request)) return untilExpiry(begun.request).then(() => begun);
+  }
+}
 /** The request as a bill, which a wallet pays at any time. */
 const billOf = (request: PaymentRequest) => ({ ...request, expiresAt: undefined });
 const withoutIdentity = (journal: Journal): Journal => ({
@@ -28,7 +40,7 @@ const withoutIdentity = (journal: Journal): Journal => ({
   close: () => journal.close(),
 });
 
-describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
+describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
   let devnet: Devnet;
   before(async () => {
     devnet = await Devnet.start();
@@ -97,6 +109,20 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     return { open, backUp, restore };
   }
 
+  /** A sale whose request is open in a backup, and has since expired. */
+  async function soldAfterABackup(t: TestContext, kind: Parameters<typeof merchant>[1] = {}) {
+    const sale = await beforeTheExpiry(async (expiresInMs) => {
+      const [shop, payer] = await Promise.all([merchant(t, kind), customer()]);
+      const first = await shop.open();
+      const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs });
+      shop.backUp();
+      const { id } = await payer.pay(billOf(request));
+      return { shop, first, request, id, outcome: await first.till.outcome("tea") };
+    });
+    deepEqual(sale.outcome, { state: "paid", id: sale.id });
+    return sale;
+  }
+
   test("is paid once, and pays back what is wrong or comes twice", async (t) => {
     const [{ till, wallet }, wrong, right, second] = await Promise.all([
       (await merchant(t)).open(),
@@ -134,9 +160,8 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   test("expires for good, and pays back once what comes late", async (t) => {
     const [shop, payer, tardy] = await Promise.all([merchant(t), customer(), customer()]);
     const first = await shop.open();
-    const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 1000 });
+    const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 0 });
     await first.close();
-    await sleep(1000);
     const { id } = await payer.pay(billOf(request));
     await rejects(tardy.payRequest(request.uri), { code: "expired" });
     equal((await payer.payRequest(request.uri)).id, id);
@@ -160,26 +185,15 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
 
   for (const inPlace of [false, true]) {
     test(`stays paid, with a mirror, when a backup is put back ${inPlace ? "in place" : "as new files"} after the expiry`, async (t) => {
-      const [shop, payer, second] = await Promise.all([
-        merchant(t, { hasMirror: true }),
-        customer(),
+      const [{ shop, first, request, id }, second] = await Promise.all([
+        soldAfterABackup(t, { hasMirror: true }),
         customer(),
       ]);
-      const first = await shop.open();
-      const { uri, expiresAt } = await first.till.request({
-        amount: 100n,
-        reference: "tea",
-        expiresInMs: 8000,
-      });
-      shop.backUp();
-      const { id } = await payer.payRequest(uri);
-      deepEqual(await first.till.outcome("tea"), { state: "paid", id });
       const cake = await first.till.request({ amount: 1n, reference: "cake" });
-      await second.payRequest(uri);
+      await second.pay(billOf(request));
       await has(second, 1000n);
       await archived(first.wallet.payments[0]?.id ?? "");
       await first.close();
-      await sleep(Number(expiresAt / 1000n) - Date.now());
 
       shop.restore(inPlace);
       const { till, wallet } = await shop.open();
@@ -190,11 +204,36 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     });
   }
 
+  test("gives no balance that lacks what another call has swept, however late the bank gives that back", async (t) => {
+    const key = await devnet.customer();
+    const first = await devnet.wallet(key);
+    await archived((await first.pay({ payee: (await customer()).account, amount: 10n })).id);
+    const ask = () => call(devnet.network.bank(0).http ?? "", `/v1/accounts/${first.account}`);
+    let [stale, asked]: [unknown, number] = [await ask(), 0];
+    const lagging = await liar(t, async (response) => {
+      asked++;
+      says(200, stale ?? (await ask().catch(() => ({}))))(response);
+    });
+    const wallet = await devnet.wallet(key, {
+      network: withBankAt(lagging),
+      journal: await devnet.journal("lagging"),
+    });
+    const restoring = wallet.restore();
+    await eventually(
+      "it has swept",
+      () => wallet.payments.filter(({ state }) => state !== "pending").length > 1,
+    );
+    const [balance, before] = [wallet.balance(), asked];
+    await eventually("the bank has been asked again", () => asked > before + 4);
+    stale = undefined;
+    deepEqual(await Promise.all([balance, restoring]), [990n, undefined]);
+  });
+
   test("refunds in parts, never too much, and never a pay-back", async (t) => {
     const [shop, payer] = await Promise.all([merchant(t), customer()]);
     const first = await shop.open();
     const paid = await payer.pay({ payee: first.wallet.account, amount: 100n });
-    await has(first.wallet, 1100n);
+    await Promise.all([has(first.wallet, 1100n), archived(paid.id)]);
     shop.backUp();
     const part = await first.wallet.refund(paid.id, { amount: 30n });
     equal((await first.wallet.refund(paid, { amount: 30n, number: 1 })).id, part.id);
@@ -215,7 +254,8 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const wallet = await devnet.wallet(key);
     const pay = (amount: bigint) => payer.pay({ payee: wallet.account, amount });
     const [small, large] = [await pay(10n), await pay(20n)];
-    await Promise.all([wallet.refund(small), has(wallet, 1020n)]);
+    await has(wallet, 1030n);
+    await wallet.refund(small);
     const empty = await liar(t, says(200, { payments: [], next: null }));
     const journal = await devnet.journal(`${key.publicKey}-old`);
     const old = await devnet.wallet(key, { journal, archives: [empty, "http://127.0.0.1:1"] });
@@ -229,12 +269,7 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   });
 
   test("ends no request from a backup on the silence of one archive", async (t) => {
-    const [shop, payer] = await Promise.all([merchant(t), customer()]);
-    const first = await shop.open();
-    const { uri } = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 3000 });
-    shop.backUp();
-    const { id } = await payer.payRequest(uri);
-    deepEqual(await first.till.outcome("tea"), { state: "paid", id });
+    const { shop, first, id } = await soldAfterABackup(t);
     await first.close();
     shop.restore(false);
     const empty = await liar(t, says(200, { payments: [], next: null, caught_up_to: 2 ** 52 }));
@@ -242,7 +277,9 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual(await misled.till.outcome("tea"), { state: "undecided", payments: [] });
     await misled.close();
     await archived(id);
-    deepEqual(await (await shop.open()).till.outcome("tea"), { state: "undecided", payments: [id] });
+    const { till } = await shop.open();
+    equal((await till.next()).disposition, "undecided");
+    deepEqual(await till.outcome("tea"), { state: "undecided", payments: [id] });
   });
 
   test("opens no request for an account that its bank has not opened", async (t) => {
@@ -290,7 +327,7 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await has(payer, 1000n);
     await first.close();
     shop.restore(false);
-    const { till } = await shop.open({ archives: [NOWHERE] });
+    const { till } = await shop.open();
     await till.request({ amount: 100n, reference: "tea", expiresInMs: 1000 });
     await till.accept(proof);
     deepEqual(
@@ -299,49 +336,97 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     );
   });
 
-  test("waits for the merchant if the till was off from before a timely payment until the expiry", async (t) => {
-    const [shop, payer] = await Promise.all([merchant(t), customer()]);
-    const first = await shop.open();
-    const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 8000 });
-    await first.close();
-    const { id } = await payer.payRequest(request.uri);
-    await Promise.all([archived(id), untilExpiry(request)]);
+  /** A request that was paid in time while its till was off, and has since expired. */
+  const paidWhileOff = (t: TestContext, kind: Parameters<typeof merchant>[1] = {}) =>
+    beforeTheExpiry(async (expiresInMs) => {
+      const [shop, payer] = await Promise.all([merchant(t, kind), customer()]);
+      const first = await shop.open();
+      const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs });
+      await first.close();
+      shop.backUp();
+      return { shop, payer, request, paid: await payer.pay(billOf(request)) };
+    });
+
+  test("is paid by a timely payment that the till was off for, and says so from a backup too", async (t) => {
+    const { shop, paid } = await paidWhileOff(t);
+    const keyless = await shop.open({ wallet: undefined });
+    deepEqual(await keyless.till.outcome("tea"), { state: "undecided", payments: [paid.id] });
+    await keyless.close();
     const second = await shop.open({ archives: [devnet.node("archive", 0).http, NOWHERE] });
-    deepEqual(await second.till.outcome("tea"), { state: "undecided", payments: [id] });
+    deepEqual(await ended(second.till, "tea"), { state: "paid", id: paid.id });
+    await rejects(second.wallet.refund(paid, { number: 0 }), { code: "kept" });
+    await archived(second.wallet.payments[0]?.id ?? "");
     await second.close();
-    const { till } = await shop.open();
-    deepEqual(await till.outcome("tea"), { state: "undecided", payments: [id] });
-    await till.settle("tea", { state: "paid", id });
-    deepEqual(await till.outcome("tea"), { state: "paid", id });
+
+    shop.restore(false);
+    const { till, wallet } = await shop.open();
+    await rejects(till.settle("tea", { state: "expired" }), { code: "cannot_settle" });
+    deepEqual(await ended(till, "tea"), { state: "paid", id: paid.id });
+    await has(wallet, 1100n);
+  });
+
+  test("is not paid by money that has gone back, though the wallet is old and the till's archive hides that", async (t) => {
+    const { shop, payer, paid } = await paidWhileOff(t, { isSilent: true });
+    const lost = await shop.open({ archives: [NOWHERE] });
+    await has(lost.wallet, 1100n);
+    await lost.wallet.refund(paid, { number: 0 });
+    await Promise.all([has(payer, 1000n), lost.close()]);
+    shop.restore(true);
+    const hiding = await liar(t, async (response) => {
+      const path = response.req.url ?? "";
+      const answer = await call<object>(devnet.node("archive", 0).http, path).catch(() => ({}));
+      says(200, path.includes("reference=ff") ? { ...answer, payments: [] } : answer)(response);
+    });
+    await archived(paid.id);
+    deepEqual(await (await shop.open({ archives: [hiding] })).till.outcome("tea"), { state: "expired" });
+  });
+
+  test("gives one answer if its archives are away at the expiry", async (t) => {
+    const { shop, first, id } = await beforeTheExpiry(async (expiresInMs) => {
+      const [shop, payer] = await Promise.all([merchant(t), customer()]);
+      const first = await shop.open({ archives: [NOWHERE] });
+      const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs });
+      return { shop, first, request, id: (await payer.pay(billOf(request))).id };
+    });
+    await rejects(first.till.outcome("tea", { signal: AbortSignal.timeout(1500) }), { name: "TimeoutError" });
+    await first.close();
+    deepEqual(await (await shop.open()).till.outcome("tea"), { state: "paid", id });
   });
 
   test("is paid by a payment that was saved in time, though a crash follows at once", async (t) => {
-    const [payer, account] = [await customer(), (await customer()).account];
-    const lines: string[] = [];
-    const append = async (line: string) => {
-      if (lines.at(-1)?.includes("proof")) throw new Error("the disk is full");
-      lines.push(line);
-    };
-    const journal = { read: async () => [...lines], append, close: async () => {} };
+    const { account } = await customer();
     const options = { network: devnet.network, account, archives: [NOWHERE] };
-    const first = await Till.open({ ...options, journal });
-    const request = await first.request({ amount: 100n, reference: "tea", expiresInMs: 8000 });
-    const { id, proof } = await payer.payRequest(request.uri);
-    await first.accept(proof).catch(() => {});
-    await Promise.all([first.close(), untilExpiry(request)]);
+    const { journal, id } = await beforeTheExpiry(async (expiresInMs) => {
+      const [payer, lines] = [await customer(), [] as string[]];
+      const append = async (line: string) => {
+        if (lines.at(-1)?.includes("proof")) throw new Error("the disk is full");
+        lines.push(line);
+      };
+      const journal = { read: async () => [...lines], append, close: async () => {} };
+      const first = await Till.open({ ...options, journal });
+      const request = await first.request({ amount: 100n, reference: "tea", expiresInMs });
+      const { id, proof } = await payer.pay(billOf(request));
+      await first.accept(proof).catch(() => {});
+      await first.close();
+      return { request, journal, id };
+    });
     const till = await Till.open({ ...options, journal: { ...journal, append: async () => {} } });
     t.after(() => till.close());
     deepEqual(await till.outcome("tea"), { state: "paid", id });
   });
 
   test("keeps the money until it is settled, if a backup cannot tell how it ended", async (t) => {
-    const [shop, payer] = await Promise.all([merchant(t), customer()]);
-    const first = await shop.open();
-    const order = (reference: string) => first.till.request({ amount: 100n, reference, expiresInMs: 8000 });
-    const [tea, cake] = [await order("tea"), await order("cake")];
-    await first.close();
-    const [sale, unwanted] = [await payer.payRequest(tea.uri), await payer.payRequest(cake.uri)];
-    await archived((await payer.pay({ payee: tea.payee, amount: 7n })).id);
+    const { shop, payer, cake, sale, unwanted } = await beforeTheExpiry(async (expiresInMs) => {
+      const [shop, payer] = await Promise.all([merchant(t), customer()]);
+      const first = await shop.open();
+      const order = (reference: string) => first.till.request({ amount: 100n, reference, expiresInMs });
+      const [request, cake] = [await order("tea"), await order("cake")];
+      await first.close();
+      const [sale, unwanted] = [await payer.pay(billOf(request)), await payer.pay(billOf(cake))];
+      return { shop, payer, request, cake, sale, unwanted };
+    });
+    await Promise.all([archived(sale.id), archived(unwanted.id)]);
+    await archived((await payer.pay({ payee: cake.payee, amount: 7n })).id);
     await untilExpiry(cake);
 
     const { till, wallet } = await shop.open({ restored: true });
@@ -357,13 +442,11 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   });
 
   test("does not pay back a sale that a snapshot and the archives hide", async (t) => {
-    const [shop, payer, other] = await Promise.all([merchant(t, { isSilent: true }), customer(), customer()]);
-    const first = await shop.open();
-    const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 8000 });
-    shop.backUp();
-    const { id } = await payer.payRequest(request.uri);
-    deepEqual(await first.till.outcome("tea"), { state: "paid", id });
-    await Promise.all([first.close(), untilExpiry(request)]);
+    const [{ shop, first, request, id }, other] = await Promise.all([
+      soldAfterABackup(t, { isSilent: true }),
+      customer(),
+    ]);
+    await first.close();
     shop.restore(true);
     const empty = await liar(t, says(200, { payments: [], next: null, caught_up_to: 2 ** 52 }));
     const misled = await shop.open({ archives: [empty, NOWHERE] });

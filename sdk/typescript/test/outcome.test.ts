@@ -6,10 +6,12 @@ import { type Paid, Quorum } from "@tallyline/sdk";
 import {
   decide,
   handleFindings,
+  handleKeep,
   handlePayment,
   handleSettlement,
   type Opened,
 } from "../src/client/outcome.js";
+import { keepReference } from "../src/protocol/payback.js";
 
 const [quorum, EXPIRY, FOREVER] = [new Quorum(6, 1, 0), 100, 2 ** 52];
 
@@ -35,41 +37,52 @@ const pay = (before: number) =>
   }) as unknown as Paid;
 
 function ask(request: Opened, payments: Paid[], caughtUpTo: number[], returned: string[] = []) {
-  const findings = { payments, asked: payments.map(({ id }) => id), returned, caughtUpTo };
+  const findings = { payments, asked: payments.map(({ id }) => id), returned, claimed: [], caughtUpTo };
   handleFindings(request, quorum, findings);
-  decide(request, EXPIRY, EXPIRY, findings);
-  return request.state;
+  return decide(request, false, EXPIRY, EXPIRY, findings) ? "needs a keep" : request.state;
 }
 
-test("only a timely receipt pays a request", () => {
+test("only a timely receipt pays a request with no keep", () => {
   const dispositions = [0, 1, 2, 3, 4, 5].map((before) =>
     handlePayment(open(), quorum, 1, true, pay(before)),
   );
   deepEqual(dispositions, ["late", "late", "undecided", "undecided", "paid", "paid"]);
 });
 
-test("a payment whose votes straddle the expiry goes back only if the till has watched", () => {
-  equal(handlePayment(open(), quorum, EXPIRY, true, pay(3)), "late");
-  equal(ask(open(), [pay(3)], [FOREVER, FOREVER]), "undecided");
+test("a payment that is not late pays by a keep, whenever it is heard", () => {
+  for (const before of [2, 5]) {
+    const request = open();
+    equal(ask(request, [pay(before)], [FOREVER, 0]), "needs a keep");
+    handleKeep(request, "01", keepReference("01", Buffer.from(request.reference)));
+    equal(request.paidBy, "01");
+  }
+});
+
+test("a payment that was saved in time vouches for no other", () => {
+  const request = open();
+  handlePayment(request, quorum, 1, false, pay(5));
+  equal(ask(request, [{ ...pay(5), id: "00", timestamp: 0n }, pay(5)], [FOREVER, FOREVER]), "needs a keep");
+  equal(handleSettlement(request, EXPIRY, "00") || handleSettlement(request, EXPIRY), false);
 });
 
 test("a request that was not watched expires only once an archive has all of its time", () => {
-  equal(ask(open(), [], [EXPIRY - 1, 0]), "open");
-  equal(ask(open(), [], [EXPIRY, 0]), "expired");
-  equal(ask({ ...open(), isCopy: true }, [], [EXPIRY, 0]), "undecided");
+  equal(ask(open(), [], [EXPIRY + 999_999, 0]), "open");
+  equal(ask(open(), [], [EXPIRY + 1_000_000, 0]), "expired");
+  equal(ask({ ...open(), isCopy: true }, [], [EXPIRY + 1_000_000, 0]), "undecided");
 });
 
 test("money that has gone back pays no request, though one archive hides that", () => {
   const request = open();
-  equal(ask(request, [pay(5)], [FOREVER, 0]), "undecided");
-  equal(ask(request, [pay(5)], [FOREVER, FOREVER], ["01"]), "expired");
+  equal(ask(request, [pay(5)], [FOREVER, 0]), "needs a keep");
+  handleKeep(request, "01", undefined);
+  equal(ask(request, [pay(5)], [FOREVER, 0]), "expired");
   equal(handlePayment(request, quorum, EXPIRY, false, pay(5)), "late");
 });
 
 test("money whose pay-back is held on its way pays no request after a snapshot", () => {
-  const [request, snapshot] = [open(), open()];
+  const [request, snapshot] = [{ ...open(), state: "expired" as const }, open()];
   equal(handlePayment(request, quorum, EXPIRY, true, pay(5)), "late");
-  equal(ask(snapshot, [pay(5)], [FOREVER, FOREVER]), "undecided");
+  equal(ask(snapshot, [pay(5)], [FOREVER, FOREVER]), "needs a keep");
   equal(ask(snapshot, [pay(5)], [FOREVER, FOREVER], ["01"]), "expired");
 });
 

@@ -23,6 +23,7 @@ import {
   verifyProof,
 } from "@tallyline/sdk";
 import { Path, pathRoot, treeRoot } from "../src/protocol/merkle.js";
+import { keepReference } from "../src/protocol/payback.js";
 import { signatureHolds } from "../src/protocol/signature.js";
 import { cases, network, outcome, read } from "./vectors.js";
 
@@ -49,6 +50,11 @@ test("requests' references", () => {
   for (const { label, random, expect } of cases("references.jsonl")) {
     equal(referenceFor(label, Buffer.from(random, "hex")), expect);
   }
+});
+
+test("keeps", () => {
+  for (const { id, reference, expect } of cases("keeps.jsonl"))
+    equal(keepReference(id, Buffer.from(reference)), expect);
 });
 
 test("timely and late receipts", () => {

@@ -5,10 +5,9 @@ use std::time::Instant;
 use anyhow::Result;
 use tallyline_protocol::{Amount, PaymentId};
 use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Refund, WalletOptions};
+use tallyline_wallet::{Refund, Requests, WalletOptions};
 
 use super::pay::{Paying, explain};
-use crate::tills;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -40,7 +39,9 @@ pub async fn run(args: Args) -> Result<()> {
     let original = wallet.fetch_receipt(args.payment).await?;
     let (terms, amount) = (original.receipt.payment().terms, args.amount.map(Amount));
     // Returning all of what a request has turned down is the till's own pay-back. Its number tells a restored till so.
-    let requests = tills::requests(&args.paying.location, &network)?;
+    let (requests, shared) =
+        (Requests::new(args.paying.location.till(), network.clone(), wallet.account()), wallet.clone());
+    requests.use_wallet(move || std::future::ready(Ok(shared.clone())));
     requests.disposition(&original).await?;
     let is_all = amount.is_none_or(|amount| amount == terms.amount);
     let refund = match requests.pay_back(&original).await.map_err(|error| explain(&network, error))? {

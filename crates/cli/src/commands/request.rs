@@ -30,10 +30,9 @@ The payment's reference is yours with a random ending, such as `order-17.k3vq7zj
 have it. Running the same command again opens nothing new, and shows the `state`.
 
 A request ends once and for good: `paid`, by the first payment of the right amount that the validators signed before the
-expiry, or else `expired`. The till runs in `request --wait` or in `wallet watch`. If it has run ever since the request was
-opened, it ends it alone, by what it has heard at the expiry. Otherwise it asks the archives, and says `undecided` if it may
-have given another answer from a disk that is lost, as when it first hears of a timely payment after the expiry. While it
-runs, it also pays back, once, each payment that names a request but comes late, twice or in the wrong amount."
+expiry, whenever the till hears of it, or else `expired`, once an archive has shown that there was none. A till that is
+from a backup says `undecided` if it may have given another answer. The till runs in `request --wait` or in `wallet watch`.
+While it runs, it also pays back, once, each payment that names a request but comes late, twice or in the wrong amount."
 )]
 pub struct Args {
     #[command(subcommand)]
@@ -110,7 +109,7 @@ pub async fn run(args: Args) -> Result<()> {
     let network = args.location.network()?;
     let requests = tills::requests(&args.location, &network)?;
     args.mirror.as_deref().map(|folder| requests.mirror_to(folder)).transpose()?;
-    // A till that is running before the request is opened needs no archive to end it.
+    // A till that is running before the request is opened needs only a receipt to call it paid.
     let mut till = None;
     if args.wait && matches!(requests.find(label).await, Err(Error::UnknownRequest)) {
         till = tills::open(&args.location, &network, Mark::START, Some(Instant::now())).await.ok();
@@ -209,7 +208,7 @@ impl Screen<'_> {
                 "open",
                 None,
                 format!(
-                    "{reference:?} is past its expiry, and waits for an archive to show whether it was paid."
+                    "{reference:?} is past its expiry, and waits for the network to show whether it was paid."
                 ),
             ),
             RequestState::Open => {

@@ -16,7 +16,7 @@ use tallyline_wallet::{Identity, Inquirer};
 use tokio::runtime::Runtime;
 
 use crate::client::payer;
-use crate::program::{Background, Ran, eventually};
+use crate::program::{Background, Ran, TALLYLINE, eventually};
 use crate::rig::Rig;
 
 const START: u64 = OPENING_DEPOSIT.0;
@@ -68,6 +68,12 @@ impl Rig {
         let linked =
             Command::new("cp").args(["-al", "wallets/bob", "backup"]).current_dir(self.devnet.dir()).status();
         assert!(linked.unwrap().success());
+    }
+
+    /// Returns all of a payment. The command gives the archives and the bank only a moment to hear of it.
+    fn refund(&self, id: &str) {
+        let refund = || self.run(&format!("refund --dir . --name bob --payment {id} --number 1"));
+        eventually("it is refunded", || (refund().code == Some(0)).then_some(()));
     }
 
     /// A payment to Bob by a customer with no wallet.
@@ -143,8 +149,21 @@ fn reference(request: &Value) -> &str {
     text(&request["reference"])
 }
 
-fn wait_for_expiry(request: &Value) {
-    std::thread::sleep(Timestamp(request["expires_at"].as_u64().unwrap()).since(SystemClock.now()));
+fn time_left(request: &Value) -> Duration {
+    Timestamp(request["expires_at"].as_u64().unwrap()).since(SystemClock.now())
+}
+
+/// Runs `begin`, which opens a request with the life that it is given, and returns once that has expired. All of `begin` has then
+/// happened before the expiry, on any machine: if it has not, it starts again with a new network and twice the life.
+fn before_the_expiry<T>(begin: impl Fn(&mut Rig, &str) -> (Value, T)) -> (Rig, Value, T) {
+    let attempt = |life_s| {
+        let mut rig = Rig::whole();
+        let (request, rest) = begin(&mut rig, &format!("--expires-in-s {life_s}"));
+        (!time_left(&request).is_zero()).then_some((rig, request, rest))
+    };
+    let (rig, request, rest) = [6, 12, 24, 48, 96, 192].into_iter().find_map(attempt).expect("it is stuck");
+    eventually("the request has expired", || time_left(&request).is_zero().then_some(()));
+    (rig, request, rest)
 }
 
 #[test]
@@ -188,8 +207,10 @@ fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_
     rig.wallet("alice", "balance");
     rig.kill(Role::Validator, 0..2);
     let mut till = rig.running_till();
-    let request = rig.request("--reference tea --expires-in-s 8").json();
-    let ran = rig.pay_request(&request, "--timeout-s 1").expect(1);
+    let request = rig.request("--reference tea --expires-in-s 0").json();
+    // The payer is shown a later expiry, so that it signs however long it takes to start.
+    let shown = text(&request["uri"]).replace("expires_at=", "expires_at=1");
+    let ran = rig.pay_request(&json!({"uri": shown}), "--timeout-s 1").expect(1);
     let timed_out: Value = serde_json::from_str(&ran.stdout).unwrap();
     assert_eq!(timed_out["error"], "timed_out");
     assert!(
@@ -198,7 +219,6 @@ fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_
         ran.stderr
     );
     rig.back_up_bob();
-    assert!(rig.request("--reference tea --wait").expect(1).stdout.contains("\"expired\""));
     let fresh = format!("pay --dir . --from bob --request {}", text(&request["uri"]));
     assert!(rig.run(&fresh).expect(1).stderr.contains("has expired"));
 
@@ -207,6 +227,7 @@ fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_
     rig.restart(Role::Validator, 0..2);
     assert_eq!(rig.pay_request(&request, "--timeout-s 100").json()["id"], timed_out["id"]);
     assert_eq!(till.events().next().unwrap()["disposition"], "late");
+    assert!(rig.request("--reference tea --wait").expect(1).stdout.contains("\"expired\""));
     std::thread::sleep(Duration::from_secs(2));
     rig.assert_paid_back(&[]);
     rig.restart(Role::Bank, 1..2);
@@ -228,9 +249,7 @@ fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
     let mut rig = Rig::whole();
     rig.wallet("alice", "balance");
     rig.kill(Role::Archive, 0..2);
-    let unpaid = rig.request("--reference cake --expires-in-s 4 --wait").expect(1);
-    let cake = rig.request("--reference cake").json();
-    assert!(unpaid.stderr.contains("can reach no archive"), "{}", unpaid.stderr);
+    let cake = rig.request("--reference cake --expires-in-s 0").json();
     let opened = rig.request("--reference tea");
     assert!(opened.stderr.contains("can reach no archive"), "{}", opened.stderr);
     rig.pay_request(&opened.json(), "--receipt paid").expect(0);
@@ -242,6 +261,17 @@ fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
     rig.run(&late).expect(0);
     assert_eq!(rig.wallet("bob", "accept late --timeout-s 0")[0]["pays_request"], false);
     assert_eq!(rig.request("--reference tea").json()["state"], "paid");
+
+    // Only an archive can show that the other was not paid in time.
+    let (mut wait, said) = (Command::new(TALLYLINE), rig.devnet.dir().join("said"));
+    wait.args("request --dir . --name bob --amount 100 --reference cake --wait --json".split(' '));
+    let output = fs::File::create(&said).unwrap();
+    wait.current_dir(rig.devnet.dir()).stdout(output.try_clone().unwrap()).stderr(output);
+    let (mut waiting, said) = (Background(wait.spawn().unwrap()), || fs::read_to_string(&said).unwrap());
+    eventually("it says so", || said().contains("can reach no archive").then_some(()));
+    assert!(!said().contains("expired"), "{}", said());
+    rig.restart(Role::Archive, 0..2);
+    assert_eq!((waiting.wait(), said().contains("\"expired\"")), (Some(1), true), "{}", said());
 }
 
 #[test]
@@ -252,6 +282,7 @@ fn refunds_never_exceed_the_payment_even_from_a_backup_and_are_not_refunded() {
     let refund =
         |rig: &Rig, more: &str| rig.run(&format!("refund --dir . --name bob --payment {id} --json {more}"));
     rig.assert_spendable("bob", START + 100);
+    rig.wait_archived(id);
     rig.back_up_bob();
     let first = refund(&rig, "--amount 30").json();
     assert_eq!((text(&first["pays_back"]), &first["number"]), (id, &1.into()));
@@ -328,12 +359,13 @@ fn a_restored_wallet_with_a_hole_in_its_line_pays_no_bill_twice_whatever_the_arc
 
 #[test]
 fn a_restored_till_ends_no_request_on_the_silence_of_one_archive() {
-    let mut rig = Rig::whole();
-    let request = rig.request("--reference tea --expires-in-s 10").json();
-    rig.back_up_bob();
-    let sale = rig.pay_bob(0, 100, reference(&request));
-    assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
-    wait_for_expiry(&request);
+    let (mut rig, _, (sale, answer)) = before_the_expiry(|rig, life| {
+        let request = rig.request(&format!("--reference tea {life}")).json();
+        rig.back_up_bob();
+        let sale = rig.pay_bob(0, 100, reference(&request));
+        (request, (sale, rig.answer("tea")))
+    });
+    assert_eq!(answer["id"], sale);
     rig.restore_bob();
     let liar = rig.leave_only_an_archive_that_lists_nothing();
     let unsure = rig.request("--reference tea");
@@ -390,17 +422,25 @@ fn old_receipts_cannot_hide_a_payment_from_a_restored_till() {
         })
         .collect();
     std::thread::sleep(Duration::from_secs(31));
-    let request = rig.request("--reference tea --expires-in-s 10").json();
-    rig.snapshot_bob();
-    let paid = rig.pay_request(&request, "").json();
-    assert_eq!(rig.request("--reference tea --wait").json()["id"], paid["id"]);
+    // A request that is not paid in time is left for one with a longer life.
+    let sell = |life_s: u64| {
+        let (label, backup) = (format!("tea-{life_s}"), rig.devnet.dir().join("backup"));
+        let request = rig.request(&format!("--reference {label} --expires-in-s {life_s}")).json();
+        _ = fs::remove_dir_all(backup);
+        rig.snapshot_bob();
+        let paid = rig.pay_bob(300 + 100 * u64::from(life_s.ilog2()), 100, reference(&request));
+        let answer = rig.answer(&label);
+        (!time_left(&request).is_zero()).then_some((label, request, paid, answer))
+    };
+    let (label, request, paid, answer) = [8, 16, 32, 64].into_iter().find_map(sell).expect("it is stuck");
+    assert_eq!(answer["id"], paid);
     for (n, receipt) in receipts.iter().enumerate() {
         fs::write(rig.devnet.dir().join(format!("r{n}")), receipt).unwrap();
         rig.wallet("bob", &format!("accept r{n} --timeout-s 100"));
     }
-    wait_for_expiry(&request);
+    eventually("the request has expired", || time_left(&request).is_zero().then_some(()));
     rig.restore_bob();
-    assert_eq!(rig.answer("tea")["undecided"], json!([paid["id"]]));
+    assert_eq!(rig.answer(&label)["id"], paid);
 }
 
 /// A customer guesses the merchant's next labels. One payment is refunded, and the till hears of none before the requests.
@@ -409,7 +449,7 @@ fn a_payment_from_before_a_request_neither_pays_it_nor_goes_back() {
     let rig = Rig::whole();
     let early = [(0, 100, "order-1"), (100, 100, "order-2"), (200, 7, "order-3")]
         .map(|(at, amount, it)| rig.pay_bob(at, amount, it));
-    rig.run(&format!("refund --dir . --name bob --payment {}", early[0])).expect(0);
+    rig.refund(&early[0]);
     rig.pay_bob(300, 100, "order-1.aaaaaaaaaaaaa");
     let requests =
         ["order-1", "order-2", "order-3"].map(|it| rig.request(&format!("--reference {it}")).json());
@@ -444,14 +484,15 @@ fn a_request_that_a_backup_lacks_is_not_paid_by_what_went_back_when_it_is_opened
 /// The merchant's refund takes the number of the till's own pay-back, which is all that a restored till looks for.
 #[test]
 fn a_refunded_payment_that_the_till_had_turned_down_pays_no_request_after_a_restore() {
-    let mut rig = Rig::whole();
-    rig.kill(Role::Archive, 0..2);
-    let till = rig.running_till();
-    let request = rig.request("--reference cake --expires-in-s 10").json();
-    rig.back_up_bob();
-    let unheard = rig.pay_bob(0, 100, reference(&request));
+    let (mut rig, _, (till, liar, unheard)) = before_the_expiry(|rig, life| {
+        let (liar, till) = (rig.leave_only_an_archive_that_lists_nothing(), rig.running_till());
+        let request = rig.request(&format!("--reference cake {life}")).json();
+        rig.back_up_bob();
+        let unheard = rig.pay_bob(0, 100, reference(&request));
+        (request, (till, liar, unheard))
+    });
     assert_eq!(rig.answer("cake")["state"], "expired");
-    drop(till);
+    drop((till, liar));
     rig.restart(Role::Archive, 0..2);
     rig.wait_archived(&unheard);
     let refund = || rig.run(&format!("refund --dir . --name bob --payment {unheard}"));
@@ -462,37 +503,65 @@ fn a_refunded_payment_that_the_till_had_turned_down_pays_no_request_after_a_rest
 }
 
 #[test]
-fn a_timely_payment_that_the_till_was_off_for_waits_for_the_merchant_and_a_late_one_goes_back() {
-    let rig = Rig::whole();
-    let [tea, cake] = ["tea --expires-in-s 10", "cake --expires-in-s 0"]
-        .map(|it| rig.request(&format!("--reference {it}")).json());
-    let [timely, late] = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
-    wait_for_expiry(&tea);
-    rig.wait_archived(&timely);
-    let unsure = rig.answer("tea");
-    assert_eq!((&unsure["state"], &unsure["undecided"]), (&json!("undecided"), &json!([timely])));
+fn a_timely_payment_pays_though_the_till_was_off_and_a_late_one_goes_back() {
+    let (rig, _, [timely, late]) = before_the_expiry(|rig, life| {
+        let [cake, tea] = ["cake --expires-in-s 0".to_owned(), format!("tea {life}")]
+            .map(|it| rig.request(&format!("--reference {it}")).json());
+        rig.back_up_bob();
+        let ids = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
+        (tea, ids)
+    });
+    assert_eq!(rig.answer("tea")["id"], timely);
     assert_eq!(rig.answer("cake")["state"], "expired");
+    let keeps = rig.wallet("bob", "list");
+    assert_eq!((keeps.len(), &keeps[0]["payer"]), (1, &keeps[0]["payee"]));
+
+    // The keep is a second record, so even a backup gives the same answer.
+    rig.wait_archived(text(&keeps[0]["id"]));
+    rig.restore_bob();
+    rig.settle("--reference tea --expired").expect(1);
+    assert_eq!(rig.outcome("tea")["id"], timely);
     let _till = rig.till();
     rig.assert_paid_back(&[(&late, 100)]);
-    assert_eq!(rig.settle(&format!("--reference tea --paid-by {timely}")).json()["id"], timely);
+    rig.assert_spendable("bob", START + 100);
+}
+
+#[test]
+fn a_till_whose_archives_are_away_at_the_expiry_gives_one_answer_when_they_are_back() {
+    let (mut rig, _, (till, sale)) = before_the_expiry(|rig, life| {
+        rig.kill(Role::Archive, 0..2);
+        let till = rig.running_till();
+        let request = rig.request(&format!("--reference tea {life}")).json();
+        rig.snapshot_bob();
+        let sale = rig.pay_bob(0, 100, reference(&request));
+        (request, (till, sale))
+    });
+    assert_eq!(rig.request("--reference tea").json()["state"], "open");
+    rig.restart(Role::Archive, 0..2);
+    assert_eq!(rig.answer("tea")["id"], sale);
+    drop(till);
+    rig.restore_bob();
+    assert_eq!(rig.answer("tea")["id"], sale);
 }
 
 /// The two requests leave the same backup and the same kind of payments, and were given opposite answers.
 #[test]
 fn a_backup_that_cannot_tell_how_a_request_ended_keeps_the_money_until_it_is_settled() {
     for is_declared in [false, true] {
-        let rig = Rig::whole();
-        let [tea, cake] =
-            ["tea", "cake"].map(|it| rig.request(&format!("--reference {it} --expires-in-s 10")).json());
-        if is_declared {
-            rig.snapshot_bob()
-        } else {
-            rig.back_up_bob()
-        }
-        let [sale, unwanted] = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
-        let tip = rig.pay_bob(200, 7, "a tip");
-        rig.wait_archived(&tip);
-        wait_for_expiry(&cake);
+        let (rig, _, (cake, [sale, unwanted])) = before_the_expiry(|rig, life| {
+            let [tea, cake] =
+                ["tea", "cake"].map(|it| rig.request(&format!("--reference {it} {life}")).json());
+            if is_declared {
+                rig.snapshot_bob()
+            } else {
+                rig.back_up_bob()
+            }
+            let ids = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
+            ids.iter().for_each(|id| rig.wait_archived(id));
+            (tea, (cake, ids))
+        });
+        rig.wait_archived(&rig.pay_bob(200, 7, "a tip"));
+        eventually("both have expired", || time_left(&cake).is_zero().then_some(()));
         rig.restore_bob();
         is_declared.then(|| rig.wallet("bob", "restore"));
 
@@ -512,18 +581,17 @@ fn a_backup_that_cannot_tell_how_a_request_ended_keeps_the_money_until_it_is_set
 
 #[test]
 fn with_a_mirror_no_outcome_changes_when_a_backup_is_put_back() {
-    let rig = Rig::whole();
-    fs::create_dir(rig.devnet.dir().join("other-disk")).unwrap();
-    let tea = rig.request("--reference tea --expires-in-s 10 --mirror other-disk").json();
-    rig.back_up_bob();
-    let (till, cake) = (rig.till(), rig.request("--reference cake").json());
-    let sales = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
-    let outcomes = ["tea", "cake"].map(|it| rig.outcome(it));
+    let (rig, _, (cake, sales, outcomes)) = before_the_expiry(|rig, life| {
+        fs::create_dir(rig.devnet.dir().join("other-disk")).unwrap();
+        let tea = rig.request(&format!("--reference tea {life} --mirror other-disk")).json();
+        rig.back_up_bob();
+        let (_till, cake) = (rig.till(), rig.request("--reference cake").json());
+        let sales = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
+        (tea, (cake, sales, ["tea", "cake"].map(|it| rig.outcome(it))))
+    });
     assert_eq!([text(&outcomes[0]["id"]), text(&outcomes[1]["id"])], sales);
-    drop(till);
     let second = rig.pay_bob(200, 100, reference(&cake));
-    rig.run(&format!("refund --dir . --name bob --payment {}", sales[0])).expect(0);
-    wait_for_expiry(&tea);
+    rig.refund(&sales[0]);
 
     rig.restore_bob();
     assert_eq!(["tea", "cake"].map(|it| rig.answer(it)), outcomes);
@@ -534,12 +602,13 @@ fn with_a_mirror_no_outcome_changes_when_a_backup_is_put_back() {
 
 #[test]
 fn a_sale_is_not_paid_back_when_a_snapshot_and_the_archives_hide_it() {
-    let mut rig = Rig::whole();
-    let request = rig.request("--reference tea --expires-in-s 10").json();
-    rig.snapshot_bob();
-    let sale = rig.pay_bob(0, 100, reference(&request));
-    assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
-    wait_for_expiry(&request);
+    let (mut rig, request, (sale, answer)) = before_the_expiry(|rig, life| {
+        let request = rig.request(&format!("--reference tea {life}")).json();
+        rig.snapshot_bob();
+        let sale = rig.pay_bob(0, 100, reference(&request));
+        (request, (sale, rig.answer("tea")))
+    });
+    assert_eq!(answer["id"], sale);
     rig.restore_bob();
     let liar = rig.leave_only_an_archive_that_lists_nothing();
     rig.answer("tea");

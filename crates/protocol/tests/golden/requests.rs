@@ -102,6 +102,14 @@ fn timeliness() {
 }
 
 #[test]
+fn keeps() {
+    let (id, reference) = (PaymentId(std::array::from_fn(|index| index as u8)), "tea.k3vq7zj2m5xwd");
+    let keep = tallyline_protocol::Keep::of(id, &Reference::new(reference.as_bytes()).unwrap()).unwrap();
+    let expect = hex::encode(keep.reference().as_bytes());
+    pin("keeps.jsonl", &[json!({"id": id, "reference": reference, "expect": expect})]);
+}
+
+#[test]
 fn a_pay_back_names_its_original() {
     let pay_back = PayBack { original: PaymentId([7; 32]), number: 258 };
     let reference = pay_back.reference();

@@ -9,6 +9,7 @@
 
 mod entry;
 mod floor;
+mod keeping;
 mod replay;
 mod spending;
 mod turn;

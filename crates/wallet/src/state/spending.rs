@@ -43,6 +43,8 @@ pub enum Declined {
     TooMuch { left: Amount },
     #[error("payment {0} pays back the payment that was to be kept")]
     Returned(PaymentId),
+    #[error("keep {0} records the payment as a sale, so only a refund can pay it back")]
+    Kept(PaymentId),
 }
 
 /// Which part of a payment to pay back.
@@ -123,6 +125,9 @@ impl WalletState {
             let fits = refund.amount.is_none_or(|amount| amount == amount_of(outgoing));
             return if fits { Ok(outgoing.id) } else { Err(Declined::ReferenceTaken(outgoing.id)) };
         }
+        if refund.number == Some(PayBack::AUTOMATIC) {
+            self.require_no_keep(original)?;
+        }
         // It is signed once, for all that is left. If an unfinished refund then died, the payer would stay short.
         if refund.number == Some(PayBack::AUTOMATIC)
             && let Some((_, unfinished)) = earlier.iter().find(|(_, outgoing)| outgoing.state.is_open())
@@ -187,11 +192,7 @@ impl WalletState {
         if !is_beside_others && let Some(wait) = self.wait(now) {
             return Err(Declined::Waiting(wait));
         }
-        if let Some(lacking) = amount.0.checked_sub(self.spendable().0).filter(|&lacking| lacking > 0) {
-            let is_coming = lacking <= self.returning().0;
-            let insufficient = Declined::Insufficient { spendable: self.spendable() };
-            return Err(if is_coming { Declined::Waiting(Wait::Release) } else { insufficient });
-        }
+        self.require_money(amount.0)?;
         let range = Range { start: self.next, end: Offset(self.next.0 + amount.0) };
         let payment = self.sign(now, payee, range, reference)?;
         if is_beside_others {
@@ -200,6 +201,14 @@ impl WalletState {
             self.add_in_turn(payment);
         }
         Ok(payment.id(&self.network))
+    }
+
+    pub(super) fn require_money(&self, amount: u64) -> Result<(), Declined> {
+        match amount.saturating_sub(self.spendable().0) {
+            0 => Ok(()),
+            lacking if lacking <= self.returning().0 => Err(Declined::Waiting(Wait::Release)),
+            _ => Err(Declined::Insufficient { spendable: self.spendable() }),
+        }
     }
 
     fn require_complete(&self, now: Timestamp) -> Result<(), Declined> {
@@ -272,7 +281,7 @@ impl WalletState {
         ranges.into_iter().map(cancel).collect()
     }
 
-    fn sign(
+    pub(super) fn sign(
         &self,
         now: Timestamp,
         payee: Account,

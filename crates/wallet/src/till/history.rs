@@ -1,4 +1,4 @@
-//! What the archives can show of a request: the payments that name it, and which of them have gone back.
+//! What the archives can show of a request: the payments that name it, and which of them have gone back or have a keep.
 //!
 //! Only receipts and the account's own signatures are believed. Each question has one deadline for each archive, so
 //! one that is down or lies costs a few seconds, and what it has shown by then still counts.
@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
 use tallyline_protocol::{
-    Account, MAX_ISSUED_AHEAD, Network, PayBack, Payment, PaymentId, Reference, Terms, Timestamp, wire,
+    Account, Keep, MAX_ISSUED_AHEAD, Network, PayBack, Payment, PaymentId, Reference, Terms, Timestamp, wire,
 };
 use tallyline_service::api::archive::{History, Proof};
 use tallyline_service::api::client::{self, CallError, call};
@@ -34,8 +34,8 @@ pub(super) struct Archives {
 }
 
 impl Archives {
-    /// Asks every archive, and gives each a moment to catch up to `up_to`. Also returns the payments whose pay-backs were looked for.
-    pub async fn ask(&self, opened: &Opened, up_to: Timestamp) -> (Findings, Vec<PaymentId>) {
+    /// Asks every archive, and gives each a moment to catch up to `up_to`.
+    pub async fn ask(&self, opened: &Opened, up_to: Timestamp) -> Findings {
         let archives = &self.network.file().archives;
         let list = async |archive: &str| {
             let (mut payments, mut caught_up_to) = (Vec::new(), Timestamp::ZERO);
@@ -54,24 +54,25 @@ impl Archives {
         }
         let ids = Vec::from_iter(ids);
         let check = async |archive: &str, has_answered: bool| {
-            let mut returned = Vec::new();
+            let mut shown = Findings::default();
             let is_whole = has_answered
                 && matches!(
-                    timeout(PATIENCE, self.pay_backs(archive, &ids, &mut returned)).await,
+                    timeout(PATIENCE, self.choices(archive, opened, &ids, &mut shown)).await,
                     Ok(Ok(()))
                 );
-            (returned, is_whole)
+            (shown, is_whole)
         };
         let checks = archives
             .iter()
             .zip(&findings.caught_up_to)
             .map(|(it, &at)| check(&it.http, at > Timestamp::ZERO));
         let checks = join_all(checks.collect::<Vec<_>>()).await;
-        for ((returned, is_whole), caught_up_to) in checks.into_iter().zip(&mut findings.caught_up_to) {
-            findings.returned.extend(returned);
+        for ((shown, is_whole), caught_up_to) in checks.into_iter().zip(&mut findings.caught_up_to) {
+            findings.returned.extend(shown.returned);
+            findings.claimed.extend(shown.claimed);
             *caught_up_to = if is_whole { *caught_up_to } else { Timestamp::ZERO };
         }
-        (findings, ids)
+        Findings { asked: ids, ..findings }
     }
 
     async fn payments(
@@ -109,18 +110,23 @@ impl Archives {
         }
     }
 
-    async fn pay_backs(
+    /// Notes which of these payments the account has paid back, and which it has kept.
+    async fn choices(
         &self,
         archive: &str,
+        opened: &Opened,
         ids: &[PaymentId],
-        returned: &mut Vec<PaymentId>,
+        shown: &mut Findings,
     ) -> Result<(), CallError> {
         for &original in ids {
-            let reference = PayBack { original, number: PayBack::AUTOMATIC }.reference();
-            let (listed, _) = self.named(archive, reference, |it| it.payer == self.account).await?;
-            if let Some(pay_back) = listed.values().next() {
-                pay_back.verify(&self.network).map_err(|error| CallError::Malformed(error.to_string()))?;
-                returned.push(original);
+            let pay_back = PayBack { original, number: PayBack::AUTOMATIC }.reference();
+            let keep = Keep::of(original, &opened.reference).expect("it is a request's").reference();
+            for (reference, list) in [(pay_back, &mut shown.returned), (keep, &mut shown.claimed)] {
+                let (listed, _) = self.named(archive, reference, |it| it.payer == self.account).await?;
+                if let Some(signed) = listed.values().next() {
+                    signed.verify(&self.network).map_err(|error| CallError::Malformed(error.to_string()))?;
+                    list.push(original);
+                }
             }
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! A payee's verified record of the payments made to it. Only paying back needs a secret key.
+//! A payee's verified record of the payments made to it. Only pay-backs and keeps need a secret key.
 //!
 //! A till follows every archive at once, so one that is down or leaves a payment out costs nothing. Anyone
 //! can show an old receipt again at any time, so the till counts each payment once, from permanent state: a
@@ -9,11 +9,14 @@
 mod events;
 mod history;
 mod inbox;
+#[cfg(test)]
+mod model;
 mod outcome;
 mod pay_backs;
 mod recorder;
 mod request_files;
 mod requests;
+mod shared_wallet;
 mod store;
 mod stream;
 #[cfg(test)]
@@ -160,12 +163,9 @@ impl Till {
     where
         F: Future<Output = Result<Wallet, Error>> + Send + 'static,
     {
-        let pay_backs = Arc::new(PayBacks {
-            requests: self.requests.clone(),
-            inquirer: self.inquirer.clone(),
-            open_wallet: Box::new(move || Box::pin(open())),
-            wallet: Default::default(),
-        });
+        self.requests.use_wallet(open);
+        let pay_backs =
+            Arc::new(PayBacks { requests: self.requests.clone(), inquirer: self.inquirer.clone() });
         // Payments that named no request may name one of a new mirror's, so the note counts only beside this one.
         let (takings, mirror) = (seal(&self.store), self.requests.files.mirror_mark());
         let saved = Arc::downgrade(&self.store);
@@ -178,6 +178,11 @@ impl Till {
                 async move { pay_backs.settle(taking?).await }
             },
         ));
+    }
+
+    /// Its requests, which share its wallet.
+    pub fn requests(&self) -> &Requests {
+        &self.requests
     }
 
     /// How many archives the till can reach. With none, it hears of a payment only if its payer hands over the receipt.

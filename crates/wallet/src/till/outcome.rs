@@ -1,21 +1,28 @@
 //! How a payment request ends, and what each payment that names it is. No I/O, and time is an argument.
 //!
-//! A till that has run ever since a request was opened knows all that it has said of it, and ends it alone. Any other may be
-//! on an old disk, and may already have told the merchant either outcome. It ends the request only where the payments
-//! leave one answer, and otherwise leaves it undecided, which moves no money.
+//! The first right payment that is not late pays a request, whenever the till hears of it, and a request expires only once an
+//! archive has shown that there was none. So the validators' votes decide, and every run of a till comes to the same answer.
+//!
+//! An earlier run, on a disk that is lost, may all the same have paid that payment back. Wherever that could be, the till
+//! says "paid" only once its wallet has a receipt for the payment's keep, which rules it out.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, PaymentId, Quorum, Reference, Timeliness, Timestamp};
+use tallyline_protocol::{Amount, Keep, PaymentId, Quorum, Reference, Timeliness, Timestamp};
 
 use crate::Paid;
+
+/// A payment that has its first votes at the expiry has the rest this much later.
+const IN_FLIGHT: Duration = Duration::from_secs(1);
 
 /// Where a payment request stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RequestState {
     /// It can still be paid, or no archive has yet shown that it was not.
     Open,
-    /// The till may have ended it either way on a disk that is lost. Its payments stay where they are until the archives
-    /// leave one answer, or the merchant [settles](super::Requests::settle) it.
+    /// The till is from a backup that cannot tell how it ended, or needs its wallet and has none. Its payments stay where they
+    /// are until there is one answer, or the merchant [settles](super::Requests::settle) it.
     Undecided,
     /// By this payment, for good.
     Paid(PaymentId),
@@ -55,12 +62,13 @@ pub(super) type Run = u128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Candidate {
     pub id: PaymentId,
-    timestamp: Timestamp,
     is_timely: bool,
     /// The till saved a timely receipt before the expiry, so no later copy of this disk has called the request expired.
     was_saved_in_time: bool,
-    /// The account has signed its pay-back number 0, or will, since it has a late receipt.
+    /// The account has signed its pay-back number 0, or will, since its first receipt was late.
     is_returned: bool,
+    /// The account has signed its keep, or is about to.
+    is_claimed: bool,
 }
 
 /// What the archives have shown of a request.
@@ -70,6 +78,10 @@ pub(super) struct Findings {
     pub payments: Vec<Paid>,
     /// Those candidates that have a pay-back number 0.
     pub returned: Vec<PaymentId>,
+    /// Those that have a keep.
+    pub claimed: Vec<PaymentId>,
+    /// Those of which both were asked.
+    pub asked: Vec<PaymentId>,
     /// For each archive, the time up to which it says that it has shown everything. Zero if it has not answered in full.
     pub caught_up_to: Vec<Timestamp>,
 }
@@ -86,7 +98,7 @@ pub(super) struct Opened {
     pub run: Option<Run>,
     /// It had not ended in a backup that was put back.
     pub is_copy: bool,
-    /// It expired on an archive's word, so a payment that turns up may be one that had paid it.
+    /// It expired while it was not watched, so a payment that turns up may be one that had paid it.
     pub has_expired_unwatched: bool,
     pub candidates: Vec<Candidate>,
     /// How often the payment that paid it has turned out to have gone back.
@@ -101,12 +113,14 @@ impl Opened {
 
     /// Whether the till has run ever since it was opened, if `run` is the present run.
     pub fn is_watched(&self, run: Option<Run>) -> bool {
-        run.is_some() && self.run == run && !self.is_copy && self.state == RequestState::Open
+        run.is_some() && self.run == run && !self.is_copy
     }
 
     /// Orders two records of one request: the greater is the later.
     pub fn progress(&self) -> impl Ord + use<> {
-        let known = |it: &Candidate| 1 + usize::from(it.is_timely) + usize::from(it.is_returned);
+        let known = |it: &Candidate| {
+            [true, it.is_timely, it.is_returned, it.is_claimed].into_iter().map(usize::from).sum::<usize>()
+        };
         let known: usize = self.candidates.iter().map(known).sum();
         (
             self.has_ended(),
@@ -117,18 +131,11 @@ impl Opened {
         )
     }
 
-    /// The payments that may have paid it, oldest first.
+    /// The payments that may have paid it. The first is the sale, unless it has gone back.
     pub fn kept(&self) -> Vec<Candidate> {
         let mut kept: Vec<_> = self.candidates.iter().filter(|it| !it.is_returned).copied().collect();
-        kept.sort_by_key(|it| (it.timestamp, it.id));
+        kept.sort_by_key(|it| !it.is_claimed);
         kept
-    }
-
-    /// It is `now`.
-    pub fn handle_time(&mut self, now: Timestamp, run: Option<Run>) {
-        if self.is_watched(run) && now >= self.expires_at {
-            self.state = RequestState::Expired;
-        }
     }
 
     /// The till has a payment with the request's reference by `now`.
@@ -142,83 +149,115 @@ impl Opened {
         if paid.receipt.payment().terms.amount != self.amount {
             return Disposition::WrongAmount;
         }
-        self.handle_time(now, run);
         let (id, timeliness) = (paid.confirmation.id(), paid.receipt.timeliness(quorum, self.expires_at));
-        if self.is_watched(run) && timeliness == Timeliness::Timely {
-            self.state = RequestState::Paid(id);
-        }
         let is_in_time = now < self.expires_at;
-        let candidate = self.note(quorum, paid).map(|it| {
+        let is_kept = self.note(quorum, paid).is_some_and(|it| {
             it.was_saved_in_time |= is_in_time && it.is_timely;
-            *it
+            !it.is_returned
         });
+        if let Some(first) = self.kept().first().filter(|it| it.is_timely && self.is_watched(run))
+            && !self.has_ended()
+        {
+            self.state = RequestState::Paid(first.id);
+        }
         match self.state {
             RequestState::Paid(by) if by == id => Disposition::Paid,
-            _ if timeliness == Timeliness::Late => Disposition::Late,
+            _ if timeliness == Timeliness::Late && !is_kept => Disposition::Late,
             RequestState::Paid(_) => Disposition::Duplicate,
-            RequestState::Expired if candidate.is_none_or(|it| it.is_returned) => Disposition::Late,
+            RequestState::Expired if !is_kept => Disposition::Late,
             _ => Disposition::Undecided,
         }
     }
 
     /// Takes in what the archives have shown, and decides nothing.
     pub fn handle_findings(&mut self, quorum: Quorum, findings: &Findings) {
-        findings.payments.iter().for_each(|paid| _ = self.note(quorum, paid));
-        self.candidates.iter_mut().for_each(|it| it.is_returned |= findings.returned.contains(&it.id));
+        let mut payments = Vec::from_iter(&findings.payments);
+        payments.sort_by_key(|it| (it.confirmation.timestamp(), it.confirmation.id()));
+        payments.into_iter().for_each(|paid| _ = self.note(quorum, paid));
+        for it in &mut self.candidates {
+            it.is_returned |= findings.returned.contains(&it.id);
+            it.is_claimed |= findings.claimed.contains(&it.id);
+        }
     }
 
-    /// Ends a request that is not watched, if it can. The archives were asked at `asked_at` about the candidates `asked`,
-    /// and whatever an old disk lacks happened before `started_at`.
+    /// How far the archives must have caught up for a question at `now`. Whatever an old disk lacks happened before `started_at`.
+    pub fn wants_up_to(&self, started_at: Timestamp, now: Timestamp) -> Timestamp {
+        let needs_the_end = now >= self.expires_at && (self.is_copy || self.kept().is_empty());
+        let end = if needs_the_end { self.expires_at + IN_FLIGHT } else { Timestamp::ZERO };
+        if self.is_copy { end.max(started_at) } else { end }
+    }
+
+    /// Ends the request if it can, once it has the findings of a question at `asked_at`. Otherwise it may return the payment
+    /// that would pay it, given a keep.
     pub fn decide(
         &mut self,
+        run: Option<Run>,
         started_at: Timestamp,
         asked_at: Timestamp,
-        asked: &[PaymentId],
-        caught_up_to: &[Timestamp],
-    ) {
-        let kept = self.kept();
+        Findings { asked, caught_up_to, .. }: &Findings,
+    ) -> Option<PaymentId> {
         if self.has_ended() {
-            return;
+            return None;
         }
-        let (is_over, cannot_have_expired) =
-            (asked_at >= self.expires_at, self.cannot_have_expired(asked_at));
-        let wanted = if is_over { started_at.max(self.expires_at) } else { started_at };
+        let (kept, is_watched, is_over) = (self.kept(), self.is_watched(run), asked_at >= self.expires_at);
+        let wanted = self.wants_up_to(started_at, asked_at);
         let all_answered = !caught_up_to.is_empty() && caught_up_to.iter().all(|&at| at >= wanted);
-        let one_saw_the_end = caught_up_to.iter().any(|&at| at >= self.expires_at);
-        self.state = match kept.iter().find(|it| it.is_timely && asked.contains(&it.id)) {
-            // A run that called it expired has returned the payment, and no archive can show a pay-back that is on its way.
-            Some(_) if !cannot_have_expired => RequestState::Undecided,
-            Some(_) if self.is_copy && !(all_answered && kept.len() == 1) => RequestState::Undecided,
-            Some(first) => RequestState::Paid(first.id),
-            None if !is_over || kept.iter().any(|it| !asked.contains(&it.id)) => self.state,
-            None if !kept.is_empty() || cannot_have_expired => RequestState::Undecided,
-            None if !one_saw_the_end => self.state,
+        // No earlier run has called the request expired, and none is known to have had another payment to prefer.
+        let is_plain = |it: &Candidate| it.is_timely && (it.was_saved_in_time || !is_over) && kept.len() == 1;
+        self.state = match kept.first() {
+            Some(first) if first.is_timely && is_watched => RequestState::Paid(first.id),
+            Some(first) if !asked.contains(&first.id) => self.state,
+            Some(first) if first.is_claimed => return Some(first.id),
+            Some(first) if self.is_copy && !(is_plain(first) && all_answered) => RequestState::Undecided,
+            Some(first) if is_plain(first) && !self.is_copy => RequestState::Paid(first.id),
+            Some(first) => return Some(first.id),
+            None if !is_over => self.state,
+            // That one went back as a duplicate, so the sale is hidden.
+            None if self.candidates.iter().any(|it| it.was_saved_in_time) => RequestState::Undecided,
+            None if caught_up_to.iter().all(|&at| at < self.expires_at + IN_FLIGHT) => self.state,
             None if self.is_copy && !all_answered => RequestState::Undecided,
             None => RequestState::Expired,
         };
-        self.has_expired_unwatched = self.state == RequestState::Expired;
+        self.has_expired_unwatched = self.state == RequestState::Expired && !is_watched;
+        None
     }
 
-    /// Whether no earlier run of the till can have called it expired.
-    pub fn cannot_have_expired(&self, now: Timestamp) -> bool {
-        now < self.expires_at || self.candidates.iter().any(|it| it.was_saved_in_time)
+    /// The wallet is to be asked for a keep of this payment, and of no other.
+    pub fn handle_claim(&mut self, id: PaymentId) {
+        self.candidates.iter_mut().for_each(|it| it.is_claimed = it.id == id);
+    }
+
+    /// The wallet's answer about the payment `id`: the request's keep, or none if the payment has gone back.
+    pub fn handle_keep(&mut self, id: PaymentId, keep: Option<Keep>) {
+        let names = |it: &&Candidate| Keep::of(it.id, &self.reference) == keep;
+        match (keep, self.candidates.iter().find(names).map(|it| it.id)) {
+            (None, _) => self.candidates.iter_mut().for_each(|it| it.is_returned |= it.id == id),
+            (_, Some(sale)) if sale != id => self.handle_claim(sale),
+            (_, Some(_)) if !self.has_ended() => self.state = RequestState::Paid(id),
+            _ => {}
+        }
     }
 
     /// The merchant says which payment paid it, if any. False if that contradicts what the till knows.
     pub fn handle_settlement(&mut self, now: Timestamp, paid_by: Option<PaymentId>) -> bool {
-        let state = paid_by.map_or(RequestState::Expired, RequestState::Paid);
+        let (state, kept) = (paid_by.map_or(RequestState::Expired, RequestState::Paid), self.kept());
         let is_undecided = match self.state {
             RequestState::Open => now >= self.expires_at,
             RequestState::Undecided => paid_by.is_some() || now >= self.expires_at,
             _ => self.has_expired_unwatched,
         };
-        if is_undecided && paid_by.is_none_or(|id| self.kept().iter().any(|it| it.id == id)) {
+        // Another copy of this disk would call that one the sale unasked.
+        let fits = match kept.first().filter(|it| it.is_claimed || (it.was_saved_in_time && !self.is_copy)) {
+            Some(sale) => paid_by == Some(sale.id),
+            None => paid_by.is_none_or(|id| kept.iter().any(|it| it.id == id)),
+        };
+        if is_undecided && fits {
             (self.state, self.has_expired_unwatched) = (state, false);
         }
         self.state == state
     }
 
-    /// Remembers a candidate for as long as it could matter.
+    /// Remembers a candidate for as long as it could matter. Its first receipt says for good whether it is late.
     fn note(&mut self, quorum: Quorum, paid: &Paid) -> Option<&mut Candidate> {
         let (id, timeliness) = (paid.confirmation.id(), paid.receipt.timeliness(quorum, self.expires_at));
         let is_right = paid.receipt.payment().terms.amount == self.amount;
@@ -226,17 +265,15 @@ impl Opened {
             return None;
         }
         if !self.candidates.iter().any(|it| it.id == id) {
-            let timestamp = paid.confirmation.timestamp();
             self.candidates.push(Candidate {
                 id,
-                timestamp,
                 is_timely: false,
                 was_saved_in_time: false,
-                is_returned: false,
+                is_returned: timeliness == Timeliness::Late,
+                is_claimed: false,
             });
         }
         let candidate = self.candidates.iter_mut().find(|it| it.id == id)?;
-        candidate.is_returned |= timeliness == Timeliness::Late;
         candidate.is_timely |= timeliness == Timeliness::Timely;
         Some(candidate)
     }

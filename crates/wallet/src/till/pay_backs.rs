@@ -3,23 +3,18 @@
 //! Nothing here remembers what was paid back. The wallet does, as it does any bill, even
 //! from an old copy. So the work can be repeated after any crash or restore.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use futures_util::future::BoxFuture;
 use tallyline_protocol::PayBack;
-use tokio::sync::Mutex;
 
 use super::Requests;
 use super::store::Saved;
 use crate::inquiry::PATIENCE;
-use crate::{Declined, Disposition, Error, Inquirer, OutgoingPayment, Paid, Refund, Wallet};
+use crate::{Declined, Disposition, Error, Inquirer, OutgoingPayment, Paid, Refund};
 
 pub(super) struct PayBacks {
     pub requests: Requests,
     pub inquirer: Arc<Inquirer>,
-    pub open_wallet: Box<dyn Fn() -> BoxFuture<'static, Result<Wallet, Error>> + Send + Sync>,
-    /// Shared by the pay-backs that are under way, and closed after the last.
-    pub wallet: Mutex<Weak<Wallet>>,
 }
 
 impl PayBacks {
@@ -38,7 +33,7 @@ impl PayBacks {
     }
 
     async fn pay_back(&self, paid: &Paid, refund: Refund) -> Result<(), Error> {
-        let wallet = self.wallet().await?;
+        let wallet = self.requests.wallet.get().await?;
         // A merchant's refund counts against the pay-back, and may yet die.
         let unfinished = || {
             let is_for_it = |it: &OutgoingPayment| {
@@ -53,9 +48,10 @@ impl PayBacks {
         match (wallet.begin_refund(paid, refund).await, refund.unless_returned) {
             // The merchant has refunded all of it already.
             (Err(Error::Declined(Declined::TooMuch { .. })), _) if unfinished().is_none() => Ok(()),
+            (Err(Error::Declined(Declined::Kept(_))), _) => self.requests.replace(None, paid).await,
             (Err(Error::Declined(Declined::Returned(pay_back))), Some(kept)) => {
                 wallet.receipt_within(pay_back, PATIENCE).await?;
-                self.requests.replace(kept, paid).await?;
+                self.requests.replace(Some(kept), paid).await?;
                 // Another duplicate may have taken its place first.
                 self.requests
                     .pay_back(paid)
@@ -64,15 +60,5 @@ impl PayBacks {
             }
             (id, _) => wallet.receipt_within(id?, PATIENCE).await.map(drop),
         }
-    }
-
-    async fn wallet(&self) -> Result<Arc<Wallet>, Error> {
-        let mut shared = self.wallet.lock().await;
-        if let Some(wallet) = shared.upgrade() {
-            return Ok(wallet);
-        }
-        let wallet = Arc::new((self.open_wallet)().await?);
-        *shared = Arc::downgrade(&wallet);
-        Ok(wallet)
     }
 }

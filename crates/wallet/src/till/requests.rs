@@ -15,16 +15,19 @@ use tokio::task::spawn_blocking;
 use super::history::Archives;
 use super::outcome::{Disposition, Opened, RequestState, Run};
 use super::request_files::RequestFiles;
-use crate::{Error, Inquirer, POLL, Paid, Refund};
+use super::shared_wallet::SharedWallet;
+use crate::{Declined, Error, Inquirer, POLL, Paid, Refund, Wallet};
 
 /// A till's payment requests. Any number of processes may use them at once.
 ///
-/// Open the [`super::Till`] first, and keep it open: then it ends each request alone. Any other request needs the archives.
-#[derive(Clone, Debug)]
+/// While the [`super::Till`] has run ever since a request was opened, a timely receipt alone pays it. Any other end needs the
+/// archives, and some need the [wallet](Self::use_wallet).
+#[derive(Clone)]
 pub struct Requests {
     network: Arc<Network>,
     account: Account,
     pub(super) files: Arc<RequestFiles>,
+    pub(super) wallet: Arc<SharedWallet>,
     archives: Arc<Archives>,
     /// Whatever an old disk lacks happened before this.
     started_at: Timestamp,
@@ -35,7 +38,16 @@ impl Requests {
     pub fn new(folder: impl AsRef<Path>, network: Arc<Network>, account: Account) -> Self {
         let files = Arc::new(RequestFiles { home: super::home(folder.as_ref(), &network, account) });
         let archives = Arc::new(Archives { network: network.clone(), account, http: Default::default() });
-        Self { network, account, files, archives, started_at: SystemClock.now() }
+        Self { network, account, files, wallet: Arc::default(), archives, started_at: SystemClock.now() }
+    }
+
+    /// `open` gives the account's wallet, which is kept only while it is needed. Without it, a request is undecided wherever a
+    /// run on a lost disk may have paid back its payment. Only the first call counts.
+    pub fn use_wallet<F>(&self, open: impl Fn() -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<Wallet, Error>> + Send + 'static,
+    {
+        self.wallet.open.get_or_init(|| Box::new(move || Box::pin(open())));
     }
 
     /// From now on, writes each request under `folder` too, which should be on another disk. Then either folder can be
@@ -99,7 +111,7 @@ impl Requests {
         Ok(self.request(&found.await?.ok_or(Error::UnknownRequest)?))
     }
 
-    /// Where a request stands now. Unless the till has run ever since it was opened, this asks the archives.
+    /// Where a request stands now. This may ask the archives and the wallet.
     pub async fn state(&self, reference: Reference) -> Result<RequestState, Error> {
         Ok(self.advance(reference, true).await?.0)
     }
@@ -131,15 +143,11 @@ impl Requests {
         paid_by: Option<PaymentId>,
     ) -> Result<RequestState, Error> {
         let opened = self.with(reference, |opened, _| opened.clone()).await?;
-        let ((findings, _), quorum) =
-            (self.archives.ask(&opened, Timestamp::ZERO).await, self.network.quorum());
-        let settle = move |opened: &mut Opened, run| {
-            opened.handle_time(SystemClock.now(), run);
+        let findings = self.archives.ask(&opened, Timestamp::ZERO).await;
+        let (quorum, now) = (self.network.quorum(), SystemClock.now());
+        let settle = move |opened: &mut Opened, _| {
             opened.handle_findings(quorum, &findings);
-            opened
-                .handle_settlement(SystemClock.now(), paid_by)
-                .then_some(opened.state)
-                .ok_or(Error::CannotSettle)
+            opened.handle_settlement(now, paid_by).then_some(opened.state).ok_or(Error::CannotSettle)
         };
         self.with(reference, settle).await?
     }
@@ -188,12 +196,13 @@ impl Requests {
         Ok(taken.unwrap_or((Disposition::Unrequested, None)))
     }
 
-    /// The wallet has paid back `kept`, so an earlier run of the till had kept another payment. `paid` takes its place.
-    pub(super) async fn replace(&self, kept: PaymentId, paid: &Paid) -> Result<(), Error> {
-        let id = paid.confirmation.id();
+    /// The wallet shows that an earlier run of the till made `paid` the sale: it has that payment's keep, or else has paid back
+    /// the one that this run took for it, `returned`.
+    pub(super) async fn replace(&self, returned: Option<PaymentId>, paid: &Paid) -> Result<(), Error> {
+        let state = RequestState::Paid(paid.confirmation.id());
         let replace = move |opened: &mut Opened, _| {
-            if opened.state == RequestState::Paid(kept) {
-                opened.state = RequestState::Paid(id);
+            if opened.state != state && returned.is_none_or(|id| opened.state == RequestState::Paid(id)) {
+                (opened.state, opened.has_expired_unwatched) = (state, false);
                 opened.replacements += 1;
             }
         };
@@ -202,29 +211,45 @@ impl Requests {
 
     /// Also says whether it asked the archives. Before the expiry it asks about an unpaid request only if `is_curious`.
     async fn advance(&self, reference: Reference, is_curious: bool) -> Result<(RequestState, bool), Error> {
-        let look = |opened: &mut Opened, run| {
-            let now = SystemClock.now();
-            opened.handle_time(now, run);
-            (opened.clone(), opened.is_watched(run), now)
-        };
-        let (opened, is_watched, asked_at) = self.with(reference, look).await?;
-        let (started_at, is_over) = (self.started_at, asked_at >= opened.expires_at);
-        let may_have_news = is_curious && opened.opened_at < started_at;
-        if opened.has_ended() || is_watched || !(is_over || may_have_news || !opened.kept().is_empty()) {
+        let (opened, is_watched) =
+            self.with(reference, |opened, run| (opened.clone(), opened.is_watched(run))).await?;
+        let (started_at, asked_at) = (self.started_at, SystemClock.now());
+        let may_have_news = is_curious && !is_watched && opened.opened_at < started_at;
+        if opened.has_ended()
+            || !(asked_at >= opened.expires_at || may_have_news || !opened.kept().is_empty())
+        {
             return Ok((opened.state, false));
         }
-        let up_to = match (opened.is_copy || !opened.cannot_have_expired(asked_at), is_over) {
-            (false, _) => Timestamp::ZERO,
-            (true, false) => started_at,
-            (true, true) => started_at.max(opened.expires_at),
-        };
-        let ((findings, asked), quorum) = (self.archives.ask(&opened, up_to).await, self.network.quorum());
-        let decide = move |opened: &mut Opened, _| {
+        let findings = self.archives.ask(&opened, opened.wants_up_to(started_at, asked_at)).await;
+        let (quorum, has_wallet) = (self.network.quorum(), self.wallet.open.get().is_some());
+        let decide = move |opened: &mut Opened, run| {
             opened.handle_findings(quorum, &findings);
-            opened.decide(started_at, asked_at, &asked, &findings.caught_up_to);
+            let claim = opened.decide(run, started_at, asked_at, &findings);
+            match claim {
+                Some(id) if has_wallet => opened.handle_claim(id),
+                Some(_) => opened.state = RequestState::Undecided,
+                None => {}
+            }
+            let listed = findings.payments.into_iter().find(|it| Some(it.confirmation.id()) == claim);
+            (opened.state, claim.filter(|_| has_wallet), listed)
+        };
+        let (state, claim, listed) = self.with(reference, decide).await?;
+        let Some(id) = claim else { return Ok((state, true)) };
+        // A bank credits only what an archive lists, so until then the wallet could not act on it.
+        let Some(paid) = listed else { return Ok((state, true)) };
+        let keep = match async { self.wallet.get().await?.keep(&paid).await }.await {
+            Ok(keep) => Some(keep),
+            Err(Error::Declined(Declined::Returned(_))) => None,
+            Err(error) => {
+                tracing::warn!(%id, %error, "a payment is not recorded as a sale yet");
+                return Ok((state, true));
+            }
+        };
+        let finish = move |opened: &mut Opened, _| {
+            opened.handle_keep(id, keep);
             (opened.state, true)
         };
-        self.with(reference, decide).await
+        self.with(reference, finish).await
     }
 
     /// A bank pays back whatever comes to an account that it has not opened.

@@ -13,8 +13,8 @@ use std::time::Duration;
 use driver::{Driver, Shared};
 use parking_lot::Mutex;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, Reference, SecretKey, Terms,
-    wire,
+    Account, Amount, BankIndex, BankRefusal, Keep, Network, PaymentId, PaymentRequest, Reference, SecretKey,
+    Terms, wire,
 };
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::LogReader;
@@ -170,10 +170,32 @@ impl Wallet {
         if terms.payee != self.account() || !terms.can_be_paid_back() {
             return Err(Declined::NotRefundable.into());
         }
+        self.await_credit(original).await?;
+        self.sign(|state, now| state.pay_back(now, &terms, refund)).await
+    }
+
+    /// Has the validators record `original` as the sale of the request that it names, and returns that request's keep. If that is
+    /// its own, no copy of the wallet can have paid it back as unwanted, or ever will. If one has, this fails with
+    /// [`Declined::Returned`].
+    pub(crate) async fn keep(&self, original: &Paid) -> Result<Keep, Error> {
+        let terms = original.receipt.payment().terms;
+        self.await_credit(original).await?;
+        loop {
+            let id = self.sign(|state, now| state.keep(now, &terms)).await?;
+            let outgoing = self.payment(id).ok_or(Declined::Unknown(id))?;
+            let keep = Keep::from_terms(&outgoing.payment.terms).expect("it is a keep");
+            let is_another = Some(keep) != Keep::of(original.confirmation.id(), &terms.reference);
+            if is_another || outgoing.state == PaymentState::Confirmed {
+                return Ok(keep);
+            }
+        }
+    }
+
+    async fn await_credit(&self, original: &Paid) -> Result<(), Error> {
         let credit = || self.shared.inquirer.credit(original);
         let allowance = patiently(credit, |error| matches!(error, Error::NotCredited(_))).await?;
         self.shared.state.lock().handle_allowance(allowance);
-        self.sign(|state, now| state.pay_back(now, &terms, refund)).await
+        Ok(())
     }
 
     /// The receipt of anyone's payment, from the archives.

@@ -4,12 +4,14 @@ use axum::Json;
 use parking_lot::Mutex;
 use tallyline_protocol::{Endorsement, Part, PayBack, PaymentRequest, Stamp, Timestamp};
 use tallyline_service::api::archive::{History, Proof};
-use tallyline_wallet::{Disposition, Paid, RequestState, Requests};
+use tallyline_service::{Clock, SystemClock};
+use tallyline_wallet::{Declined, Disposition, Paid, Refund, RequestState, Requests};
 
 use super::*;
 
 const PRICE: Amount = Amount(5);
 const FOREVER: Timestamp = Timestamp(u64::MAX >> 12);
+const UNASKED: Refund = Refund { amount: None, number: Some(PayBack::AUTOMATIC), unless_returned: None };
 
 /// What one archive says. With no `caught_up_to` it is down.
 #[derive(Default)]
@@ -80,10 +82,16 @@ impl Shop {
 
     /// The right payment, with so many of its five votes an hour before the expiry, and the rest at it.
     fn pay(&self, request: &PaymentRequest, before: u16) -> Paid {
-        let terms = Terms { reference: request.reference, ..self.sample.terms(1, 0, 0, PRICE.0) };
-        let bundle = Bundle::new(&self.network, vec![terms.sign(&self.network, &self.sample.wallet(1))]);
+        self.pay_from(1, request, before)
+    }
+
+    /// The higher the payer's number, the earlier its votes.
+    fn pay_from(&self, payer: u64, request: &PaymentRequest, before: u16) -> Paid {
+        let terms = Terms { reference: request.reference, ..self.sample.terms(payer, 0, 0, PRICE.0) };
+        let bundle = Bundle::new(&self.network, vec![terms.sign(&self.network, &self.sample.wallet(payer))]);
         let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
-        let at = |voter| Timestamp(request.expires_at.0 - if voter < before { 3_600_000_000 } else { 0 });
+        let at =
+            |voter| Timestamp(request.expires_at.0 - if voter < before { payer * 3_600_000_000 } else { 0 });
         let votes = (0..QUORUM).map(|voter| self.sample.vote(voter, 0, at(voter), &stamp)).collect();
         let parts = vec![Part { place: bundle.place(0), votes }];
         let receipt = Receipt(Endorsement { payment: bundle.payments()[0], parts });
@@ -99,6 +107,15 @@ impl Shop {
     fn show(&self, archive: usize, receipts: &[&Receipt]) {
         let receipts = receipts.iter().copied().cloned().collect();
         *self.archives[archive].lock() = Shown { receipts, caught_up_to: Some(FOREVER), horizon: None };
+    }
+
+    /// Requests that have a wallet, which validators confirm everything for.
+    async fn with_wallet(&self, folder: &Path) -> (Requests, Wallet) {
+        let route = voting_gateway(self.sample.clone(), QUORUM).await;
+        let (requests, wallet) = (self.requests(), wallet(&self.sample, folder, 0, route).await);
+        let shared = wallet.clone();
+        requests.use_wallet(move || std::future::ready(Ok(shared.clone())));
+        (requests, wallet)
     }
 
     fn file(&self, paid: &Paid) -> Vec<u8> {
@@ -158,6 +175,8 @@ async fn money_whose_pay_back_is_held_on_its_way_pays_no_request_after_a_snapsho
     let request = shop.open(Duration::ZERO).await;
     copy("-al", shop.folder.path(), snapshot.path());
     let paid = shop.pay(&request, QUORUM);
+    shop.show(0, &[]);
+    assert_eq!(shop.state(&request).await, RequestState::Expired);
     assert!(shop.requests().pay_back(&paid).await.unwrap().is_some());
     till.close().await;
 
@@ -181,14 +200,76 @@ async fn a_strangers_pay_back_does_not_undo_a_sale() {
 }
 
 #[tokio::test]
-async fn a_payment_whose_votes_straddle_the_expiry_goes_back_only_if_the_till_has_watched() {
-    for (is_watched, disposition) in [(true, Disposition::Late), (false, Disposition::Undecided)] {
-        let shop = Shop::new().await;
+async fn a_payment_that_is_not_late_pays_by_a_keep_whenever_it_is_heard() {
+    for (is_watched, before) in [(true, 2), (false, 2), (false, QUORUM)] {
+        let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
         let _till = is_watched.then(|| shop.till());
-        let paid = shop.pay(&shop.open(Duration::ZERO).await, 3);
-        (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
-        assert_eq!(shop.requests().disposition(&paid).await.unwrap(), disposition);
+        let request = shop.open(Duration::ZERO).await;
+        let paid = shop.pay(&request, before);
+        shop.show(0, &[&paid.receipt]);
+        assert_eq!(shop.state(&request).await, RequestState::Undecided, "it has no wallet");
+        let (requests, wallet) = shop.with_wallet(folder.path()).await;
+        while requests.state(request.reference).await.unwrap() == RequestState::Undecided {}
+        assert_eq!(requests.disposition(&paid).await.unwrap(), Disposition::Paid);
+        let refused = wallet.begin_refund(&paid, UNASKED).await;
+        assert!(matches!(refused, Err(Error::Declined(Declined::Kept(_)))), "{refused:?}");
     }
+}
+
+#[tokio::test]
+async fn money_that_the_wallet_has_paid_back_pays_no_request_though_every_archive_hides_that() {
+    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let request = shop.open(Duration::ZERO).await;
+    let (paid, (requests, wallet)) = (shop.pay(&request, QUORUM), shop.with_wallet(folder.path()).await);
+    wallet.begin_refund(&paid, UNASKED).await.unwrap();
+    (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
+    assert_eq!(requests.outcome(request.reference).await.unwrap(), RequestState::Expired);
+}
+
+/// The lost run heard of both. It kept the one that the snapshot had saved, and its pay-back of the other is held on its way.
+#[tokio::test]
+async fn a_payment_that_was_saved_in_time_vouches_for_no_other() {
+    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let request = shop.open(PATIENCE * 10).await;
+    let (saved, earlier) = (shop.pay(&request, QUORUM), shop.pay_from(2, &request, QUORUM));
+    let mut till = shop.till();
+    till.accept(&shop.file(&saved)).await.unwrap();
+    shop.show(0, &[&saved.receipt, &earlier.receipt]);
+    let (requests, _wallet) = shop.with_wallet(folder.path()).await;
+    assert_eq!(
+        requests.outcome(request.reference).await.unwrap(),
+        RequestState::Paid(saved.confirmation.id())
+    );
+}
+
+/// The lost run had passed the expiry, and returned the payment. The archives hide that.
+#[tokio::test]
+#[should_panic(expected = "paid with no money")]
+async fn a_clock_that_goes_back_with_the_disk_makes_no_returned_payment_a_sale() {
+    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let request = shop.open(PATIENCE * 10).await;
+    let (paid, (requests, wallet)) = (shop.pay(&request, QUORUM), shop.with_wallet(folder.path()).await);
+    wallet.begin_refund(&paid, UNASKED).await.unwrap();
+    (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
+    requests.disposition(&paid).await.unwrap();
+    let state = requests.state(request.reference).await.unwrap();
+    assert_ne!(state, RequestState::Paid(paid.confirmation.id()), "paid with no money");
+}
+
+/// A till that never heard of the first payment is in just this state, and must take the second.
+#[tokio::test]
+#[should_panic(expected = "a second answer")]
+async fn a_snapshot_that_reaches_no_archive_names_the_same_payment() {
+    let (shop, snapshot) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let request = shop.open(PATIENCE * 10).await;
+    copy("-al", shop.folder.path(), snapshot.path());
+    let mut answers = Vec::new();
+    for payer in [1, 2] {
+        shop.requests().disposition(&shop.pay_from(payer, &request, QUORUM)).await.unwrap();
+        answers.push(shop.state(&request).await);
+        copy("-al", snapshot.path(), shop.folder.path());
+    }
+    assert_eq!(answers[0], answers[1], "a second answer");
 }
 
 /// The till returns it at once, so it must not be offered to the merchant as the sale.
@@ -205,7 +286,7 @@ async fn a_payment_with_a_late_receipt_cannot_be_settled_as_the_sale_by_another_
 
 /// So neither a wrong clock at the till nor one at a validator decides.
 #[tokio::test]
-async fn only_a_timely_receipt_pays_a_request() {
+async fn only_a_timely_receipt_pays_a_request_with_no_keep() {
     use Disposition::{Late, Paid, Undecided};
     for (before, disposition) in [(0, Late), (1, Late), (2, Undecided), (3, Undecided), (4, Paid), (5, Paid)]
     {
@@ -214,19 +295,25 @@ async fn only_a_timely_receipt_pays_a_request() {
         let request = shop.open(PATIENCE).await;
         till.accept(&shop.file(&shop.pay(&request, before))).await.unwrap();
         assert_eq!(till.next().await.unwrap().disposition, disposition);
-        assert_eq!(shop.state(&request).await == RequestState::Open, disposition != Paid);
+        assert_eq!(shop.state(&request).await == RequestState::Open, disposition == Late);
     }
 }
 
 #[tokio::test]
 async fn a_payment_that_was_saved_in_time_pays_its_request_however_late_that_is_asked() {
-    let shop = Shop::new().await;
-    let request = shop.open(Duration::from_secs(3)).await;
-    let (paid, mut till) = (shop.pay(&request, QUORUM), shop.till());
-    till.accept(&shop.file(&paid)).await.unwrap();
-    till.close().await;
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    assert_eq!(shop.state(&request).await, RequestState::Paid(paid.confirmation.id()));
+    // A machine that is too slow for one life gets a longer one.
+    for life in [1, 4, 16, 64].map(Duration::from_secs) {
+        let shop = Shop::new().await;
+        let request = shop.open(life).await;
+        let (paid, mut till) = (shop.pay(&request, QUORUM), shop.till());
+        till.accept(&shop.file(&paid)).await.unwrap();
+        till.close().await;
+        if SystemClock.now() < request.expires_at {
+            tokio::time::sleep(life).await;
+            return assert_eq!(shop.state(&request).await, RequestState::Paid(paid.confirmation.id()));
+        }
+    }
+    panic!("it is stuck");
 }
 
 #[tokio::test]

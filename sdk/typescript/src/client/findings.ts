@@ -1,4 +1,4 @@
-// What the archives can show of a request: the payments that name it, and which of them have gone back.
+// What the archives can show of a request: the payments that name it, and which of them have gone back or have a keep.
 //
 // Only receipts and the account's own signatures are believed. Each question has one deadline for each archive, so one
 // that is down or lies costs a few seconds, and what it has shown by then still counts.
@@ -8,7 +8,7 @@ import { hex } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { AUTOMATIC, payBackReference } from "../protocol/payback.js";
+import { AUTOMATIC, keepReference, payBackReference } from "../protocol/payback.js";
 import {
   type Account,
   isCancel,
@@ -47,7 +47,8 @@ type Page = {
 /** Asks every archive, and gives each a moment to catch up to `upTo`. */
 export async function ask(till: Archives, request: Opened, upTo: number): Promise<Findings> {
   const { network, account, archives } = till;
-  const [payments, returned, caughtUpTo] = [[] as Paid[], [] as Hex[], archives.map(() => 0)];
+  const [payments, caughtUpTo] = [[] as Paid[], archives.map(() => 0)];
+  const [returned, claimed] = [[] as Hex[], [] as Hex[]];
   const each = (work: (archive: string, index: number, signal: AbortSignal) => Promise<void>) =>
     Promise.allSettled(
       archives.map((archive, index) => {
@@ -84,15 +85,18 @@ export async function ask(till: Archives, request: Opened, upTo: number): Promis
   const asked = [...new Set([...kept(request), ...payments].map(({ id }) => id))];
   const checks = await each(async (archive, index, signal) => {
     for (const original of caughtUpTo[index] ? asked : []) {
-      const reference = payBackReference({ original, number: AUTOMATIC });
-      const [payBack] = (
-        await named(network, archive, reference, ({ payer }) => payer === account, signal)
-      ).listed.values();
-      if (payBack && verifyPayment(network, payBack)) returned.push(original);
+      const has = async (reference: Uint8Array) => {
+        const { listed } = await named(network, archive, reference, ({ payer }) => payer === account, signal);
+        const [signed] = listed.values();
+        return signed && verifyPayment(network, signed);
+      };
+      if (await has(payBackReference({ original, number: AUTOMATIC }))) returned.push(original);
+      if (await has(hex.decode(keepReference(original, utf8ToBytes(request.reference)))))
+        claimed.push(original);
     }
   });
   const whole = caughtUpTo.map((time, index) => (checks[index]?.status === "fulfilled" ? time : 0));
-  return { payments, asked, returned, caughtUpTo: whole };
+  return { payments, asked, returned, claimed, caughtUpTo: whole };
 }
 
 /** The wanted payments that an archive lists with a reference, unverified, and its first page. */

@@ -21,21 +21,25 @@ import { PATIENCE_MS } from "./archives.js";
 import { fetchAllowance } from "./bank.js";
 import { type Archives, ask } from "./findings.js";
 import {
-  cannotHaveExpired,
   type Disposition,
   decide,
+  end,
+  handleClaim,
   handleFindings,
+  handleKeep,
   handlePayment,
   handleSettlement,
-  handleTime,
   hasEnded,
   isFurther,
   kept,
   type Opened,
   type Outcome,
   outcomeOf,
+  wantsUpTo,
 } from "./outcome.js";
 import type { Refund } from "./state.js";
+import { Scope } from "./time.js";
+import type { Wallet } from "./wallet.js";
 
 export interface Order {
   /** In minor units. */
@@ -59,6 +63,8 @@ export interface Surroundings extends Archives {
   /** The till's journal, and then its mirror. */
   writers: Pick<JournalWriter<RequestEntry>, "write" | "saved">[];
   onChange: () => void;
+  onSetback?: (server: string, error: unknown) => void;
+  wallet?: Pick<Wallet, "keep">;
 }
 
 export class Requests {
@@ -141,10 +147,10 @@ export class Requests {
     return { ...request, uri: requestUri(network, request) };
   }
 
-  /** The request's outcome, if it has one by now. Unless the till has run ever since it was opened, this asks the archives. */
+  /** The request's outcome, if it has one by now. This may ask the archives and the wallet. */
   async outcome(request: Opened): Promise<Outcome | undefined> {
-    this.#change(request, () => handleTime(request, now(), this.#watched.has(request)));
-    if (!hasEnded(request) && !this.#watched.has(request)) {
+    ensure(!this.till.signal.aborted, "closed", "the till is closed");
+    if (!hasEnded(request) && (this.isDue(request) || !this.#watched.has(request))) {
       const asking =
         this.#asking.get(request) ?? this.#ask(request).finally(() => this.#asking.delete(request));
       this.#asking.set(request, asking);
@@ -162,7 +168,6 @@ export class Requests {
   async settle(request: Opened, paidBy?: Hex): Promise<void> {
     const findings = await ask(this.till, request, 0);
     const isSettled = this.#change(request, () => {
-      handleTime(request, now(), this.#watched.has(request));
       handleFindings(request, this.till.network.quorum, findings);
       return handleSettlement(request, now(), paidBy);
     });
@@ -202,13 +207,17 @@ export class Requests {
     throw new TallylineError("undecided", `payment ${paid.id} is kept until its request is settled`, true);
   }
 
-  /** The wallet has paid back `returned`, so an earlier run of the till had kept another payment. `paid` takes its place. */
-  replace(returned: Hex, paid: Paid): void {
+  /**
+   * The wallet shows that an earlier run of the till made `paid` the sale: it has that payment's keep, or else has paid back the
+   * one that this run took for it, `returned`.
+   */
+  replace(returned: Hex | undefined, paid: Paid): void {
     const request = this.#namedBy(paid);
-    if (request?.paidBy !== returned) return;
-    this.#change(request, () =>
-      Object.assign(request, { paidBy: paid.id, replacements: request.replacements + 1 }),
-    );
+    if (!request || request.paidBy === paid.id || (returned && request.paidBy !== returned)) return;
+    this.#change(request, () => {
+      end(request, paid.id);
+      request.replacements++;
+    });
   }
 
   /** Resolves once all that has been written is durable. */
@@ -217,14 +226,27 @@ export class Requests {
   }
 
   async #ask(request: Opened): Promise<void> {
-    const [askedAt, startedAt] = [now(), this.#startedAt];
-    const needsAll = request.isCopy || !cannotHaveExpired(request, askedAt);
-    const upTo = askedAt >= request.expiresAt ? Math.max(startedAt, request.expiresAt) : startedAt;
-    const findings = await ask(this.till, request, needsAll ? upTo : 0);
-    this.#change(request, () => {
+    const [askedAt, startedAt, { wallet }] = [now(), this.#startedAt, this.till];
+    const findings = await ask(this.till, request, wantsUpTo(request, startedAt, askedAt));
+    const claim = this.#change(request, () => {
       handleFindings(request, this.till.network.quorum, findings);
-      decide(request, startedAt, askedAt, findings);
+      const claim = decide(request, this.#watched.has(request), startedAt, askedAt, findings);
+      if (claim && wallet) handleClaim(request, claim);
+      else if (claim) request.state = "undecided";
+      return claim;
     });
+    // A bank credits only what an archive lists, so until then the wallet could not act on it.
+    const paid = findings.payments.find(({ id }) => id === claim);
+    if (!paid || !wallet) return;
+    await this.saved();
+    const scope = new Scope(this.till.signal).endAfter(2 * PATIENCE_MS);
+    const keep = await wallet.keep(paid, { signal: scope.signal }).catch((error) => {
+      if (error instanceof TallylineError && error.code === "returned") return undefined;
+      this.till.onSetback?.("keeps", error);
+      return null;
+    });
+    scope.end();
+    if (keep !== null) this.#change(request, () => handleKeep(request, paid.id, keep));
   }
 
   #find(label: string): Opened | undefined {

@@ -14,7 +14,14 @@ import { hex } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { type Hex, U64_MAX } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { AUTOMATIC, canBePaidBack, payBackOf, payBackReference } from "../protocol/payback.js";
+import {
+  AUTOMATIC,
+  canBePaidBack,
+  isKeepLike,
+  keepReference,
+  payBackOf,
+  payBackReference,
+} from "../protocol/payback.js";
 import {
   type Account,
   type Allowance,
@@ -69,6 +76,12 @@ export const reachOf = (terms: Terms) => least(terms.allowance.limit, rangeOf(te
 /** A cancel that validators refuse for its date holds no range: a fresh one may race it, since their votes add up. */
 const isPostdatedCancel = ({ payment: { terms } }: OutgoingPayment, nowMs: number) =>
   isCancel(terms) && terms.issuedAt > BigInt(nowMs + MAX_ISSUED_AHEAD_MS) * 1000n;
+
+/** A payment that may yet die is neither an answer nor a reason to refuse. */
+function ensureSettled(outgoing: OutgoingPayment): OutgoingPayment {
+  if (outgoing.state === "pending") throw new NotSigned({ for: "payment", id: outgoing.id });
+  return outgoing;
+}
 
 const claimOf = ({ payment }: OutgoingPayment) => rangeOf(payment.terms);
 
@@ -293,6 +306,15 @@ export class WalletState {
       ensure(isAskedFor(same), "reference_taken", `payment ${same.id} has that number, but another amount`);
       return same.payment;
     }
+    const keep = keepReference(id, original.reference);
+    const kept = this.#keeps(keep).find(({ payment }) => hex.encode(payment.terms.reference) === keep);
+    if (number === AUTOMATIC && kept) {
+      ensureSettled(kept);
+      throw new TallylineError(
+        "kept",
+        `payment ${id} is recorded as a sale, so only a refund can pay it back`,
+      );
+    }
     // It is signed once, for all that is left. If an unfinished refund then died, the payer would stay short.
     const unfinished = earlier.find(({ state }) => state === "pending");
     if (number === AUTOMATIC && unfinished) throw new NotSigned({ for: "payment", id: unfinished.id });
@@ -309,6 +331,31 @@ export class WalletState {
       number: number ?? 1 + Math.max(0, ...earlier.map(numberOf)),
     });
     return this.#pay(nowMs, { payee: original.payer, amount: amount ?? left, reference });
+  }
+
+  /**
+   * The keep for the request that the payment `id` names: the one that the wallet has, perhaps of another payment, or else a new
+   * one to `hold`. It is signed in its turn, as a pay-back is, and a wallet signs neither if it knows the other. So at most one
+   * of the two is confirmed, whatever is held on its way.
+   */
+  keep(nowMs: number, id: Hex, original: Terms): Payment {
+    ensure(original.payee === this.account, "wrong_payment", `payment ${id} was not to this account`);
+    const payBack = this.payBacks(id).find((it) => payBackOf(it.payment.terms)?.number === AUTOMATIC);
+    if (payBack) ensureSettled(payBack);
+    ensure(!payBack, "returned", `payment ${id}, which was to be kept, is paid back`);
+    const keep = keepReference(id, original.reference);
+    // One that was released with no receipt proves nothing, so it is signed again.
+    const earlier = this.#keeps(keep).find(
+      ({ state, payment }) => state !== "released" || hex.encode(payment.terms.reference) !== keep,
+    );
+    if (earlier) return ensureSettled(earlier).payment;
+    this.#ensureTurn(nowMs);
+    this.#ensureMoney(1n);
+    return this.#sign(nowMs, this.account, { start: this.#next, end: this.#next + 1n }, hex.decode(keep));
+  }
+
+  #keeps(keep: Hex): OutgoingPayment[] {
+    return this.payments.filter(({ state, payment }) => state !== "dead" && isKeepLike(payment.terms, keep));
   }
 
   /** The pay-backs of a payment that are not dead. */
@@ -338,15 +385,18 @@ export class WalletState {
     const refusal = this.network.refusal(parseAccount(this.account).bank, parseAccount(payee).bank);
     if (refusal && !payBackOf({ reference: bytes })) throw refusal;
     if (!this.isWithinReach(this.#next + amount)) this.#ensureTurn(nowMs);
-    if (amount > this.spendable) {
-      if (amount <= this.spendable + this.returning) throw new NotSigned({ for: "release" });
-      throw new TallylineError(
-        "insufficient",
-        `only ${this.network.format(this.spendable)} can be spent`,
-        true,
-      );
-    }
+    this.#ensureMoney(amount);
     return this.#sign(nowMs, payee, { start: this.#next, end: this.#next + amount }, bytes);
+  }
+
+  #ensureMoney(amount: bigint): void {
+    if (amount <= this.spendable) return;
+    if (amount <= this.spendable + this.returning) throw new NotSigned({ for: "release" });
+    throw new TallylineError(
+      "insufficient",
+      `only ${this.network.format(this.spendable)} can be spent`,
+      true,
+    );
   }
 
   #ensureTurn(nowMs: number): void {

@@ -1,4 +1,4 @@
-// A payee's verified record of the payments made to it. Only paying back needs a secret key.
+// A payee's verified record of the payments made to it. Only pay-backs and keeps need a secret key.
 //
 // It follows every archive at once, so one that is down or leaves a payment out costs nothing. Anyone can show an
 // old receipt again, so each id counts once, by the journal, and is saved there before it is reported. A payer
@@ -37,7 +37,10 @@ export interface TillOptions {
    * It may be just the number of the first taking to report, but then only a journal with too few is refused.
    */
   from?: string | number;
-  /** The account's wallet, which pays back what is late, duplicate or wrong. Without it, those wait until it is given. */
+  /**
+   * The account's wallet, which pays back what is late, duplicate or wrong. Without it, those wait until it is given, and a
+   * request is `undecided` wherever a run on a lost journal may have paid back its payment.
+   */
   wallet?: Wallet;
   /**
    * Says that the journal is from a backup, and so may have lost outcomes. The till can tell by itself if `from` does not
@@ -110,7 +113,16 @@ export class Till {
     this.#mirror = options.mirror && new JournalWriter<Entry>(options.mirror);
     const writers = this.#mirror ? [writer, this.#mirror] : [writer];
     const [{ signal }, onChange] = [this.#scope, () => this.#announce()];
-    this.#requests = new Requests({ network, account, archives, writers, signal, onChange });
+    this.#requests = new Requests({
+      network,
+      account,
+      archives,
+      writers,
+      signal,
+      onChange,
+      onSetback,
+      wallet,
+    });
     const queue = (name: string, work: (saved: Saved, signal: AbortSignal) => Promise<void>) =>
       new WorkQueue({ name, work, items: this.#takings, save: write, onSetback });
     this.#forwarding = archives.map((archive) =>
@@ -152,8 +164,8 @@ export class Till {
 
   /**
    * Waits until a request is no longer open. It is named by its order's reference or its own. `paid` and `expired` are for
-   * good. A till that has run ever since the request was opened ends it alone. Any other asks the archives, and says
-   * `undecided` if it may have given another answer from a journal that is lost.
+   * good. A request expires only once an archive has shown that it was not paid. A till that is from a backup says
+   * `undecided` if it may have given another answer.
    */
   async outcome(reference: string, { signal }: Waiting = {}): Promise<Outcome> {
     const request = this.#requests.get(reference);
@@ -345,6 +357,7 @@ export class Till {
         0n,
       );
       if (returned >= paid.payment.terms.amount) return;
+      if (error instanceof TallylineError && error.code === "kept") this.#requests.replace(undefined, paid);
       const kept = refund.unlessReturned;
       const isBack = payBacks(kept, "confirmed").some(
         (it) => payBackOf(it.payment.terms)?.number === AUTOMATIC,

@@ -3,11 +3,12 @@
 // Nothing is sent before the journal has it. So after a crash the wallet knows every range that it may have
 // claimed, and a retry sends the same bytes.
 
-import { base64 } from "@scure/base";
+import { base64, hex } from "@scure/base";
 import { ensure, TallylineError, TimedOut } from "../error.js";
 import { type Journal, JournalWriter } from "../journal/journal.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
+import { keepReference } from "../protocol/payback.js";
 import {
   type Account,
   accountOf,
@@ -147,7 +148,10 @@ export class Wallet {
     if (!isHeard && this.payments.length === 0 && this.#courier.archives.length > 0) {
       if (!(await until(this.#list(PATIENCE_MS), waiting.signal))) throw noArchive();
     }
-    if (this.#state.isBehind || this.#state.unclaimed(Date.now()).length > 0) await this.reclaim(waiting);
+    // Another call may have done the sweep, whose money is not back until the bank has released it.
+    const { isBehind, returning } = this.#state;
+    if (isBehind || returning > 0n || this.#state.unclaimed(Date.now()).length > 0)
+      await this.reclaim(waiting);
     return this.#state.spendable;
   }
 
@@ -190,6 +194,23 @@ export class Wallet {
       `pay-back ${id} can never be confirmed, and may be asked for again`,
     );
     return fate;
+  }
+
+  /**
+   * For a till: has the validators record a payment as the sale of the request that it names, and returns the reference of that
+   * request's keep. If that is its own, no copy of the wallet can have paid it back as unwanted, or ever will. If one has, this
+   * throws `returned`.
+   */
+  async keep(original: Paid, waiting: Waiting = {}): Promise<Hex> {
+    const [{ id, payment }, { signal }] = [original, waiting];
+    this.#state.allow(await soon(() => fetchCredit(this.#network, original, signal), signal));
+    for (;;) {
+      const decide = () => this.#state.keep(Date.now(), id, payment.terms);
+      const keep = this.#state.get(await this.#sign(decide, waiting, false));
+      const reference = hex.encode(keep.payment.terms.reference);
+      if (keep.state === "confirmed" || reference !== keepReference(id, payment.terms.reference))
+        return reference;
+    }
   }
 
   /**
@@ -418,8 +439,12 @@ export class Wallet {
       const id = paymentId(this.#network, payment.terms);
       if (this.#state.has(id)) return id;
       this.#ensureOpen();
-      // If others wait behind it, its receipt will let them all go.
-      if (this.#queued > 1 && !this.#state.isWithinReach(rangeOf(payment.terms).end)) {
+      // If others wait behind it, its receipt will let them all go. Adopting a cancel skips nothing, so a keep cannot lead.
+      if (
+        !isCancel(payment.terms) &&
+        this.#queued > 1 &&
+        !this.#state.isWithinReach(rangeOf(payment.terms).end)
+      ) {
         this.#note({ busy: String(reachOf(payment.terms)) });
         this.#state.leader = id;
       }

@@ -4,6 +4,7 @@ import { hex } from "@scure/base";
 import { ensure } from "../error.js";
 import type { Hex } from "./codec.js";
 import { isCancel, type Terms } from "./payment.js";
+import { NONCE } from "./request.js";
 
 export interface PayBack {
   /** The payment that is returned, whole or in part. */
@@ -32,4 +33,18 @@ export function payBackOf({ reference }: Pick<Terms, "reference">): PayBack | un
 
 export function canBePaidBack(terms: Terms): boolean {
   return !isCancel(terms) && !payBackOf(terms);
+}
+
+/**
+ * The reference of a *keep*: a cancel of one unit, by which a till has the validators record that the payment `id` pays the
+ * request with this reference. It holds the request's nonce, and as much of the id as fits.
+ */
+export function keepReference(id: Hex, request: Uint8Array): Hex {
+  return `fd${hex.encode(request.slice(-NONCE))}${id}`.slice(0, 72);
+}
+
+/** Whether a payment is a keep for the same request as the one with the reference `keep`. */
+export function isKeepLike(terms: Terms, keep: Hex): boolean {
+  const isKeep = isCancel(terms) && terms.reference.length === 36;
+  return isKeep && hex.encode(terms.reference).startsWith(keep.slice(0, 2 + 2 * NONCE));
 }
