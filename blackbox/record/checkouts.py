@@ -76,7 +76,8 @@ class Shop:
 
     async def _settle(self, order: str) -> None:
         request = self.requests[order]
-        if now() > request["expires_at"] and (request["state"] == "undecided" or request["undecided"]):
+        waits = request["state"] == "undecided" or (request["state"] == "expired" and request["undecided"])
+        if now() > request["expires_at"] and waits:
             sale = self.outcomes.get(order, next(iter(request["undecided"]), None))
             outcome = ["--paid-by", sale] if sale else ["--expired"]
             await self.purse.command("request", "settle", "--reference", request["label"], *outcome)

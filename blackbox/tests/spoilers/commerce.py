@@ -135,6 +135,12 @@ def a_paid_request_expires(h):
 
 
 @caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
+def a_till_that_has_forgotten_nothing_is_undecided(h):
+    line = a_sale(h) | {"state": "undecided", "id": None}
+    h.events["command"].insert(0, {"action": "request", "at": 0, "lines": [line]})
+
+
+@caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
 def a_late_payment_pays_a_request(h):
     sale = a_sale(h)
     sale["expires_at"] = min(timing.min for _, timing in h.timings[sale["id"]])
