@@ -289,16 +289,17 @@ fn refunds_never_exceed_the_payment_even_from_a_backup_and_are_not_refunded() {
     assert_eq!(refund(&rig, "--amount 30 --number 1").json()["id"], first["id"]);
 
     // Asking again after a time-out finishes the same refund.
-    rig.kill(Role::Gateway, 0..2);
-    refund(&rig, "--amount 30 --timeout-s 0").expect(1);
-    rig.restart(Role::Gateway, 0..2);
-    assert_eq!(refund(&rig, "--amount 30").json()["number"], 2);
+    rig.kill(Role::Validator, 0..2);
+    assert!(refund(&rig, "--amount 30 --timeout-s 0").expect(1).stdout.contains("timed_out"));
+    rig.restart(Role::Validator, 0..2);
+    rig.wait_ready();
+    assert_eq!(refund(&rig, "--amount 30 --timeout-s 100").json()["number"], 2);
     rig.assert_paid_back(&[(id, 30), (id, 30)]);
 
     rig.restore_bob();
-    assert!(refund(&rig, "--amount 41").expect(1).stderr.contains("left to pay back"));
+    assert!(refund(&rig, "--amount 41 --timeout-s 100").expect(1).stderr.contains("left to pay back"));
     rig.wallet("bob", "resume");
-    assert_eq!(refund(&rig, "").json()["amount"], 40);
+    assert_eq!(refund(&rig, "--timeout-s 100").json()["amount"], 40);
     refund(&rig, "").expect(1);
     rig.assert_spendable("alice", START);
     for payment in [id, text(&first["id"])] {
