@@ -50,6 +50,8 @@ pub(crate) struct Verdicts {
     pub invalid: Bitmap,
     /// For each void payment, how many of its votes here have been reported to its bank.
     pub reported: BTreeMap<usize, usize>,
+    /// Whether this is an imported receipt whose payment the logs may yet come to confirm without it.
+    pub awaits_logs: bool,
 }
 
 impl Ballot {
@@ -145,6 +147,10 @@ impl Tally {
     /// The payments with votes here that are not accounted for: undecided ones, and dead ones that have gained a vote.
     pub fn open(&self) -> impl Iterator<Item = usize> {
         (0..self.size).filter(|&index| self.is_open(index))
+    }
+
+    pub fn needs_review(&self) -> bool {
+        self.verdicts.awaits_logs || self.open().next().is_some()
     }
 
     pub fn is_open(&self, index: usize) -> bool {

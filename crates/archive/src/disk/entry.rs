@@ -35,6 +35,8 @@ pub(crate) enum Entry<'a> {
         archive: String,
         cursor: String,
     },
+    /// The payment of the receipt at this address has a quorum in the logs too, or nobody is left to vote for it.
+    Logged(Address),
 }
 
 /// A dead payment, or a cancel without a quorum, has votes that its bank should add up.

@@ -236,6 +236,10 @@ impl Index {
         }));
     }
 
+    pub fn mark_logged(&self, receipt: Address) -> Result<()> {
+        self.tallies.update([receipt.0], |tally| tally.verdicts.awaits_logs = false)
+    }
+
     /// Marks the payments of a new bundle that were announced from their receipts, before the bundle came.
     pub fn mark_announced(&self, root: &BundleRoot, bundle: Address) -> Result<()> {
         let [a, b, c, d] = words(&root.0);

@@ -86,7 +86,8 @@ impl QueryContext<'_> {
         whole.map(|((validator, _), _)| validator).collect()
     }
 
-    fn search(&mut self, known: &KnownPayment) -> Result<Judgement> {
+    /// Looks for what is in the payment's way, even if it is confirmed.
+    pub fn search(&mut self, known: &KnownPayment) -> Result<Judgement> {
         let (index, terms) = (&self.store.index, &known.payment.terms);
         let (payer, range, voters) = (account_tag(&terms.payer), terms.range(), known.voters());
         let (mut opposition, mut rivals) = (Opposition::default(), Vec::new());

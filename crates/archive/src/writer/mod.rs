@@ -196,6 +196,10 @@ impl Indexer {
             }
             Entry::Record(record) => self.apply_records(&[(address, record)])?,
             Entry::Receipt(receipt) => self.apply_receipt(address, receipt),
+            &Entry::Logged(receipt) => {
+                self.store.index.mark_logged(receipt)?;
+                self.touched.insert(receipt);
+            }
             Entry::Outcome(outcome) => {
                 let contents = self.store.contents(outcome.bundle)?;
                 if !outcome.fits(contents.payments()) {
@@ -284,6 +288,7 @@ impl Indexer {
     /// It goes straight to the review queue, since its payment may have other copies.
     fn apply_receipt(&mut self, source: Address, receipt: &Receipt) {
         let mut tally = Tally::new(1, self.store.network.quorum());
+        tally.verdicts.awaits_logs = true;
         for vote in receipt.0.votes() {
             let exclusions = Bitmap::default();
             tally.add(Ballot {
@@ -311,7 +316,7 @@ impl Indexer {
                 if tally.is_vouched_for(self.store.network.quorum()) {
                     self.unvouched.remove(&bundle);
                 }
-                if tally.open().next().is_some() {
+                if tally.needs_review() {
                     self.review_queue.handle_stamp(bundle, now);
                 } else {
                     self.review_queue.close(bundle);

@@ -9,6 +9,7 @@ use crate::address::Location;
 use crate::disk::{Direction, account_tag};
 use crate::error::{Error, Result};
 use crate::query::QueryContext;
+use crate::tally::Tally;
 
 /// A search of holes stops once it has read this much, which takes a few milliseconds. The next refusal names the rest.
 const MAX_WORK: usize = 2048;
@@ -18,8 +19,8 @@ impl PaymentStore for QueryContext<'_> {
     type Error = Error;
 
     fn pending(&mut self, location: Location) -> Result<Option<Payment>> {
-        let is_open = self.store.index.tally(location.address(), |tally| tally.is_open(location.index()))?;
-        is_open.then(|| self.payment(location)).transpose()
+        let lacks_votes = |tally: &Tally| tally.is_open(location.index()) || tally.verdicts.awaits_logs;
+        self.store.index.tally(location.address(), lacks_votes)?.then(|| self.payment(location)).transpose()
     }
 
     fn confirmed_in(&mut self, payer: &Account, holes: &[Range], limit: usize) -> Result<Vec<Payment>> {

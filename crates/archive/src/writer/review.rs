@@ -49,6 +49,8 @@ pub(super) struct Findings {
     pub pending: Vec<(Location, ValidatorSet)>,
     /// One that votes in skipped parts of the logs may have confirmed.
     pub in_doubt: Option<PaymentId>,
+    /// Whether this is an imported receipt whose payment need not be sent to anybody any more.
+    pub is_logged: bool,
 }
 
 impl<'a> Review<'a> {
@@ -99,6 +101,32 @@ impl<'a> Review<'a> {
             if seen.insert(known.id) {
                 self.decide(index, &known)?;
             }
+        }
+        if tally.verdicts.awaits_logs {
+            self.complete_logs(contents.payments()[0])?;
+        }
+        Ok(())
+    }
+
+    /// An audit reads only logs, and a receipt may have votes that liars keep out of theirs. So its payment goes on being
+    /// sent, like a pending one, until the logs alone confirm it.
+    fn complete_logs(&mut self, payment: Payment) -> Result<()> {
+        let (known, quorum) = (self.context.with_votes(payment)?, self.context.quorum);
+        let logged = known.votes().filter(|stored| !stored.is_imported());
+        let logged: ValidatorSet = logged.map(|stored| stored.ballot.validator).collect();
+        let undecided = if logged.len() >= quorum.size() {
+            ValidatorSet::default()
+        } else {
+            match self.context.search(&known) {
+                Err(Error::LongSearch) => Opposition::default(),
+                judged => judged?.opposition,
+            }
+            .undecided(quorum, known.voters())
+        };
+        if undecided.is_empty() {
+            self.findings.is_logged = true;
+        } else {
+            self.findings.pending.push((self.findings.outcome.bundle.location(0), undecided));
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use crate::address::{Address, Bitmap};
 use crate::disk::{Direction, Entry};
 use crate::error::Result;
 use crate::query::QueryContext;
+use crate::tally::Tally;
 
 /// What to review next.
 #[derive(Debug, PartialEq, Eq)]
@@ -73,7 +74,7 @@ impl Writer {
             let next = next.first().map(|&([bundle], ())| Address(bundle));
             review_queue.handle_parked(next, now);
             if let Some(bundle) = next.filter(|&bundle| !review_queue.holds(bundle))
-                && index.tally(bundle, |tally| tally.open().next().is_some())?
+                && index.tally(bundle, Tally::needs_review)?
             {
                 return Ok(Some((bundle, true)));
             }
@@ -111,7 +112,7 @@ impl Writer {
 
     fn record(
         &mut self,
-        Findings { outcome, void, evidence, unfinished, .. }: Findings,
+        Findings { outcome, void, evidence, unfinished, is_logged, .. }: Findings,
         resend: bool,
     ) -> Result<()> {
         let (store, bundle) = (self.store.clone(), outcome.bundle);
@@ -123,9 +124,10 @@ impl Writer {
         // Evidence goes first, because once the outcome is in, nothing would look for it again.
         evidence.iter().try_for_each(|evidence| self.accuse(evidence))?;
         let outcome = (!outcome.is_empty()).then_some(Entry::Outcome(Cow::Owned(outcome)));
-        self.commit(&Vec::from_iter(outcome.into_iter().chain(void.into_iter().map(Entry::Void))))?;
+        let rest = void.into_iter().map(Entry::Void).chain(is_logged.then_some(Entry::Logged(bundle)));
+        self.commit(&Vec::from_iter(outcome.into_iter().chain(rest)))?;
         for bundle in std::mem::take(&mut self.indexer.touched).into_iter().chain([bundle]) {
-            if store.index.tally(bundle, |tally| tally.open().next().is_none())? {
+            if !store.index.tally(bundle, Tally::needs_review)? {
                 self.indexer.review_queue.close(bundle);
                 self.indexer.doubts.clear(bundle);
             }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Answer, Refusal};
 use tallyline_protocol::{
-    Bundle, LostBody, MAX_ISSUED_AHEAD, Offset, Payment, Range, Record, Stamp, Timestamp, ValidatorIndex,
+    Bundle, LostBody, MAX_ISSUED_AHEAD, Offset, Payment, Range, Receipt, Record, Stamp, Timestamp,
+    ValidatorIndex,
 };
 use tallyline_reader::{Followed, Resend};
 use tallyline_store::FaultyDisk;
@@ -21,7 +22,8 @@ pub struct Stage {
     pub writer: Writer,
     logs: Vec<Option<Record>>,
     now: Duration,
-    _folder: tempfile::TempDir,
+    disk: FaultyDisk,
+    folder: tempfile::TempDir,
 }
 
 impl Stage {
@@ -31,9 +33,26 @@ impl Stage {
 
     pub fn of(validators: usize) -> Self {
         let (sample, folder) = (Sample::new(1, validators), tempfile::tempdir().unwrap());
-        let (network, disk) = (Arc::new(sample.network.clone()), Arc::new(FaultyDisk::new()));
-        let writer = Writer::open(network, disk, folder.path(), DEFAULT_CHECKPOINT_KIB).unwrap();
-        Self { sample, writer, logs: vec![None; validators], now: Duration::ZERO, _folder: folder }
+        let (network, disk) = (Arc::new(sample.network.clone()), FaultyDisk::new());
+        let writer =
+            Writer::open(network, Arc::new(disk.clone()), folder.path(), DEFAULT_CHECKPOINT_KIB).unwrap();
+        Self { sample, writer, logs: vec![None; validators], now: Duration::ZERO, disk, folder }
+    }
+
+    fn restart(self) -> Self {
+        self.writer.close().unwrap();
+        let (network, disk) = (Arc::new(self.sample.network.clone()), Arc::new(self.disk.clone()));
+        Self {
+            writer: Writer::open(network, disk, self.folder.path(), DEFAULT_CHECKPOINT_KIB).unwrap(),
+            ..self
+        }
+    }
+
+    /// The first four validators stamp the payment, and a receipt is posted that also has the last one's hidden vote.
+    fn hand_in(&mut self, payment: Payment) {
+        self.stamp(0..4, &[payment]);
+        let bundle = Bundle::new(&self.sample.network, vec![payment]);
+        self.writer.import(&Receipt(self.sample.endorsement(&bundle, 0, [0, 1, 2, 3, 5]))).unwrap();
     }
 
     fn sign(&mut self, validator: u16, time: Timestamp, stamps: Vec<Stamp>) -> Followed {
@@ -212,4 +231,36 @@ fn a_receipt_is_taken_though_its_bundle_is_lost_and_not_announced_again_if_the_b
     stage.stamp([5], &payments);
     stage.wait();
     assert_eq!(stage.confirmed(), 2);
+}
+
+#[test]
+fn a_payment_that_only_a_posted_receipt_confirms_is_sent_until_the_logs_confirm_it() {
+    for room in [usize::MAX, 0] {
+        let mut stage = Stage::new();
+        let payment = stage.sample.payment(0, 1, 0, 1);
+        stage.hand_in(payment);
+        for _ in 0..3 {
+            stage.writer.indexer.review_queue.room = room;
+            let sent = stage.wait();
+            assert_eq!(sent.len(), 1, "the validator that missed it is not sent it");
+            assert_eq!(
+                (sent[0].0.payments(), Vec::from_iter(sent[0].1.iter())),
+                (&[payment][..], vec![ValidatorIndex(4)])
+            );
+            stage = stage.restart();
+        }
+        stage.stamp([4], &[payment]);
+        assert!(stage.wait().is_empty());
+        assert_eq!((stage.writer.indexer.review_queue.len(), stage.confirmed()), (0, 1));
+        assert!(stage.restart().wait().is_empty());
+    }
+}
+
+#[test]
+fn a_posted_receipt_is_let_go_once_every_other_validator_has_ruled_its_payment_out() {
+    let mut stage = Stage::new();
+    stage.hand_in(stage.sample.payment(0, 1, 0, 1));
+    stage.stamp([4], &[stage.sample.payment(0, 1, 0, 2)]);
+    assert!(stage.wait().is_empty());
+    assert_eq!(stage.writer.indexer.review_queue.len(), 0);
 }
