@@ -95,6 +95,7 @@ impl Node {
         let (stop, metrics) = (self.shutdown.child(), Arc::new(Metrics::new(&self.network)));
         let ((inputs, inbox), (resends, resent)) =
             (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_RESENDS));
+        scrubber::show_alarm(&writer.store, &metrics);
         let frontend = Frontend::new(writer.store.clone(), metrics.clone(), inputs.clone(), stalls.clone());
 
         let following = on_thread("follow", {

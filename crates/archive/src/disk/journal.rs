@@ -18,6 +18,7 @@ use tallyline_protocol::wire;
 use tallyline_store::{Disk, File, Watermark};
 
 use super::Entry;
+use super::damage::Damage;
 use crate::address::Address;
 use crate::error::{Error, Result};
 
@@ -35,6 +36,7 @@ pub(crate) struct Journal {
     /// How far this run has synced. It can be read while a sync is under way.
     durable: AtomicU64,
     synced: Mutex<Synced>,
+    pub damage: Mutex<Damage>,
 }
 
 struct Synced {
@@ -65,6 +67,7 @@ impl Journal {
         let is_new = starts.is_empty();
         let files = Mutex::new(Files { starts, open: BTreeMap::new() });
         let journal = Self {
+            damage: Mutex::new(Damage::recover(disk.clone(), &names)?),
             disk,
             files,
             written: AtomicU64::new(0),
@@ -114,21 +117,23 @@ impl Journal {
         loop {
             match self.read_if_whole(Address(at)) {
                 Ok(Some((entry, next))) => return Ok(Some((Address(at), entry, next))),
-                Ok(None) | Err(Error::DamagedJournal(_)) => at += 1,
+                Ok(None) | Err(Error::DamagedJournal(_)) => {}
                 Err(error) => return Err(error),
             }
-            if !self.has_byte(at)? {
-                let Some(&start) = self.files.lock().starts.range(at..).next() else { return Ok(None) };
-                at = start;
-            }
+            let Some(next) = self.next_byte(Address(at))? else { return Ok(None) };
+            at = next.0;
         }
     }
 
-    fn has_byte(&self, address: u64) -> Result<bool> {
-        match self.file_of(address) {
-            Err(Error::DamagedJournal(_)) => Ok(false),
-            found => found.and_then(|(start, file)| Ok(address < start + file.len()?)),
-        }
+    /// The next address that is in a file. Files may have been lost, or cut short.
+    pub fn next_byte(&self, after: Address) -> Result<Option<Address>> {
+        let next = after.0 + 1;
+        let is_held = match self.file_of(next) {
+            Err(Error::DamagedJournal(_)) => false,
+            found => found.and_then(|(start, file)| Ok(next < start + file.len()?))?,
+        };
+        Ok(if is_held { Some(next) } else { self.files.lock().starts.range(next..).next().copied() }
+            .map(Address))
     }
 
     /// The address after the last byte on disk, torn or not.

@@ -5,6 +5,7 @@
 //! from the last checkpoint.
 
 mod checkpoint;
+mod damage;
 mod entry;
 mod index;
 mod journal;
@@ -16,6 +17,7 @@ mod table;
 mod tests;
 
 pub(crate) use checkpoint::Checkpoint;
+pub(crate) use damage::Damage;
 pub(crate) use entry::{Entry, Outcome, VoidReport};
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use index::TABLES;

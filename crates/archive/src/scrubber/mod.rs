@@ -4,19 +4,24 @@
 //! checked, and written back in its place. Whatever cannot be had that way keeps the alarm raised, and all else is served.
 //! No salvage is begun from here: one could wait for ever for what no archive gives, and answer nothing meanwhile.
 
+#[cfg(test)]
+mod tests;
+
 use std::borrow::Cow;
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::io;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use parking_lot::MutexGuard;
 use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{Bundle, Record, SealHeader, SecretKey, ServiceInfo};
 use tokio::time::sleep;
 
 use crate::address::Address;
 use crate::background;
-use crate::disk::{Entry, Name};
+use crate::disk::{Damage, Entry, Name};
 use crate::error::{Error, Result};
 use crate::metrics::Metrics;
 use crate::peer::{self, Peer};
@@ -26,14 +31,13 @@ use crate::store::Store;
 const SLICE: Duration = Duration::from_millis(5);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_secs(1);
+/// A read that fails may take seconds, so the search for the next whole entry then moves on by this much.
+const SECTOR_BYTES: u64 = 4096;
 
 struct Scrubber<'a> {
     store: &'a Store,
     metrics: &'a Metrics,
     identity: &'a SecretKey,
-    /// Where each damaged stretch begins, and where it ends.
-    damage: RefCell<BTreeMap<Address, Address>>,
-    has_failed_to_read: Cell<bool>,
     rested: Cell<Instant>,
 }
 
@@ -47,24 +51,29 @@ struct Wanted {
 /// It never returns. It reads the disk, so it needs a thread of its own.
 pub(crate) async fn run(store: &Store, metrics: &Metrics, identity: &SecretKey) -> Result<()> {
     background::lower_priority();
-    let ((damage, has_failed_to_read), rested) = (Default::default(), Cell::new(Instant::now()));
-    let scrubber = Scrubber { store, metrics, identity, damage, has_failed_to_read, rested };
+    let scrubber = Scrubber { store, metrics, identity, rested: Cell::new(Instant::now()) };
     tokio::select! {
         never = scrubber.keep_reading() => never,
         never = scrubber.keep_mending() => never,
     }
 }
 
+pub(crate) fn show_alarm(store: &Store, metrics: &Metrics) {
+    metrics.damaged.set((!store.journal.damage.lock().is_empty()).into());
+}
+
 impl Scrubber<'_> {
+    fn damage(&self) -> MutexGuard<'_, Damage> {
+        self.store.journal.damage.lock()
+    }
+
     async fn keep_reading(&self) -> Result<()> {
+        self.finish_searches().await;
         // A round can outlast many restarts, and the same files must not always be the last.
         let mut from = self.store.journal.any_file();
         loop {
-            if let Err(error) = self.read_from(from).await {
-                tracing::error!(%error, "the journal is damaged and cannot be read; replace the disk");
-                self.has_failed_to_read.set(true);
-                self.show_alarm();
-            } else if from == Address(0) && self.damage.borrow().is_empty() {
+            self.read_from(from).await;
+            if from == Address(0) && self.damage().is_empty() {
                 self.metrics.scrubs.inc();
             }
             from = Address(0);
@@ -74,7 +83,7 @@ impl Scrubber<'_> {
 
     async fn keep_mending(&self) -> Result<()> {
         loop {
-            if !self.damage.borrow().is_empty()
+            if !self.damage().is_empty()
                 && let Err(error) = self.mend().await
             {
                 tracing::error!(%error, "cannot mend the journal");
@@ -83,34 +92,50 @@ impl Scrubber<'_> {
         }
     }
 
+    /// The last run may have stopped before it found where some damage ends.
+    async fn finish_searches(&self) {
+        let stretches = self.damage().stretches();
+        for (from, to) in stretches {
+            self.note_damage(from, to).await;
+        }
+    }
+
     /// Reads up to where the journal ends now.
-    async fn read_from(&self, mut at: Address) -> Result<()> {
+    async fn read_from(&self, mut at: Address) {
         let end = self.store.journal.written();
         while at < end {
-            at = match self.end_of_damage(at).map_or_else(|| self.after(at), |known| Ok(Some(known)))? {
+            at = match self.end_of_damage(at).or_else(|| self.after(at)) {
                 Some(next) => next,
-                None => self.note_damage(at, end).await?,
+                None => self.note_damage(at, Address(at.0 + 1)).await,
             };
             self.pace().await;
         }
-        Ok(())
     }
 
-    /// Returns where the damage that begins at `from` ends.
-    async fn note_damage(&self, from: Address, end: Address) -> Result<Address> {
-        let mut to = from;
-        while to < end && self.after(to)?.is_none() {
-            to.0 += 1;
+    /// Raises the alarm for damage that begins at `from` and goes at least as far as `to`. Returns where it ends.
+    async fn note_damage(&self, from: Address, mut to: Address) -> Address {
+        let (journal, end) = (&self.store.journal, self.store.journal.written());
+        self.change_damage(|damage| damage.note(from, to));
+        while to < end {
+            to = match journal.read_if_whole(to) {
+                Ok(Some(_)) => break,
+                Ok(None) | Err(Error::DamagedJournal(_)) => journal.next_byte(to).map(|it| it.unwrap_or(end)),
+                Err(error) => Err(error),
+            }
+            .unwrap_or_else(|error| {
+                tracing::error!(%error, at = to.0, "part of the journal cannot be read; replace the disk");
+                Address(to.0 + SECTOR_BYTES)
+            })
+            .min(end);
             self.pace().await;
         }
         tracing::error!(from = from.0, to = to.0, "the journal is damaged; asking the other archives");
-        self.damage.borrow_mut().insert(from, to);
-        self.show_alarm();
-        Ok(to)
+        self.change_damage(|damage| damage.note(from, to));
+        to
     }
 
     async fn mend(&self) -> Result<()> {
-        let (damage, mut wanted) = (self.damage.borrow().clone(), Vec::new());
+        let mut wanted = Vec::new();
         for row in self.store.index.names() {
             let (name, address) = row?;
             wanted.extend(self.end_of_damage(address).map(|limit| Wanted { name, address, limit }));
@@ -119,26 +144,24 @@ impl Scrubber<'_> {
         // A record is known by the one after it.
         wanted.reverse();
         let others = peer::others(&self.store.network, self.identity);
-        let asked = join_all(others.into_iter().map(|info| self.mend_from(info, &wanted))).await;
-        asked.into_iter().collect::<Result<()>>()?;
-        for (from, to) in damage {
+        join_all(others.into_iter().map(|info| self.mend_from(info, &wanted))).await;
+        let stretches = self.damage().stretches();
+        for (from, to) in stretches {
             let mut at = from;
-            while let Some(next) = self.after(at)?.filter(|_| at < to) {
+            while let Some(next) = self.after(at).filter(|_| at < to) {
                 at = next;
             }
             if at >= to {
                 tracing::warn!(from = from.0, to = to.0, "mended the journal; its disk wants replacing");
-                self.damage.borrow_mut().remove(&from);
+                self.change_damage(|damage| damage.remove(from));
             }
         }
-        self.show_alarm();
         Ok(())
     }
 
-    /// Only our own disk can make this fail.
-    async fn mend_from(&self, info: &ServiceInfo, wanted: &[Wanted]) -> Result<()> {
+    async fn mend_from(&self, info: &ServiceInfo, wanted: &[Wanted]) {
         for &Wanted { name, address, limit } in wanted {
-            if self.after(address)?.is_some() {
+            if self.after(address).is_some() {
                 continue;
             }
             // An archive hangs up when it is asked for what is damaged there too, so each question has a link of its own.
@@ -148,30 +171,35 @@ impl Scrubber<'_> {
                 Name::Record(validator, sequence) => ToArchive::Records(validator, sequence),
             };
             match peer.ask(&question).await {
-                Ok(answer) if let Some(entry) = self.store.lost_entry(name, &answer)? => {
-                    self.store.journal.write_back(address..limit, &entry)?;
+                // One entry that the disk does not take back must not keep the others from being mended.
+                Ok(answer) if let Err(error) = self.write_back(name, address..limit, &answer) => {
+                    tracing::error!(%error, at = address.0, "cannot mend the journal");
                 }
                 Err(tallyline_link::Error::TimedOut) => break,
                 _ => {}
             }
         }
-        Ok(())
     }
 
-    /// The address after the entry at `address`, if that is whole.
-    fn after(&self, address: Address) -> Result<Option<Address>> {
-        match self.store.journal.read_if_whole(address) {
-            Err(Error::DamagedJournal(_)) => Ok(None),
-            read => Ok(read?.map(|(_, next)| next)),
-        }
+    fn write_back(&self, name: Name, damaged: Range<Address>, answer: &FromArchive) -> Result<()> {
+        let entry = self.store.lost_entry(name, answer)?;
+        entry.map_or(Ok(()), |entry| self.store.journal.write_back(damaged, &entry))
+    }
+
+    /// The address after the entry at `address`, if that is whole. One that the disk fails to read is not.
+    fn after(&self, address: Address) -> Option<Address> {
+        self.store.journal.read_if_whole(address).ok()?.map(|(_, next)| next)
     }
 
     fn end_of_damage(&self, address: Address) -> Option<Address> {
-        self.damage.borrow().range(..=address).next_back().map(|(_, &to)| to).filter(|&to| address < to)
+        self.damage().end_of(address)
     }
 
-    fn show_alarm(&self) {
-        self.metrics.damaged.set((self.has_failed_to_read.get() || !self.damage.borrow().is_empty()).into());
+    fn change_damage(&self, change: impl FnOnce(&mut Damage) -> io::Result<()>) {
+        if let Err(error) = change(&mut self.damage()) {
+            tracing::error!(%error, "cannot note where the journal is damaged; replace the disk");
+        }
+        show_alarm(self.store, self.metrics);
     }
 
     async fn pace(&self) {

@@ -1,0 +1,165 @@
+//! A journal of bundles, on a disk that can have a bad sector.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use tallyline_protocol::sample::Sample;
+use tallyline_reader::Followed;
+use tallyline_store::{Disk, FaultyDisk, File};
+
+use super::*;
+use crate::config::DEFAULT_CHECKPOINT_KIB;
+use crate::writer::Writer;
+
+const FILE: &str = "0000000000000000.journal";
+
+/// A disk, or a file, that fails every read which touches these bytes.
+#[derive(Clone)]
+struct Failing<T>(T, Arc<Mutex<Range<u64>>>);
+
+struct Archive {
+    sample: Sample,
+    disk: Failing<FaultyDisk>,
+    store: Arc<Store>,
+    metrics: Metrics,
+    /// Where each bundle is.
+    bundles: Vec<Address>,
+    folder: tempfile::TempDir,
+}
+
+fn open(sample: &Sample, disk: &Failing<FaultyDisk>, folder: &Path) -> Writer {
+    Writer::open(Arc::new(sample.network.clone()), Arc::new(disk.clone()), folder, DEFAULT_CHECKPOINT_KIB)
+        .unwrap()
+}
+
+impl Archive {
+    fn new() -> Self {
+        let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+        let disk = Failing(FaultyDisk::new(), Arc::default());
+        let (mut writer, mut bundles) = (open(&sample, &disk, folder.path()), Vec::new());
+        for offset in 0..100 {
+            bundles.push(writer.store.journal.written());
+            let bundle = Bundle::new(&sample.network, vec![sample.payment(0, 1, offset, 1)]);
+            writer.take(&[Followed::Bundle(Arc::new(bundle))], Duration::ZERO).unwrap();
+        }
+        let (store, metrics) = (writer.store.clone(), Metrics::new(&sample.network));
+        writer.close().unwrap();
+        Self { sample, disk, store, metrics, bundles, folder }
+    }
+
+    /// After a power cut.
+    fn restart(self) -> Self {
+        drop(self.store);
+        self.disk.0.crash(0);
+        let store = open(&self.sample, &self.disk, self.folder.path()).store.clone();
+        let metrics = Metrics::new(&self.sample.network);
+        show_alarm(&store, &metrics);
+        Self { store, metrics, ..self }
+    }
+
+    fn scrubber(&self) -> Scrubber<'_> {
+        let (identity, rested) = (&self.sample.validators[0], Cell::new(Instant::now()));
+        Scrubber { store: &self.store, metrics: &self.metrics, identity, rested }
+    }
+
+    /// Doing it twice undoes it.
+    fn flip(&self, bundle: usize) {
+        let (file, at, mut byte) = (self.disk.0.open(FILE).unwrap(), self.bundles[bundle].0 + 20, [0]);
+        file.read_at(at, &mut byte).unwrap();
+        file.write_at(at, &[!byte[0]]).unwrap();
+        file.sync().unwrap();
+    }
+
+    fn is_known_damaged(&self, bundle: usize) -> bool {
+        self.scrubber().end_of_damage(self.bundles[bundle]).is_some()
+    }
+}
+
+#[tokio::test]
+async fn the_alarm_outlasts_a_restart_until_all_the_damage_is_gone() {
+    let mut archive = Archive::new();
+    [10, 11].into_iter().for_each(|bundle| archive.flip(bundle));
+    archive.scrubber().read_from(Address(0)).await;
+    for bundle in [10, 11] {
+        archive = archive.restart();
+        assert_eq!(archive.metrics.damaged.get(), 1, "a restart has cleared the alarm");
+        archive.scrubber().mend().await.unwrap();
+        assert_eq!(archive.metrics.damaged.get(), 1);
+        archive.flip(bundle);
+    }
+    archive.scrubber().mend().await.unwrap();
+    assert_eq!(archive.metrics.damaged.get(), 0);
+    assert_eq!(archive.restart().metrics.damaged.get(), 0);
+}
+
+#[tokio::test]
+async fn the_alarm_does_not_wait_until_the_end_of_the_damage_is_found() {
+    let archive = Archive::new();
+    (10..90).for_each(|bundle| archive.flip(bundle));
+    // It is due to rest, so it gets no further than the first byte.
+    let scrubber = archive.scrubber();
+    scrubber.rested.set(Instant::now() - SLICE);
+    assert_eq!(scrubber.read_from(archive.bundles[10]).now_or_never(), None);
+    assert_eq!(archive.metrics.damaged.get(), 1);
+
+    let archive = archive.restart();
+    archive.scrubber().finish_searches().await;
+    assert_eq!(archive.store.journal.damage.lock().stretches(), [(archive.bundles[10], archive.bundles[90])]);
+}
+
+#[tokio::test]
+async fn a_bad_sector_hides_no_damage_beyond_it() {
+    let archive = Archive::new();
+    *archive.disk.1.lock() = archive.bundles[10].0..archive.bundles[12].0;
+    archive.flip(90);
+    archive.scrubber().read_from(Address(0)).await;
+    assert_eq!(
+        [9, 10, 11, 89, 90, 91].map(|it| archive.is_known_damaged(it)),
+        [false, true, true, false, true, false]
+    );
+}
+
+impl Disk for Failing<FaultyDisk> {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Failing(self.0.create(name)?, self.1.clone())))
+    }
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Failing(self.0.open(name)?, self.1.clone())))
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+}
+
+impl File for Failing<Arc<dyn File>> {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let bad = self.1.lock().clone();
+        if offset < bad.end && bad.start < offset + buffer.len() as u64 {
+            return Err(io::Error::other("a bad sector"));
+        }
+        self.0.read_at(offset, buffer)
+    }
+    fn len(&self) -> io::Result<u64> {
+        self.0.len()
+    }
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        self.0.truncate(len)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
