@@ -30,9 +30,8 @@ feeds of the payee's bank now have it (`a_feed_that_may_lack_a_payment_does_not_
 **Cost.** A start takes about 0.1 s longer, and 3 s longer if another archive hangs or a payment is in doubt. A double spend from before the
 start that a missing validator or archive could decide is answered with 503 until that one is back, even if the disk lost nothing.
 
-**What remains.** A dead payment whose only votes are in logs that no reachable validator or archive has is `unknown_payment` after a lost
-disk; `lookup` by its bytes is right. A death that rested on one side of a liar's fork is not fetched from the archive that saw that side.
-The first of these is [shown by a test](N-archive-dead-becomes-unknown.md).
+**What remains.** A dead payment whose only votes are in logs that no reachable validator or archive has [is answered with a horizon](N-archive-dead-becomes-unknown.md).
+A death that rested on one side of a liar's fork is not fetched from the archive that saw that side.
 
 By reasoning only, the feeds' horizon lets a liar hold up a bank's start for 10 minutes, where it was 10 s. A customer leaves a double spend with α − β votes for a
 payment to that bank, and the honest archives restart. A lying archive withholds its receipts from them, so their feeds keep a horizon. It then answers the

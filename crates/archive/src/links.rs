@@ -84,9 +84,9 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -
             receipts.into_answer()
         }
         ToArchive::Imported(cursor) => {
-            let (cursor, is_ready) = (cursor.parse().unwrap_or_default(), frontend.metrics.is_ready());
+            let cursor = cursor.parse().unwrap_or_default();
             let (receipts, cursor) = frontend.read(Pool::Bulk, |held| held.imported(cursor)).await?;
-            FromArchive::Imported { receipts, cursor: cursor.to_string(), is_ready }
+            FromArchive::Imported { receipts, cursor: cursor.to_string() }
         }
         ToArchive::FirstHeld(from) => FromArchive::FirstHeld(
             frontend

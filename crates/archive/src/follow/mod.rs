@@ -209,6 +209,7 @@ impl Following {
         drop(summary);
         let mut recall = self.store.recall.write();
         (recall.unheard.logs, recall.arriving) = (unheard, arriving);
+        recall.unheard.issued_by = self.latest_start + MAX_ISSUED_AHEAD;
         recall.has_quorum |= has_quorum;
     }
 

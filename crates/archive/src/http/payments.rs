@@ -79,11 +79,12 @@ pub(super) async fn endorsement(
 ) -> Answer<Json<Endorsed>> {
     let id = parse("id", &id)?;
     // Votes prove themselves, so they are given however far behind the archive is.
-    let votes = frontend
-        .query(Pool::Proofs, |context| context.find(id)?.map(|known| context.all_votes(&known)).transpose());
-    let detail = "this archive has seen no valid payment with that id so far";
-    let unknown = || Problem::new(StatusCode::NOT_FOUND, "unknown_payment", Retry::Later, detail);
-    Ok(Json(Endorsed { endorsement: Base64(wire::encode(&votes.await?.ok_or_else(unknown)?)) }))
+    let readiness = frontend.require_ready();
+    let votes = frontend.query(Pool::Proofs, |context| match context.find(id)? {
+        Some(known) => context.all_votes(&known).map(Ok),
+        None => Ok(readiness.clone().and(Err(unseen(context)))),
+    });
+    Ok(Json(Endorsed { endorsement: Base64(wire::encode(&votes.await??)) }))
 }
 
 /// A confirmed payment's receipt.
@@ -227,10 +228,7 @@ async fn find<T>(
     let (id, readiness) = (parse("id", id)?, frontend.require_ready());
     let found = frontend.query(pool, |context| {
         let Some(known) = context.find(id)? else {
-            let detail = "this archive has seen no valid payment with that id so far";
-            let unknown = Problem::new(StatusCode::NOT_FOUND, "unknown_payment", Retry::Later, detail);
-            let unknown = unknown.with("caught_up_to", context.caught_up_to).with("horizon", context.horizon);
-            return Ok(readiness.clone().and(Err(unknown)));
+            return Ok(readiness.clone().and(Err(unseen(context))));
         };
         let judged = context.judge(&known)?;
         match check_known(context, &known, &judged, &readiness) {
@@ -239,6 +237,22 @@ async fn find<T>(
         }
     });
     found.await?
+}
+
+/// What a ready archive says of an id that it has not seen.
+fn unseen(context: &QueryContext) -> Problem {
+    let unheard = context.unheard;
+    let problem = if unheard.could_reveal() {
+        let detail = "this archive has not seen that id, but lacks some logs that another archive may have";
+        Problem::unavailable("catching_up", detail)
+    } else {
+        let detail = "this archive has seen no valid payment with that id so far";
+        Problem::new(StatusCode::NOT_FOUND, "unknown_payment", Retry::Later, detail)
+    };
+    problem
+        .with("caught_up_to", context.caught_up_to)
+        .with("horizon", context.horizon.max(unheard.horizon()))
+        .with("unheard", Vec::from_iter(unheard.logs.iter()))
 }
 
 fn unprocessable(code: &str, detail: impl std::fmt::Display) -> Problem {

@@ -31,7 +31,7 @@ pub(crate) struct QueryContext<'a> {
     pub caught_up_to: Timestamp,
     pub horizon: Option<Timestamp>,
     /// Also read before any tally.
-    pub(super) unheard: Unheard,
+    pub unheard: Unheard,
     /// Every vote that has been read lies before this.
     pub read_up_to: Address,
     /// The longest search for rivals that may be made here.

@@ -83,7 +83,7 @@ impl Copier<'_> {
         let mut from = saved.clone();
         loop {
             let answer = peer.ask(&ToArchive::Imported(from.clone())).await?;
-            let FromArchive::Imported { receipts, cursor, .. } = answer else { Err(wrong_answer())? };
+            let FromArchive::Imported { receipts, cursor } = answer else { Err(wrong_answer())? };
             if receipts.is_empty() {
                 if from != saved {
                     _ = self.frontend.writer.send(Input::Copied(self.info.name.clone(), from));

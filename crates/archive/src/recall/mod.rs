@@ -8,6 +8,10 @@
 //! archive. For as long as those could make it final, the archive says of it that it is catching up. Meanwhile it sends
 //! the payment to the validators again, reads the missing logs from the other archives, and asks those for receipts.
 //! No time-out ends that. One only ends the wait for readiness, which lets it answer about everything else.
+//!
+//! A dead payment's own votes may all be in logs that are not level, and its id then looks like one that never existed. Of
+//! such an id the archive says that it is catching up until it has the other archives' copies of those logs. From then on
+//! it says that it has not seen it, and which logs it lacks, since their validators may never come back.
 
 mod copying;
 mod tracking;
@@ -41,7 +45,11 @@ pub(crate) struct Unheard {
     pub logs: ValidatorSet,
     /// Whether some other archive has yet to give its receipts.
     pub archives: bool,
+    /// Whether some other archive has yet to give the logs as far as it had them.
+    pub copies: bool,
     pub boundary: Address,
+    /// No payment that was stamped before the start was issued later than this.
+    pub issued_by: Timestamp,
 }
 
 impl Unheard {
@@ -54,6 +62,16 @@ impl Unheard {
     pub fn could_kill(&self, quorum: Quorum, rivals: &[KnownPayment]) -> bool {
         let voters = rivals.iter().fold(self.logs, |voters, rival| voters | rival.voters());
         rivals.iter().any(|rival| self.is_old(rival)) && voters.len() >= quorum.fatal()
+    }
+
+    /// Whether a payment that no level log shows, such as one that died with a single vote, may yet come from another archive.
+    pub fn could_reveal(&self) -> bool {
+        !self.logs.is_empty() && self.copies
+    }
+
+    /// A payment that was issued no later than this may be only in a log that is not level.
+    pub fn horizon(&self) -> Option<Timestamp> {
+        (!self.logs.is_empty()).then_some(self.issued_by)
     }
 
     fn is_old(&self, known: &KnownPayment) -> bool {

@@ -30,6 +30,7 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     let (store, began) = (&frontend.store, Instant::now());
     let others = peer::others(&store.network, &identity);
     frontend.metrics.peers_not_copied.set(others.len() as i64);
+    store.recall.write().unheard.copies = !others.is_empty();
     while !store.recall.read().has_quorum {
         sleep(POLL).await;
     }
@@ -62,7 +63,7 @@ pub(super) async fn open_payments(frontend: &Frontend) -> Result<Option<(Address
     let Ok((boundary, queued)) = replied.await else { return Ok(None) };
     let parked = store.index.parked.walk([0]..=[u64::MAX]).map(|row| Ok(Address(row?.0[0])));
     let (unheard, mut seen, mut open) =
-        (Unheard { logs, archives: true, boundary }, BTreeSet::new(), Vec::new());
+        (Unheard { logs, archives: true, boundary, ..Unheard::default() }, BTreeSet::new(), Vec::new());
     for bundle in queued.into_iter().map(Ok).chain(parked).collect::<Result<BTreeSet<_>>>()? {
         let mut context = QueryContext::new(store);
         for index in store.index.tally(bundle, |tally| Vec::from_iter(tally.open()))? {
@@ -94,6 +95,7 @@ async fn watch(
         frontend.metrics.unrecalled_payments.set(open.len() as i64);
         {
             let mut recall = store.recall.write();
+            recall.unheard.copies = not_copied.clone().next().is_some();
             let is_waiting = !open.is_empty()
                 || !recall.arriving.is_empty()
                 || not_copied.clone().any(|report| !report.has_failed);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use serde_json::Value;
-use tallyline_protocol::{Bundle, Payment, ProofFile, Receipt};
+use serde_json::{Value, json};
+use tallyline_protocol::{Bundle, Payment, ProofFile, Receipt, Timestamp};
 use tallyline_service::api::archive::{FeedPage, History, PaymentStatus, Positions, Proof, State};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
@@ -112,7 +112,6 @@ async fn a_death_that_needs_a_missing_log_is_not_taken_back() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has taken back a death")]
 async fn a_dead_payment_that_only_a_missing_log_shows_is_not_called_unknown() {
     let rig = Rig::new().await;
     let [payment, rival] = [70, 71].map(|amount| rig.payment(0, 1, 0, amount));
@@ -123,6 +122,45 @@ async fn a_dead_payment_that_only_a_missing_log_shows_is_not_called_unknown() {
     rig.committee.logs[0].go_away();
     let _archive = rig.replace_disk(0, archive).await;
     assert_ne!(said(&rig, &payment).await, Err("unknown_payment".to_owned()), "it has taken back a death");
+}
+
+#[tokio::test]
+async fn with_a_validator_out_an_unseen_id_is_answered_once_the_other_archive_is_copied() {
+    let rig = Rig::new().await;
+    let [payment, rival, unsent] = [70, 71, 72].map(|amount| rig.payment(0, 1, 0, amount));
+    let [archive, other] = [rig.start(0).await, rig.start(1).await];
+    rig.stamp(&[payment], [0], &[]);
+    rig.stamp(&[rival], 1..6, &[]);
+    rig.catch_up(1).await;
+    other.stop();
+    rig.committee.logs[0].go_away();
+    let _archive = rig.replace_disk(0, archive).await;
+    assert_eq!(said(&rig, &unsent).await, Err("catching_up".to_owned()));
+
+    let _other = rig.spawn(1);
+    comes_to_say(&rig, &payment, State::Dead).await;
+    eventually("it answers", async || {
+        (said(&rig, &unsent).await == Err("unknown_payment".to_owned())).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_only_archive_says_which_logs_may_hide_an_id_that_it_has_not_seen() {
+    let rig = Rig::new().await;
+    let payment = rig.payment(0, 1, 0, 70);
+    rig.write_off(1);
+    let archive = rig.start(0).await;
+    rig.stamp(&[payment], [0], &[]);
+    let stamped_by = SystemClock.now();
+    rig.committee.logs[0].go_away();
+    let _archive = rig.replace_disk(0, archive).await;
+    let answer = rig.request(&format!("/v1/payments/{}", rig.id(&payment))).send().await.unwrap();
+    let problem: Value = answer.json().await.unwrap();
+    assert_eq!((&problem["code"], &problem["unheard"]), (&json!("unknown_payment"), &json!([0])));
+    assert!(
+        serde_json::from_value::<Option<Timestamp>>(problem["horizon"].clone()).unwrap() > Some(stamped_by)
+    );
 }
 
 #[tokio::test]

@@ -60,8 +60,6 @@ pub enum FromArchive {
         receipts: Vec<Receipt>,
         /// Where the next page starts.
         cursor: String,
-        /// Whether the archive has caught up itself.
-        is_ready: bool,
     },
     /// The answer to [`ToArchive::FirstHeld`].
     FirstHeld(Vec<Option<Sequence>>),

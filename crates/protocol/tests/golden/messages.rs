@@ -138,11 +138,7 @@ fn messages() {
             FromArchive::Body(bundle.root(), None),
             FromArchive::Receipts(vec![SAMPLE.receipt(&bundle, 0)], vec![bundle.body().clone()]),
             FromArchive::Lost(loss(&bundle)),
-            FromArchive::Imported {
-                receipts: vec![SAMPLE.receipt(&bundle, 0)],
-                cursor: "1f-800".to_owned(),
-                is_ready: true,
-            },
+            FromArchive::Imported { receipts: vec![SAMPLE.receipt(&bundle, 0)], cursor: "1f-800".to_owned() },
             FromArchive::FirstHeld(vec![None, Some(Sequence(310))]),
         ]),
     ];
