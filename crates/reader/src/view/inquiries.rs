@@ -107,19 +107,23 @@ impl Inquiries {
         }
         self.asked.retain(|(priority, _, id)| self.open.get(id) == Some(priority));
         for priority in [Priority::Vouched, Priority::Doubtful] {
-            // Half of the room is left for new payments.
-            if past.has_questions(priority)
-                && self.queued(priority) + MAX_RECEIPT_REQUESTS <= self.most_ids / 2
-            {
-                let ids = past.pop_questions(priority, MAX_RECEIPT_REQUESTS);
-                ids.into_iter().for_each(|id| self.keep(id, priority, past, now));
-            }
             for (level, queue) in self.levels[priority as usize].iter_mut().enumerate() {
                 while self.asked.len() < MAX_RECEIPT_REQUESTS
                     && let Some((_, id)) = queue.pop_front_if(|(due, _)| *due <= now)
                 {
                     self.asked
                         .extend((self.open.get(&id) == Some(&priority)).then_some((priority, level, id)));
+                }
+            }
+            // These have waited already, so they go as fast as archives answer. Half of the room is left for new payments.
+            if past.has_questions(priority)
+                && self.queued(priority) + MAX_RECEIPT_REQUESTS <= self.most_ids / 2
+            {
+                for id in past.pop_questions(priority, MAX_RECEIPT_REQUESTS - self.asked.len()) {
+                    if self.open.get(&id).is_none_or(|&known| known > priority) {
+                        self.open.insert(id, priority);
+                        self.asked.push((priority, 0, id));
+                    }
                 }
             }
         }
@@ -188,6 +192,21 @@ mod tests {
             }
             assert_eq!(asked.len(), 20_000);
         }
+    }
+
+    /// An answer takes 10 ms and proves 500 payments. One payment in a hundred is a cheat's, and has no receipt.
+    #[test]
+    fn what_a_small_reader_had_to_forget_is_fetched_as_fast_as_archives_answer() {
+        let (mut inquiries, mut past) = (Inquiries::new(2, 16 << 20), Past::new(std::env::temp_dir()));
+        (0..100_000).for_each(|number| inquiries.keep(id(number), Priority::Vouched, &mut past, at(0)));
+        let mut lacking: BTreeSet<_> = (0..100_000).filter(|number| number % 100 != 0).map(id).collect();
+        for now in (0..1000).map(|tick| at(0) + Duration::from_millis(10 * tick)) {
+            let Some(asked) = inquiries.poll(&mut past, now) else { continue };
+            let proved: Vec<_> = asked.iter().filter(|id| lacking.remove(id)).take(500).collect();
+            proved.iter().for_each(|id| inquiries.handle_decided(id));
+            inquiries.handle_answer(!proved.is_empty(), &mut past, now);
+        }
+        assert_eq!(lacking.len(), 0, "it is still behind after ten seconds");
     }
 
     #[test]
