@@ -1,6 +1,6 @@
 """One lying validator adds as many bundles to the books as it can send in 15 s, at each settlement, for good.
 
-A settlement limits the records that it takes from one log, and not the bodies that they stamp. (The liar here stops at 250 bundles.)
+A settlement must limit not only the records that it takes from one log, but the bodies that they stamp. (The liar here stops at 250 bundles.)
 """
 
 from rig import *

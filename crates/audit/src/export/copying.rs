@@ -3,7 +3,7 @@
 use std::io::BufWriter;
 use std::time::Duration;
 
-use tallyline_protocol::{Sequence, wire};
+use tallyline_protocol::{Sequence, Timestamp, wire};
 
 use super::extension::{Extension, Strand};
 use super::pace::{PACES, Paced};
@@ -151,6 +151,9 @@ impl<'a> Extension<'a> {
             strand.copied_bytes +=
                 frames::write(&mut out, &[&wire::encode(&*record)]).map_err(Error::file(&path))?;
             strand.head = Some(record.seal);
+            if strand.began == Timestamp::ZERO {
+                strand.began = record.header().timestamp;
+            }
             self.progress.records_fetched.add(1);
         };
         close(out).map_err(Error::file(&path))?;

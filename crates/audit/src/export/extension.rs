@@ -1,7 +1,8 @@
 //! Extending an export, in rounds. In each, every validator's log has a thread of its own.
 //!
 //! 1. Copy the records, checking the chain. No log may grow much more than an honest one has.
-//! 2. Fetch the bodies that they stamp, each for one log, which spreads the load. That is usually all.
+//! 2. Fetch the bodies that they stamp, each for one log, which spreads the load. That is usually all. Here too no log
+//!    may add much more than an honest one can.
 //! 3. Share out what was withheld among the logs that withheld nothing, and then ask for the rest everywhere.
 //! 4. Put each head at the last record that has all its bodies, and those of every record before it. A body that nobody
 //!    has is given up if its validator says that it has lost it.
@@ -9,7 +10,9 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use tallyline_protocol::{LossNotice, Network, Seal, Sequence, ValidatorIndex};
+use tallyline_protocol::{
+    LONE_BYTES_PER_S, LossNotice, MAX_BODY_BYTES, Network, Seal, Sequence, Timestamp, ValidatorIndex,
+};
 
 use super::errands::{Errands, Needs};
 use super::pace::GRACE;
@@ -43,6 +46,9 @@ pub(super) struct Strand<'a> {
     pub flaw: Option<Flaw>,
     /// The order in which to ask for bodies.
     pub sources: Vec<&'a dyn Source>,
+    /// Its time where this extension began. That is zero until a record has a time, which a log's very first has not.
+    pub began: Timestamp,
+    /// First of records, and then of bodies.
     pub copied_bytes: u64,
     pub allowed_bytes: u64,
     /// Why the first body that could not be had could not be had.
@@ -68,6 +74,14 @@ impl Strand<'_> {
     fn is_too_long(&self) -> bool {
         matches!(self.flaw, Some(Flaw { fault: Fault::TooLong, .. }))
     }
+
+    fn has_too_many_bodies(&self) -> bool {
+        matches!(self.withheld, Some(Flaw { fault: Fault::TooLong, .. }))
+    }
+
+    fn seconds_copied(&self) -> u64 {
+        self.head.map_or(0, |head| head.header.timestamp.since(self.began).as_secs())
+    }
 }
 
 impl<'a> Extension<'a> {
@@ -90,6 +104,7 @@ impl<'a> Extension<'a> {
                 head,
                 holes: export.cut().holes_of(validator).copied().collect(),
                 flaw: None,
+                began: head.map_or(Timestamp::ZERO, |head| head.header.timestamp),
                 copied_bytes: 0,
                 allowed_bytes: export.least_growth_bytes,
                 sources: sources.to_vec(),
@@ -113,14 +128,26 @@ impl<'a> Extension<'a> {
         }
     }
 
-    /// Of the β + 1 logs that have grown most, one is honest. So liars cannot raise what they are allowed.
     fn copy_all_records(&self, strands: &mut [Strand<'a>]) -> Result<(), Error> {
-        self.round(strands, |strand, stragglers| self.copy_records(strand, stragglers))?;
+        self.rounds_within_limits(strands, 0, Strand::is_too_long, |strand, stragglers| {
+            self.copy_records(strand, stragglers)
+        })
+    }
+
+    /// Does `work` for every log, and again for those that it stopped at their limits, for as long as the others' growth
+    /// raises those. `extra_bytes` is what an honest log may have beyond the others.
+    fn rounds_within_limits(
+        &self,
+        strands: &mut [Strand<'a>],
+        extra_bytes: u64,
+        is_stopped: fn(&Strand<'a>) -> bool,
+        work: impl Fn(&mut Strand<'a>, &Stragglers) -> Result<(), Error> + Sync,
+    ) -> Result<(), Error> {
+        self.round(strands, &work)?;
         loop {
-            let mut copied = Vec::from_iter(strands.iter().map(|strand| strand.copied_bytes));
-            copied.sort_unstable_by(|a, b| b.cmp(a));
-            let allowed_bytes = GROWTH_RATIO * copied[self.network.quorum().byzantine()];
-            let may_go_on = |strand: &Strand| strand.is_too_long() && strand.allowed_bytes < allowed_bytes;
+            let allowed_bytes =
+                extra_bytes.saturating_add(GROWTH_RATIO * self.vouched_for(strands, |it| it.copied_bytes));
+            let may_go_on = |strand: &Strand<'a>| is_stopped(strand) && strand.allowed_bytes < allowed_bytes;
             if !strands.iter().any(may_go_on) {
                 return Ok(());
             }
@@ -129,9 +156,16 @@ impl<'a> Extension<'a> {
                     return Ok(());
                 }
                 strand.allowed_bytes = allowed_bytes;
-                self.copy_records(strand, stragglers)
+                work(strand, stragglers)
             })?;
         }
+    }
+
+    /// The most that β + 1 logs reach. One of those is honest, so liars cannot raise it.
+    fn vouched_for(&self, strands: &[Strand], measure: impl Fn(&Strand) -> u64) -> u64 {
+        let mut all = Vec::from_iter(strands.iter().map(measure));
+        all.sort_unstable_by(|a, b| b.cmp(a));
+        all[self.network.quorum().byzantine()]
     }
 
     /// The strands' heads, with the losses that were settled before this extension began. A body that was given up is
@@ -150,8 +184,20 @@ impl<'a> Extension<'a> {
 
     fn fetch_all_bodies(&self, strands: &mut [Strand<'a>]) -> Result<(), Error> {
         let needs = Needs::up_to(self.export, &self.cut_of(strands))?;
+        // A customer can have an honest validator stamp this much that no other does, and must not hold its log back by that.
+        let lone_bytes = LONE_BYTES_PER_S.saturating_mul(self.vouched_for(strands, |it| it.seconds_copied()));
+        let allowed_bytes = match self.goal {
+            Goal::Newest => self.export.least_growth_bytes.max(lone_bytes),
+            Goal::Cut(_) => u64::MAX,
+        };
+        strands.iter_mut().for_each(|it| (it.copied_bytes, it.allowed_bytes) = (0, allowed_bytes));
         let fetch = |strands: &mut [Strand<'a>], errands: &Errands| {
-            self.round(strands, |strand, stragglers| self.fetch_bodies(strand, stragglers, errands))
+            self.rounds_within_limits(
+                strands,
+                lone_bytes,
+                Strand::has_too_many_bodies,
+                |strand, stragglers| self.fetch_bodies(strand, stragglers, errands),
+            )
         };
         fetch(strands, &needs.shared_out(&vec![true; strands.len()])?)?;
         let obliging: Vec<_> = strands.iter().map(|strand| strand.withheld.is_none()).collect();
@@ -172,7 +218,8 @@ impl<'a> Extension<'a> {
         let stragglers = Stragglers::new(matches!(self.goal, Goal::Newest).then(|| self.network.quorum()));
         let work = |strand: &mut Strand<'a>| {
             let outcome = work(strand, &stragglers);
-            let is_whole = (strand.flaw.is_none() || strand.is_too_long()) && strand.withheld.is_none();
+            let is_whole = (strand.flaw.is_none() || strand.is_too_long())
+                && (strand.withheld.is_none() || strand.has_too_many_bodies());
             stragglers.finish_one(outcome.is_ok() && is_whole);
             outcome
         };
@@ -182,7 +229,7 @@ impl<'a> Extension<'a> {
         })
     }
 
-    /// Runs the strand's errands, until they end or a source stops answering.
+    /// Runs the strand's errands, until they end, a source stops answering, or it has fetched all that it may.
     fn fetch_bodies(
         &self,
         strand: &mut Strand,
@@ -192,9 +239,17 @@ impl<'a> Extension<'a> {
         let mut missing = errands.still_missing(strand.validator)?;
         strand.withheld = None;
         loop {
-            let batch = missing.by_ref().take(BATCH_BODIES).collect::<Result<Vec<_>, _>>()?;
-            let is_last = batch.len() < BATCH_BODIES;
-            let withheld = self.fetch_batch(&mut strand.sources, batch, stragglers)?;
+            let room =
+                strand.allowed_bytes.saturating_sub(strand.copied_bytes).div_ceil(MAX_BODY_BYTES as u64);
+            if room == 0 {
+                let next = missing.next().transpose()?;
+                strand.withheld = next.map(|it| it.flaw(Fault::TooLong)).or(strand.withheld.take());
+                return Ok(());
+            }
+            let most = room.min(BATCH_BODIES as u64) as usize;
+            let batch = missing.by_ref().take(most).collect::<Result<Vec<_>, _>>()?;
+            let is_last = batch.len() < most;
+            let withheld = self.fetch_batch(strand, batch, stragglers)?;
             let is_silent =
                 matches!(withheld, Some(Flaw { fault: Fault::Unavailable(_) | Fault::Straggling, .. }));
             strand.withheld = strand.withheld.take().or(withheld);
@@ -207,7 +262,7 @@ impl<'a> Extension<'a> {
     /// Returns what is wrong with the first body that no source could give. One that is slow is asked last next time.
     fn fetch_batch(
         &self,
-        sources: &mut [&dyn Source],
+        Strand { sources, copied_bytes, .. }: &mut Strand,
         mut wanted: Vec<Wanted>,
         stragglers: &Stragglers,
     ) -> Result<Option<Flaw>, Error> {
@@ -228,6 +283,7 @@ impl<'a> Extension<'a> {
                 match asked.check(self.network, bodies.next().flatten()) {
                     Ok(bundle) => {
                         self.export.bodies.write().add(&bundle)?;
+                        *copied_bytes += bundle.body().0.len() as u64;
                         self.progress.bundles_fetched.add(1);
                     }
                     Err(flaw) => {
@@ -254,6 +310,10 @@ impl<'a> Extension<'a> {
         let mut payments = 0;
         for wanted in errands.still_missing(strand.validator)? {
             let wanted = wanted?;
+            // Nobody may have been asked for this body, so it is not given up.
+            if strand.has_too_many_bodies() {
+                return Ok(Some(wanted.flaw(Fault::TooLong)));
+            }
             let sources = strand.sources.iter().filter(|_| matches!(self.goal, Goal::Newest));
             let mut notices = sources.filter_map(|source| Hurried(*source, stragglers).loss(&wanted).ok()?);
             let Some(notice) = notices.find(|it| wanted.is_named_by(it) && it.verify(self.network).is_ok())

@@ -44,7 +44,7 @@ pub struct Export {
     /// One extension stops a log at the loss notice that would take its validator's past this many payments, since a liar
     /// can sign any number. The next extension goes on from there.
     pub max_lost_payments: usize,
-    /// One extension stops a log once it has grown by this much and by far more than an honest one. The next goes on.
+    /// One extension stops a log once its records, or its bodies, have grown by this much and by far more than an honest one. The next goes on.
     pub least_growth_bytes: u64,
     /// The operator's word that records which every source lacks are gone for good, so that logs may go on after them.
     pub skip_lost_history: bool,

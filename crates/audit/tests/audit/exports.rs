@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use tallyline_audit::{Error, Export, Fault, Flaw, Goal, Log, Progress, Records, Source, Wanted};
-use tallyline_protocol::{Body, Fate, LossNotice, LostBody, Network, Record, Sequence, ValidatorIndex};
+use tallyline_protocol::{
+    Body, Fate, LONE_BYTES_PER_S, LossNotice, LostBody, Network, Record, Sequence, Timestamp, ValidatorIndex,
+};
 use tempfile::tempdir;
 
 use crate::transcript::{Transcript, named, stamp};
@@ -181,6 +183,65 @@ fn a_log_grows_in_one_extension_by_little_more_than_an_honest_one() {
     let bytes = |validator| folder.path().join(format!("logs/{validator}.bin")).metadata().unwrap().len();
     assert!(bytes(5) < 5 * bytes(0));
     assert_eq!(audit(transcript.network(), folder.path()).unwrap().count(Fate::Confirmed), 60);
+}
+
+/// A busy network, in which the last validator alone has stamped 100 bundles of 100 payments. Also returns their size.
+fn with_lone_bundles() -> (Transcript, u64) {
+    let mut transcript = Transcript::new(6);
+    for (validator, log) in (0..).zip(&mut transcript.logs) {
+        log.push(transcript.sample.record(validator, None, Timestamp::ZERO, Vec::new()));
+    }
+    (0..30).for_each(|_| transcript.confirm_more());
+    let padding = transcript.sample.payment(7, 1, 0, 1);
+    let stamp_one = |offset| {
+        let payments = [vec![padding; 99], vec![transcript.sample.payment(8, 1, offset, 1)]].concat();
+        transcript.submit(&payments, [5]).body().0.len() as u64
+    };
+    let bytes = (0..100).map(stamp_one).sum();
+    (transcript, bytes)
+}
+
+fn extend_a_little(transcript: &Transcript, folder: &Path, goal: Goal) -> Vec<Flaw> {
+    let mut export = Export::open_or_create(transcript.network(), folder).unwrap();
+    export.least_growth_bytes = 100_000;
+    export.extend(transcript.network(), &[transcript], goal, &Progress::default()).unwrap()
+}
+
+#[test]
+fn the_bodies_that_one_log_adds_in_one_extension_are_limited_and_the_next_goes_on() {
+    let ((transcript, bytes), folder) = (with_lone_bundles(), tempdir().unwrap());
+    let flaws = extend_a_little(&transcript, folder.path(), Goal::Newest);
+    assert!(
+        folder.path().join("bodies.bin").metadata().unwrap().len() < bytes / 10,
+        "the liar has bloated it"
+    );
+    assert!(matches!(flaws[..], [Flaw { validator: ValidatorIndex(5), fault: Fault::TooLong, .. }]));
+    assert_eq!(audit(transcript.network(), folder.path()).unwrap().count(Fate::Confirmed), 60);
+
+    assert!((0..100).any(|_| extend_a_little(&transcript, folder.path(), Goal::Newest).is_empty()));
+    assert_eq!(audit(transcript.network(), folder.path()).unwrap(), transcript.audit());
+}
+
+#[test]
+fn no_limit_on_bodies_holds_back_a_named_cut_a_busy_network_or_what_customers_can_make_one_log_stamp() {
+    let is_whole = |transcript: &Transcript, goal| {
+        let folder = tempdir().unwrap();
+        extend_a_little(transcript, folder.path(), goal).is_empty()
+            && audit(transcript.network(), folder.path()).unwrap() == transcript.audit()
+    };
+    let (transcript, bytes) = with_lone_bundles();
+    let cut = transcript.cut();
+    assert!(is_whole(&transcript, Goal::Cut(&cut)));
+
+    let mut busy = transcript.clone();
+    let stamps: Vec<_> = busy.logs[5][31..].iter().flat_map(|record| record.stamps.clone()).collect();
+    (0..5).for_each(|validator| busy.seal(validator, stamps.clone()));
+    assert!(is_whole(&busy, Goal::Newest));
+
+    let mut slow = transcript;
+    slow.clock = slow.clock + Duration::from_secs(bytes.div_ceil(LONE_BYTES_PER_S));
+    slow.confirm_more();
+    assert!(is_whole(&slow, Goal::Newest));
 }
 
 #[test]
