@@ -1,15 +1,25 @@
-# An audit lacks an honest payment whose receipt was handed in
+# An audit lacked an honest payment whose receipt was handed in
 
-Status: open
+Status: fixed
 
 **How it showed.** In `late-readers` of [the check](../testing/check-after-first-fixes.md), two validators lied while two more were paused. A wallet's
 payment and a bank's marker got receipts. Every reader confirmed them and the statements counted them, but the audit of the last cut called both pending,
 with 8 votes of the 9 needed.
 
-**Cause.** Not traced in the code. The script shows the condition: the receipt has a vote that is in no log, and has been posted to the archives, as wallets
-and banks do with every receipt. The honest validator that missed the payment is then never sent it. A payment with the same logged votes whose receipt is not
-posted is finished.
+**Cause.** The receipt had a vote that is in no log, and was posted to the archives, as every receipt is. An archive took it as votes, confirmed the payment and closed its bundles,
+and readers got the receipt from there. So nobody sent the payment to the honest validators that had missed it, and an audit reads only logs.
 
-**Tests.** `promises/audit-lacks-handed-in` says BUG, and does at `aeb8a07` too.
+**Fix.** An imported receipt stays in the archive's review queue, and its payment is sent like a pending one, until the logs alone have a quorum or every other validator has ruled it out.
 
-**What remains.** All of it. An archive could go on sending a payment that only an imported receipt confirms.
+The honest validators may be unable to stamp it: they have voted for a rival, or were away for over an hour and have since seen the payer's floor pass it. Readers, archives and `settle` then confirm it
+by its receipt. `audit --cut books` now counts the statements' receipts too, so all four give one verdict.
+
+**Tests.** `an_audit_with_the_statements_receipts_confirms_just_what_they_settle`;
+`a_payment_that_only_a_posted_receipt_confirms_is_sent_until_the_logs_confirm_it`, through restarts and a full queue, which fails without the fix, and
+`a_posted_receipt_is_let_go_once_every_other_validator_has_ruled_its_payment_out`. `promises/audit-lacks-handed-in` went from BUG to ok.
+
+**Cost.** One more kind of journal entry, once for each imported receipt, and a byte in each tally. The payments share the archive's 1,000 a second for sending again.
+
+**What remains.** An audit that is given no statements calls such a payment pending or contested, which is all that the logs say. Asking the archives there would make one cut
+give different results, and the black box holds an audit to the definitions. The same holds if a liar shows every archive a vote in its log, and gives the auditor another branch or
+a shorter log, while honest validators have missed the payment: no receipt is imported then, and sending every payment to every validator that was away is beyond what archives can send.

@@ -4,7 +4,9 @@
 //! up again, which [`Books`](crate::Books) do. Here is the format, and what can be checked without the log.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, BankIndex, Digest, Domain, Network, PaymentId, Receipt, wire};
+use tallyline_protocol::{
+    Amount, BankIndex, Confirmation, Digest, Domain, Network, PaymentId, Receipt, wire,
+};
 
 use crate::cut::Cut;
 use crate::error::Error;
@@ -58,7 +60,7 @@ impl Statement {
         let (mut ids, mut carried) = (Vec::new(), Positions::new(network));
         for receipt in &self.receipts {
             let terms = &receipt.payment().terms;
-            ids.push(verify_receipt(network, receipt)?);
+            ids.push(verify_receipt(network, receipt)?.id());
             carried.add((terms.payer.bank, terms.payee.bank), terms.amount);
         }
         let positions = || self.positions.iter().zip(&carried.0);
@@ -160,9 +162,8 @@ pub(crate) fn payments_digest(
     Ok(hasher.finish())
 }
 
-pub(crate) fn verify_receipt(network: &Network, receipt: &Receipt) -> Result<PaymentId, Error> {
-    let id = receipt.payment().id(network);
-    receipt.verify(network).map(|_| id).map_err(|reason| Error::BadReceipt { id, reason })
+pub(crate) fn verify_receipt(network: &Network, receipt: &Receipt) -> Result<Confirmation, Error> {
+    receipt.verify(network).map_err(|reason| Error::BadReceipt { id: receipt.payment().id(network), reason })
 }
 
 impl Positions {

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tallyline_audit::{Books, Cut, Error, Progress, Source, Statement, json};
-use tallyline_protocol::Network;
+use tallyline_protocol::{Network, Receipt};
 use tallyline_store::FolderLock;
 
 use crate::exit::Usage;
@@ -63,6 +63,14 @@ impl StatementFolder {
         let mut later = books.last().map_or(0, |(number, _)| number + 1)..self.count;
         later.try_fold(books.cut(), |cut, number| {
             Ok(json::read::<Statement>(&self.file(number))?.cut.following(&cut))
+        })
+    }
+
+    /// The receipts that the statements carry, unchecked.
+    pub fn receipts(&self) -> impl Iterator<Item = Result<Receipt, Error>> {
+        (0..self.count).flat_map(|number| match json::read::<Statement>(&self.file(number)) {
+            Ok(statement) => statement.receipts.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
         })
     }
 

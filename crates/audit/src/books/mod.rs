@@ -89,7 +89,7 @@ impl<'a> Books<'a> {
     ) -> Result<Settlement, Error> {
         let (network, mut offered) = (self.network, BTreeMap::new());
         for receipt in receipts {
-            offered.entry(verify_receipt(network, receipt)?).or_insert_with(|| receipt.clone());
+            offered.entry(verify_receipt(network, receipt)?.id()).or_insert_with(|| receipt.clone());
         }
         let from = self.cut();
         let cut = &cut.following(&from);

@@ -14,14 +14,14 @@ mod offence;
 mod sightings;
 mod summary;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Digest, Domain, Evidence, Fate, Gap, Network, Order, PaymentId, Quorum, Range, Sway, Timestamp,
-    ValidatorIndex,
+    Account, Digest, Domain, Evidence, Fate, Gap, Network, Order, PaymentId, Quorum, Range, Receipt, Sway,
+    Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use self::heads::Heads;
@@ -33,6 +33,7 @@ use crate::error::Error;
 use crate::progress::Progress;
 use crate::scratch::{Item, Sorted, Sorter, Spool};
 use crate::source::Source;
+use crate::statement::verify_receipt;
 use crate::votes::stamps::{self, Remarks};
 
 /// The digest covers a hash of each run of this many entries, so that they can be hashed side by side.
@@ -71,6 +72,22 @@ pub struct Entry {
     pub sway: Sway,
 }
 
+impl Entry {
+    fn proved_by(network: &Network, receipt: &Receipt) -> Result<Self, Error> {
+        let (confirmation, terms) = (verify_receipt(network, receipt)?, receipt.payment().terms);
+        Ok(Self {
+            id: confirmation.id(),
+            payer: terms.payer,
+            payee: terms.payee,
+            range: terms.range(),
+            state: Fate::Confirmed,
+            votes: receipt.0.votes().map(|vote| vote.validator).collect::<ValidatorSet>().len() as u16,
+            timestamp: Some(confirmation.timestamp()),
+            sway: confirmation.sway(),
+        })
+    }
+}
+
 impl Log {
     /// Rebuilds the log at `cut`, checking every signature and every link.
     pub fn at(network: &Network, cut: &Cut, source: &dyn Source, progress: &Progress) -> Result<Self, Error> {
@@ -106,6 +123,39 @@ impl Log {
             convictions,
         );
         Ok(Self { digest: Domain::Audit.hash(&content), entries, counts, lost, past_perfect, gaps, evidence })
+    }
+
+    /// Confirms the payments of these receipts, as a statement does, where the logs do not. Returns how many those are.
+    /// The digest stays that of the cut alone.
+    pub fn add_receipts(
+        &mut self,
+        network: &Network,
+        receipts: impl IntoIterator<Item = Result<Receipt, Error>>,
+    ) -> Result<u64, Error> {
+        let mut proved = BTreeMap::new();
+        for receipt in receipts {
+            let entry = Entry::proved_by(network, &receipt?)?;
+            proved.entry(entry.id).or_insert(entry);
+        }
+        if proved.is_empty() {
+            return Ok(0);
+        }
+        let (entries, before) = (Sorter::new(), self.count(Fate::Confirmed));
+        for entry in self.entries.iter() {
+            let logged = entry?;
+            let Some(proved) = proved.remove(&logged.id).filter(|_| logged.state != Fate::Confirmed) else {
+                entries.push(logged)?;
+                continue;
+            };
+            self.counts[logged.state as usize] -= 1;
+            self.counts[Fate::Confirmed as usize] += 1;
+            entries.push(proved)?;
+        }
+        self.counts[Fate::Confirmed as usize] += proved.len() as u64;
+        self.lost.retain(|id| !proved.contains_key(id));
+        proved.into_values().try_for_each(|entry| entries.push(entry))?;
+        self.entries = entries.finish()?;
+        Ok(self.count(Fate::Confirmed) - before)
     }
 
     /// A hash of the cut and of all that follows from it. Two audits of one cut agree on it.

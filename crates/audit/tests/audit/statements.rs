@@ -1,7 +1,7 @@
 //! Statements, honest and edited.
 
 use tallyline_audit::{Error, Fault, Statement, json};
-use tallyline_protocol::{Digest, Domain};
+use tallyline_protocol::{Digest, Domain, Fate};
 
 use crate::transcript::{Transcript, named};
 
@@ -33,6 +33,32 @@ fn each_payment_is_settled_once() {
     let file = tempfile::NamedTempFile::new().unwrap();
     json::write(file.path(), &chain).unwrap();
     transcript.recheck(&json::read::<Vec<Statement>>(file.path()).unwrap()).unwrap();
+}
+
+#[test]
+fn an_audit_with_the_statements_receipts_confirms_just_what_they_settle() {
+    let (mut transcript, mut chain) = chain();
+    // No honest validator is left to vote for the first, and no log shows the second.
+    let [blocked, unlogged] = [3, 4].map(|payer| transcript.sample.payment(payer, 0, 0, 5));
+    let bundles = [transcript.submit(&[blocked], 0..4), transcript.bundle(&[unlogged])];
+    transcript.submit(&[transcript.sample.payment(3, 1, 0, 5)], [4]);
+    let receipts = bundles.map(|bundle| transcript.sample.receipt(&bundle, 0));
+    chain.push(transcript.settle(&chain, &transcript.cut(), &receipts).unwrap());
+
+    let mut log = transcript.audit();
+    let receipts = chain.iter().flat_map(|statement| statement.receipts.clone()).map(Ok);
+    assert_eq!(log.add_receipts(transcript.network(), receipts).unwrap(), 2);
+    let confirmed =
+        log.entries().map(Result::unwrap).filter(|it| it.state == Fate::Confirmed).map(|it| it.id);
+    let mut settled = transcript.recheck(&chain).unwrap().1.concat();
+    settled.sort();
+    assert_eq!(Vec::from_iter(confirmed), settled);
+    let counts = [Fate::Confirmed, Fate::Pending, Fate::Contested, Fate::Dead].map(|it| log.count(it));
+    assert_eq!((counts, log.digest()), ([9, 0, 0, 1], transcript.audit().digest()));
+
+    let mut short = chain[1].receipts[0].clone();
+    short.0.parts[0].votes.pop();
+    assert!(matches!(log.add_receipts(transcript.network(), [Ok(short)]), Err(Error::BadReceipt { .. })));
 }
 
 #[test]

@@ -28,7 +28,7 @@ pub struct Args {
     network: PathBuf,
     #[command(flatten)]
     sources: LogSources,
-    /// Audit this cut instead of the newest. Given a folder of statements, it audits the cut of the last
+    /// Audit this cut instead of the newest. Given a folder of statements, it audits the cut of the last, and counts their receipts
     #[arg(long, value_name = "FILE")]
     cut: Option<PathBuf>,
     /// Write the cut that was audited
@@ -58,6 +58,7 @@ pub struct Args {
 struct Report {
     digest: Digest,
     confirmed: u64,
+    by_receipt: u64,
     pending: u64,
     contested: u64,
     dead: u64,
@@ -94,17 +95,19 @@ struct ShortLog {
 
 pub fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
-    let given: Option<Cut> = match args.cut.as_deref() {
-        Some(path) if path.is_dir() => Some(StatementFolder::open(path)?.cut(&Books::temporary(&network))?),
-        file => file.map(json::read).transpose()?,
+    let statements = args.cut.as_deref().filter(|it| it.is_dir()).map(StatementFolder::open).transpose()?;
+    let given: Option<Cut> = match &statements {
+        Some(statements) => Some(statements.cut(&Books::temporary(&network))?),
+        None => args.cut.as_deref().map(json::read).transpose()?,
     };
-    let (cut, log, flaws) = with_progress(|progress| {
+    let (cut, mut log, flaws) = with_progress(|progress| {
         let sources = args.sources.or(LogSource::Network).for_audit(&network);
         let fetched = sources.fetch(&network, given.as_ref(), args.export.as_deref(), progress)?;
         let cut = given.unwrap_or_else(|| fetched.export.cut().clone());
         let log = Log::at(&network, &cut, &fetched.export, progress)?;
         anyhow::Ok((cut, log, fetched.flaws))
     })?;
+    let by_receipt = log.add_receipts(&network, statements.iter().flat_map(StatementFolder::receipts))?;
     // A broken link ends a log, so it always lies just outside the cut.
     let evidence: Vec<_> = log.evidence().iter().chain(flaws.iter().filter_map(Flaw::evidence)).collect();
 
@@ -114,7 +117,7 @@ pub fn run(args: Args) -> Result<()> {
     args.evidence.map(|folder| crate::evidence::save(&network, &folder, &evidence)).transpose()?;
 
     let order = args.order.first_chunk().map(|[first, second]| log.order(first, second)).transpose()?;
-    let report = Report::new(&log, cut.holes, &evidence, &flaws, order);
+    let report = Report::new(&log, by_receipt, cut.holes, &evidence, &flaws, order);
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
@@ -141,6 +144,7 @@ fn list(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>)
 impl Report {
     fn new(
         log: &Log,
+        by_receipt: u64,
         holes: Vec<Hole>,
         evidence: &[&Evidence],
         flaws: &[Flaw],
@@ -156,6 +160,7 @@ impl Report {
         Self {
             digest: log.digest(),
             confirmed: log.count(Fate::Confirmed),
+            by_receipt,
             pending: log.count(Fate::Pending),
             contested: log.count(Fate::Contested),
             dead: log.count(Fate::Dead),
@@ -179,6 +184,9 @@ impl Report {
         println!("Every signature and link under the cut was checked.");
         println!("  digest        {digest}");
         println!("  confirmed     {confirmed} ({pending} pending, {contested} contested, {dead} dead)");
+        if self.by_receipt > 0 {
+            println!("  by_receipt    {} (of the confirmed, by the statements' receipts)", self.by_receipt);
+        }
         if *lost > 0 {
             println!("  lost          {lost} (named only by loss notices; one with a receipt is final)");
         }
