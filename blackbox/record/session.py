@@ -61,9 +61,11 @@ class Session:
 
     async def every(self, interval_s: float, story, until: int | None = None) -> None:
         """Starts `story` at a fixed rate whatever becomes of the earlier ones, then waits for them all."""
-        due = now()
+        due, planned = now(), until or self.until
         async with asyncio.TaskGroup() as stories:
-            while due < (until or self.until) or (self.prolonged and not until):
+            while due < planned or (self.prolonged and not until):
+                if due >= planned:  # Only a slow machine gets here for long, and missed turns would slow it further.
+                    due = max(due, now())
                 await asyncio.sleep((due - now()) / SECOND)
                 stories.create_task(story(due))
                 due += int(interval_s * SECOND)
