@@ -128,7 +128,7 @@ alarm now costs only a new link with many payments, whose speed multiplies by ei
 - **An attacker at a wallet's own address delays its direct payments.** The check from outside found 1.6 to 1.8 s under `idle`, against 58 to 77 ms from another
   address. The wallet waited for a seat to have been quiet for 2 s. With 300 ms, 31 payments took 45 to 198 ms. That beats this flood, but not one that sends a frame now and then, and nothing else
   tells the two clients apart. So P4 now states the limit. Payments through gateways were not delayed.
-- More than 256 addresses, each with a busy link, still keep other strangers from a validator. Listed keys get in.
+- Busy links from 256 [different networks](../bugs/H20-one-prefix-takes-every-seat.md) still keep other strangers from a validator. Listed keys get in.
 - Strangers share one budget for signatures. Forgers still slow a stranger whose bundles hold over 128 payments, and, if theirs are as small as its own, one at their address.
 - A gateway's credit is by link. Replays less than 500 ms old count as new, and so does a receipt with a postdated vote.
   An attacker with money can buy credit, or simply overload the gateway and take a share for each of its links.

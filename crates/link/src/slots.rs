@@ -1,11 +1,14 @@
 //! A bound on open connections that cannot be used to lock others out.
 //!
-//! First come, first served would let a few machines take every slot and keep it. So when all are taken, the address
-//! with the most slots gives up its quietest one to an address with fewer. Among equals, only an idle slot is taken.
+//! First come, first served would let a few machines take every slot and keep it. So when all are taken, the network
+//! with the most slots gives up a quiet one to a network with fewer. Among equals, only an idle slot is taken.
+//!
+//! Addresses come in blocks, so networks are compared from the widest to the narrowest. Whoever has a whole block then
+//! counts as one against everybody outside it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -16,6 +19,12 @@ use tokio_util::sync::CancellationToken;
 
 /// A request may wait this long for its answer, with nothing sent either way.
 const IDLE: Duration = Duration::from_secs(2);
+
+/// The lengths of the prefixes at each level below everyone: the sizes in which addresses are handed out.
+const IPV4_BITS: [u32; ADDRESS] = [8, 16, 24, 32];
+const IPV6_BITS: [u32; ADDRESS] = [32, 48, 56, 128];
+const ADDRESS: usize = 4;
+const EVERYONE: Prefix = Prefix { level: 0, first: IpAddr::V4(Ipv4Addr::UNSPECIFIED) };
 
 /// Room for a fixed number of connections. One address gets at most a quarter of it, except loopback, which
 /// is the operator's own proxy or a whole local network.
@@ -34,17 +43,27 @@ struct Table {
 
 #[derive(Debug, Default)]
 struct Taken {
-    total: usize,
     /// Numbers both slots and turns.
     newest: u64,
-    by_address: HashMap<IpAddr, Held>,
-    /// Each address with how many slots it has and its turn. The last is the next to be asked to give way.
-    order: BTreeSet<(usize, Reverse<u64>, IpAddr)>,
+    prefixes: HashMap<Prefix, Held>,
+    /// Every address, by its turn.
+    turns: BTreeMap<u64, Prefix>,
+}
+
+/// A network, from everyone at level 0 to one address at level [`ADDRESS`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Prefix {
+    level: usize,
+    first: IpAddr,
 }
 
 #[derive(Debug, Default)]
 struct Held {
+    count: usize,
     turn: u64,
+    /// The next narrower networks, each with its count and its turn. The last is the next to be asked to give way.
+    parts: BTreeSet<(usize, Reverse<u64>, Prefix)>,
+    /// Only an address has these.
     slots: BTreeMap<u64, Arc<Holder>>,
 }
 
@@ -101,16 +120,14 @@ impl Slots {
         let (table, address) = (&self.0, source(address));
         let share = if address.is_loopback() { table.capacity } else { table.share };
         let mut taken = table.taken.lock();
-        let held = taken.by_address.get(&address).map_or(0, |held| held.slots.len());
-        if held >= share || taken.total >= table.capacity {
-            let fullest = if held >= share { address } else { taken.order.last()?.2 };
-            let evicted = taken.change(fullest, |slots| {
-                let (used_at, number) =
-                    slots.iter().map(|(&number, holder)| (holder.used_at.load(Relaxed), number)).min()?;
-                let is_idle = Duration::from_micros(table.now().saturating_sub(used_at)) >= table.idle;
-                if is_idle || slots.len() > held + 1 { slots.remove(&number) } else { None }
-            });
-            evicted?.evicted.cancel();
+        let own = Prefix::of(address, ADDRESS);
+        if taken.count(own) >= share {
+            table.evict(&mut taken, own, table.idle)?;
+        } else if taken.count(EVERYONE) >= table.capacity {
+            let (fullest, oldest) = (taken.fullest_in(EVERYONE)?, *taken.turns.first_key_value()?.1);
+            let richer = taken.richer_than(address).map(|richer| (richer, Duration::ZERO));
+            let mut asked = [(fullest, table.idle), (oldest, table.idle)].into_iter().chain(richer);
+            asked.find_map(|(address, quiet)| table.evict(&mut taken, address, quiet))?;
         }
         let holder = Arc::new(Holder { used_at: table.now().into(), evicted: CancellationToken::new() });
         let number = taken.newest;
@@ -123,20 +140,73 @@ impl Table {
     fn now(&self) -> u64 {
         self.opened.elapsed().as_micros() as u64
     }
+
+    /// Takes an address's quietest slot from its holder, if it has been `quiet` for so long.
+    fn evict(&self, taken: &mut Taken, address: Prefix, quiet: Duration) -> Option<()> {
+        let evicted = taken.change(address.first, |slots| {
+            let (used_at, number) =
+                slots.iter().map(|(&number, holder)| (holder.used_at.load(Relaxed), number)).min()?;
+            let is_quiet = Duration::from_micros(self.now().saturating_sub(used_at)) >= quiet;
+            if is_quiet { slots.remove(&number) } else { None }
+        });
+        evicted.map(|holder| holder.evicted.cancel())
+    }
+}
+
+impl Prefix {
+    fn of(address: IpAddr, level: usize) -> Self {
+        let Some(index) = level.checked_sub(1) else { return EVERYONE };
+        let first = match address {
+            IpAddr::V4(it) => Ipv4Addr::from_bits(it.to_bits() & u32::MAX << (32 - IPV4_BITS[index])).into(),
+            IpAddr::V6(it) => {
+                Ipv6Addr::from_bits(it.to_bits() & u128::MAX << (128 - IPV6_BITS[index])).into()
+            }
+        };
+        Self { level, first }
+    }
 }
 
 impl Taken {
-    /// Changes an address's slots, and puts it behind all that have as many. So one busy connection cannot shield the idle.
+    fn count(&self, prefix: Prefix) -> usize {
+        self.prefixes.get(&prefix).map_or(0, |held| held.count)
+    }
+
+    /// The address that is reached by going into the fullest part at each level.
+    fn fullest_in(&self, prefix: Prefix) -> Option<Prefix> {
+        (prefix.level..ADDRESS).try_fold(prefix, |wider, _| Some(self.prefixes.get(&wider)?.parts.last()?.2))
+    }
+
+    /// Who must give way to `address`: the widest network beside one of its own that has at least two slots more.
+    fn richer_than(&self, address: IpAddr) -> Option<Prefix> {
+        (0..ADDRESS).find_map(|level| {
+            let &(count, _, rival) = self.prefixes.get(&Prefix::of(address, level))?.parts.last()?;
+            self.fullest_in(rival).filter(|_| count > self.count(Prefix::of(address, level + 1)) + 1)
+        })
+    }
+
+    /// Changes an address's slots, and puts it and its networks behind all that have as many. So one busy connection cannot
+    /// shield the idle.
     fn change<T>(&mut self, address: IpAddr, change: impl FnOnce(&mut BTreeMap<u64, Arc<Holder>>) -> T) -> T {
-        let Held { turn, mut slots } = self.by_address.remove(&address).unwrap_or_default();
-        self.order.remove(&(slots.len(), Reverse(turn), address));
-        self.total -= slots.len();
-        let outcome = change(&mut slots);
-        self.total += slots.len();
         self.newest += 1;
-        if !slots.is_empty() {
-            self.order.insert((slots.len(), Reverse(self.newest), address));
-            self.by_address.insert(address, Held { turn: self.newest, slots });
+        let own = Prefix::of(address, ADDRESS);
+        let held = self.prefixes.entry(own).or_default();
+        let (before, outcome, after) = (held.count, change(&mut held.slots), held.slots.len());
+        self.turns.remove(&held.turn);
+        if after > 0 {
+            self.turns.insert(self.newest, own);
+        }
+        let (mut old_part, mut new_part) = (None, None);
+        for prefix in (0..=ADDRESS).rev().map(|level| Prefix::of(address, level)) {
+            let mut held = self.prefixes.remove(&prefix).unwrap_or_default();
+            if let Some(part) = old_part.replace((held.count, Reverse(held.turn), prefix)) {
+                held.parts.remove(&part);
+            }
+            held.parts.extend(new_part.take());
+            (held.count, held.turn) = (held.count + after - before, self.newest);
+            if held.count > 0 {
+                new_part = Some((held.count, Reverse(held.turn), prefix));
+                self.prefixes.insert(prefix, held);
+            }
         }
         outcome
     }
