@@ -25,7 +25,7 @@ mod tls;
 
 pub use backoff::Backoff;
 pub use error::{Error, Result};
-pub use link::{Link, connect};
+pub use link::{Link, connect, is_in_reach};
 pub use listener::{AccessList, Listener};
 pub use outbox::{Drain, Outbox, PushError, outbox};
 pub use receiver::Receiver;

@@ -49,6 +49,11 @@ pub async fn connect(
     Ok(Link::new(stream.map_err(explain)?.into(), peer_address, max_frame))
 }
 
+/// Whether anything takes a connection at `address`. The machine of a process that hangs still does.
+pub async fn is_in_reach(address: &str) -> bool {
+    matches!(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_)))
+}
+
 pub(crate) fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     tcp::tune(&socket, PATIENCE)?;
     Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))

@@ -2,13 +2,14 @@
 //!
 //! Handshakes have a thread of their own, so a flood of them takes that thread and nothing from the links that are
 //! open. A client that connects and says nothing costs only a place among the pending handshakes, and when those are
-//! full the address with the most gives way. A slot is given only once the client's key is known, and each listed key
+//! full the network with the most gives way. A slot is given only once the client's key is known, and each listed key
 //! has slots of its own, so no number of strangers can keep it out.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -159,12 +160,8 @@ async fn accept_sockets(listener: Socket, acceptor: Arc<Acceptor>) {
 
 impl Acceptor {
     async fn admit(&self, socket: TcpStream, address: SocketAddr) -> Result<()> {
-        let socket = {
-            let _home = self.home.enter();
-            prepare(TcpStream::from_std(socket.into_std()?)?)?
-        };
-        let handshake = timeout(PATIENCE, self.tls.accept(socket));
-        let stream = handshake.await.map_err(|_| Error::TimedOut)??;
+        let handshake = timeout(PATIENCE, self.tls.accept(prepare(socket)?));
+        let mut stream = handshake.await.map_err(|_| Error::TimedOut)??;
         let (socket, session) = stream.get_ref();
         let key = session.peer_certificates().and_then(<[_]>::first).and_then(tls::public_key);
         let slot = match key.and_then(|key| self.listed.get(&key)) {
@@ -175,11 +172,19 @@ impl Acceptor {
                 self.strangers.take(address.ip())
             }
         };
-        let link = Link::new(stream.into(), address, self.max_frame);
         let Some(slot) = slot else {
-            link.split().1.hang_up(&Error::NoSlot).await;
+            Link::new(stream.into(), address, self.max_frame).split().1.hang_up(&Error::NoSlot).await;
             return Err(Error::NoSlot);
         };
+        self.send_home(stream.get_mut().0.get_mut())?;
+        let link = Link::new(stream.into(), address, self.max_frame);
         self.links.send(link.with_slot(slot)).await.map_err(|_| Error::Closed)
+    }
+
+    /// Only after the handshake, since the home runtime may be blocked on a disk for longer than one may take.
+    fn send_home(&self, socket: &mut TcpStream) -> io::Result<()> {
+        let _home = self.home.enter();
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 }

@@ -109,6 +109,21 @@ async fn silent_and_garbled_clients_keep_nobody_out() {
     assert_eq!(hung_up.expect("a silent client is dropped").unwrap_or(0), 0);
 }
 
+/// A witness's runtime stands still during each fsync.
+#[test]
+fn a_handshake_does_not_wait_for_the_runtime_that_will_use_the_link() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (key, server, client) = (SecretKey::generate(), runtime(), runtime());
+    let (listener, address) = server.block_on(listen(&key));
+    let _sender = client.block_on(async {
+        let mut sender = connect(&address, &key.public(), None, MAX_FRAME).await.unwrap().split().1;
+        sender.send(&7u8).await.unwrap();
+        sender
+    });
+    let heard = server.block_on(async { listener.accept().await.split().0.next::<u8>().await });
+    assert_eq!(heard.unwrap(), 7);
+}
+
 #[tokio::test]
 async fn a_restarted_server_gets_its_port_back_at_once() {
     let key = SecretKey::generate();
@@ -149,7 +164,7 @@ async fn a_waiting_push_ends_with_the_drain() {
 
 #[test]
 fn one_address_cannot_take_every_slot() {
-    let slots = Slots::new(4);
+    let slots = Slots::idle_after(4, Duration::MAX);
     let address = |host: u8| IpAddr::from([192, 0, 2, host]);
     let mut held = vec![slots.take(address(1)).unwrap()];
     assert!(slots.take(address(1)).is_none());
@@ -173,6 +188,31 @@ async fn a_full_room_makes_way_for_an_address_with_fewer_slots() {
         assert_eq!(timeout(Duration::ZERO, slot.lost()).await.is_ok(), number % 2 == 1, "slot {number}");
     }
     assert!(slots.take(address(8, 1)).is_none(), "equals that are not idle keep their slots");
+}
+
+#[tokio::test]
+async fn a_block_of_addresses_counts_as_one_against_everybody_outside_it() {
+    let blocks = [
+        ("198.51.100.#", ["198.51.101.1", "198.52.0.1", "2001:db8::1"]),
+        ("198.51.#.1", ["198.50.0.1", "203.0.113.1", "::ffff:192.0.2.1"]),
+        ("198.#.0.1", ["199.0.0.1", "203.0.113.1", "::1"]),
+        ("2001:db8:0:#::1", ["2001:db8:0:ff00::1", "2001:db8:1::1", "192.0.2.1"]),
+        ("2001:db8:#::1", ["2001:db9::1", "2a00::1", "192.0.2.1"]),
+    ];
+    for (block, outsiders) in blocks {
+        let slots = Slots::idle_after(64, Duration::MAX);
+        let take = |address: &str| slots.take(address.parse().unwrap());
+        let flood = |hosts: std::ops::Range<u8>| -> Vec<_> {
+            hosts.filter_map(|host| take(&block.replace('#', &host.to_string()))).collect()
+        };
+        let crowd = flood(0..64);
+        assert_eq!(crowd.len(), 64);
+        let honest = outsiders.map(|address| [(); 3].map(|()| take(address).expect(block)));
+        let _more = flood(64..99);
+        for slot in honest.iter().flatten() {
+            assert!(timeout(Duration::ZERO, slot.lost()).await.is_err(), "{block} took a slot back");
+        }
+    }
 }
 
 #[test]

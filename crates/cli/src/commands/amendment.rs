@@ -24,6 +24,8 @@ use crate::exit::Usage;
 
 /// A connection, a check and a sync, at a node on the other side of the world.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Signing waits for several syncs on two disks, behind those of the log.
+const SIGNING_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub const EXAMPLES: &str = "Examples:
   tallyline amendment propose --network network.toml --add west/public.toml --out draft.json
@@ -112,7 +114,7 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
             let network = latest(&config.network).await?;
             let mut signed = read(&network, &draft)?;
             let signing = timeout(
-                REQUEST_TIMEOUT,
+                SIGNING_TIMEOUT,
                 tallyline_validator::sign_amendment(&config, &network, &signed.amendment),
             );
             let signature = signing.await.context("the witness did not answer, so nothing was signed")??;

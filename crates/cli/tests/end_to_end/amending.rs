@@ -1,6 +1,7 @@
 //! Banks are added, suspended and resumed while payments go on, as docs/operations.md says.
 
 use std::fs;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -38,7 +39,11 @@ fn publish(rig: &Rig, draft: &str, signers: std::ops::Range<usize>) -> Ran {
 fn enact(rig: &Rig, change: &str) -> Ran {
     propose(rig, change, "draft");
     (0..5).for_each(|validator| drop(sign(rig, validator, "draft").expect(0)));
-    publish(rig, "draft", 0..5)
+    // A validator whose disks are slow may answer only after the command has stopped waiting.
+    let is_late = |line: &str| line.starts_with("validator") && !line.contains("Connection refused");
+    eventually("every running validator takes it", || {
+        Some(publish(rig, "draft", 0..5)).filter(|ran| !ran.stderr.lines().any(is_late))
+    })
 }
 
 /// Pays bob in bursts until it is told to stop, and returns how often. Every payment must be confirmed.
@@ -128,9 +133,11 @@ fn a_bank_is_added_suspended_and_resumed_while_others_pay() {
     rig.wait_ready();
 
     enact(&rig, "--suspend 2").expect(0);
-    assert!(rig.run("status --network network.toml").stdout.contains("Bank 2 is suspended"));
+    rig.status_once(|status| status.stdout.contains("Bank 2 is suspended"));
     let waiting = format!("--to {bob} --amount 10 --reference second");
-    assert!(carol_pays(&format!("{waiting} --timeout-s 3")).expect(1).stderr.contains("suspended"));
+    eventually("the wallet hears why it waits", || {
+        carol_pays(&format!("{waiting} --timeout-s 3")).expect(1).stderr.contains("suspended").then_some(())
+    });
     // Payments within the bank go on, though not from the wallet whose earlier payment has no votes.
     assert!(
         carol_pays(&format!("--to {dave} --amount 20 --timeout-s 1"))
@@ -208,6 +215,29 @@ fn a_validator_signs_no_rival_after_losing_one_disk_and_then_the_other() {
     rig.kill(Witness, 1..2);
     assert!(sign(&rig, 1, "ours").expect(1).stderr.contains("witness"));
     assert!(!rig.devnet.dir().join("ours-1").exists());
+}
+
+#[test]
+fn signing_outlasts_a_witness_that_hangs_up_during_the_handshake() {
+    let rig = Rig::bare();
+    propose(&rig, "--suspend 0", "draft");
+    let (door, witness) = (TcpListener::bind("127.0.0.1:0").unwrap(), rig.node(Witness.node(0)).listen);
+    let path = &rig.node(Validator.node(0)).config;
+    let mut config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+    config["witness"]["address"] = door.local_addr().unwrap().to_string().into();
+    fs::write(path, config.to_string()).unwrap();
+    std::thread::spawn(move || {
+        let hung_up = door.accept().unwrap().0;
+        hung_up.shutdown(Shutdown::Write).unwrap();
+        for signer in door.incoming().map(Result::unwrap) {
+            let ends = [signer, TcpStream::connect(witness).unwrap()];
+            for side in 0..2 {
+                let [mut from, mut to] = [side, 1 - side].map(|end| ends[end].try_clone().unwrap());
+                std::thread::spawn(move || (std::io::copy(&mut from, &mut to), to.shutdown(Shutdown::Write)));
+            }
+        }
+    });
+    sign(&rig, 0, "draft").expect(0);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::client::{LIMIT, payer};
+use crate::client::{LIMIT, dial, payer};
 use crate::program::{PATIENCE, eventually};
 use crate::rig::Rig;
 
@@ -52,8 +52,7 @@ fn garbage_on_any_link_ends_only_that_link() {
         rig.runtime.block_on(async {
             TcpStream::connect(address).await.unwrap().write_all(b"not TLS at all").await.unwrap();
             for frame in &garbage {
-                let (mut receiver, mut sender) =
-                    connect(address, &key, None, MAX_FRAME_BYTES).await.unwrap().split();
+                let (mut receiver, mut sender) = dial(address, &key, None).await;
                 let _may_hang_up_first = sender.feed(frame).await.and(sender.flush().await);
                 let hung_up = async { while receiver.frame().await.is_ok() {} };
                 timeout(PATIENCE, hung_up)
@@ -73,7 +72,7 @@ fn a_bad_frame_is_answered_with_the_reason() {
     for role in [Role::Validator, Role::Gateway, Role::Archive] {
         let (address, key) =
             (&rig.node(role.node(0)).address, rig.devnet.keys(role.node(0)).unwrap().link.public());
-        let link = async || connect(address, &key, None, MAX_FRAME_BYTES).await.unwrap().split();
+        let link = async || dial(address, &key, None).await;
         rig.runtime.block_on(async {
             for (frame, words) in
                 [(vec![0xff; 64], "malformed"), (vec![0; MAX_FRAME_BYTES + 1], "over the limit")]

@@ -1,15 +1,15 @@
 //! A client with no wallet's caution: it signs whatever a test wants, and sends it wherever the test says.
 
 use tallyline_devnet::Role;
-use tallyline_link::{Receiver, Sender, connect};
+use tallyline_link::{Backoff, Receiver, Sender, connect};
 use tallyline_protocol::wire::{self, Answer, FromValidator, Greeting, ToValidator};
 use tallyline_protocol::{
     Account, Allowance, Amount, BankIndex, Bundle, BundleError, Confirmation, Offset, Payment, ProofFile,
-    Reference, SecretKey, Sequence, Terms, Verdict, sample,
+    PublicKey, Reference, SecretKey, Sequence, Terms, Verdict, sample,
 };
 use tallyline_service::api::BINARY;
 use tallyline_service::{Clock, Problem, SystemClock};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::program::{PATIENCE, eventually};
 use crate::rig::Rig;
@@ -19,6 +19,18 @@ pub const LIMIT: u64 = 1_000;
 
 pub fn payer() -> SecretKey {
     sample::key(0, "payer", 0)
+}
+
+/// A link to a running node. A handshake gets only a few seconds, which a busy machine can miss.
+pub async fn dial(address: &str, node: &PublicKey, key: Option<&SecretKey>) -> (Receiver, Sender) {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match connect(address, node, key, wire::MAX_FRAME_BYTES).await {
+            Ok(link) => return link.split(),
+            Err(error) => assert!(Instant::now() < deadline, "no link to {address}: {error}"),
+        }
+        Backoff::new().wait().await;
+    }
 }
 
 impl Rig {
@@ -80,8 +92,7 @@ impl Rig {
     async fn welcome(&self, key: Option<&SecretKey>, validator: usize) -> ((Receiver, Sender), Sequence) {
         let (network, info) =
             (self.devnet.network().id(), &self.devnet.network().file().validators[validator]);
-        let link = connect(&info.address, &info.link_key, key, wire::MAX_FRAME_BYTES).await.unwrap();
-        let (mut receiver, mut sender) = link.split();
+        let (mut receiver, mut sender) = dial(&info.address, &info.link_key, key).await;
         let greeting = Greeting { network, newest_seal: None, newest_vote: None, submits: true };
         sender.send(&ToValidator::Greeting(Box::new(greeting))).await.unwrap();
         let welcome = timeout(PATIENCE, receiver.next()).await.unwrap().unwrap();

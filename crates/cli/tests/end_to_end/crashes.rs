@@ -46,15 +46,21 @@ fn a_wallet_fails_over_between_gateways_or_does_without() {
 #[test]
 fn a_wallet_pays_a_bill_once_while_any_or_all_archives_are_frozen() {
     let mut rig = Rig::whole();
+    let mut bills = 0;
     for archive in 0..2 {
         rig.processes.pause(Archive.node(archive)).unwrap();
-        let line = format!("pay --dir . --from alice --to bob --amount 1 --json --reference bill-{archive}");
-        let paid = rig.run(&line).json();
-        assert!(paid["elapsed_ms"].as_f64().unwrap() < 3000.0, "{paid}");
-        assert_eq!(rig.run(&line).json()["id"], paid["id"]);
+        // A busy machine can slow any one payment. A wallet that waited for the archives would be slow every time.
+        eventually("a bill is paid without waiting for the archives", || {
+            bills += 1;
+            let line =
+                format!("pay --dir . --from alice --to bob --amount 1 --json --reference bill-{bills}");
+            let paid = rig.run(&line).json();
+            assert_eq!(rig.run(&line).json()["id"], paid["id"]);
+            (paid["elapsed_ms"].as_f64().unwrap() < 3000.0).then_some(())
+        });
     }
     (0..2).for_each(|archive| rig.processes.resume(Archive.node(archive)).unwrap());
-    rig.assert_audit(2);
+    rig.assert_audit(bills);
 }
 
 #[test]

@@ -6,20 +6,21 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 use tallyline_devnet::Role;
-use tallyline_link::{Receiver, Sender, connect};
-use tallyline_protocol::wire::{Attempt, Failure, FromGateway, MAX_FRAME_BYTES, ToGateway};
+use tallyline_link::{Receiver, Sender};
+use tallyline_protocol::wire::{Attempt, Failure, FromGateway, ToGateway};
 use tallyline_protocol::{Invalid, Payment, ProofFile, Verdict};
 use tallyline_relay::Relay;
 use tallyline_service::Problem;
 use tallyline_service::api::gateway::{Confirmed, NetworkDescription, Submission};
 use tokio::time::timeout;
 
+use crate::client::dial;
 use crate::program::{PATIENCE, TALLYLINE, eventually};
 use crate::rig::Rig;
 
 async fn link(rig: &Rig, gateway: usize) -> (Receiver, Sender) {
     let info = &rig.devnet.network().file().gateways[gateway];
-    connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES).await.unwrap().split()
+    dial(&info.address, &info.link_key, None).await
 }
 
 /// Submits over a link, retrying as a wallet would, and returns the failures that are final.

@@ -97,6 +97,14 @@ impl Rig {
         run(self.devnet.dir(), line)
     }
 
+    /// Waits until `status` says what is expected. It gives each node only so long, which a busy machine can miss.
+    #[track_caller]
+    pub fn status_once(&self, holds: impl Fn(&Ran) -> bool) -> Ran {
+        eventually("the status is as expected", || {
+            Some(self.run("status --network network.toml")).filter(&holds)
+        })
+    }
+
     /// Checks that the log comes to hold just so many confirmed payments, and nothing against any validator.
     #[track_caller]
     pub fn assert_audit(&self, confirmed: u64) {

@@ -19,21 +19,16 @@ fn status_fails_without_any_gateway_or_any_bank_and_not_for_less() {
     let mut rig = Rig::whole();
     for (role, obstacle) in [(Gateway, "no gateway is ready"), (Bank, "no bank is ready")] {
         rig.kill(role, 0..1);
-        eventually("one of two is enough", || (rig.run(STATUS).code == Some(0)).then_some(()));
+        rig.status_once(|status| status.code == Some(0));
         rig.kill(role, 1..2);
-        assert!(rig.run(STATUS).expect(1).stderr.contains(obstacle));
+        rig.status_once(|status| status.stderr.contains(obstacle)).expect(1);
         rig.restart(role, 0..2);
         rig.wait_ready();
     }
     rig.kill(Archive, 0..2);
     assert!(rig.run(STATUS).stdout.contains("No archive is ready"));
 
-    let status = eventually("both banks say that their credits have stopped", || {
-        let status = rig.run(STATUS);
-        let banks = status.stdout.lines().filter(|row| row.starts_with("bank"));
-        (banks.filter(|row| !row.ends_with("ready")).count() == 2).then_some(status)
-    });
-    assert_eq!(status.expect(0).stdout.matches("SERVING, but").count(), 2);
+    rig.status_once(|status| status.code == Some(0) && status.stdout.matches("SERVING, but").count() == 2);
 }
 
 /// A bank says this once its disk has failed.
@@ -68,10 +63,9 @@ fn status_shows_versions_and_witnesses_of_validators_that_publish_no_http() {
         serde_json::from_str::<Value>(&status).unwrap()["nodes"].as_array().unwrap().clone()
     };
     let up = json!({"connected": true, "version": VERSION});
-    for node in nodes(&rig) {
-        assert_eq!(node["version"], VERSION, "{node}");
-        assert_eq!(node["witness"] == up, node["role"] == "validator", "{node}");
-    }
+    let is_shown =
+        |node: &Value| node["version"] == VERSION && (node["witness"] == up) == (node["role"] == "validator");
+    eventually("every version and witness is shown", || nodes(&rig).iter().all(is_shown).then_some(()));
 
     rig.kill(Witness, 2..3);
     let node = eventually("the witness is missed", || {

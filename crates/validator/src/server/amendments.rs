@@ -2,6 +2,7 @@
 //! does of the log, so losing one disk loses neither.
 
 use std::convert::Infallible;
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -34,7 +35,7 @@ pub enum SigningError {
 }
 
 /// Signs `draft`, if that contradicts no amendment that this validator has signed or seen, nor any of `network`'s. The
-/// validator need not be running, but its witness must.
+/// validator need not be running, but its witness must. One that is slow is tried for as long as the caller waits.
 pub async fn sign_amendment(
     config: &Config,
     network: &Network,
@@ -48,14 +49,27 @@ pub async fn sign_amendment(
     // The files of those in effect are only read, since the validator may be writing them.
     let in_effect = Amendments::new(Amendments::open(network, &config.data).network());
     let copies = Witnessed::new(in_effect, config, keys.link);
-    let (mut witness, mut drafts) = copies.merge().await?;
-    drafts.record(&copies.in_effect.network(), draft)?;
-    if !witness.merge(&drafts).await?.holds(draft) {
-        return Err(SigningError::Rival);
+    let mut backoff = Backoff::new();
+    loop {
+        match copies.record(draft).await {
+            Err(error) if error.is_lost_link() => backoff.wait().await,
+            recorded => return recorded.map(|()| draft.sign(index, &keys.signing)),
+        }
     }
-    // A crash before the next line ends has released nothing. The same draft can be signed again, and no rival can.
-    copies.merge_locally(drafts).await?;
-    Ok(draft.sign(index, &keys.signing))
+}
+
+impl SigningError {
+    /// Whether the witness is running, and was only too slow for one of the link's time limits.
+    fn is_lost_link(&self) -> bool {
+        use tallyline_link::Error::{Closed, Io, TimedOut, Truncated};
+        match self {
+            Self::Witness(ExchangeError::Link(Io(error))) => {
+                matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe)
+            }
+            Self::Witness(ExchangeError::Link(error)) => matches!(error, Closed | TimedOut | Truncated),
+            _ => false,
+        }
+    }
 }
 
 /// A validator's amendments, and the way to its witness's copy.
@@ -106,6 +120,17 @@ impl Witnessed {
     async fn wait_for(&self, holds: impl Fn(&Network) -> bool) {
         let mut saved = self.on_both_disks.subscribe();
         saved.wait_for(|it| it.as_deref().is_some_and(&holds)).await.expect("`self` has the sender");
+    }
+
+    /// Puts a draft on both disks. If this stops half-way, the same draft can be recorded again, and no rival can.
+    async fn record(&self, draft: &Amendment) -> Result<(), SigningError> {
+        let (mut witness, mut drafts) = self.merge().await?;
+        drafts.record(&self.in_effect.network(), draft)?;
+        if !witness.merge(&drafts).await?.holds(draft) {
+            return Err(SigningError::Rival);
+        }
+        self.merge_locally(drafts).await?;
+        Ok(())
     }
 
     /// Returns the link on which the copies were made equal, and the drafts that they hold.
