@@ -31,6 +31,11 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations: { summary: "Too few archives keep up with {{ $labels.instance }}, whose disk will fill until they do" }
+      - alert: BankNearQuota
+        expr: tallyline_validator_quota_used_percent > 75
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "A bank will soon have as many accounts as {{ $labels.instance }} keeps for one" }
       - alert: DiskFilling
         expr: predict_linear(tallyline_validator_disk_free_bytes[15m], 3600) < 1e9
         for: 5m

@@ -20,4 +20,6 @@ With three archives, one down and another lying, pruned history is in one archiv
 **The script was wrong.** Its load made a new account for each payment. On a machine that carries that load, two checkpoint cycles outgrow the 48 MiB disks in the second round,
 and it failed with every archive up as well. It now has 20,000 accounts a round, at the same rate and for the same time. Like that it fails on the old code, and both cases pass.
 
-**What remains.** A validator whose disk cannot hold two checkpoint cycles stops until it is given more room, and its reason speaks of archives too.
+**A disk that is too small.** A validator whose disk cannot hold two checkpoint cycles stops until it is given more room, and its reason used to speak of archives. Now it names the disk that is full, blames the archives only while they
+hold up pruning, and otherwise says to enlarge the disk (`a_full_validator_blames_the_archives_only_while_they_hold_up_pruning`). It does not write a checkpoint into the reserve to free itself: it does not know how much room its witness has left, and
+a disk with none could not start.

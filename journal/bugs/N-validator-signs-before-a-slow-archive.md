@@ -1,13 +1,18 @@
 # A validator with two old disks signs before a slow archive can stop it
 
-Status: open
+Status: fixed
 
 **How it showed.** Both disks of a validator were rolled back, and it was started while the archives were paused. It signed a fork, and was stopped when they answered.
 It then counts as one of the β liars, so no payment is wrong unless more than β do this or lie.
 
-**Cause.** A starting validator gives the archives 2.4 s to show it a newer seal (`ask_archives` in `validator/src/server/start.rs`).
+**Cause.** A starting validator gave the archives 2.4 s to show it a newer seal, and then signed.
 
-**Fix.** None has been tried. Waiting for every archive at every start would let one that hangs keep every restarted validator down. A narrower rule could work: a witness that has been
-running since it was last in step cannot have gone back, so only a start of both together need wait, and then for a majority of the archives that accept a connection.
+**Fix.** A witness says whether it has saved a running validator's entry since it started. If so it cannot have gone back, and the start is as before. Having compared logs is not enough: two old disks agree,
+and a second start would then skip the wait. Otherwise the validator asks each archive until it answers, and signs only once at least half of those that take a connection have (`has_heard_enough`). No time ends that wait.
+Waiting for all would let one archive that hangs keep a network down after a power cut, and so would waiting for a majority of two.
 
-**Tests.** The script `validator/signs-before-a-slow-archive` shows it.
+**Tests.** `a_validator_that_starts_with_its_witness_waits_for_slow_archives_however_often_it_is_started`, and the script `validator/signs-before-a-slow-archive`.
+
+**Cost.** One more flag on the link to the witness. A validator that starts with its witness stays down while most archives in its reach hang, or rebuild their indexes. `/ready` says so.
+
+**What remains.** If half of the archives answer and all of those lie or lack the newer seal, while the one that has it is slow, the validator still signs. So does one whose witness was put back with its memory.

@@ -57,6 +57,8 @@ pub struct WitnessStatus {
     pub clock: Timestamp,
     /// Whether its disk is nearly full.
     pub short_of_room: bool,
+    /// Whether it has saved a running validator's entry since it started. If so, its disk has not gone back.
+    pub is_current: bool,
 }
 
 /// From the witness.

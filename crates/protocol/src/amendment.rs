@@ -90,6 +90,8 @@ pub enum BankRefusal {
     Suspended,
     #[error("the bank's signature on the allowance does not hold")]
     ForgedAllowance,
+    #[error("the payer's bank has as many accounts and holes as validators keep for one bank")]
+    OverQuota,
 }
 
 impl Amendment {

@@ -124,7 +124,7 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
             BankRefusal::ForgedAllowance => Failure::Invalid(Invalid::ForgedAllowance),
             // A suspended bank's wallets retry until it is resumed, and must not keep every validator busy meanwhile.
             BankRefusal::Suspended if batch[position].attempt == Attempt::Backlog => Failure::Bank(refusal),
-            BankRefusal::Suspended | BankRefusal::UnknownBank => {
+            BankRefusal::Suspended | BankRefusal::UnknownBank | BankRefusal::OverQuota => {
                 is_doubtful[position] = true;
                 continue;
             }

@@ -178,6 +178,7 @@ impl Setting {
                 shard_bits: dice.pick(&[0, 2]),
                 replay_threads: 0,
                 most_holes: 34,
+                ranges_a_bank: usize::MAX,
             },
             segment_bytes: dice.pick(&[300, 2000, 1 << 20]),
             retention: retention.filter(|_| !mild),

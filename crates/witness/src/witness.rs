@@ -23,6 +23,8 @@ pub struct Witness {
     session: Option<Session>,
     /// Whether the newest session has found the two copies equal.
     is_in_step: bool,
+    /// See [`WitnessStatus::is_current`]. Being in step is not enough, since two old disks agree.
+    is_current: bool,
     prune_before: Option<Sequence>,
     reserve_bytes: u64,
     short_of_room: bool,
@@ -35,6 +37,7 @@ impl Witness {
             chain,
             session: None,
             is_in_step: false,
+            is_current: false,
             prune_before: None,
             reserve_bytes,
             short_of_room: false,
@@ -148,6 +151,7 @@ impl Witness {
         }
         // A crash before this returns loses entries that nobody has been told of, and so nobody has signed.
         self.chain.sync()?;
+        self.is_current |= self.is_in_step;
         Ok(reply)
     }
 
@@ -165,6 +169,6 @@ impl Witness {
     }
 
     fn status(&self, now: Timestamp) -> WitnessStatus {
-        WitnessStatus { clock: now, short_of_room: self.short_of_room }
+        WitnessStatus { clock: now, short_of_room: self.short_of_room, is_current: self.is_current }
     }
 }

@@ -44,7 +44,7 @@ const error = variants({
   Repeated: { index: u16 },
   Invalid: { index: u16, reason },
 });
-const Bank = { reason: variants({ unknown_bank: {}, suspended: {}, forged_allowance: {} }) };
+const Bank = { reason: variants({ unknown_bank: {}, suspended: {}, forged_allowance: {}, over_quota: {} }) };
 const refusal = variants({ Overlaps: {}, Early: {}, TooManyHoles: { holes }, Bank });
 const failure = variants({
   Invalid: { reason },

@@ -123,24 +123,64 @@ fn assert_stops_for_good(rig: &mut Rig) {
     assert!(rig.last_words(Validator.node(0)).contains("has stopped for good"));
 }
 
-#[test]
-fn an_archive_stops_a_validator_whose_disks_both_went_back() {
-    let mut rig = Rig::whole();
-    rig.kill(Gateway, 0..2);
-    roll_back(&mut rig, |rig| {
-        let voted = rig.offer(0, &[rig.payment(0, 10)]).unwrap().vote.unwrap().sequence;
-        let archive = rig.node(Archive.node(0));
-        let key = rig.devnet.keys(archive.id).unwrap().link.public();
+/// Has validator 0 vote, and waits until every archive has that.
+fn vote_into_the_archives(rig: &Rig) {
+    let voted = rig.offer(0, &[rig.payment(0, 10)]).unwrap().vote.unwrap().sequence;
+    for archive in &rig.devnet.network().file().archives {
         let newest = async || {
-            let link = tallyline_link::connect(&archive.address, &key, None, wire::MAX_FRAME_BYTES);
-            let (mut receiver, mut sender) = link.await.unwrap().split();
+            let link =
+                tallyline_link::connect(&archive.address, &archive.link_key, None, wire::MAX_FRAME_BYTES);
+            let (mut receiver, mut sender) = link.await.ok()?.split();
             sender.send(&ToArchive::NewestSeal(ValidatorIndex(0))).await.unwrap();
             let FromArchive::NewestSeal(seal) = receiver.next().await.unwrap() else { panic!("not a seal") };
             seal.filter(|seal| seal.header.sequence >= voted)
         };
         eventually("the archive has the vote", || rig.runtime.block_on(newest()));
-    });
+    }
+}
+
+#[test]
+fn an_archive_stops_a_validator_whose_disks_both_went_back() {
+    let mut rig = Rig::whole();
+    rig.kill(Gateway, 0..2);
+    roll_back(&mut rig, |rig| vote_into_the_archives(rig));
     assert_stops_for_good(&mut rig);
+}
+
+#[test]
+fn a_validator_that_starts_with_its_witness_waits_for_slow_archives_however_often_it_is_started() {
+    let mut rig = Rig::without_banks();
+    rig.kill(Gateway, 0..2);
+    roll_back(&mut rig, |rig| {
+        vote_into_the_archives(rig);
+        (0..2).for_each(|archive| rig.processes.pause(Archive.node(archive)).unwrap());
+    });
+    let assert_waits = |rig: &Rig| {
+        eventually("it waits for the archives", || {
+            let reason = rig.readiness(rig.node(Validator.node(0))).expect_err("it has signed a fork");
+            reason.contains("waits for archives").then_some(())
+        })
+    };
+    assert_waits(&rig);
+    rig.kill(Validator, 0..1);
+    rig.restart(Validator, 0..1);
+    assert_waits(&rig);
+
+    // One whose witness has kept running has no need to.
+    rig.stamp_at(1..2, rig.payment(10, 1));
+    rig.kill(Validator, 1..2);
+    rig.restart(Validator, 1..2);
+    eventually("the other is ready", || rig.readiness(rig.node(Validator.node(1))).ok());
+
+    rig.processes.resume(Archive.node(0)).unwrap();
+    assert_stops_for_good(&mut rig);
+
+    // One archive that hangs keeps nobody down.
+    for role in [Witness, Validator] {
+        rig.kill(role, 1..2);
+    }
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 1..2));
+    eventually("the other is ready", || rig.readiness(rig.node(Validator.node(1))).ok());
 }
 
 #[test]

@@ -47,16 +47,18 @@ fn a_full_disk_on_either_side_stops_stamping_until_there_is_room() {
         eventually("the validator says that a disk is full", || {
             rig.readiness(rig.node(Validator.node(0))).err().filter(|why| why.contains("nearly full"))
         });
+        // It may yet be stamped once there is room, so the same one is offered again.
+        let payment = rig.payment(offset, 1);
         let answer = rig.runtime.block_on(async {
             let (mut receiver, mut sender) = rig.greet(0).await;
-            sender.send(&submission(&rig, rig.payment(offset, 1))).await.unwrap();
+            sender.send(&submission(&rig, payment)).await.unwrap();
             tokio::time::timeout(std::time::Duration::from_secs(1), receiver.next::<FromValidator>()).await
         });
         assert!(answer.is_err(), "{answer:?}");
 
         reconfigure(&mut rig, role.node(0), |config| *config = roomy);
         rig.wait_ready();
-        rig.stamp_at(0..6, rig.payment(offset, 1));
+        rig.stamp_at(0..6, payment);
     }
     rig.assert_audit(2);
 }
@@ -163,7 +165,7 @@ fn a_damaged_entry_is_repaired_from_the_witness_or_else_named() {
     rot(&rig, validator, &id.0);
     eventually("the entry is repaired again", || find(&rig, validator, &id.0));
     let request = ToValidator::GetBodies(vec![(sequence, answer.bundle)]);
-    let served = ask(&rig, &request).unwrap();
+    let served = eventually("the repair is synced", || ask(&rig, &request));
     assert!(matches!(served, FromValidator::Body(_, Some(body)) if body.payments().unwrap() == [payment]));
     rig.assert_audit(5);
 
@@ -327,4 +329,23 @@ fn a_full_validator_starts_without_writing_and_prunes_once_both_archives_hold_it
     eventually("the log is pruned", || (extent(&rig).0 > stamped).then_some(()));
     // A write that the kill tore is dropped at the start.
     assert!(end() <= full_at, "it wrote on");
+}
+
+#[test]
+fn a_full_validator_blames_the_archives_only_while_they_hold_up_pruning() {
+    let tuning = [(Validator, toml::toml! { tuning = { checkpoint_cycle_kib = 4 } })].into();
+    let mut rig = Rig::start(&Plan { banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    rig.kill(Archive, 1..2);
+    (0..5).for_each(|offset| rig.stamp_at(0..1, rig.payment(offset, 1)));
+    reconfigure(&mut rig, Validator.node(0), |config| {
+        config["tuning"].as_table_mut().unwrap().insert("reserve_mib".into(), 1_000_000_000_000i64.into());
+    });
+    let reason = |rig: &Rig, words| {
+        eventually(words, || {
+            rig.readiness(rig.node(Validator.node(0))).err().filter(|why| why.contains(words))
+        })
+    };
+    reason(&rig, "until a majority of the archives hold");
+    rig.restart(Archive, 1..2);
+    assert!(!reason(&rig, "the disk is too small").contains("majority"));
 }

@@ -13,7 +13,7 @@
 //! | 409 | `overlaps` | no | Its range is taken, but nothing proves by what. It may yet be confirmed: ask an archive. |
 //! | 409 | `too_many_holes` | yes | First re-send the payments in the member `holes`, each a [`Hole`]. |
 //! | 503 | `busy`, `no_quorum`, `early` | yes | Send the same bytes again. `busy` has the member `retry_after_ms`. |
-//! | 503 | `bank_refused` | yes | The member `reason` is `unknown_bank`, `suspended` or `forged_allowance`. |
+//! | 503 | `bank_refused` | yes | The member `reason` is `unknown_bank`, `suspended`, `forged_allowance` or `over_quota`. |
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::wire::Attempt;

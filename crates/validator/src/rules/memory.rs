@@ -51,7 +51,11 @@ impl Memory {
     pub fn replay(identity: &Identity, pace: &Pace, history: &History) -> Result<Self, Error> {
         let newest = history.newest()?.expect("a reconciled log is never empty");
         let (shards, table) = (1 << pace.shard_bits, Ranges::new(pace.shard_bits, pace.most_holes));
-        let mut ranges = Rebuilding::new(table, newest.replay_from > Sequence(0), pace.replay_threads);
+        let mut ranges = Rebuilding::new(
+            table.with_quota(pace.ranges_a_bank),
+            newest.replay_from > Sequence(0),
+            pace.replay_threads,
+        );
         let mut checkpoint = Checkpoint::new(shards, pace.checkpoint_cycle_bytes);
         let mut recent = Recent::new(pace.recent_payments, history.first());
         let recent_from = recent_from(history, pace.recent_payments)?;
@@ -83,6 +87,11 @@ impl Memory {
     /// The number of accounts with any stamped range.
     pub fn accounts(&self) -> usize {
         self.ranges.accounts()
+    }
+
+    /// How much of its quota the bank with the most ranges has used, in hundredths.
+    pub fn quota_used_percent(&self) -> usize {
+        self.ranges.quota_used_percent()
     }
 
     /// The holes of the accounts that have more than 32 ranges.

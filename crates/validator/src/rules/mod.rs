@@ -29,11 +29,11 @@ use std::time::Duration;
 pub use claims::loss_notice;
 pub use intake::{Intake, Quotas, Sender, Submission, check_batch};
 pub use memory::Memory;
-pub use ranges::MOST_HOLES;
+pub use ranges::{MOST_HOLES, RANGES_A_BANK};
 pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
 pub use retention::{Retention, archived};
 pub use rival::RivalWatch;
-pub use shown::{Amnesia, check_shown};
+pub use shown::{Amnesia, Heard, check_shown, has_heard_enough};
 pub use stamper::{Release, Stamper};
 use tallyline_chain::MAX_UNSIGNED;
 use tallyline_protocol::{HEARTBEAT, Network, SecretKey, Timestamp, ValidatorIndex};
@@ -84,6 +84,8 @@ pub struct Pace {
     pub replay_threads: usize,
     /// An account with this many holes is refused a new one. One with fewer than 32 never is.
     pub most_holes: usize,
+    /// A bank whose accounts have this many ranges between them is refused another.
+    pub ranges_a_bank: usize,
 }
 
 impl Default for Pace {
@@ -97,6 +99,7 @@ impl Default for Pace {
             shard_bits: 11,
             replay_threads: 0,
             most_holes: MOST_HOLES,
+            ranges_a_bank: RANGES_A_BANK,
         }
     }
 }

@@ -13,6 +13,26 @@ use super::Identity;
 )]
 pub struct Amnesia(pub Sequence);
 
+/// What a starting validator has had from an archive that it asks for its newest seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Heard {
+    /// An answer, which showed nothing forgotten.
+    Answer,
+    /// Nothing yet, though the archive may be in reach.
+    Silence,
+    /// It takes no connection.
+    OutOfReach,
+}
+
+/// Whether a validator whose two disks may both have gone back has heard enough to sign.
+///
+/// Time does not decide it, since an archive that is slow may hold the proof. Half of those in reach must answer, so that
+/// one which hangs on purpose keeps nobody down while another works.
+pub fn has_heard_enough(archives: &[Heard]) -> bool {
+    let count = |wanted| archives.iter().filter(|&&heard| heard == wanted).count();
+    count(Heard::Answer) >= count(Heard::Silence)
+}
+
 /// Compares something said to be signed by this validator with its log, whose seals below `released` are all
 /// that it can have signed. A forgery shows nothing, and neither does a seal that has merely been pruned or damaged.
 pub fn check_shown(

@@ -19,6 +19,7 @@ pub(super) struct Metrics {
     pub(super) unarchived_seals: Gauge,
     pub(super) accounts: Gauge,
     pub(super) busy_holes: Gauge,
+    pub(super) quota_used_percent: Gauge,
     pub(super) clients: Gauge,
     pub(super) free_bytes: Gauge,
     pub(super) clock_alarm: Gauge,
@@ -49,6 +50,8 @@ impl Metrics {
             accounts: monitor.gauge("validator_accounts", "Accounts with a stamped range"),
             busy_holes: monitor
                 .gauge("validator_busy_holes", "Holes of the accounts that have more than 32 ranges"),
+            quota_used_percent: monitor
+                .gauge("validator_quota_used_percent", "How much of `ranges_a_bank` the fullest bank has"),
             clients: monitor.gauge("validator_clients", "Connected clients"),
             free_bytes: monitor.gauge("validator_disk_free_bytes", "Room left on the log's disk"),
             clock_alarm: monitor
@@ -71,5 +74,6 @@ impl Metrics {
         self.next_sequence.set(stamper.released().0 as i64);
         self.accounts.set(stamper.memory().accounts() as i64);
         self.busy_holes.set(stamper.memory().busy_holes() as i64);
+        self.quota_used_percent.set(stamper.memory().quota_used_percent() as i64);
     }
 }

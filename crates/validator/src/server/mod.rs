@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod amendments;
+mod asking;
 mod connection;
 mod credit;
 mod disk;

@@ -64,6 +64,8 @@ pub(super) struct Node {
     clients: HashMap<Client, (Answers, bool)>,
     short_of_room: bool,
     witness_short_of_room: bool,
+    /// Whether the archives held up the last round of pruning.
+    waits_for_archives: Option<bool>,
     /// When each unreleased entry was made, for the metrics.
     made_at: VecDeque<(Sequence, Instant)>,
 }
@@ -83,6 +85,7 @@ impl Node {
             is_pruning: false,
             clients: HashMap::default(),
             short_of_room: false,
+            waits_for_archives: None,
             made_at: VecDeque::new(),
         }
     }
@@ -222,7 +225,8 @@ impl Node {
                 self.report_readiness();
             }
             Finished::Pruned(pruned) => {
-                let Pruned { before, unarchived, free_bytes, short_of_room } = pruned?;
+                let Pruned { before, unarchived, waits_for_archives, free_bytes, short_of_room } = pruned?;
+                self.waits_for_archives = Some(waits_for_archives);
                 (self.is_pruning, self.short_of_room) = (false, short_of_room);
                 self.parts.stamper.handle_pruned(self.parts.feed.first());
                 self.parts.metrics.unarchived_seals.set(unarchived as i64);
@@ -329,11 +333,18 @@ impl Node {
         match &self.witness {
             None => {}
             _ if !self.has_room() => {
-                monitor.set_not_ready("the disk, or the witness's, is nearly full; not signing until there is room, or until a majority of the archives hold enough of the log to prune it")
+                let disk = if self.short_of_room { "the disk" } else { "the witness's disk" };
+                let cure = match self.waits_for_archives {
+                    None => "",
+                    Some(true) => ", or until a majority of the archives hold enough of the log to prune it",
+                    Some(false) => {
+                        ". No archive holds up pruning, so if this lasts, the disk is too small for the log that must be kept: enlarge it"
+                    }
+                };
+                monitor.set_not_ready(format!("{disk} is nearly full; not signing until there is room{cure}"))
             }
-            _ if self.parts.stamper.clock_alarm() => {
-                monitor.set_not_ready("the clock has leapt and the witness's has not; correct whichever is wrong")
-            }
+            _ if self.parts.stamper.clock_alarm() => monitor
+                .set_not_ready("the clock has leapt and the witness's has not; correct whichever is wrong"),
             _ if stalled => monitor.set_not_ready("the disk or the witness has not saved the last seal"),
             _ => monitor.set_ready(),
         }

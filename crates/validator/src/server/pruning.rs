@@ -30,6 +30,8 @@ pub(super) struct Pruned {
     pub(super) before: Sequence,
     /// How many released entries too few archives hold.
     pub(super) unarchived: u64,
+    /// Whether more could go if the archives held more. If not, what is left is needed for a restart.
+    pub(super) waits_for_archives: bool,
     pub(super) free_bytes: u64,
     pub(super) short_of_room: bool,
 }
@@ -75,6 +77,15 @@ impl Pruning {
         self.scrubber.step()?;
         let free_bytes = self.disk.free_bytes()?;
         let unarchived = archived.map_or(0, |archived| released.0.saturating_sub(archived.0));
-        Ok(Pruned { before, unarchived, free_bytes, short_of_room: free_bytes < self.reserve_bytes })
+        let needed =
+            self.history.head_if_whole(Sequence(released.0 - 1))?.map_or(released, |it| it.replay_from);
+        let waits_for_archives = archived.is_some_and(|archived| archived < needed);
+        Ok(Pruned {
+            before,
+            unarchived,
+            waits_for_archives,
+            free_bytes,
+            short_of_room: free_bytes < self.reserve_bytes,
+        })
     }
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyline_chain::Chain;
-use tallyline_link::{Backoff, Listener, connect};
-use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{Network, PublicKey, SealOrVote, SecretKey, ServiceInfo};
+use tallyline_link::{Backoff, Listener};
+use tallyline_protocol::wire::MAX_FRAME_BYTES;
+use tallyline_protocol::{Network, PublicKey, SecretKey};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Disk, Options, RealDisk};
@@ -16,9 +16,10 @@ use tokio::task::JoinSet;
 
 use super::acceptor::Acceptor;
 use super::amendments::Witnessed;
+use super::asking::Asking;
 use super::disk::Writer;
 use super::event::Event;
-use super::feed::{ClientKind, Feed};
+use super::feed::Feed;
 use super::health::Health;
 use super::metrics::Metrics;
 use super::node::{Node, Parts};
@@ -99,22 +100,32 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
 
     // From here the log is whole, so it can be compared with what others hold while it is replayed.
     monitor.set_not_ready("replaying the log");
-    let (events, inbox) = mpsc::channel(Node::INBOX);
+    let (events, mut inbox) = mpsc::channel(Node::INBOX);
     let feed = Arc::new(Feed::new(identity.clone(), history.clone(), scrubber.clone()));
     let access_list = Acceptor::access_list(&identity.network);
     let listener = Listener::bind_for(access_list, config.listen, &link_key, MAX_FRAME_BYTES).await?;
     let acceptor =
         Acceptor::open(listener, feed.clone(), pruning.clone(), events.clone(), health, witnessed.clone())?;
     let pace = config.tuning.pace();
+    let asking = Asking::start(&feed, &link_key, &events);
     let (memory, ..) = tokio::join!(
         repairing::replay(&identity, pace, &history, &scrubber, &mut witness),
-        ask_archives(&identity, &link_key, &feed, &events),
+        asking.wait(2 * listening_time()),
         // A bank may have been suspended since its disk was written, or while it was away.
         witnessed.compared(),
         amendments.catch_up(),
         tokio::time::sleep(listening_time()),
     );
-    let stamper = Stamper::new(identity.clone(), pace, memory?, witness.status, reconciled_at);
+    let memory = memory?;
+    if !witness.status.is_current {
+        tokio::select! {
+            () = asking.wait_for_enough(monitor) => {}
+            // Nothing else is queued before the welcome.
+            Some(Event::Failed(failure)) = inbox.recv() => return Err(failure),
+        }
+    }
+    drop(asking);
+    let stamper = Stamper::new(identity.clone(), pace, memory, witness.status, reconciled_at);
     let (next, accounts) = (stamper.released().0, stamper.memory().accounts());
     tracing::info!(index = identity.index.0, next, accounts, took = ?clocks.now().uptime, "validator has caught up");
 
@@ -157,28 +168,4 @@ fn identify(config: &Config) -> Result<(Identity, SecretKey), Error> {
 
 fn open(disk: Arc<dyn Disk>, layout: Options, identity: &Identity) -> Result<Chain, tallyline_chain::Error> {
     Chain::open(disk, layout, identity.network.clone(), identity.index)
-}
-
-/// Asks every archive that answers in time for its newest seal of this validator.
-async fn ask_archives(identity: &Identity, link_key: &SecretKey, feed: &Feed, events: &mpsc::Sender<Event>) {
-    let newest_seal = async |archive: &ServiceInfo| {
-        let link =
-            connect(&archive.address, &archive.link_key, Some(link_key), MAX_FRAME_BYTES).await.ok()?;
-        let (mut receiver, mut sender) = link.split();
-        sender.send(&ToArchive::NewestSeal(identity.index)).await.ok()?;
-        match receiver.next().await {
-            Ok(FromArchive::NewestSeal(seal)) => seal,
-            _ => None,
-        }
-    };
-    let ask = async |archive| {
-        if let Ok(Some(seal)) = tokio::time::timeout(2 * listening_time(), newest_seal(archive)).await
-            && let Some(failure) =
-                feed.check_shown(SealOrVote::Seal(*seal), ClientKind::Listed).await.transpose()
-        {
-            let failure = failure.map_or_else(Error::from, Error::from);
-            let _ = events.send(Event::Failed(failure)).await;
-        }
-    };
-    futures_util::future::join_all(identity.network.file().archives.iter().map(ask)).await;
 }

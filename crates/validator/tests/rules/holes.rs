@@ -1,7 +1,7 @@
-//! The limit on holes, which in the rig is 80.
+//! The limit on holes, which in the rig is 80, and the quota of each bank.
 
 use tallyline_protocol::wire::Refusal;
-use tallyline_protocol::{Offset, Range, Terms};
+use tallyline_protocol::{BankRefusal, Offset, Range, Terms};
 
 use crate::rig::{Running, Site};
 
@@ -53,4 +53,42 @@ fn no_account_uses_up_the_holes_of_another_and_a_restart_remembers_them() {
 
     assert_eq!(offer(&mut site, &mut running, 1, 900, 900), None);
     assert_eq!(running.stamper.memory().busy_holes(), 800);
+}
+
+#[test]
+fn a_bank_at_its_quota_adds_no_range_but_its_accounts_and_other_banks_go_on() {
+    const FULL: Option<Refusal> = Some(Refusal::Bank(BankRefusal::OverQuota));
+    let mut site = Site::new();
+    site.pace.ranges_a_bank = 20;
+    let banks = site.sample.banks.len() as u64;
+    let mut running = site.start().unwrap();
+    assert_eq!(offer(&mut site, &mut running, 0, 10, 0), None);
+    (0..19).for_each(|account| assert_eq!(offer(&mut site, &mut running, account * banks, 0, 0), None));
+
+    for round in 0..3 {
+        assert_eq!(running.stamper.memory().quota_used_percent(), 100);
+        assert_eq!(offer(&mut site, &mut running, 19 * banks, 0, 0), FULL, "a new account");
+        assert_eq!(offer(&mut site, &mut running, banks, 100, 0), FULL, "a new hole");
+        assert_eq!(offer(&mut site, &mut running, banks, 1 + round, 0), None);
+        assert_eq!(offer(&mut site, &mut running, 1 + round * banks, 0, 0), None, "another bank");
+        // The count comes back from claims, and later from the checkpoint.
+        (0..round * 20).for_each(|_| drop(site.heartbeat(&mut running)));
+        let release = site.commit(&mut running, &[]);
+        running.chain.pruner().prune(release.entry.head.replay_from.0).unwrap();
+        site.disk.crash(0);
+        running = site.start().unwrap();
+    }
+    assert_eq!(offer(&mut site, &mut running, 0, 11, 10), None, "its floor closes a hole");
+    assert_eq!(offer(&mut site, &mut running, 19 * banks, 0, 0), None);
+    assert_eq!(offer(&mut site, &mut running, 20 * banks, 0, 0), FULL);
+}
+
+#[test]
+fn a_customers_holes_leave_half_of_its_banks_quota_for_the_others() {
+    let mut site = Site::new();
+    site.pace.ranges_a_bank = 100;
+    let mut running = site.start().unwrap();
+    assert_eq!(riddle(&mut site, &mut running, 0), 50);
+    let neighbour = site.sample.banks.len() as u64;
+    assert_eq!(offer(&mut site, &mut running, neighbour, 0, 0), None);
 }

@@ -22,6 +22,7 @@ pub const PACE: Pace = Pace {
     shard_bits: 2,
     replay_threads: 3,
     most_holes: 80,
+    ranges_a_bank: usize::MAX,
 };
 
 /// What outlives a validator's process.

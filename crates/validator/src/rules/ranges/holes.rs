@@ -22,13 +22,18 @@ pub(super) fn allowed(most: usize, in_shard: usize) -> usize {
     if in_shard < CROWDED_SHARD { most } else { most.min(CROWDED_HOLES) }
 }
 
-/// Whether an account that may have `most` holes has room for a range that `held` does not overlap, and its floor.
-pub(super) fn check_room(held: &Pages, most: usize, floor: Offset, range: Range) -> Result<(), Refusal> {
+/// Whether a range that `held` does not overlap, and its floor, leave more holes than there were.
+pub(super) fn opens_a_hole(held: &Pages, floor: Offset, range: Range) -> bool {
     let widened =
         Range { start: Offset(range.start.0.saturating_sub(1)), end: Offset(range.end.0.saturating_add(1)) };
     let closes_a_hole =
         || held.ranges().find(|held| held.start > Offset(0)).is_some_and(|it| it.start <= floor);
-    if held.holes() < most || range.start == floor || held.overlaps(&widened) || closes_a_hole() {
+    !(range.start == floor || held.overlaps(&widened) || closes_a_hole())
+}
+
+/// Whether an account that may have `most` holes has room for a range that `held` does not overlap, and its floor.
+pub(super) fn check_room(held: &Pages, most: usize, floor: Offset, range: Range) -> Result<(), Refusal> {
+    if held.holes() < most || !opens_a_hole(held, floor, range) {
         return Ok(());
     }
     let between = |pair: &[Range]| Range { start: pair[0].end, end: pair[1].start };

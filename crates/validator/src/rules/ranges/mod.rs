@@ -10,6 +10,7 @@ mod footprint;
 mod holes;
 mod packing;
 mod pages;
+mod quota;
 mod rebuilding;
 mod shard;
 mod slice;
@@ -19,9 +20,11 @@ mod tests;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::wire::{self, Refusal};
-use tallyline_protocol::{Account, Domain, Range, SecretKey, Terms};
+use tallyline_protocol::{Account, BankIndex, BankRefusal, Domain, Range, SecretKey, Terms};
 
 pub use holes::MOST_HOLES;
+use quota::Quota;
+pub use quota::RANGES_A_BANK;
 pub(super) use rebuilding::Rebuilding;
 use shard::Shard;
 pub(super) use slice::Slice;
@@ -29,7 +32,10 @@ pub(super) use slice::Slice;
 const CACHE_LINE: usize = 64;
 const TWO_TO_THE_32: f64 = (1u64 << 32) as f64;
 
-/// A salted hash of an account. Half the size of the account, and nobody else can aim it at one shard.
+/// Where a key names its bank. Its first bytes choose the shard, and its last the bucket.
+const BANK_AT: usize = 4;
+
+/// A salted hash of an account, with its bank in it. Half the size of the account, and nobody else can aim it at one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct AccountKey([u8; 16]);
 
@@ -40,6 +46,13 @@ pub(super) struct Salt([u8; 16]);
 pub(super) struct Ranges {
     shards: Vec<Shard>,
     most_holes: usize,
+    quota: Quota,
+}
+
+impl AccountKey {
+    fn bank(self) -> BankIndex {
+        BankIndex(u16::from_le_bytes([self.0[BANK_AT], self.0[BANK_AT + 1]]))
+    }
 }
 
 impl Salt {
@@ -48,9 +61,10 @@ impl Salt {
     }
 
     pub(super) fn key(&self, account: &Account) -> AccountKey {
-        AccountKey(first_half(
-            Domain::Account.hash_bytes(&[&self.0, &account.bank.0.to_le_bytes(), &account.key.0]).0,
-        ))
+        let bank = account.bank.0.to_le_bytes();
+        let mut key = first_half(Domain::Account.hash_bytes(&[&self.0, &bank, &account.key.0]).0);
+        key[BANK_AT..][..bank.len()].copy_from_slice(&bank);
+        AccountKey(key)
     }
 }
 
@@ -61,7 +75,17 @@ fn first_half(digest: [u8; 32]) -> [u8; 16] {
 impl Ranges {
     pub(super) fn new(shard_bits: u8, most_holes: usize) -> Self {
         let shards = (0..1usize << shard_bits).map(|_| Shard::default()).collect();
-        Self { shards, most_holes }
+        Self { shards, most_holes, quota: Quota::default() }
+    }
+
+    /// Limits what each bank's accounts may claim from here on.
+    pub(super) fn with_quota(mut self, ranges_a_bank: usize) -> Self {
+        self.quota.most = ranges_a_bank;
+        self
+    }
+
+    pub(super) fn quota_used_percent(&self) -> usize {
+        100 * self.quota.fullest() / self.quota.most.max(1)
     }
 
     pub(super) fn shards(&self) -> usize {
@@ -88,7 +112,11 @@ impl Ranges {
 
     /// Takes the payment's range and floor, unless a rule forbids it. A refusal changes nothing.
     pub(super) fn claim(&mut self, key: AccountKey, terms: &Terms) -> Result<(), Refusal> {
-        self.shards[self.index(key)].check(key, terms.floor, terms.range(), self.most_holes)?;
+        let (shard, bank) = (&self.shards[self.index(key)], key.bank());
+        shard.check(key, terms.floor, terms.range(), self.quota.holes_allowed(bank, self.most_holes))?;
+        if self.quota.is_spent(bank) && shard.would_grow(key, terms.floor, terms.range()) {
+            return Err(Refusal::Bank(BankRefusal::OverQuota));
+        }
         self.add(key, &[Range::below(terms.floor), terms.range()]);
         Ok(())
     }
@@ -101,7 +129,7 @@ impl Ranges {
     /// Takes points, whatever the rules say.
     pub(super) fn add(&mut self, key: AccountKey, ranges: &[Range]) {
         let index = self.index(key);
-        self.shards[index].add(key, ranges);
+        self.quota.count(key.bank(), self.shards[index].add(key, ranges));
     }
 
     fn index(&self, key: AccountKey) -> usize {

@@ -47,6 +47,11 @@ impl Rebuilding {
     /// `None` if a slice that was to come has not.
     pub(in crate::rules) fn finish(mut self) -> Option<Ranges> {
         self.add_waiting();
+        let Ranges { shards, quota, .. } = &mut self.ranges;
+        shards
+            .iter()
+            .flat_map(Shard::sizes)
+            .for_each(|(key, ranges)| quota.count(key.bank(), ranges as isize));
         self.waiting.iter().all(Option::is_some).then_some(self.ranges)
     }
 
@@ -68,6 +73,6 @@ impl Rebuilding {
 fn add(shard: &mut Shard, claims: &[Waiting]) {
     for claims in claims.chunks(MAX_BUNDLE_PAYMENTS) {
         touch(claims.iter().map(|&(key, ..)| shard.searched(key)));
-        claims.iter().for_each(|&(key, floor, range)| shard.add(key, &[Range::below(floor), range]));
+        claims.iter().for_each(|&(key, floor, range)| _ = shard.add(key, &[Range::below(floor), range]));
     }
 }

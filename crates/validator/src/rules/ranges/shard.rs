@@ -7,7 +7,7 @@ use tallyline_protocol::{Offset, Range, RangeSet};
 
 use super::AccountKey;
 use super::buckets::Buckets;
-use super::holes::{allowed, check_room};
+use super::holes::{allowed, check_room, opens_a_hole};
 use super::packing::{MAX_PACKED, count_packed, pack, unpack};
 use super::pages::Pages;
 
@@ -112,27 +112,48 @@ impl Shard {
         }
     }
 
-    /// Adds points to an account, whether or not it has some of them.
-    pub(super) fn add(&mut self, key: AccountKey, added: &[Range]) {
+    /// Whether a payment that passes [`Self::check`] would leave its account with more to keep.
+    pub(super) fn would_grow(&self, key: AccountKey, floor: Offset, range: Range) -> bool {
+        let Some(pages) = self.many.get(&key) else {
+            let joined: Vec<_> = self.few_ranges(key).chain([Range::below(floor), range]).collect();
+            return RangeSet::from(joined).ranges().len() > self.few_ranges(key).count();
+        };
+        opens_a_hole(pages, floor, range)
+    }
+
+    /// Each account, with the number of its ranges.
+    pub(super) fn sizes(&self) -> impl Iterator<Item = (AccountKey, usize)> {
+        let few = self.few.iter().map(|(key, packed)| (key, unpack(packed).count()));
+        few.chain(self.many.iter().map(|(&key, pages)| (key, pages.len())))
+    }
+
+    /// Adds points to an account, whether or not it has some of them. Returns how many more ranges it now has.
+    pub(super) fn add(&mut self, key: AccountKey, added: &[Range]) -> isize {
         let Some(pages) = self.many.get_mut(&key) else {
             let mut ranges = Vec::with_capacity(MAX_PACKED + added.len());
             ranges.extend(self.few_ranges(key));
+            let before = ranges.len();
             ranges.extend_from_slice(added);
-            return self.put(key, &ranges.into());
+            let set = RangeSet::from(ranges);
+            self.put(key, &set);
+            return set.ranges().len() as isize - before as isize;
         };
+        let before = pages.len();
         self.busy_holes -= pages.holes();
         if added.len() <= MAX_PACKED {
             added.iter().for_each(|&range| pages.insert(range));
         } else {
             *pages = Pages::new(&pages.ranges().chain(added.iter().copied()).collect::<Vec<_>>().into());
         }
-        if pages.len() > MAX_PACKED {
+        let after = pages.len();
+        if after > MAX_PACKED {
             self.busy_holes += pages.holes();
         } else {
             let ranges: Vec<_> = pages.ranges().collect();
             self.many.remove(&key);
             self.put(key, &ranges.into());
         }
+        after as isize - before as isize
     }
 
     fn few_ranges(&self, key: AccountKey) -> impl Iterator<Item = Range> {

@@ -1,0 +1,88 @@
+//! A starting validator asks the archives for its newest seal, in case both of its disks have gone back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_link::{Backoff, connect, is_in_reach};
+use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
+use tallyline_protocol::{Seal, SealOrVote, SecretKey, ServiceInfo, ValidatorIndex};
+use tallyline_service::Monitor;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::event::Event;
+use super::feed::{ClientKind, Feed};
+use super::{Error, PEER_TIMEOUT};
+use crate::rules::{Heard, has_heard_enough};
+
+/// Asks each archive until it answers, or until this is dropped.
+pub(super) struct Asking {
+    heard: watch::Sender<Vec<Heard>>,
+    _tasks: JoinSet<()>,
+}
+
+impl Asking {
+    /// A forgotten seal is in `events` before its archive counts as having answered.
+    pub(super) fn start(feed: &Arc<Feed>, link_key: &SecretKey, events: &mpsc::Sender<Event>) -> Self {
+        let archives = &feed.identity.network.file().archives;
+        let (heard, mut tasks) = (watch::Sender::new(vec![Heard::Silence; archives.len()]), JoinSet::new());
+        for (number, archive) in archives.iter().cloned().enumerate() {
+            let (feed, link_key, events, heard) =
+                (feed.clone(), link_key.clone(), events.clone(), heard.clone());
+            tasks.spawn(async move {
+                let note = |news| heard.send_modify(|heard| heard[number] = news);
+                if let Some(seal) = insist(&archive, feed.identity.index, &link_key, note).await
+                    && let Some(failure) =
+                        feed.check_shown(SealOrVote::Seal(seal), ClientKind::Listed).await.transpose()
+                {
+                    let _ = events.send(Event::Failed(failure.map_or_else(Error::from, Error::from))).await;
+                }
+                note(Heard::Answer);
+            });
+        }
+        Self { heard, _tasks: tasks }
+    }
+
+    /// Gives all the archives that are in reach this long.
+    pub(super) async fn wait(&self, time: Duration) {
+        let _some_are_slow = timeout(time, self.wait_until(|heard| !heard.contains(&Heard::Silence))).await;
+    }
+
+    pub(super) async fn wait_for_enough(&self, monitor: &Monitor) {
+        if !has_heard_enough(&self.heard.borrow()) {
+            let reason = "it started together with its witness, and waits for archives that take a connection but do not answer";
+            tracing::warn!("{reason}");
+            monitor.set_not_ready(reason);
+        }
+        self.wait_until(has_heard_enough).await;
+    }
+
+    async fn wait_until(&self, holds: impl Fn(&[Heard]) -> bool) {
+        self.heard.subscribe().wait_for(|heard| holds(heard)).await.expect("`self` has the sender");
+    }
+}
+
+async fn insist(
+    archive: &ServiceInfo,
+    validator: ValidatorIndex,
+    link_key: &SecretKey,
+    note: impl Fn(Heard),
+) -> Option<Seal> {
+    let ask = async || {
+        let link = connect(&archive.address, &archive.link_key, Some(link_key), MAX_FRAME_BYTES).await?;
+        let (mut receiver, mut sender) = link.split();
+        sender.send(&ToArchive::NewestSeal(validator)).await?;
+        receiver.next().await
+    };
+    let mut backoff = Backoff::new();
+    loop {
+        match timeout(PEER_TIMEOUT, ask()).await {
+            Ok(Ok(FromArchive::NewestSeal(seal))) => return seal.map(|seal| *seal),
+            Ok(Err(tallyline_link::Error::WrongKey)) => note(Heard::OutOfReach),
+            _ if is_in_reach(&archive.address).await => note(Heard::Silence),
+            _ => note(Heard::OutOfReach),
+        }
+        backoff.wait().await;
+    }
+}
