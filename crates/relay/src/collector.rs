@@ -14,6 +14,7 @@ use tallyline_protocol::{
     Body, Bundle, BundleRoot, MAX_BODY_BYTES, Place, Quorum, Timestamp, ValidatorIndex,
 };
 
+use crate::budget::{Budgets, Loan};
 use crate::fanout::FanOut;
 use crate::fetch::Fetches;
 use crate::flight::{Ballot, Flight, FlightId, Key, OWN, Positions, TIMEOUT, voters};
@@ -52,10 +53,11 @@ pub(crate) struct Collector {
     distrusted_until: Vec<Timestamp>,
     fetches: Fetches,
     shelf: Shelf,
+    budgets: Budgets,
     /// Work that awaits a worker. A source is queued once at a time, and a body only if it was asked for.
     own_checks: VecDeque<SourceId>,
     earlier_checks: VecDeque<SourceId>,
-    bodies: BTreeMap<BundleRoot, Vec<(ValidatorIndex, Body)>>,
+    bodies: BTreeMap<BundleRoot, Vec<(ValidatorIndex, Body, Loan)>>,
     progress: VecDeque<Progress>,
 }
 
@@ -70,6 +72,7 @@ impl Collector {
             distrusted_until: vec![Timestamp::ZERO; quorum.validators()],
             fetches: Fetches::new(quorum.validators()),
             shelf: Shelf::new(quorum.validators()),
+            budgets: Budgets::new(quorum.validators()),
             own_checks: VecDeque::new(),
             earlier_checks: VecDeque::new(),
             bodies: BTreeMap::new(),
@@ -94,7 +97,7 @@ impl Collector {
             .find(|id| self.flights.contains_key(&id.flight));
         check.map(|id| self.check(id)).or_else(|| {
             let mut copies = self.bodies.first_entry()?;
-            let (root, (from, body)) = (*copies.key(), copies.get_mut().pop()?);
+            let (root, (from, body, _)) = (*copies.key(), copies.get_mut().pop()?);
             if copies.get().is_empty() {
                 copies.remove();
             }
@@ -130,7 +133,7 @@ impl Collector {
         }
         let flight = self.flights.get_mut(&id).expect("every id has a flight");
         let had_quorum = flight.answered_at.is_some();
-        let well_cited = flight.take_answer(now, from, answer, &self.shelf);
+        let well_cited = flight.take_answer(now, from, answer, &self.shelf, &self.budgets);
         if !had_quorum && flight.answered_at.is_some() {
             let (root, took) = (flight.bundle().root(), now.since(flight.sent.at));
             self.progress.push_back(Progress::Answered(root));
@@ -151,7 +154,12 @@ impl Collector {
         if self.fetches.heard(now, from, root, body.is_some())
             && let Some(body) = body
         {
-            self.bodies.entry(root).or_default().push((from, body));
+            let budget = &self.budgets.bodies[from.as_usize()];
+            if !budget.has_room() {
+                return self.fetches.forget_request(from, &root);
+            }
+            let loan = budget.lend(body.0.len());
+            self.bodies.entry(root).or_default().push((from, body, loan));
         }
     }
 
@@ -261,8 +269,10 @@ impl Collector {
     /// Makes an earlier bundle known to the flights that cite it now, and to those that will.
     fn shelve(&mut self, now: Timestamp, bundle: Arc<Bundle>, links: &FanOut) {
         self.fetches.finish(&bundle.root());
-        let citing =
-            self.flights.iter_mut().filter_map(|(&id, flight)| flight.take_body(&bundle).then_some(id));
+        let citing = self
+            .flights
+            .iter_mut()
+            .filter_map(|(&id, flight)| flight.take_body(&bundle, &self.budgets).then_some(id));
         citing.collect::<Vec<_>>().into_iter().for_each(|id| self.advance(now, id, links));
         self.shelf.put(bundle);
     }
@@ -280,23 +290,35 @@ impl Collector {
     }
 
     fn ask_for_places(&mut self, now: Timestamp, id: FlightId, links: &FanOut) {
-        let flight = self.flights.get_mut(&id).expect("only live flights are short");
+        let Some(flight) = self.flights.get_mut(&id) else { return };
         for (validator, stamps) in flight.lone_stamps() {
-            if links.is_connected(validator) && self.fetches.afford_places(now, validator, stamps.len()) {
-                let request = ToValidator::GetPlaces(Box::new(flight.ask_for_places(validator, stamps)));
+            let budget = &self.budgets.lone_places[validator.as_usize()];
+            if links.is_connected(validator)
+                && budget.has_room()
+                && self.fetches.afford_places(now, validator, stamps.len())
+            {
+                let request =
+                    ToValidator::GetPlaces(Box::new(flight.ask_for_places(validator, stamps, budget)));
                 self.progress.push_back(Progress::Output(Output::Send(validator, wire::encode(&request))));
             }
         }
     }
 
     fn fetch(&mut self, now: Timestamp, id: FlightId, root: BundleRoot, links: &FanOut) {
-        if self.bodies.contains_key(&root) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        if self.bodies.contains_key(&root) || !self.budgets.real_places.has_room() {
             return;
         }
-        let votes = &self.flights[&id].cited()[&root];
-        for (validator, sequence) in
-            self.fetches.want(now, root, votes, |validator| links.is_connected(validator))
-        {
+        // It came while there was no room.
+        if let Some(bundle) = self.shelf.get(&root) {
+            flight.take_body(bundle, &self.budgets);
+            return self.advance(now, id, links);
+        }
+        let Some(votes) = flight.cited().get(&root) else { return };
+        let can_send = |from: ValidatorIndex| {
+            links.is_connected(from) && self.budgets.bodies[from.as_usize()].has_room()
+        };
+        for (validator, sequence) in self.fetches.want(now, root, votes, can_send) {
             let request = wire::encode(&ToValidator::GetBodies(vec![(sequence, root)]));
             self.progress.push_back(Progress::Output(Output::Send(validator, request)));
             self.measure(Measure::Fetched);

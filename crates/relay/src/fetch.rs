@@ -138,6 +138,13 @@ impl Fetches {
         }
     }
 
+    /// There was no room for the body that a validator sent, so it may be asked again.
+    pub fn forget_request(&mut self, validator: ValidatorIndex, root: &BundleRoot) {
+        if let Some(fetch) = self.fetches.get_mut(root) {
+            fetch.asked.remove(&validator);
+        }
+    }
+
     /// Notes whether the body that a validator sent was the right one.
     pub fn judge(&mut self, validator: ValidatorIndex, right: bool) {
         self.holders[validator.as_usize()].service = if right { Service::Served } else { Service::Failed };

@@ -16,6 +16,7 @@
 //! Nobody trusts a relay, so nothing here can make a wrong answer believed. What it must get right is time:
 //! no validator, client or forger may hold up the payments of another.
 
+mod budget;
 mod cadence;
 mod clients;
 mod collector;

@@ -29,6 +29,7 @@ use tallyline_protocol::{
     Bundle, BundleRoot, PaymentId, Place, Quorum, Sequence, Signature, Stamp, Timestamp, ValidatorIndex, Vote,
 };
 
+use crate::budget::{Budget, Budgets, Loan};
 use crate::shelf::Shelf;
 use crate::window::Sent;
 
@@ -67,10 +68,12 @@ pub(crate) struct Flight {
     placed_numbers: BTreeMap<BundleRoot, usize>,
     cited: BTreeMap<BundleRoot, Vec<Vote>>,
     /// Our payments' positions. Empty until an earlier bundle needs them.
-    positions: HashMap<PaymentId, u16>,
+    positions: HashMap<PaymentId, usize>,
     claimed: Tally,
     checked: Tally,
     refusals: Refusals,
+    /// For the earlier votes and places that it holds.
+    loans: Vec<Loan>,
 }
 
 impl Flight {
@@ -94,6 +97,7 @@ impl Flight {
             claimed: Tally::new(validators, payments),
             checked: Tally::new(validators, payments),
             refusals: Refusals::default(),
+            loans: Vec::new(),
         }
     }
 
@@ -105,7 +109,7 @@ impl Flight {
         self.bundle().ids().len()
     }
 
-    /// The memory that it holds, in payments. A vote and its tallies take about as much as a payment does.
+    /// The memory that it holds besides its loans, in payments. A vote and its tallies take about as much as a payment does.
     pub fn weight(&self) -> usize {
         self.len() + self.quorum.validators()
     }
@@ -136,6 +140,7 @@ impl Flight {
         from: ValidatorIndex,
         answer: Answer,
         shelf: &Shelf,
+        budgets: &Budgets,
     ) -> Vec<BundleRoot> {
         if std::mem::replace(&mut self.has_answered[from.as_usize()], true) {
             return Vec::new();
@@ -145,12 +150,16 @@ impl Flight {
             self.answered_at = Some(now);
         }
         self.refusals.add(answer.refusals, self.open);
-        let earlier = answer.earlier.into_iter().take(self.len());
+        let budget = &budgets.votes[from.as_usize()];
+        let earlier = answer.earlier.into_iter().take(if budget.has_room() { self.len() } else { 0 });
+        self.loans.extend((earlier.len() > 0).then(|| budget.lend(earlier.len())));
+        let places = &budgets.lone_places[from.as_usize()];
         let votes = answer.vote.map(|vote| (answer.bundle, vote)).into_iter().chain(earlier);
         let mut real = Vec::new();
         for (root, vote) in votes.filter(|(_, vote)| vote.validator == from) {
             let known = self.source_numbers.get(&root).copied();
-            if let Some(source) = known.or_else(|| shelf.get(&root).map(|bundle| self.add_source(bundle))) {
+            let shelved = || shelf.get(&root).filter(|_| places.has_room());
+            if let Some(source) = known.or_else(|| shelved().map(|bundle| self.add_source(bundle, places))) {
                 self.take_vote(source, vote);
                 continue;
             }
@@ -164,13 +173,13 @@ impl Flight {
         real
     }
 
-    /// Counts the votes that were waiting for this body, and returns whether there were any.
-    pub fn take_body(&mut self, bundle: &Arc<Bundle>) -> bool {
-        let wanted = self.cited.contains_key(&bundle.root());
-        if wanted {
-            self.add_source(bundle);
-        }
-        wanted
+    /// Counts the votes that were waiting for this body, if there is room, and returns whether it did.
+    pub fn take_body(&mut self, bundle: &Bundle, budgets: &Budgets) -> bool {
+        let Some(votes) = self.cited.get(&bundle.root()) else { return false };
+        let is_real = voters(votes) > self.quorum.byzantine();
+        let budget =
+            if is_real { &budgets.real_places } else { &budgets.lone_places[votes[0].validator.as_usize()] };
+        budget.has_room().then(|| self.add_source(bundle, budget)).is_some()
     }
 
     /// The stamps on bundles that too few cite to be fetched, of each validator that has not been asked about its own.
@@ -191,7 +200,9 @@ impl Flight {
         &mut self,
         validator: ValidatorIndex,
         stamps: Vec<(Sequence, Stamp)>,
+        budget: &Budget,
     ) -> PlacesWanted {
+        self.loans.push(budget.lend(self.len()));
         self.owes_places[validator.as_usize()] = true;
         PlacesWanted { bundle: self.bundle.root(), ids: self.bundle.ids().to_vec(), stamps }
     }
@@ -305,14 +316,18 @@ impl Flight {
         }
     }
 
-    fn add_source(&mut self, bundle: &Arc<Bundle>) -> usize {
+    fn add_source(&mut self, bundle: &Bundle, budget: &Budget) -> usize {
         if self.positions.is_empty() {
             self.positions = self.bundle().ids().iter().copied().zip(0..).collect();
         }
         let shared =
             bundle.ids().iter().zip(0..).filter_map(|(id, there)| Some((*self.positions.get(id)?, there)));
-        let number = self.sources.len();
-        self.sources.push(Source::earlier(bundle.clone(), self.quorum.validators(), shared.collect()));
+        let open = shared.filter(|&(ours, _)| self.open.contains(ours));
+        let (number, mut source) =
+            (self.sources.len(), Source::unseen(bundle.root(), self.quorum.validators()));
+        source.show(open.map(|(ours, there)| (ours, bundle.place(there))).collect());
+        self.loans.push(budget.lend(source.holds.len()));
+        self.sources.push(source);
         self.source_numbers.insert(bundle.root(), number);
         for vote in self.cited.remove(&bundle.root()).unwrap_or_default() {
             self.take_vote(number, vote);

@@ -21,9 +21,7 @@ pub(crate) struct Ballot {
 #[derive(Debug)]
 enum Layout {
     Own(Arc<Bundle>),
-    /// With each one's position in the flight, ascending, and here.
-    Fetched(Arc<Bundle>, Vec<(u16, u16)>),
-    /// By position in the flight. The rest of the bundle is not known.
+    /// By position in the flight. The rest of the bundle may be a thousand times as large, and is not kept.
     Placed(BTreeMap<usize, Place>),
 }
 
@@ -57,13 +55,6 @@ impl Source {
         }
     }
 
-    pub fn earlier(bundle: Arc<Bundle>, validators: usize, mut translation: Vec<(u16, u16)>) -> Self {
-        translation.sort_unstable();
-        translation.dedup_by_key(|(ours, _)| *ours);
-        let holds = translation.iter().map(|&(ours, _)| usize::from(ours)).collect();
-        Self::new(bundle.root(), holds, Layout::Fetched(bundle, translation), validators)
-    }
-
     /// A bundle of which nothing is known until it is [shown](Self::show).
     pub fn unseen(root: BundleRoot, validators: usize) -> Self {
         Self::new(root, Positions::default(), Layout::Placed(BTreeMap::new()), validators)
@@ -87,9 +78,6 @@ impl Source {
                 .filter(|(_, place)| !vote.covers(place.index()))
                 .map(|(&ours, _)| ours)
                 .collect(),
-            Layout::Fetched(_, pairs) => (pairs.iter().filter(|&&(_, here)| !vote.covers(usize::from(here))))
-                .map(|&(ours, _)| usize::from(ours))
-                .collect(),
         };
         let covers = self.holds - left_out;
         let taken = &mut self.votes_taken[vote.validator.as_usize()];
@@ -105,9 +93,6 @@ impl Source {
     pub fn place(&self, position: usize) -> Place {
         match &self.layout {
             Layout::Own(bundle) => bundle.place(position),
-            Layout::Fetched(bundle, pairs) => {
-                bundle.place(pairs[pairs.partition_point(|&(ours, _)| usize::from(ours) < position)].1.into())
-            }
             Layout::Placed(places) => places[&position].clone(),
         }
     }
