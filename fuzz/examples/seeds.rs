@@ -74,7 +74,8 @@ fn batch(indexes: &[usize]) -> ReceiptBatch {
     ReceiptBatch { certificates, entries: indexes.iter().map(entry).collect() }
 }
 
-const STATUS: WitnessStatus = WitnessStatus { clock: sample::Sample::EPOCH, short_of_room: false, is_current: false };
+const STATUS: WitnessStatus =
+    WitnessStatus { clock: sample::Sample::EPOCH, short_of_room: false, is_current: false };
 
 /// An entry with a stamp and a checkpoint, and a heartbeat after it.
 fn entries() -> Vec<Entry> {

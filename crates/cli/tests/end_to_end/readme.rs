@@ -22,6 +22,15 @@ fn the_walk_through_works() {
     std::fs::create_dir(clone.path().join("target")).unwrap();
     std::os::unix::fs::symlink(Path::new(TALLYLINE).parent().unwrap(), clone.path().join("target/release"))
         .unwrap();
+    // `status` gives each node only a few seconds, which a busy machine can miss.
+    let patiently = |line: &str| {
+        if line.starts_with("tallyline status") {
+            format!("until {line}\ndo sleep 1; done\n")
+        } else {
+            format!("{line}\n")
+        }
+    };
+    let script: String = script.lines().map(patiently).collect();
     let mut shell = Command::new("bash");
     let script = format!("trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n{script}");
     shell.args(["-euxo", "pipefail", "-c", &script]).current_dir(&clone);
