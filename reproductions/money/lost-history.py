@@ -1,0 +1,119 @@
+"""Follows the procedures of docs/operations.md for history that is gone for good, to the letter and under load. Then it counts the money.
+
+    python3 reproductions/money/lost-history.py [one-entry] [every-disk] [markers]
+
+One entry is damaged in every archive. Then every archive loses its disk, after the validators have pruned. Then a bank loses both of its own,
+and its markers with them. Whoever counts the money has kept a list of what was lost.
+"""
+
+import json
+import random
+import re
+import shutil
+import signal
+import sys
+import time
+
+from rig import FOLDER, Net, call, empty, expect, flip, frozen, main, must, note
+
+from judge import Log, reconcile
+from people import Town
+
+
+def skip_lost_history(net: Net) -> None:
+    for archive in net.archives:
+        archive.stop(signal.SIGTERM)
+        archive.configure(skip_lost_history=True)
+        archive.start()
+    for archive in net.archives:
+        archive.expect_ready()
+    for archive in net.archives:
+        archive.stop(signal.SIGTERM)
+        archive.configure(skip_lost_history=None)
+        archive.start().expect_ready()
+
+
+def remember(town: Town, earlier: Log | None) -> Log:
+    """The banks settle as they always do, and the list is brought up to date."""
+    must("settle", "--network", town.net.file, "--statements", FOLDER / "statements", "--skip-lost-history")
+    return Log(town, earlier)
+
+
+def one_entry(town: Town, net: Net, earlier: Log | None) -> Log:
+    payment = town.crowd[0].last
+    net.outlast_retention()
+    log = remember(town, earlier)
+    for archive in net.archives:
+        archive.stop(signal.SIGTERM)
+    for archive in net.archives:
+        file = max((archive.data / "journal").glob("*.journal"))
+        flip(file, file.read_bytes().index(payment.signature))
+        shutil.rmtree(archive.data / "index")
+        archive.start()
+    net.archives[0].expect_to_say("damage holds up a log")
+    skip_lost_history(net)
+    return log
+
+
+def amend(net: Net, change: str) -> None:
+    draft, copies = FOLDER / f"{change}.json", [FOLDER / f"{change}-{it.name}.json" for it in net.validators]
+    must("amendment", "propose", "--network", net.file, f"--{change}", 1, "--out", draft)
+    for validator, copy in zip(net.validators, copies):
+        must("amendment", "sign", "--config", validator.config, draft, "--out", copy)
+    must("amendment", "publish", "--network", net.file, *copies)
+
+
+def every_disk(town: Town, net: Net, earlier: Log | None) -> Log:
+    amend(net, "suspend")
+    amend(net, "resume")
+    net.outlast_retention()
+    log = remember(town, earlier)
+    for archive in net.archives:
+        archive.stop()
+    for archive in net.archives:
+        empty(archive.data)
+        archive.start()
+    skip_lost_history(net)
+    for archive in net.archives:
+        expect(lambda: all(it["whole_since"] for it in call("GET", f"{archive.http}/v1/status")[1]["validators"]), "each hole is shown")
+    must("amendment", "publish", "--network", net.file, net.validators[0].data / "amendments" / "bank-1.json")
+    expect(lambda: all(call("GET", f"{it.http}/v1/amendments/1")[0] == 200 for it in net.archives), "the archives have the amendment")
+    return log
+
+
+def markers(town: Town, net: Net, earlier: Log) -> Log:
+    bank, operator = net.banks[0], town.operators[0]
+    bank.stop()
+    empty(bank.data, bank.mirror)
+    bank.start().expect_to_say("a marker has neither a receipt nor a proof of death")
+    expect(lambda: operator.say("skip") == 200, "the bank takes `skip`")
+    expect(lambda: operator.restore(60), "the bank takes every order, and `complete`")
+    time.sleep(35)
+    log, held = Log(town, earlier), set()
+    for line in bank.said().splitlines():
+        if "held" in line or "hold" in line:
+            held.update(re.findall(r"\b[0-9a-f]{64}\b", line))
+    note(f"{len(held)} payments are held")
+    for payment in log.paid:
+        if payment.id in held and not log.is_returned_by_the_bank(payment) and str(payment.payee) in operator.accounts():
+            operator.orders.append((str(payment.payee), payment.id, payment.amount))
+    expect(lambda: operator.repeat_all(60), "each is deposited")
+    return log
+
+
+def story(names: list[str]) -> str:
+    net = Net().shorten_retention(15).start()
+    town, log = Town(net, random.randrange(10**6)), None
+    town.add_crowd(per_second=25)
+    town.open(pace=0.25)
+    # So that some of what is lost is a release.
+    expect(lambda: len(town.crowd[0].receipts) > 5 and "error" not in town.payers[0].ask("restore", 30), "a wallet is restored")
+    for name in names:
+        note(f"PROCEDURE {name}")
+        log = globals()[name.replace("-", "_")](town, net, log)
+        print(f"{name}: followed", flush=True)
+    town.close()
+    return reconcile(town, earlier=log)
+
+
+main(lambda: story(sys.argv[1:] or ["one-entry", "every-disk", "markers"]))
