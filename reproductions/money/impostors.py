@@ -78,13 +78,13 @@ def proxy(real: str, answer) -> str:
 class Gateways:
     """They hold some payments, and release them late whether or not their wallets still live. Of others they swallow the receipt.
 
-    `changes` puts them in a network file in place of the real ones.
+    They do so to a `share` of all payments, and to every one of their `victims`. `changes` puts them in a network file in place of the real ones.
     """
 
     def __init__(self, net: Net, seed: int):
         self.net, self.rng, self.lock = net, random.Random(f"{seed} gateways"), threading.Lock()
         self.share, self.silent_until, self.releases, self.is_over = 0.0, {}, [], threading.Event()
-        self.changes = {}
+        self.changes, self.victims = {}, set()
         for node, entry in zip(net.gateways, net.entries["gateways"]):
             key = SecretKey(bytes.fromhex(tomllib.loads((node.home / "gateway.key").read_text())["link"]))
             self.changes[entry["address"]] = listen(partial(self.serve_link, key, entry["address"]))
@@ -93,7 +93,7 @@ class Gateways:
     def is_silent_on(self, payment: Payment) -> bool:
         with self.lock:
             if payment.id not in self.silent_until:
-                seconds = self.rng.choice([0.5, 3, 6, 15]) * self.rng.uniform(0.5, 1.5) * (self.rng.random() < self.share)
+                seconds = self.rng.choice([0.5, 3, 6, 15]) * self.rng.uniform(0.5, 1.5) * (self.rng.random() < self.share or str(payment.payer) in self.victims)
                 self.silent_until[payment.id] = time.monotonic() + seconds
                 if seconds:
                     is_held = self.rng.random() < 0.7

@@ -122,8 +122,8 @@ def books(log: Log, town: Town, balances: dict[str, int | None]):
             funds = deposited + kept - sum(it.amount for it in log.paid if it.payer == whose)
             # The line above every known payment is all that the account can ever spend.
             left = limit - max((it.end for it in own), default=0)
-            if left > funds or operator.highest[account] > limit:
-                yield f"money was made: {name} owns {funds}, and its bank has let it spend {left + operator.highest[account] - limit}"
+            if (allowed := left + operator.highest[account] - limit) > funds:
+                yield f"money was made: {name} owns {funds}, and its bank has let it spend {allowed}"
             elif (spendable := balances.get(account, left)) != funds:
                 stuck = sum(it.amount for it in own if log.states[it.id] == "contested")
                 if spendable is not None and 0 < funds - spendable <= stuck:

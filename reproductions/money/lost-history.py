@@ -6,6 +6,7 @@ One entry is damaged in every archive. Then every archive loses its disk, after 
 and its markers with them. Whoever counts the money has kept a list of what was lost.
 """
 
+import base64
 import json
 import random
 import re
@@ -14,7 +15,7 @@ import signal
 import sys
 import time
 
-from rig import FOLDER, Net, call, empty, expect, flip, frozen, main, must, note
+from rig import FOLDER, Net, call, empty, expect, flip, main, must, note, tallyline
 
 from judge import Log, reconcile
 from people import Town
@@ -34,8 +35,11 @@ def skip_lost_history(net: Net) -> None:
 
 
 def remember(town: Town, earlier: Log | None) -> Log:
-    """The banks settle as they always do, and the list is brought up to date."""
-    must("settle", "--network", town.net.file, "--statements", FOLDER / "statements", "--skip-lost-history")
+    """The banks settle as they always do, and the list is brought up to date. With two archives stopped, nothing more is pruned."""
+    for archive in town.net.archives[::2]:
+        archive.stop()
+    time.sleep(2)
+    must("settle", "--network", town.net.file, "--statements", FOLDER / "statements", "--skip-lost-history", "--from", "validators", "--from", "archive-1")
     return Log(town, earlier)
 
 
@@ -59,7 +63,7 @@ def amend(net: Net, change: str) -> None:
     draft, copies = FOLDER / f"{change}.json", [FOLDER / f"{change}-{it.name}.json" for it in net.validators]
     must("amendment", "propose", "--network", net.file, f"--{change}", 1, "--out", draft)
     for validator, copy in zip(net.validators, copies):
-        must("amendment", "sign", "--config", validator.config, draft, "--out", copy)
+        expect(lambda: not tallyline("amendment", "sign", "--config", validator.config, draft, "--out", copy).returncode, "a draft is signed")
     must("amendment", "publish", "--network", net.file, *copies)
 
 
@@ -88,22 +92,30 @@ def markers(town: Town, net: Net, earlier: Log) -> Log:
     bank.start().expect_to_say("a marker has neither a receipt nor a proof of death")
     expect(lambda: operator.say("skip") == 200, "the bank takes `skip`")
     expect(lambda: operator.restore(60), "the bank takes every order, and `complete`")
+    # The bank holds what is issued up to 30 s after the skip.
     time.sleep(35)
-    log, held = Log(town, earlier), set()
-    for line in bank.said().splitlines():
-        if "held" in line or "hold" in line:
-            held.update(re.findall(r"\b[0-9a-f]{64}\b", line))
-    note(f"{len(held)} payments are held")
+    town.close()
+    log, logged = Log(town, earlier), set(re.findall(r"\b[0-9a-f]{64}\b", bank.said()))
+    is_missing = lambda it: call("GET", f"{bank.http}/v1/accounts/{it.payee}/credits/{it.id}?issued_at={it.issued_at}")[0] == 404
     for payment in log.paid:
-        if payment.id in held and not log.is_returned_by_the_bank(payment) and str(payment.payee) in operator.accounts():
-            operator.orders.append((str(payment.payee), payment.id, payment.amount))
-    expect(lambda: operator.repeat_all(60), "each is deposited")
+        if str(payment.payee) in operator.accounts() and not log.is_returned_by_the_bank(payment):
+            if payment.id in logged or payment.id in earlier.payments and is_missing(payment):
+                operator.orders.append((str(payment.payee), payment.id, payment.amount))
+    expect(lambda: operator.repeat_all(60), "each payment that is held or lost is deposited")
+    customer = town.payers[0]
+    for payment in map(json.loads, must("wallet", "list", *customer.place()).splitlines()):
+        if payment["payee"] == customer.account and payment["state"] == "confirmed":
+            must("wallet", "proof", payment["id"], proof := FOLDER / "cancel.receipt", *customer.place())
+            body = {"proof": base64.b64encode(proof.read_bytes()).decode()}
+            expect(lambda: all(call("POST", f"{it.http}/v1/receipts", body)[0] == 200 for it in net.archives), "a cancel is posted")
+    expect(lambda: "error" not in customer.ask("reclaim", 10), "the bank has released it again")
     return log
 
 
 def story(names: list[str]) -> str:
     net = Net().shorten_retention(15).start()
     town, log = Town(net, random.randrange(10**6)), None
+    town.cancels, town.has_lost_history = 0, True
     town.add_crowd(per_second=25)
     town.open(pace=0.25)
     # So that some of what is lost is a release.

@@ -131,6 +131,8 @@ class Town:
         self.finished: set[str] = set()
         # What any wallet has said of a payment.
         self.claims: set[tuple[str, str, str]] = set()
+        # The share of payments that are cancelled if they time out, and whether the archives have a horizon.
+        self.cancels, self.has_lost_history = 0.3, False
         self.numbers, self.threads, self.crowd = itertools.count(), [], []
         for wallet in self.wallets:
             operator = self.operators[wallet.bank]
@@ -194,7 +196,7 @@ class Town:
                 bill = {"to": rng.choice(payees), "amount": rng.randrange(1, 500), "reference": f"bill-{next(self.numbers)}"}
                 bills.append(("pay", bill))
             chosen = bills[-count:] + rng.sample(bills[-12:], count > 1)
-        wants_to_cancel = rng.random() < 0.3
+        wants_to_cancel = rng.random() < self.cancels
 
         def pay(bill):
             answer = payer.ask(bill[0], 2, **bill[1])
@@ -206,8 +208,8 @@ class Town:
     def repeat_bills(self, rng: random.Random, payer: Wallet) -> None:
         """Someone who is unsure of what a wallet has paid goes through the last bills again, in any order."""
         recent = self.bills.get(payer, [])[-8:]
-        for order, bill in rng.sample(recent, min(len(recent), rng.randrange(5))):
-            payer.ask(order, 2, **bill)
+        for order, bill in rng.sample(recent, min(len(recent), rng.randrange(6))):
+            payer.ask(order, 1, **bill)
 
     def sell(self, rng: random.Random, shop: Wallet) -> None:
         """Nobody pays, or one, or two or three do: some at once, some late, and some the wrong amount."""
@@ -235,9 +237,11 @@ class Town:
     def follow_up(self, sale: Sale, rng: random.Random, settles: bool) -> None:
         """Asks how a request has ended. The merchant settles it by what the till said first, if it ever did."""
         found, answer = self.ask_till(sale.shop, sale.label, sale.amount, 1, 15 if self.is_closed.is_set() else 1)
+        # The SDK does not say here that it keeps a payment for a request that has expired.
+        waiting = ["undecided", *["expired", *["open"] * self.has_lost_history] * self.is_closed.is_set()]
         if found and found is not sale:
             sale.state = "forgotten"
-        elif found and settles and (sale.state == "undecided" or answer.get("undecided") or self.is_closed.is_set() and sale.state == "expired"):
+        elif found and settles and (sale.state in waiting or answer.get("undecided")):
             sale.ruling = [*sale.outcomes, sale.ruling or rng.choice(["expired", *(answer.get("undecided") or [])])][0]
             answer = sale.shop.ask("settle", reference=sale.reference, paid_by=None if sale.ruling == "expired" else sale.ruling)
         if self.is_closed.is_set() and (sale.state == "forgotten" or sale.state in ("paid", "expired") and "error" not in answer):

@@ -24,6 +24,8 @@ class Faults:
     def __init__(self, town: Town, gateways: Gateways, liar: Liar):
         self.town, self.gateways, self.liar = town, gateways, liar
         self.snapshots, self.done, self.last_lost = defaultdict(list), Counter(), {}
+        self.usual = town.wallets[0].network
+        self.no_archives = town.net.view(gateways.changes | {it.http: f"http://127.0.0.1:{1 + it.index}" for it in town.net.archives})
 
     def do(self, name: str, fault: str, snapshot: Snapshot | None = None) -> None:
         note(f"FAULT {name}: {fault} {snapshot.name if snapshot else ''}")
@@ -38,6 +40,7 @@ class Faults:
             note(f"{folder.name} is copied to {snapshot.name}")
 
     def strike_wallet(self, rng: random.Random, wallet: Wallet) -> None:
+        """It may come back alone for a while: with no archive, and with gateways that hold all that it sends."""
         fault = rng.choices(["killed", "snapshot", "backup", "key"], [3, 6, 1, 1])[0]
         folder = wallet.mirror if wallet.mirror and rng.random() < 0.25 else wallet.folder
         # A till has to have started, and mended one of its two folders, before the other is lost.
@@ -53,11 +56,20 @@ class Faults:
             if fault != "killed":
                 wallet.has_gone_back, self.last_lost[wallet] = True, folder
             self.rest(rng.choice([0, 0, 1, 4]))
+            if is_alone := rng.random() < 0.35:
+                self.do(wallet.name, "alone")
+                wallet.network = self.no_archives
+                self.gateways.victims.add(wallet.account)
         wallet.wake()
         if fault != "killed" and rng.random() < (0.6 if fault == "key" else 0.15):
             wallet.ask("restore")
         if fault != "killed":
             self.town.repeat_bills(rng, wallet)
+        if is_alone:
+            self.rest(rng.uniform(0, 3))
+            with wallet.killed():
+                wallet.network = self.usual
+                self.gateways.victims.remove(wallet.account)
 
     def strike_bank(self, rng: random.Random, operator: Operator, links: Links) -> None:
         """Its operator hears of a loss only from the bank's alert, and another fault may come first."""

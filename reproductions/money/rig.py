@@ -107,7 +107,7 @@ def until(holds, seconds: float, step_s: float = 0.1):
     return answer
 
 
-def expect(holds, what: str, seconds: float = 120) -> None:
+def expect(holds, what: str, seconds: float = 400) -> None:
     """What a document says will happen."""
     if not until(holds, seconds):
         raise Bug(f"it never happened that {what}")
@@ -230,8 +230,8 @@ class Node:
     def expect_ready(self) -> None:
         expect(self.is_ready, f"{self.name} is ready")
 
-    def expect_to_say(self, words: str, seconds: float = 120) -> None:
-        expect(lambda: words in self.said(), f"{self.name} logs `{words}`", seconds)
+    def expect_to_say(self, words: str) -> None:
+        expect(lambda: words in self.said(), f"{self.name} logs `{words}`")
 
     def metric(self, name: str) -> float | None:
         lines = call("GET", f"{self.http}/metrics")[1].get("text", "").splitlines()

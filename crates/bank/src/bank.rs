@@ -174,9 +174,10 @@ impl Bank {
         self.database.cursor(feed)
     }
 
-    /// Whether a payment has raised this account's limit.
+    /// Whether a payment has raised this account's limit. One that is held does so as a deposit, whose name is its id.
     pub fn is_credited(&self, key: PublicKey, credit: &Credit) -> Result<bool, Error> {
-        Ok(self.database.posting(credit)? == Some((key, Posting::Credited)))
+        Ok(self.database.posting(credit)? == Some((key, Posting::Credited))
+            || self.database.deposit(&key, &credit.1.to_string())?.is_some())
     }
 
     /// Whether a marker names this account, and it is not open.

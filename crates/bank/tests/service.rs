@@ -565,6 +565,13 @@ async fn a_bank_whose_markers_are_lost_waits_for_its_operator_and_then_holds_wha
     let restore = call::<Recovery>(recovery, PATIENCE).await.unwrap().restore.unwrap();
     order(&rig, &format!("complete?restore={restore}")).await.unwrap();
     assert_eq!(rig.state(3).await.unwrap().horizon, None);
+
+    // Its payee can refund it once the operator has deposited it.
+    let held = sample.payment(1, 3, 0, 7);
+    assert_eq!(code(rig.credit(3, &held).await), "not_credited");
+    rig.deposit(3, &held.id(&sample.network).to_string(), 7, TOKEN).await.unwrap();
+    assert_eq!(rig.credit(3, &held).await.unwrap().limit, 27);
+    assert_eq!(code(rig.credit(0, &held).await), "not_credited");
 }
 
 #[tokio::test]
