@@ -15,10 +15,9 @@ import signal
 import sys
 import time
 
-from rig import FOLDER, Net, call, empty, expect, flip, main, must, note, tallyline
-
-from judge import Log, reconcile
-from people import Town
+from rig.judge import Log, reconcile
+from rig.network import FOLDER, Net, call, empty, expect, flip, main, must, note, tallyline
+from rig.people import Town
 
 
 def skip_lost_history(net: Net) -> None:
@@ -39,7 +38,18 @@ def remember(town: Town, earlier: Log | None) -> Log:
     for archive in town.net.archives[::2]:
         archive.stop()
     time.sleep(2)
-    must("settle", "--network", town.net.file, "--statements", FOLDER / "statements", "--skip-lost-history", "--from", "validators", "--from", "archive-1")
+    must(
+        "settle",
+        "--network",
+        town.net.file,
+        "--statements",
+        FOLDER / "statements",
+        "--skip-lost-history",
+        "--from",
+        "validators",
+        "--from",
+        "archive-1",
+    )
     return Log(town, earlier)
 
 
@@ -63,7 +73,9 @@ def amend(net: Net, change: str) -> None:
     draft, copies = FOLDER / f"{change}.json", [FOLDER / f"{change}-{it.name}.json" for it in net.validators]
     must("amendment", "propose", "--network", net.file, f"--{change}", 1, "--out", draft)
     for validator, copy in zip(net.validators, copies):
-        expect(lambda: not tallyline("amendment", "sign", "--config", validator.config, draft, "--out", copy).returncode, "a draft is signed")
+        expect(
+            lambda: not tallyline("amendment", "sign", "--config", validator.config, draft, "--out", copy).returncode, "a draft is signed"
+        )
     must("amendment", "publish", "--network", net.file, *copies)
 
 

@@ -4,7 +4,7 @@
 
 Wallets and tills, in Rust and on the SDK, and banks are killed, put back from silent snapshots and from backups, and restored from their keys.
 Meanwhile gateways hold payments and release them late, banks' links stall, one archive lies, and the others lag or are down. Then the
-faults end, and judge.py counts the money. The seed decides every choice, but not the timing, so two runs of one seed differ.
+faults end, and rig/judge.py counts the money. The seed decides every choice, but not the timing, so two runs of one seed differ.
 """
 
 import argparse
@@ -12,12 +12,11 @@ import random
 import time
 from collections import Counter, defaultdict
 
-from rig import Net, Node, Snapshot, empty, frozen, main, note, until
-
-from impostors import Gateways, Liar, Links
-from judge import reconcile
-from people import Operator, Town
-from wallets import Wallet
+from rig.impostors import Gateways, Liar, Links
+from rig.judge import reconcile
+from rig.network import Net, Node, Snapshot, empty, frozen, main, note, until
+from rig.people import Operator, Town
+from rig.wallets import Wallet
 
 
 class Faults:

@@ -13,10 +13,9 @@ import signal
 import sys
 import time
 
-from rig import FOLDER, Bug, Net, Node, Snapshot, empty, expect, flip, frozen, main, must, note, tallyline
-
-from judge import reconcile
-from people import Town
+from rig.judge import reconcile
+from rig.network import FOLDER, Bug, Net, Node, Snapshot, empty, expect, flip, frozen, main, must, note, tallyline
+from rig.people import Town
 
 PROCEDURES = {}
 
@@ -74,7 +73,9 @@ def a_tills_requests(town: Town, net: Net):
                 snapshot = shop.snapshot(folder)
                 let_payments_pass(town)
                 with shop.killed():
-                    snapshot.put_back(silently=False) if is_put_back else shop.lose_all_but_the_key() if folder == shop.folder else empty(folder)
+                    snapshot.put_back(silently=False) if is_put_back else shop.lose_all_but_the_key() if folder == shop.folder else empty(
+                        folder
+                    )
                     shop.has_gone_back = True
                 if folder == shop.folder:
                     expect(lambda: "error" not in shop.ask("restore", 30), f"{shop.name} is restored")
@@ -244,6 +245,22 @@ def both_of_a_banks_disks(town: Town, net: Net):
         let_payments_pass(town)
         expect(lambda: operator.restore(60), "the bank takes every order, and `complete`")
         expect(lambda: bank.is_ready() and bank.metric("bank_incomplete") == 0, "the bank is whole")
+
+
+@procedure
+def one_copy_from_before_both_were_lost(town: Town, net: Net):
+    bank = net.banks[1]
+    snapshot = old_copy(town, bank, bank.mirror)
+    bank.stop()
+    empty(bank.data, bank.mirror)
+    bank.start()
+    expect(lambda: town.operators[1].restore(60), "the bank is restored")
+    bank.stop()
+    snapshot.put_back()
+    bank.start().expect_to_say("the two copies have gone different ways")
+    expect(bank.has_ended, "the bank stops")
+    empty(bank.mirror)
+    bank.start().expect_ready()
 
 
 @procedure

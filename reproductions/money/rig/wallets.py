@@ -10,7 +10,7 @@ import subprocess
 import threading
 from pathlib import Path
 
-from rig import FOLDER, TALLYLINE, Snapshot, begin, empty, frozen, must, note, spawn
+from .network import FOLDER, TALLYLINE, Snapshot, begin, empty, frozen, must, note, spawn
 
 PIPE = subprocess.PIPE
 
@@ -112,7 +112,8 @@ class Rust(Wallet):
             "pay_request": "pay --request {uri}" + patience,
             "refund": "refund --payment {payment} --amount {amount} --number {number}" + patience,
             "cancel": "wallet cancel {id}" + patience,
-            "request": "request --reference {label} --amount {amount} --expires-in-s {expires_s}" + f" --mirror {self.mirror}" * bool(self.mirror),
+            "request": "request --reference {label} --amount {amount} --expires-in-s {expires_s}"
+            + f" --mirror {self.mirror}" * bool(self.mirror),
             "settle": "request settle --reference {reference} " + ("--paid-by {paid_by}" if given.get("paid_by") else "--expired"),
             "balance": "wallet balance",
         }.get(order, f"wallet {order}" + patience)

@@ -9,12 +9,12 @@ import json
 import time
 from collections import Counter, defaultdict
 
-from rig import FOLDER, Bug, call, note, tallyline
-
 from blackbox.protocol.account import Account
 from blackbox.protocol.payment import Payment
 from blackbox.protocol.wire import decode
-from people import Town
+
+from .network import FOLDER, Bug, call, note, tallyline
+from .people import Town
 
 KNOWN = "known: "
 

@@ -1,7 +1,4 @@
-"""A network that is formed as docs/operations.md says, with every node a process, and disks that can be put back.
-
-Run the scripts from the project's root. PROGRAMS names another folder than target/release, and KEEP a folder for the run's files.
-"""
+"""A network that is formed as docs/operations.md says, with every node a process, and disks that can be put back."""
 
 import contextlib
 import http.client
@@ -18,10 +15,8 @@ import tomllib
 import traceback
 from pathlib import Path
 
-sys.dont_write_bytecode = True
-sys.path.insert(0, os.getcwd())
-from blackbox.local.rig import free_ports  # noqa: E402
-from blackbox.protocol.network import Network  # noqa: E402
+from blackbox.local.rig import free_ports
+from blackbox.protocol.network import Network
 
 TALLYLINE = Path(os.environ.get("PROGRAMS", "target/release")).resolve() / "tallyline"
 ROLES = {"witness": 6, "validator": 6, "archive": 3, "gateway": 2, "bank": 2}

@@ -8,12 +8,12 @@ import threading
 import time
 from dataclasses import dataclass, field
 
-from rig import Net, Node, begin, call, note, together, until
-
 from blackbox.protocol.account import Account
 from blackbox.protocol.payment import Payment
 from blackbox.protocol.signatures import SecretKey
-from wallets import Rust, Sdk, Wallet, sdk_dist
+
+from .network import Net, Node, begin, call, note, together, until
+from .wallets import Rust, Sdk, Wallet, sdk_dist
 
 FUNDS = 1_000_000
 
@@ -106,7 +106,9 @@ class Passer:
         self.allowance = {"limit": int(state["limit"]), "allowance": bytes.fromhex(state["signature"])}
 
     def pay(self, rng: random.Random, payee: Account) -> Payment:
-        terms = dict(offset=self.spent, amount=rng.randrange(1, 20), floor=0, issued_at=time.time_ns() // 1000, reference=b"%d" % self.spent)
+        terms = dict(
+            offset=self.spent, amount=rng.randrange(1, 20), floor=0, issued_at=time.time_ns() // 1000, reference=b"%d" % self.spent
+        )
         payment = Payment.signed(self.net.network, self.key, payer=self.account, payee=payee, **terms, **self.allowance)
         body, self.spent = {"payment": base64.b64encode(payment.encode()).decode()}, payment.end
         if receipt := until(lambda: call("POST", f"{rng.choice(self.net.gateways).http}/v1/payments", body)[1].get("receipt"), 120):
@@ -232,7 +234,13 @@ class Town:
             self.follow_up(sale, rng, settles=rng.random() < 0.4)
             if sale.state == "paid" and rng.random() < 0.15:
                 # Any three of them would be too much.
-                shop.ask("refund", 2, payment=sale.outcomes[0 if sale.outcomes[0] != "expired" else -1], amount=sale.amount * 2 // 5, number=rng.randrange(1, 5))
+                shop.ask(
+                    "refund",
+                    2,
+                    payment=sale.outcomes[0 if sale.outcomes[0] != "expired" else -1],
+                    amount=sale.amount * 2 // 5,
+                    number=rng.randrange(1, 5),
+                )
 
     def follow_up(self, sale: Sale, rng: random.Random, settles: bool) -> None:
         """Asks how a request has ended. The merchant settles it by what the till said first, if it ever did."""
@@ -285,7 +293,10 @@ class Town:
         balances, rng = {}, random.Random(self.seed)
 
         def tidy(wallet: Wallet) -> None:
-            together(lambda sale: self.follow_up(sale, rng, True), [it for it in list(self.sales.values()) if it.shop is wallet and it.reference not in self.finished])
+            together(
+                lambda sale: self.follow_up(sale, rng, True),
+                [it for it in list(self.sales.values()) if it.shop is wallet and it.reference not in self.finished],
+            )
             wallet.ask("resume")
             wallet.ask("reclaim")
             balances[wallet.account] = wallet.ask("balance").get("spendable")

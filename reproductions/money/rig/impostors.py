@@ -12,12 +12,12 @@ import time
 import tomllib
 from functools import partial
 
-from rig import Net, Node, begin, call, note
-
 from blackbox.protocol.payment import Payment
 from blackbox.protocol.signatures import SecretKey
 from blackbox.protocol.wire import decode, listed
 from blackbox.record.impostors.link import Link
+
+from .network import Net, Node, begin, call, note
 
 LOOP = asyncio.new_event_loop()
 begin(LOOP.run_forever)
@@ -53,7 +53,12 @@ def proxy(real: str, answer) -> str:
                 answer(self)
 
         def pass_on(self) -> http.client.HTTPResponse:
-            self.upstream.request(self.command, self.path, self.body or None, {it: self.headers[it] for it in ("content-type", "accept") if it in self.headers})
+            self.upstream.request(
+                self.command,
+                self.path,
+                self.body or None,
+                {it: self.headers[it] for it in ("content-type", "accept") if it in self.headers},
+            )
             return self.upstream.getresponse()
 
         def reply(self, status: int, content: bytes | None, kind: str = "application/json"):
@@ -93,11 +98,17 @@ class Gateways:
     def is_silent_on(self, payment: Payment) -> bool:
         with self.lock:
             if payment.id not in self.silent_until:
-                seconds = self.rng.choice([0.5, 3, 6, 15]) * self.rng.uniform(0.5, 1.5) * (self.rng.random() < self.share or str(payment.payer) in self.victims)
+                seconds = (
+                    self.rng.choice([0.5, 3, 6, 15])
+                    * self.rng.uniform(0.5, 1.5)
+                    * (self.rng.random() < self.share or str(payment.payer) in self.victims)
+                )
                 self.silent_until[payment.id] = time.monotonic() + seconds
                 if seconds:
                     is_held = self.rng.random() < 0.7
-                    note(f"the gateways {'hold' if is_held else 'swallow the receipt of'} {payment.id} {payment.reference[:24]} for {seconds:.1f} s")
+                    note(
+                        f"the gateways {'hold' if is_held else 'swallow the receipt of'} {payment.id} {payment.reference[:24]} for {seconds:.1f} s"
+                    )
                     self.releases.append(begin(self.release, payment, seconds * is_held))
         return time.monotonic() < self.silent_until[payment.id] and not self.is_over.is_set()
 
@@ -187,7 +198,9 @@ class Links:
 
     def __init__(self, net: Net):
         self.stalled: set[int] = set()
-        self.changes = {it["address"]: listen(partial(self.serve, index, it["address"])) for index, it in enumerate(net.entries["validators"])}
+        self.changes = {
+            it["address"]: listen(partial(self.serve, index, it["address"])) for index, it in enumerate(net.entries["validators"])
+        }
 
     async def serve(self, index: int, address: str, reader, writer) -> None:
         far_reader, far_writer = await asyncio.open_connection(*address.split(":"))
