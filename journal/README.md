@@ -149,6 +149,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Attacks on readers, audits and operations](testing/attacks-readers-and-operations.md): four faults found, and the changed tests reviewed.
 - [The remaining changed tests](testing/changed-tests-reviewed.md): three judges that excuse more than they need, and the rest.
 - [Changed fault tests](testing/changed-tests.md): each one against its original, and which are weaker.
+- [Money, by chance and by the book](testing/money-by-chance.md): a randomised test on real processes, and each recovery procedure under load.
 - [Self-tests that hold](testing/self-tests-that-hold.md): why the black box's own tests failed now and then.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 

@@ -3,7 +3,7 @@
 Status: fixed
 
 **How it showed.** `money/lost-history` followed "Restoring a bank" with a skip, and deposited each held payment under its id. Five late or duplicate
-payments were then neither a sale nor returned, and `refund` could not be used on a held payment.
+payments were then neither a sale nor returned. A refund waits for the same answer.
 
 **Cause.** A wallet signs a pay-back only once `GET /v1/accounts/{account}/credits/{id}` says that the original is in its limit. A held payment stayed
 `not_credited` for ever, though the deposit had put it there.

@@ -3,7 +3,7 @@
 Status: fixed
 
 **How it showed.** `money/lost-history` followed it to the letter, and deposited the 547 payments that the bank logged as held. Ten accounts were still
-short, one shop by 13,275 of the 15,150 that it had received. A wallet whose cancel was in the lost history failed every `restore`, waiting for its bank.
+short, one shop by 13,275. A wallet whose cancel was in the lost history failed every `restore`, waiting for its bank.
 
 **Cause.** The procedure spoke only of payments that are held and logged. The bank never hears of those in the lost history, nor of the cancels there.
 

@@ -10,6 +10,7 @@ import json
 import random
 import shutil
 import signal
+import subprocess
 import sys
 import time
 
@@ -294,6 +295,25 @@ def a_banks_journal(town: Town, net: Net):
     expect(bank.start().has_ended, "the bank refuses to start")
     file.write_bytes(backup)
     bank.start().expect_ready()
+
+
+@procedure
+def a_wrong_clock(town: Town, net: Net):
+    validator, library, shift = net.validators[3], FOLDER / "clock.so", FOLDER / "shift"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "reproductions/validator/clock.c"], check=True)
+    validator.stop(signal.SIGTERM)
+    validator.start(LD_PRELOAD=str(library), CLOCK_SHIFT=str(shift)).expect_ready()
+    for seconds in (3600, -60):
+        shift.write_text(str(seconds))
+        if seconds > 0:
+            expect(lambda: not validator.is_ready(), "a validator whose clock has leapt is not ready")
+        let_payments_pass(town)
+        shift.write_text("0")
+        validator.expect_ready()
+    # Payments now need its vote.
+    net.validators[4].stop()
+    let_payments_pass(town)
+    net.validators[4].start().expect_ready()
 
 
 @procedure

@@ -192,11 +192,11 @@ class Node:
         new = [f"{key} = {json.dumps(value)}" for key, value in settings.items() if value is not None]
         self.config.write_text("\n".join(new + kept) + "\n")
 
-    def start(self) -> "Node":
+    def start(self, **environment) -> "Node":
         note(f"{self.name} starts")
         with self.log.open("a") as log:
             self.read_to = log.tell()
-            self.process = spawn([TALLYLINE, self.role, "--config", self.config], stdout=log, stderr=log)
+            self.process = spawn([TALLYLINE, self.role, "--config", self.config], stdout=log, stderr=log, env=os.environ | environment)
         return self
 
     def stop(self, number: int = signal.SIGKILL) -> int | None:

@@ -193,10 +193,8 @@ class Town:
         if roll < 0.25 and bills:
             chosen = [rng.choice(bills[-12:])]
         else:
-            payees = [it.account for it in self.payers + self.latecomers if it is not payer]
             for _ in range(count := rng.randrange(2, 6) if roll > 0.88 else 1):
-                bill = {"to": rng.choice(payees), "amount": rng.randrange(1, 500), "reference": f"bill-{next(self.numbers)}"}
-                bills.append(("pay", bill))
+                self.new_bill(rng, payer, rng.randrange(1, 500))
             chosen = bills[-count:] + rng.sample(bills[-12:], count > 1)
         wants_to_cancel = rng.random() < self.cancels
 
@@ -207,10 +205,19 @@ class Town:
 
         together(pay, chosen)
 
+    def new_bill(self, rng: random.Random, payer: Wallet, amount: int) -> tuple[str, dict]:
+        payee = rng.choice([it.account for it in self.payers + self.latecomers if it is not payer])
+        self.bills[payer].append(bill := ("pay", {"to": payee, "amount": amount, "reference": f"bill-{next(self.numbers)}"}))
+        return bill
+
     def repeat_bills(self, rng: random.Random, payer: Wallet) -> None:
-        """Someone who is unsure of what a wallet has paid goes through the last bills again, in any order."""
+        """Someone who is unsure of what a wallet has paid goes through the last bills again, in any order.
+
+        A large bill may come first. If it is signed, the next lies above all that the wallet has forgotten, and meets no rival.
+        """
         recent = self.bills.get(payer, [])[-8:]
-        for order, bill in rng.sample(recent, min(len(recent), rng.randrange(6))):
+        first = [self.new_bill(rng, payer, rng.randrange(5000, 20_000))] if recent and rng.random() < 0.6 else []
+        for order, bill in first + rng.sample(recent, min(len(recent), rng.randrange(6))):
             payer.ask(order, 1, **bill)
 
     def sell(self, rng: random.Random, shop: Wallet) -> None:
