@@ -46,7 +46,7 @@ GRACE, LAST_STEPS = 0.3, 0.8
 NO_FAULT_S = 3
 # The retry rule (protocol.md, section 9).
 FIRST_WAIT_S, LONGEST_WAIT_S, LEAST_AGE_S = 0.6, 4, 0.075
-LONGEST_PAUSE_S, BACKLOG_MOVES_S = 30, 4
+LONGEST_PAUSE_S, BACKLOG_MOVES_S, LAST_CHANCE_S = 30, 4, 0.775
 
 
 class LargeSession(Session):
@@ -85,9 +85,12 @@ class LargeSession(Session):
                     attempt = "first"
                 if busy and attempt == "backlog":
                     gateway = first + now() // (BACKLOG_MOVES_S * SECOND)
+                is_early_hedge = copies and not copies[-1].done() and age_s() < LAST_CHANCE_S
                 copies.append(newest := asyncio.create_task(send(gateway, attempt)))
                 gateway, busy = gateway + 1, False
                 wait_s = min(max(age_s(), FIRST_WAIT_S), LONGEST_WAIT_S)
+                if is_early_hedge:
+                    wait_s = LAST_CHANCE_S - age_s()
                 await asyncio.wait([newest, finished], timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 if newest.done() and not done.is_set():
                     answer = newest.result()

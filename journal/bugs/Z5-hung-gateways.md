@@ -1,14 +1,25 @@
-# Z5. Two hung gateways cost the second, and with none a wallet waits
+# Z5. Two hung gateways cost the second, and with none a wallet waited
 
-Status: open
+Status: partly fixed
 
-**How it showed.** Over HTTP, with two neighbouring gateways frozen, a payment took 1.2 s. With no gateway, `pay` times out although `--direct` works at once.
+**How it showed.** Over HTTP, with two neighbouring gateways frozen, a payment took 1.2 s. With no gateway, `pay` timed out although `--direct` worked at once.
 
-**Cause.** The retry rule gives each gateway 600 ms, and HTTP has no signs of life. A wallet goes to the validators only when it is told to.
+**Cause.** The retry rule gave each gateway 600 ms, and HTTP has no signs of life. A wallet went to the validators only when it was told to.
 
-**Fix.** None yet. A third copy at 800 ms covers two gateways and not three, and slowed the recovery from a stall in the simulator. Sending to all, or
-going direct whenever gateways are slow, would feed an overload.
+**Fix.** When two copies in a row are unanswered, the third leaves at 775 ms, in the courier, the SDK, the lab and the black box. A gateway that is short of room has
+refused the second by then. A courier that has been told `busy` in the last second does not hurry it: without that rule it slowed the recovery from a stall in the simulator.
+An unanswered backlog copy is followed by one to the next gateway, as the protocol says. The courier used to go back to the gateway that the clock named, and so from one liar to another.
 
-**Tests.** `reproductions/overload/two-hung-gateways.py` and `reproductions/promises/pay-waits.py` show it.
+A wallet with the default routes starts a relay of its own when a payment is 400 ms old and no gateway's link is up and speaking, and drops it 8 s after the last
+copy. Slow or busy gateways never cause that, or one liar could make every wallet dial every validator.
 
-**Cost.** None.
+**Tests.** `wallet: a_payment_goes_straight_to_the_validators_when_every_gateway_is_dead_or_frozen`, `but_never_while_one_is_only_slow_or_busy` and
+`no_third_copy_leaves_early_while_gateways_are_busy`; `sim: nor_do_two_such_gateways`; `end_to_end: a_wallet_fails_over_between_gateways_or_does_without`; the SDK's
+"a third gateway is asked within the second when two hang". On a quiet machine, with the third copy at 800 ms, `overload/two-hung-gateways` took 832 ms, and `promises/pay-waits` 464 ms.
+
+**Cost.** A payment that two gateways leave unanswered may have one more copy. Stand-alone wallets cannot know of others' refusals. When the simulator's couriers ignored them too, a
+third copy at 750 ms took the slowest payment around a stall of 1 s from 1.7 to 1.8 s. If every gateway dies, every Rust wallet that is paying asks for the validators' seats for strangers.
+
+**What remains.** Three gateways in a row that keep a payment cost it 1.6 s or more (`sim: nor_do_three`, expected to fail). On links they must lie, with signs of life. Over
+HTTP it is enough that they hang. Two liars suffice against a courier if one refuses some of its other payments. A wallet cannot tell any of this from a stall, and copies to every gateway would
+then multiply the load. If every gateway lies, `pay` still needs `--direct`, and the SDK always needs one sound gateway.

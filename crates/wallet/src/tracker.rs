@@ -70,7 +70,7 @@ impl Tracker {
     pub fn handle_inquired(&mut self, now: Timestamp, state: &WalletState, id: PaymentId) {
         self.inquiries -= 1;
         let Some(tracked) = self.tracked.get_mut(&id) else { return };
-        let due = now + retry::patience(now.since(tracked.since));
+        let due = now + retry::patience(now.since(tracked.since), false);
         self.schedule(id, due);
         // The cancel that it was held back for may have died.
         self.send(state, id);

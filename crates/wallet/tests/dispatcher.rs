@@ -196,8 +196,11 @@ fn an_unanswered_payment_goes_elsewhere_at_deadlines_that_back_off_and_is_delive
     let payment = bench.pay(0);
     let copies = bench.watch(13_000, |bench, route| bench.dispatcher.handle_alive(route));
     let times: Vec<_> = copies.iter().map(|&(at_ms, ..)| at_ms).collect();
-    assert_eq!(times, [0, 600, 1200, 2400, 4800, 8800, 12_800]);
-    assert_eq!([0, 1, 2].map(|copy| copies[copy].2), [Attempt::First, Attempt::Retry, Attempt::Backlog]);
+    assert_eq!(times, [0, 600, 775, 1550, 3100, 6200, 10_200]);
+    assert_eq!(
+        [0, 1, 2, 3].map(|copy| copies[copy].2),
+        [Attempt::First, Attempt::Retry, Attempt::Retry, Attempt::Backlog]
+    );
     assert!(copies.windows(2).all(|pair| pair[0].1 != pair[1].1));
 
     bench.confirm(1, payment);
@@ -207,6 +210,45 @@ fn an_unanswered_payment_goes_elsewhere_at_deadlines_that_back_off_and_is_delive
     assert_eq!(confirmed.receipt(network).verify(network).unwrap().id(), payment.id(network));
     bench.pass(10_000);
     assert!(bench.sent().is_empty() && bench.dispatcher.poll_timeout().is_none());
+}
+
+#[test]
+fn no_third_copy_leaves_early_while_gateways_are_busy() {
+    let mut bench = Bench::new(3);
+    let refused = bench.pay(2);
+    bench.fail(2, &[refused], Failure::Busy { retry_after_ms: 0 });
+    bench.confirm(0, refused);
+    bench.sent();
+    bench.pay(0);
+    let copies = bench.watch(3000, |bench, route| bench.dispatcher.handle_alive(route));
+    let copies = Vec::from_iter(copies.iter().map(|&(at_ms, route, _)| (at_ms, route)));
+    assert_eq!(copies, [(0, 0), (600, 1), (1200, 2), (2400, 0)]);
+}
+
+/// When a payment first goes straight to the validators, if each copy gets this `answer` from the gateways.
+fn last_resort_ms(connected: usize, answer: impl Fn(&mut Bench, usize, Payment)) -> Option<u64> {
+    let mut bench = Bench::with(2, CourierOptions { last_resort: true, ..CourierOptions::default() });
+    (connected..2).for_each(|route| bench.dispatcher.handle_disconnected(bench.now, route));
+    let payment = bench.pay(0);
+    let copies = bench.watch(20_000, |bench, route| answer(bench, route, payment));
+    bench.confirm(2, payment);
+    assert!(matches!(bench.outcomes()[..], [Outcome::Confirmed(_)]));
+    copies.iter().find(|copy| copy.1 == 2).map(|copy| copy.0)
+}
+
+#[test]
+fn a_payment_goes_straight_to_the_validators_when_every_gateway_is_dead_or_frozen() {
+    for connected in 0..=2 {
+        let at_ms = last_resort_ms(connected, |_, _, _| {});
+        assert!(at_ms.is_some_and(|at_ms| (400..=450).contains(&at_ms)), "{connected}: {at_ms:?}");
+    }
+}
+
+#[test]
+fn but_never_while_one_is_only_slow_or_busy() {
+    let busy = Failure::Busy { retry_after_ms: 0 };
+    assert_eq!(last_resort_ms(1, |bench, route, _| bench.dispatcher.handle_alive(route)), None);
+    assert_eq!(last_resort_ms(1, |bench, route, payment| bench.fail(route, &[payment], busy.clone())), None);
 }
 
 #[test]

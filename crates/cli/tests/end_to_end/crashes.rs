@@ -39,7 +39,8 @@ fn a_wallet_fails_over_between_gateways_or_does_without() {
     rig.run("pay --dir . --from alice --to bob --amount 2").expect(0);
     rig.kill(Gateway, 0..2);
     rig.run("pay --dir . --from alice --to bob --amount 3 --direct").expect(0);
-    rig.assert_audit(3);
+    rig.run("pay --dir . --from alice --to bob --amount 4").expect(0);
+    rig.assert_audit(4);
 }
 
 /// The black box holds `pay` to its second. Here it must only not sit out the 3 s that a request gets.

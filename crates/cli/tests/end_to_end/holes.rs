@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tallyline_devnet::{Plan, Role};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Amount, Reference};
-use tallyline_wallet::{Wallet, WalletOptions};
+use tallyline_wallet::{Route, Wallet, WalletOptions};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
@@ -50,8 +50,9 @@ impl Scene {
         rig.wait_ready();
 
         let runtime = Runtime::new().unwrap();
-        let open =
-            Wallet::open(dir.join("wallets/alice"), rig.devnet.network().clone(), WalletOptions::default());
+        let options =
+            WalletOptions { routes: Route::gateways(rig.devnet.network()), ..WalletOptions::default() };
+        let open = Wallet::open(dir.join("wallets/alice"), rig.devnet.network().clone(), options);
         let wallet = runtime.block_on(open).unwrap();
         runtime.block_on(wallet.refresh()).unwrap();
         Self { wallet, runtime, rig }

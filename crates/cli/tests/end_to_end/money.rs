@@ -63,14 +63,13 @@ impl Rig {
         self.wait_ready();
     }
 
-    /// Has Alice save a payment that reaches nobody, since the gateways are down.
+    /// Has Alice save a payment that reaches nobody.
     fn strand(&mut self, amount: u64) -> Payment {
-        self.kill(Role::Gateway, 0..2);
-        let stderr = self.pay(&format!("--amount {amount} --timeout-s 0")).expect(1).stderr;
-        assert!(stderr.contains("do not pay the bill again"), "{stderr}");
-        let payment = self.with_alice(false, async |wallet| wallet.payments().pop().unwrap().payment);
-        self.restart(Role::Gateway, 0..2);
-        payment
+        self.with_no_way_to_pay(|rig| {
+            let stderr = rig.pay(&format!("--amount {amount} --timeout-s 0")).expect(1).stderr;
+            assert!(stderr.contains("do not pay the bill again"), "{stderr}");
+            rig.with_alice(false, async |wallet| wallet.payments().pop().unwrap().payment)
+        })
     }
 
     fn with_alice<T>(&self, resume: bool, work: impl AsyncFnOnce(Wallet) -> T) -> T {

@@ -84,6 +84,7 @@ fn a_payer_who_is_kept_waiting_is_told_that_the_payment_is_saved() {
     let mut rig = Rig::whole();
     rig.run("wallet balance --dir . --name alice").expect(0);
     rig.kill(Role::Gateway, 0..2);
+    rig.kill(Role::Validator, 0..6);
     let stderr = rig.run("pay --dir . --from alice --to bob --amount 1 --timeout-s 5").expect(1).stderr;
     assert!(stderr.contains("Ctrl-C does not call it off"), "{stderr}");
 }

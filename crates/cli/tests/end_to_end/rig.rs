@@ -92,6 +92,17 @@ impl Rig {
         log.lines().rfind(|line| line.starts_with("error")).unwrap_or_default().to_owned()
     }
 
+    /// Does something while no payment can reach a validator, with a gateway or without.
+    pub fn with_no_way_to_pay<T>(&mut self, work: impl FnOnce(&Self) -> T) -> T {
+        let validators = (0..self.devnet.network().quorum().validators()).map(|it| Role::Validator.node(it));
+        self.kill(Role::Gateway, 0..2);
+        validators.clone().for_each(|validator| self.processes.pause(validator).unwrap());
+        let outcome = work(self);
+        validators.for_each(|validator| self.processes.resume(validator).unwrap());
+        self.restart(Role::Gateway, 0..2);
+        outcome
+    }
+
     /// Runs `tallyline LINE` in the network's folder.
     pub fn run(&self, line: &str) -> Ran {
         run(self.devnet.dir(), line)

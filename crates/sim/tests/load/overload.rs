@@ -56,6 +56,26 @@ fn a_gateway_s_false_signs_of_life_cost_no_payment_its_second() {
     }
 }
 
+#[test]
+fn nor_do_two_such_gateways() {
+    for wallets_are_alone in [false, true] {
+        let load = Load { wallets_are_alone, ..Size { gateways: 4, ..SIZE }.steady(3, PEAK / 4) };
+        let figures =
+            run(load.with(ms(1000)..ms(9000), Trouble::GatewaysLie(vec![0, 1], Conduct::Withholds)));
+        assert!(figures.latency_ms(100, ..) < 1000, "{} ms", figures.latency_ms(100, ..));
+    }
+}
+
+/// A known miss: the fourth copy leaves after 1.55 s.
+#[test]
+#[should_panic(expected = "three liars cost")]
+fn nor_do_three() {
+    let liars = Trouble::GatewaysLie(vec![0, 1, 2], Conduct::Withholds);
+    let figures =
+        Size { gateways: 4, ..SIZE }.steady(2, PEAK / 8).with(ms(1000)..ms(9000), liars).run().unwrap();
+    assert!(figures.latency_ms(100, ..) < 1000, "three liars cost {} ms", figures.latency_ms(100, ..));
+}
+
 /// One validator of six is frozen, and the network is nearly idle.
 #[test]
 fn a_quorum_that_is_slow_and_not_full_costs_no_payment_its_second() {

@@ -17,11 +17,20 @@ pub struct CourierOptions {
     /// Whether to end a payment with [`Outcome::Overlaps`]. That suits a load generator, which signs double spends. A wallet
     /// goes on, and withdraws the payment once an archive has proved its fate.
     pub stop_on_overlaps: bool,
+    /// Whether to go straight to the validators while no route is connected and speaking. That is one more route, numbered after
+    /// the others. A gateway that is only busy still speaks, so an overload does not bring it into use.
+    pub last_resort: bool,
 }
 
 impl Default for CourierOptions {
     fn default() -> Self {
-        Self { prefer: Vec::new(), max_in_flight: 1 << 22, seed: 0, stop_on_overlaps: true }
+        Self {
+            prefer: Vec::new(),
+            max_in_flight: 1 << 22,
+            seed: 0,
+            stop_on_overlaps: true,
+            last_resort: false,
+        }
     }
 }
 

@@ -55,7 +55,7 @@ struct Shared {
     network: Arc<Network>,
     dispatcher: Mutex<Dispatcher>,
     started: Instant,
-    /// One queue for each route.
+    /// One queue for each route, and then the last resort's.
     frames: Vec<mpsc::Sender<(Attempt, Vec<Payment>)>>,
     /// Bounded by `unread`, which counts a submission until its outcome has been taken from here.
     news: mpsc::UnboundedSender<Vec<Delivery>>,
@@ -67,8 +67,10 @@ struct Shared {
 impl Courier {
     /// Starts connecting to every route. Needs a Tokio runtime.
     pub fn start(network: Arc<Network>, routes: Vec<Route>, options: CourierOptions) -> (Self, Deliveries) {
-        let (frames, queues): (Vec<_>, Vec<_>) =
+        let (mut frames, queues): (Vec<_>, Vec<_>) =
             routes.iter().map(|_| mpsc::channel(MAX_QUEUED_FRAMES)).unzip();
+        let (to_last_resort, last_resort) = mpsc::channel(MAX_QUEUED_FRAMES);
+        frames.push(to_last_resort);
         let (news, received) = mpsc::unbounded_channel();
         let max_in_flight = options.max_in_flight;
         let shared = Arc::new(Shared {
@@ -82,6 +84,7 @@ impl Courier {
             has_timers: Notify::new(),
         });
         let mut tasks = JoinSet::new();
+        tasks.spawn(route::as_last_resort(routes.len(), last_resort, shared.clone()));
         for (index, (route, queue)) in routes.into_iter().zip(queues).enumerate() {
             tasks.spawn(route.run(index, queue, shared.clone()));
         }

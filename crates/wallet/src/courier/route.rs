@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use tallyline_link::{Backoff, Receiver, Sender};
-use tallyline_protocol::wire::{self, Attempt, FromGateway, MAX_FRAME_BYTES, ToGateway};
+use tallyline_protocol::wire::{self, Attempt, FromGateway, LONGEST_BACKOFF, MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, ProofError, ReceiptBatch, ServiceInfo};
-use tallyline_relay::Relay;
+use tallyline_relay::{Relay, Replies};
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 
 use super::Shared;
 
@@ -79,20 +80,36 @@ async fn through_gateway(gateway: ServiceInfo, index: usize, mut queue: Queue, s
 async fn through_relay(relay: Relay, index: usize, mut queue: Queue, shared: &Shared) {
     let mut backoff = Backoff::new();
     loop {
-        let (submitter, mut replies) = relay.session();
+        let (submitter, replies) = relay.session();
         shared.set_connected(index, true);
         let send = async {
             while let Some((attempt, payments)) = queue.recv().await {
                 submitter.submit(attempt, payments).await;
             }
         };
-        let receive = async {
-            while replies.next().await.is_some_and(|reply| take_reply(reply, index, shared).is_ok()) {}
-        };
-        tokio::select! { () = send => {}, () = receive => {} }
+        tokio::select! { () = send => {}, () = take_replies(replies, index, shared) => {} }
         shared.set_connected(index, false);
         backoff.wait().await;
     }
+}
+
+/// Links to the validators take their seats for strangers, so these last only while copies keep coming.
+pub(super) async fn as_last_resort(index: usize, mut queue: Queue, shared: Arc<Shared>) {
+    while let mut next @ Some(_) = queue.recv().await {
+        tracing::info!("no gateway answers, so payments go straight to the validators");
+        let (submitter, replies) = Relay::start(shared.network.clone(), None).session();
+        let send = async {
+            while let Some((attempt, payments)) = next {
+                submitter.submit(attempt, payments).await;
+                next = timeout(2 * LONGEST_BACKOFF, queue.recv()).await.unwrap_or(None);
+            }
+        };
+        tokio::select! { () = send => {}, () = take_replies(replies, index, &shared) => {} }
+    }
+}
+
+async fn take_replies(mut replies: Replies, index: usize, shared: &Shared) {
+    while replies.next().await.is_some_and(|reply| take_reply(reply, index, shared).is_ok()) {}
 }
 
 async fn send(mut sender: Sender, queue: &mut Queue) -> Result<std::convert::Infallible, Ended> {

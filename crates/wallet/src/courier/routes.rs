@@ -17,6 +17,7 @@ struct Link {
 
 #[derive(Debug)]
 pub(super) struct Routes {
+    /// The last resort has none, and is never chosen here.
     links: Vec<Link>,
     prefer: Vec<usize>,
     /// Whose turn it is. It moves with time and not with each payment, to keep payments together.
@@ -48,7 +49,9 @@ impl Routes {
     }
 
     pub fn handle_heard(&mut self, route: usize) {
-        (self.links[route].heard_by, self.links[route].silent) = (None, false);
+        if let Some(link) = self.links.get_mut(route) {
+            (link.heard_by, link.silent) = (None, false);
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
@@ -77,8 +80,8 @@ impl Routes {
     }
 
     /// The route for the backlog of those that `first` went by one route.
-    pub fn for_backlog(&self, now: Timestamp, first: usize, unanswered: Option<usize>) -> Option<usize> {
-        self.starting_at(retry::backlog_gateway(first, now), unanswered)
+    pub fn for_backlog(&self, now: Timestamp, first: usize) -> Option<usize> {
+        self.starting_at(retry::backlog_gateway(first, now), None)
     }
 
     fn starting_at(&self, start: usize, last: Option<usize>) -> Option<usize> {
@@ -89,7 +92,7 @@ impl Routes {
         usable.or_else(|| others.next()).or(last.filter(|&last| self.is_connected(last)))
     }
 
-    fn is_usable(&self, route: usize) -> bool {
+    pub fn is_usable(&self, route: usize) -> bool {
         self.is_connected(route) && !self.links[route].silent
     }
 

@@ -50,7 +50,7 @@ pub struct Wallet {
 /// How a wallet reaches the network.
 #[derive(Clone)]
 pub struct WalletOptions {
-    /// The ways to the validators. Without any, the network file's gateways.
+    /// The ways to the validators. Without any, the network file's gateways, and the validators themselves while none of those answers.
     pub routes: Vec<Route>,
     /// Whether to send unsettled payments again on opening, and receipts to the archives. Turn it off to cancel one.
     pub resume: bool,
@@ -94,10 +94,17 @@ impl Wallet {
                 .await?;
         storage::replay(&log.reader(), &network, &mut state)?;
         state.handle_opened();
-        let routes = if options.routes.is_empty() { Route::gateways(&network) } else { options.routes };
+        let last_resort = options.routes.is_empty();
+        let routes = if last_resort { Route::gateways(&network) } else { options.routes };
         // The state bounds the payments in flight.
         let (seed, max_in_flight) = (rand::random(), usize::MAX);
-        let delivery = CourierOptions { seed, max_in_flight, stop_on_overlaps: false, ..Default::default() };
+        let delivery = CourierOptions {
+            seed,
+            max_in_flight,
+            stop_on_overlaps: false,
+            last_resort,
+            ..Default::default()
+        };
         let courier = Courier::start(network.clone(), routes, delivery);
         let shared = Arc::new(Shared {
             inquirer: Arc::new(Inquirer::new(network.clone())),

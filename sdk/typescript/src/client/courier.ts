@@ -101,7 +101,7 @@ export class Courier {
     const [gateways, started] = [this.#gateways, performance.now()];
     const age = () => performance.now() - started;
     let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
-    let [turn, cutOff, wasBusy, wasLost] = [-1, 0, false, false];
+    let [turn, cutOff, wasBusy, wasLost, isUnanswered] = [-1, 0, false, false, false];
     delivery.signal.addEventListener("abort", () => clearTimeout(timer));
     return new Promise((resolve) => {
       const schedule = (ms: number) => {
@@ -109,9 +109,10 @@ export class Courier {
         if (!delivery.signal.aborted) timer = setTimeout(send, ms);
       };
       const send = async () => {
-        schedule(patienceMs(age()));
+        schedule(patienceMs(age(), isUnanswered));
         if (delivery.withheld?.()) return;
         const copy = copies++;
+        isUnanswered = true;
         const isAsNew = cutOff === copy && copy < gateways.length;
         const attempt = copy === 0 ? "first" : attemptAt(age(), wasLost, isAsNew);
         [turn, wasBusy] = [attempt === "backlog" && wasBusy ? backlogGateway() : turn + 1, false];
@@ -127,6 +128,7 @@ export class Courier {
           }
           const askedMs = error instanceof TallylineError ? error.members.retry_after_ms : undefined;
           if (copy !== copies - 1) return;
+          isUnanswered = false;
           wasBusy = error instanceof TallylineError && error.code === "busy";
           schedule(pauseMs(attempt, age(), askedMs));
         }

@@ -4,6 +4,7 @@ export type Attempt = "first" | "retry" | "backlog";
 
 const PROMISED_MS = 1000;
 export const FIRST_DEADLINE_MS = 600;
+const LAST_CHANCE_MS = 775;
 const LONGEST_BACKOFF_MS = 4000;
 const LONGEST_RETRY_AFTER_MS = 30_000;
 
@@ -18,8 +19,12 @@ export function attemptAt(ageMs: number, wasLost: boolean, isAsNew: boolean): At
   return wasLost ? "retry" : "backlog";
 }
 
-/** How long to wait for the answer to a copy that leaves now, before trying another gateway as well. */
-export function patienceMs(ageMs: number): number {
+/**
+ * How long to wait for the answer to a copy that leaves now, before trying another gateway as well. It `isHedge` if the
+ * copy before it is still unanswered, and then leaves a third gateway time to keep the promise.
+ */
+export function patienceMs(ageMs: number, isHedge: boolean): number {
+  if (isHedge && ageMs < LAST_CHANCE_MS) return LAST_CHANCE_MS - ageMs;
   return clamp(ageMs, FIRST_DEADLINE_MS, LONGEST_BACKOFF_MS);
 }
 
