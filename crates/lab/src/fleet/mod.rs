@@ -11,6 +11,7 @@ mod holes;
 mod inquiries;
 mod news;
 mod presign;
+mod sockets;
 mod standalone;
 #[cfg(test)]
 mod tests;
