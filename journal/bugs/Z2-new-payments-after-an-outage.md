@@ -28,6 +28,7 @@ late seconds, to 11.9, 1.2 and 1.2 s, with three, one and one. Its controls pass
 
 **Cost.** The retry rule has one more case. No format changed.
 
-**What remains.** Both scripts still fail on a quiet machine, mostly by under a quarter of a second. The run of 11.9 s is unexplained. In that draft's `outage-rebound` with 150 simulated validators (180,000 a second, most sent twice, a
+**What remains.** Both scripts still fail on a quiet machine, mostly by under a quarter of a second. The latest runs of `overload/outage-rebound` gave 835 and 1,013 ms,
+and 948 and 1,097 ms, and a third failed its control. Those of `promises/rebound`, at 9,000 a second, gave 1,006, 1,131 and 1,252 ms, each in one late second. The run of 11.9 s is unexplained. In that draft's `outage-rebound` with 150 simulated validators (180,000 a second, most sent twice, a
 quarter of the gateways dead), the 99th percentile was 3 to 4 s while the rebound lasted, and the slowest took 11 s. The margin is thin in the first second after the return, when what the stall held is served first: at three quarters of capacity the slowest
 payment takes about 1 s. Stand-alone wallets are [Z6](Z6-stand-alone-rebound.md).

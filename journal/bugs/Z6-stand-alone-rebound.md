@@ -1,13 +1,18 @@
 # Z6. Stand-alone wallets take seconds after an outage
 
-Status: open
+Status: partly fixed
 
 **How it showed.** When every payment is an HTTP request of its own, new ones took 4 to 11 s after an outage. At full size they never recovered.
 
-**Cause.** The queue is in front of the gateway's door, in its HTTP server, where an attempt has no priority. No courier paces such a backlog.
+**Cause.** There are two. The lab put a new payment that found all its sockets taken behind its own whole backlog, which no real wallet does. And there is a queue in front of the
+gateway's door, in its HTTP server, where an attempt has no priority.
 
-**Fix.** None yet. The server should admit only so many backlog requests at once, and refuse the rest before any other work.
+**Fix.** In the lab, a new payment takes the first socket that comes free. The gateway is unchanged. Letting only 512 backlog requests in at once was tried, in one run each
+way on a quiet machine, and left out. The slowest new payment took 1,437 ms and not 1,615, but refusals doubled, later seconds were slower, and the backlog took 4 s longer to drain.
 
-**Tests.** `reproductions/overload/stand-alone-rebound.py` shows it.
+**Tests.** `lab: a_new_payment_that_finds_no_socket_does_not_queue_behind_the_backlog`. `reproductions/overload/stand-alone-rebound.py` shows the rest.
 
 **Cost.** None.
+
+**What remains.** On a quiet machine the script gave 1,480, 854 and 1,595 ms. In the runs above only the first two seconds after the return were late, with the gateways' cores nearly full, and every payment
+was confirmed. The server would have to serve its requests in the order of their attempts, since a refusal over HTTP is not cheap. The run at full size has not been repeated.
