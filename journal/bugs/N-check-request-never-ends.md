@@ -1,6 +1,6 @@
 # With skewed clocks a request never ends
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** In `late-readers` of [the check](../testing/check-after-first-fixes.md), three validators' clocks were 2 s fast and three 2 s slow. Three
 requests were paid within half a second after their expiry. They stayed `undecided`, and the money was neither counted nor paid back. No disk was lost or old.
@@ -23,4 +23,5 @@ Since a payment that is first heard of after the expiry also leaves a request un
 trip, waits for the bank's credit, and needs one unit to spend, which comes back. A till with no wallet still says `undecided` where it needs one.
 
 **What remains.** Every request ends, but one payment can still wait for the merchant: it has over β votes from before the expiry, it is confirmed only after an archive has shown
-the request unpaid, and the till has been restarted since the request was opened. That till cannot tell it from a sale that the archive had hidden.
+the request unpaid, and the till has been restarted since the request was opened. That till cannot tell it from a sale that the archive had hidden, and returning that would
+give away the goods. `a_payment_that_is_confirmed_after_its_request_has_expired_unwatched_goes_back` is expected to fail.

@@ -256,6 +256,18 @@ async fn a_clock_that_goes_back_with_the_disk_makes_no_returned_payment_a_sale()
     assert_ne!(state, RequestState::Paid(paid.confirmation.id()), "paid with no money");
 }
 
+/// It had four votes at the expiry, and its fifth long after. A snapshot whose sale an archive had hidden is in just this state.
+#[tokio::test]
+#[should_panic(expected = "it waits for the merchant")]
+async fn a_payment_that_is_confirmed_after_its_request_has_expired_unwatched_goes_back() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    shop.show(0, &[]);
+    assert_eq!(shop.state(&request).await, RequestState::Expired);
+    let disposition = shop.requests().disposition(&shop.pay(&request, 4)).await.unwrap();
+    assert!(disposition.is_paid_back(), "it waits for the merchant");
+}
+
 /// A till that never heard of the first payment is in just this state, and must take the second.
 #[tokio::test]
 #[should_panic(expected = "a second answer")]
