@@ -13,7 +13,7 @@ Nothing here was chosen by measuring: the options differ in what they can promis
 |---|---|
 | Validators refuse a payment after its expiry | The vote splits at the deadline, which leaves the payer's money contested. Validity would also depend on time. |
 | The payment's confirmed timestamp decides | Readers differ within the sway range, and a pending payment may confirm below the expiry at any later time. The till could never say "expired". |
-| **The till decides, by what it had saved before the expiry on its own clock** | Chosen. It needs no server to say "expired", and the network is unchanged. What comes later goes back. |
+| **The till decides, by what it had saved before the expiry on its own clock** | Chosen at first, and since [replaced](keeps.md). It needs no server to say "expired", and the network is unchanged. What comes later goes back. |
 
 The price is that a till which is down or cut off until after the expiry pays back a payment that was on time. The customer loses nothing, and
 a till that can reach no archive says so.
