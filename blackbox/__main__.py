@@ -12,7 +12,7 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
-from . import local, promises
+from . import local
 from .check import judge, sum_up
 from .journal import Journal
 from .local.scenarios import SCENARIOS
@@ -86,6 +86,9 @@ def _local(options) -> bool:
 
 
 def _promises(options) -> bool:
+    # It needs the whole repository, and a recording machine has only this folder.
+    from . import promises
+
     if options.list:
         print("\n".join(promises.chosen(options.names)))
         return True
