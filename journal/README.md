@@ -142,6 +142,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Wallets, disks and floods, from outside](testing/checking-wallets-from-outside.md): impostors, disks that really fill, and the checker's wrong guesses.
 - [The independent check](testing/independent-check.md): each promise against what clients got, here and beside the peak load, and the misses.
 - [The check after the first fixes](testing/check-after-first-fixes.md): each promise of the list, as held, broken or not checked.
+- [One black box](testing/one-black-box.md): two checks under one command, what became stricter, and the first runs of the new scenarios.
 - [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
 - [Attacks on the storage fixes](testing/attacks-storage.md): three faults found, and the changed tests reviewed.
 - [Attacks on the fixes to banks and tills](testing/attacks-banks-and-tills.md): no money made, three faults in tills, and the changed tests reviewed.
