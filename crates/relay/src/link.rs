@@ -21,12 +21,17 @@ pub(crate) const SLACK: Duration = Duration::from_millis(50);
 /// that double from [`LATE`] up to this. If there is no new one by then, the newest is sent again.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 
+/// About as many bundles as a spared validator has unanswered.
+const FEW_AHEAD: usize = 3;
+
 #[derive(Clone, Copy, Debug)]
 struct Sent {
     bundle: BundleRoot,
     at: Timestamp,
     cost: usize,
-    was_alone: bool,
+    /// How many were unanswered when it left, and how long it was expected to take.
+    ahead: usize,
+    forecast: Duration,
 }
 
 #[derive(Debug)]
@@ -93,7 +98,8 @@ impl Link {
     }
 
     pub fn handle_sent(&mut self, now: Timestamp, bundle: BundleRoot, cost: usize) {
-        self.unanswered.push_back(Sent { bundle, at: now, cost, was_alone: self.load == 0 });
+        let (ahead, forecast) = (self.unanswered.len(), self.forecast(now).unwrap_or(LATE));
+        self.unanswered.push_back(Sent { bundle, at: now, cost, ahead, forecast });
         self.load += cost;
         self.quiet_since = now;
     }
@@ -103,7 +109,9 @@ impl Link {
         let sent = self.remove(self.unanswered.iter().position(|sent| sent.bundle == bundle)?)?;
         let took = now.since(sent.at);
         // Sparing empties the link, and so shows whether the validator is slow or only far away.
-        self.path = took.min(if sent.was_alone { (3 * self.path + took) / 4 } else { self.path });
+        // A slow disk answers in bursts, so its link may never be quite empty. It shows as a leap that no queue explains.
+        let shows_path = sent.ahead == 0 || (sent.ahead <= FEW_AHEAD && took > 2 * sent.forecast + SLACK);
+        self.path = took.min(if shows_path { (3 * self.path + took) / 4 } else { self.path });
         self.late_since = (took > self.path + SLACK).then(|| self.late_since.unwrap_or(sent.at));
         self.busy = self.busy * 7 / 8 + self.busy_with(&sent, now);
         self.served = self.served * 7 / 8 + sent.cost;

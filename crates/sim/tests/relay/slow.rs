@@ -161,3 +161,24 @@ fn a_bundle_that_slow_liars_withhold_goes_to_the_spared_though_they_are_still_be
     }
     world.expect_confirmed(1000 + 30 * 97, 800);
 }
+
+/// Two validators of eleven have disks that take `sync_ms` for each sync, however much it covers. Returns how many
+/// milliseconds' payments they have lacked at worst. If two others hide their votes, readers wait for those.
+fn worst_lag_of_slow_disks_ms(sync_ms: u64, syncs: u64) -> usize {
+    let (mut world, mut worst) = (World::new(11), 0);
+    world.stream(4, 500);
+    for at_ms in 0..4000 {
+        world.corrupt(0..2, &Conduct::Late(ms((syncs + 1) * sync_ms - at_ms % sync_ms)));
+        world.stream(4, 1);
+        worst = worst.max(world.received(3) - world.received(0).min(world.received(1)));
+    }
+    world.expect_confirmed(18_000, 110);
+    worst / 4
+}
+
+#[test]
+fn validators_with_slow_disks_get_every_bundle_in_time_for_readers() {
+    let lags = [(60, 1), (100, 1), (100, 2), (150, 1)]
+        .map(|(sync_ms, syncs)| worst_lag_of_slow_disks_ms(sync_ms, syncs));
+    assert!(lags.iter().all(|&lag| lag <= 500), "readers miss their second: {lags:?}");
+}
