@@ -12,7 +12,7 @@ a few hundred bytes however the bundle was padded. One validator's places settle
 of bytes is gone. What is left of it is 250 bundles a second for each validator, which is what liars could already make a gateway ask about.
 
 **Tests.** `sim: padding_those_bundles_costs_no_payment_its_second`, with 6 and 150 validators, and `liars_who_keep_or_falsify_their_places_lose_only_their_own_votes`;
-`end_to_end: so_does_one_that_a_gateway_gave_each_validator_in_another_bundle`. The seeds' liars give false places. On a quiet machine the slowest payment of
+`end_to_end: so_does_one_that_a_gateway_gave_each_validator_in_another_bundle`. The first fails on the old relay, with 2,833 ms. The seeds' liars give false places. On a quiet machine the slowest payment of
 `overload/splitting-gateway` now takes 626 ms.
 
 **Cost.** Two new messages between gateways and validators. A validator hashes such a bundle a second time, in the turns that bound its reads from disk.

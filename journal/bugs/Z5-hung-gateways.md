@@ -15,7 +15,8 @@ copy. Slow or busy gateways never cause that, or one liar could make every walle
 
 **Tests.** `wallet: a_payment_goes_straight_to_the_validators_when_every_gateway_is_dead_or_frozen`, `but_never_while_one_is_only_slow_or_busy` and
 `no_third_copy_leaves_early_while_gateways_are_busy`; `sim: nor_do_two_such_gateways`; `end_to_end: a_wallet_fails_over_between_gateways_or_does_without`; the SDK's
-"a third gateway is asked within the second when two hang". On a quiet machine, `overload/two-hung-gateways` took 807 to 809 ms in three runs, and `promises/pay-waits` 465 ms.
+"a third gateway is asked within the second when two hang". The first of these, the simulator's and the SDK's fail without their rules.
+On a quiet machine, `overload/two-hung-gateways` took 807 to 809 ms in three runs, and `promises/pay-waits` 465 ms.
 
 **Cost.** A payment that two gateways leave unanswered may have one more copy. Stand-alone wallets cannot know of others' refusals. When the simulator's couriers ignored them too, a
 third copy at 750 ms took the slowest payment around a stall of 1 s from 1.7 to 1.8 s. If every gateway dies, every Rust wallet that is paying asks for the validators' seats for strangers.

@@ -11,7 +11,7 @@ release of its lock also handed that to a sleeping thread, which on a busy machi
 and cost nothing. The lock is released in the ordinary way, and the table of payments holds pointers, so that growing it is quick.
 
 **Tests.** `wallet: a_backlog_leaves_only_as_its_copies_are_answered_and_a_new_payment_does_not_wait_for_it` and
-`a_gateway_that_keeps_the_backlog_s_copies_does_not_stop_the_rest`. They have not been run without the fix.
+`a_gateway_that_keeps_the_backlog_s_copies_does_not_stop_the_rest`. The first fails without the window.
 
 `overload/courier-timers-starve` [went on failing](../../docs/performance.md#what-the-correctness-fixes-cost) on a quiet machine without IFMA, and the script was at fault. Its 24,000 a second kept
 24 such cores 93% busy before the fault and 94 to 99% after it, so there was no room to drain in. With the same rate and no mischief, a backlog of 190,000 was gone 13 s after the return, at 40,000 a second.
