@@ -27,3 +27,6 @@ up, it sleeps as long, and then waits until they have.
 | Records kept in the repository | The self-tests are also the only ones that put the whole product through these faults. |
 
 **Cost.** What really never ends is reported two minutes later.
+
+**What remains.** The recorder is one Python process. With over ten times more work than cores it can fall minutes behind, and `amendments` and
+`checkouts` then still fail with "some client never finished". In one such run an audit also failed with "the peer closed the link", whose cause was not found.
