@@ -33,7 +33,8 @@ down gives no allowances, and wallets go on with those they hold.
 for two seconds showed a rebuilt bank answering without a credit. Waiting for ever would stop a bank whose history is gone for good, or
 let a liar stop it. So the wait is 10 s for an archive that is down and 10 minutes for one that answers (neither was tuned), and after
 it every account shows the `horizon`. The books do not record how far they are whole, so a bank with a good disk waits and warns alike.
-At first any feed that had once ended whole cancelled the horizon, even if its archive had died before the history was lost. A feed now covers only the time that it reached.
+At first any feed that had once ended whole cancelled the horizon, even if its archive had died before the history was lost. A feed then covered only the time that it reached.
+Both rules [have since gone](../bugs/N-bank-limit-too-low-without-a-horizon.md): every wait is 10 s, and no feed cancels another's horizon.
 
 **A ceiling on deposits.** A deposit of 2⁶⁴ − 1 was taken, after which no credit could raise the limit. Now none may take a limit to
 2⁶³. The check is made when an order is given and never on replay, so the log of orders means what it always did. Credits and refunds

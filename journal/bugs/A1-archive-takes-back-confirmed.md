@@ -33,6 +33,6 @@ start that a missing validator or archive could decide is answered with 503 unti
 **What remains.** A dead payment whose only votes are in logs that no reachable validator or archive has [is answered with a horizon](N-archive-dead-becomes-unknown.md).
 A death that rested on one side of a liar's fork is not fetched from the archive that saw that side.
 
-By reasoning only, the feeds' horizon lets a liar hold up a bank's start for 10 minutes, where it was 10 s. A customer leaves a double spend with α − β votes for a
+The feeds' horizon at first let a liar hold up a bank's start for 10 minutes, where it was 10 s. A customer leaves a double spend with α − β votes for a
 payment to that bank, and the honest archives restart. A lying archive withholds its receipts from them, so their feeds keep a horizon. It then answers the
-starting bank without ever ending its own feed. No history need have been lost.
+starting bank without ever ending its own feed. No history need have been lost. [That wait is gone](N-bank-limit-too-low-without-a-horizon.md).

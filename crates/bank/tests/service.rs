@@ -39,6 +39,8 @@ struct Holdings {
     is_broken: bool,
     /// Its logs stop before the bank started.
     is_behind: bool,
+    /// What it has in its feed of exceptions, if that differs.
+    exceptions: Option<Box<Holdings>>,
 }
 
 /// Bank 0, where wallet 0 starts with 1,000 and wallet 3 has no account yet.
@@ -54,9 +56,14 @@ struct Rig {
 async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let http = format!("http://{}", listener.local_addr().unwrap());
-    let feed = async move || {
+    let feed = async move |axum::extract::Path(route): axum::extract::Path<String>| {
         tokio::time::sleep(Duration::from_millis(200 * index as u64)).await;
-        let Holdings { proofs, horizon, is_broken, is_behind } = archive.lock().clone();
+        let mut holdings = archive.lock().clone();
+        if route == "exceptions" {
+            holdings =
+                holdings.exceptions.clone().map_or(Holdings { proofs: Vec::new(), ..holdings }, |it| *it);
+        }
+        let Holdings { proofs, horizon, is_broken, is_behind, .. } = holdings;
         Json((!is_broken).then(|| FeedPage {
             cursor: "end".to_owned(),
             more: false,
@@ -67,7 +74,7 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
             void: Vec::new(),
         }))
     };
-    let routes = axum::Router::new().route("/v1/banks/0/feed", get(feed));
+    let routes = axum::Router::new().route("/v1/banks/0/{route}", get(feed));
     tokio::spawn(async { axum::serve(listener, routes).await });
     let link_key = key(1, "archive", index as u64).public();
     ServiceInfo { name: format!("archive-{index}"), link_key, address: String::new(), http }
@@ -472,18 +479,37 @@ async fn a_bank_with_an_empty_disk_waits_for_the_archive_whose_history_is_whole(
     });
     rig.restart_without(&[&rig.config.data.clone()]).await;
     let after = rig.state(0).await.unwrap();
-    assert_eq!((after.limit, after.horizon), (before.limit + 5, None));
+    assert_eq!((after.limit, after.horizon), (before.limit + 5, Some(Timestamp(7))));
 }
 
 #[tokio::test]
-async fn a_bank_says_that_credits_may_be_missing_until_an_archive_has_them_all() {
+async fn a_bank_says_that_credits_may_be_missing_until_every_archive_has_them_all() {
     let mut rig = Rig::start().await;
     rig.archives.iter().for_each(|archive| archive.lock().horizon = Some(Timestamp(7)));
     rig.restart_without(&[&rig.config.data.clone()]).await;
     assert_eq!(rig.state(0).await.unwrap().horizon, Some(Timestamp(7)));
     rig.publish(1, (1, 0, 0, 30), 5);
     rig.archives[1].lock().horizon = None;
-    assert_eq!(rig.until(0, |state| state.horizon.is_none()).await.limit, 1030);
+    rig.until(0, |state| state.limit == 1030).await;
+    // Once it has taken a later page, it has seen that one end.
+    rig.publish(1, (1, 0, 30, 5), 5);
+    rig.until(0, |state| state.limit == 1035).await;
+    assert_eq!(rig.state(0).await.unwrap().horizon, Some(Timestamp(7)), "that archive may be lying");
+    rig.archives[0].lock().horizon = None;
+    rig.until(0, |state| state.horizon.is_none()).await;
+}
+
+#[tokio::test]
+async fn a_bank_says_that_credits_may_be_missing_while_a_feed_of_exceptions_is_unread_or_not_whole() {
+    let mut rig = Rig::start().await;
+    for (is_broken, horizon) in [(true, None), (false, Some(Timestamp(7)))] {
+        rig.archives[0].lock().exceptions =
+            Some(Holdings { is_broken, horizon, ..Holdings::default() }.into());
+        rig.restart_without(&[]).await;
+        assert!(rig.state(0).await.unwrap().horizon.is_some());
+        rig.archives[0].lock().exceptions = None;
+        rig.until(0, |state| state.horizon.is_none()).await;
+    }
 }
 
 #[tokio::test]

@@ -18,7 +18,7 @@ use crate::bank::Status;
 const STALLED_AFTER: Duration = Duration::from_secs(15);
 
 /// Which of an archive's two feeds.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Credits,
     Exceptions,
@@ -72,21 +72,20 @@ impl Health {
         if let Progress::Ended(_) = progress {
             self.ended[kind as usize].0 = Some(now);
         }
-        if kind == Kind::Exceptions {
-            return;
-        }
-        let (archive, before) = (&archive.link_key, self.horizon());
+        let (feed, before) = ((archive.link_key, kind), self.horizon());
         match *progress {
             Progress::Ended(reach) => {
                 let seconds = (reach.caught_up_to.min(SystemClock.now()).0 / 1_000_000) as i64;
-                self.caught_up_to.set(self.caught_up_to.get().max(seconds));
-                self.catch_up.handle_end(archive, reach, now);
+                if kind == Kind::Credits {
+                    self.caught_up_to.set(self.caught_up_to.get().max(seconds));
+                }
+                self.catch_up.handle_end(feed, reach, now);
             }
-            Progress::Failed | Progress::Flawed { .. } => self.catch_up.handle_failure(archive, now),
-            Progress::More | Progress::Stalled | Progress::Refused => self.catch_up.handle_answer(archive),
+            Progress::Failed | Progress::Flawed { .. } => self.catch_up.handle_failure(feed),
+            Progress::More | Progress::Stalled | Progress::Refused => self.catch_up.handle_answer(feed),
         }
         if let (None, Some(horizon)) = (before, self.horizon()) {
-            tracing::warn!(%horizon, "no archive has shown a whole history yet, so credits may be missing");
+            tracing::warn!(archive = archive.name, %horizon, "an archive may lack some history, so credits may be missing");
         }
         self.horizon.set(self.horizon().map_or(0, |horizon| horizon.0.div_ceil(1_000_000) as i64));
         self.report(now);

@@ -87,8 +87,8 @@ impl Follower {
         });
     }
 
-    /// The time at or below which payments may be missing from the books, if no archive has shown a whole history, or if one
-    /// has not been read to an end that lies after the start. That may be the only honest one, and the books may be an old copy.
+    /// The time at or below which payments may be missing from the books, if an archive says that it may lack some, or if a
+    /// feed has not been read to an end that lies after the start. That archive may be the only honest one, and the books may be an old copy.
     pub fn horizon(&self) -> Option<Timestamp> {
         let (health, markers) = (self.health.lock(), *self.bank.status.borrow());
         health.horizon().max(health.awaits_an_archive().then_some(markers.time))

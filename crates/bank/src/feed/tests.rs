@@ -8,7 +8,8 @@ use tallyline_service::api::client::CallError;
 use tallyline_service::api::text::Base64;
 
 use super::bookmark::{Bookmark, Progress, Reach};
-use super::catch_up::CatchUp;
+use super::catch_up::{CatchUp, FeedName};
+use super::health::Kind;
 
 fn page(cursor: &str, more: bool) -> FeedPage {
     let (extract, proofs) = (Base64(Default::default()), Vec::new());
@@ -25,18 +26,6 @@ fn page(cursor: &str, more: bool) -> FeedPage {
 
 fn reach(horizon: Option<Timestamp>) -> Reach {
     Reach { horizon, caught_up_to: Timestamp::ZERO }
-}
-
-#[test]
-fn a_whole_feed_hides_no_hole_that_ends_after_it_stopped() {
-    let ([gone, holed], now) = ([0, 1].map(|index| key(1, "archive", index).public()), Instant::now());
-    let at = |seconds| Timestamp::ZERO + Duration::from_secs(seconds);
-    let mut catch_up = CatchUp::new([gone, holed].into_iter());
-    catch_up.handle_end(&holed, Reach { horizon: Some(at(530)), caught_up_to: at(600) }, now);
-    for (caught_up_to, horizon) in [(at(499), Some(at(530))), (at(500), None)] {
-        catch_up.handle_end(&gone, Reach { horizon: None, caught_up_to }, now);
-        assert_eq!(catch_up.horizon(), horizon);
-    }
 }
 
 #[test]
@@ -61,27 +50,41 @@ fn only_a_cursor_that_the_archive_cannot_read_is_dropped() {
     assert_eq!(bookmark.query().cursor, None);
 }
 
-#[test]
-fn a_feed_that_never_ends_holds_up_readiness_only_for_a_while() {
-    let ([honest, endless], now) = ([0, 1].map(|index| key(1, "archive", index).public()), Instant::now());
-    let mut catch_up = CatchUp::new([honest, endless].into_iter());
-    catch_up.handle_end(&honest, reach(None), now);
-    assert!(!catch_up.is_done(now));
-    assert!(catch_up.is_done(now + Duration::from_secs(60)));
+/// Two archives, of which the first has ended both its feeds with this horizon.
+fn after_one_archive(horizon: Option<Timestamp>, now: Instant) -> (CatchUp, [FeedName; 2]) {
+    let [first, other] = [0, 1].map(|index| key(1, "archive", index).public());
+    let (mut catch_up, kinds) = (CatchUp::new([first, other].into_iter()), [Kind::Credits, Kind::Exceptions]);
+    kinds.into_iter().for_each(|kind| catch_up.handle_end((first, kind), reach(horizon), now));
+    (catch_up, kinds.map(|kind| (other, kind)))
 }
 
 #[test]
-fn after_a_feed_with_a_horizon_an_archive_that_answers_is_waited_for_longer_than_one_that_is_down() {
-    let ([holed, other], start) = ([0, 1].map(|index| key(1, "archive", index).public()), Instant::now());
-    let at = |seconds| start + Duration::from_secs(seconds);
-    let mut catch_up = CatchUp::new([holed, other].into_iter());
-    catch_up.handle_end(&holed, reach(Some(Timestamp(7))), at(0));
-    [0, 9].into_iter().for_each(|second| catch_up.handle_failure(&other, at(second)));
-    assert_eq!([9, 10].map(|second| catch_up.is_done(at(second))), [false, true]);
-    catch_up.handle_answer(&other);
-    assert_eq!([599, 600].map(|second| catch_up.is_done(at(second))), [false, true]);
-    for horizon in [Some(Timestamp(5)), None] {
-        catch_up.handle_end(&other, reach(horizon), at(11));
-        assert_eq!((catch_up.is_done(at(11)), catch_up.horizon()), (true, horizon));
+fn a_feed_that_claims_to_be_whole_cancels_no_horizon() {
+    let (horizon, now) = (Some(Timestamp(7)), Instant::now());
+    let (mut catch_up, liars) = after_one_archive(horizon, now);
+    let whole = Reach { horizon: None, caught_up_to: Timestamp(1 << 60) };
+    liars.into_iter().for_each(|feed| catch_up.handle_end(feed, whole, now));
+    assert_eq!((catch_up.is_done(now), catch_up.horizon()), (true, horizon));
+}
+
+#[test]
+fn a_feed_that_never_ends_holds_up_readiness_for_ten_seconds_whatever_the_others_lack() {
+    for horizon in [None, Some(Timestamp(7))] {
+        let start = Instant::now();
+        let (mut catch_up, endless) = after_one_archive(horizon, start);
+        endless.into_iter().for_each(|feed| catch_up.handle_answer(feed));
+        let is_done = [9, 10].map(|seconds| catch_up.is_done(start + Duration::from_secs(seconds)));
+        assert_eq!((is_done, catch_up.awaits_any(Timestamp::ZERO)), ([false, true], true));
+    }
+}
+
+#[test]
+fn an_archive_that_is_down_is_waited_for_only_after_a_feed_with_a_horizon() {
+    for horizon in [None, Some(Timestamp(7))] {
+        let start = Instant::now();
+        let (mut catch_up, down) = after_one_archive(horizon, start);
+        down.into_iter().for_each(|feed| catch_up.handle_failure(feed));
+        let is_done = [9, 10].map(|seconds| catch_up.is_done(start + Duration::from_secs(seconds)));
+        assert_eq!(is_done, [horizon.is_none(), true]);
     }
 }

@@ -50,7 +50,7 @@ pub struct AccountState {
     /// The allowance's signature, in hex.
     #[schema(value_type = String)]
     pub signature: Signature,
-    /// If present, every archive that the bank has read to its end has lost history. Credits and releases for payments
+    /// If present, some archive says that it may lack history. Credits and releases for payments
     /// issued at or before this time may be missing, if the bank never heard of them. What it has once counted stays.
     ///
     /// It is also present while some archive has not been read to its end since the bank started, and while a restored bank
