@@ -1,6 +1,6 @@
 # A liar's hidden vote ended a cancel that the bank never released
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** In a test of the wallet's state. A restored wallet's sweep reached two honest validators of six. The wallet was also shown a
 liar's vote, which was in no log. It called the sweep `released` and stopped sending it. The bank saw two votes, and the whole balance was stuck.
@@ -11,12 +11,16 @@ see them.
 **Fix.** A cancel with no proof ends only once the bank says that it has released all that the wallet expects. Until then it is sent, and the
 floor stays below it.
 
+The hidden vote could also be for a payment that then died of another copy's shorter one. The wallet took the rest of that range for released, and signed no cancel.
+It now counts on the bank only where `fatal` + β votes release a point, since `fatal` of those are in honest logs. It sweeps the other released points too. That cancel is dead
+from the start, so no proof of death ends it, and the floor does not pass it.
+
 **Tests.** `a_liars_hidden_vote_does_not_end_a_cancel_that_the_bank_cannot_release`, and the SDK's "goes on sending a cancel that has no receipt
-until the bank has released its money". Both failed before.
+until the bank has released its money". Both failed before. So did `a_liars_hidden_vote_for_a_payment_that_dies_strands_nothing`,
+`a_hidden_vote_neither_kills_the_cancel_that_makes_up_for_it_nor_lets_the_floor_pass`, and the SDK's "a liar's hidden vote for a payment that dies strands nothing" and
+"cancels what only a hidden vote releases".
 
-**Cost.** A cancel that wins without a quorum stays pending while its bank is away.
+**Cost.** A cancel that wins without a quorum stays pending while its bank is away. After a split vote a wallet may sign one cancel that was not needed.
 
-**What remains.** The hidden vote may be for a payment that then dies of another copy's shorter one. The wallet takes the rest of that range for
-released, signs no cancel for it, and waits for its bank for ever. That takes two copies, a split vote, a lying validator, and a server that shows
-its vote. `a_liars_hidden_vote_for_a_payment_that_dies_strands_nothing` shows it, and is expected to fail. The cure is for the wallet to hand such
-votes to the archives, which take only receipts today.
+**What remains.** If the other honest validators have all voted for rivals there, a cancel gets no vote, and the money rests on the liar's. That is
+[a split vote](M17-split-vote.md), which the liar could as well cause by saying nothing.

@@ -29,7 +29,8 @@ a payment across a restore. Each earlier fix had added a question to the archive
 ## The cost
 
 - A single payment takes one round trip, and no longer asks an archive.
-- A burst that starts from idle takes up to three: the payment in flight, the one that sets the reach, and then all the rest together.
+- Bills and pay-backs go one to a round trip, since [a permission can be copied](../bugs/N-wallet-same-instant.md).
+- A burst of payments with no reference that starts from idle takes up to three: the payment in flight, the one that sets the reach, and then all the rest together.
 - A payment with no votes holds up later bills until it ends or is cancelled. That includes one which validators refuse for its date, or for its bank's suspension.
 - Adopting a payment, or opening after a crash in a burst, sweeps the balance. It can be spent again once the bank has released it.
   Two devices that share a key pay this at every change of device.
@@ -38,7 +39,7 @@ a payment across a restore. Each earlier fix had added a question to the archive
 
 ## What it does not do
 
-A busy process that is cloned with its memory has two holders of one permission, and they can pay a bill twice. A sweep can split the vote
+A sweep can split the vote
 on a lost payment that is half stamped ([a split vote](../bugs/M17-split-vote.md)).
 
 ## How it was checked

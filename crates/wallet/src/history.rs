@@ -33,6 +33,8 @@ pub(crate) struct Question {
     pub payment: Option<Payment>,
     /// How many of its votes the wallet has.
     pub votes: usize,
+    /// It is a cancel that no proof of death will end.
+    pub awaits_release: bool,
 }
 
 /// What the archives showed. The proof and the votes have been verified.
@@ -59,7 +61,8 @@ impl Inquirer {
             all.votes.extend(votes);
             all.is_contested = all.is_contested.into_iter().chain(is_contested).min();
         }
-        if let Some(cancel) = question.payment.filter(|it| all.fate.is_none() && it.terms.is_self_payment()) {
+        let goes_on = all.fate.is_none() || question.awaits_release;
+        if let Some(cancel) = question.payment.filter(|it| goes_on && it.terms.is_self_payment()) {
             all.released_by_bank = self.ask_bank(&cancel.terms.payer, "").await.ok().map(|(_, total)| total);
         }
         all
@@ -92,7 +95,11 @@ impl Inquirer {
         (payments.into_values().collect(), outcome)
     }
 
-    async fn inquire_at(&self, archive: &str, Question { id, payment, votes }: Question) -> Option<Answer> {
+    async fn inquire_at(
+        &self,
+        archive: &str,
+        Question { id, payment, votes, .. }: Question,
+    ) -> Option<Answer> {
         let (http, network, url) =
             (self.http().await.ok()?, self.network(), format!("{archive}/v1/payments"));
         let request = match payment {

@@ -105,6 +105,7 @@ impl Tracker {
                 id,
                 payment: state.to_send(id),
                 votes: state.votes(id),
+                awaits_release: state.awaits_release(id),
             }));
         }
         std::mem::take(&mut self.steps)

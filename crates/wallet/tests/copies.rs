@@ -178,7 +178,8 @@ impl World {
     }
 
     fn times_paid(&self, bill: &str) -> usize {
-        let confirmed = self.stamped.values().filter(|(_, voters)| voters.len() >= 5);
+        let confirmed =
+            self.stamped.values().filter(|(it, voters)| voters.len() >= 5 && !it.terms.is_self_payment());
         confirmed.filter(|(payment, _)| payment.terms.reference.as_bytes() == bill.as_bytes()).count()
     }
 
@@ -207,21 +208,20 @@ fn a_bill_waits_for_the_votes_of_the_one_before() {
     }
 }
 
-/// The rent is the second of two payments in flight, and a gateway holds it until a copy has paid it again.
+/// A gateway holds the second of two payments in flight, until a copy has paid the rent and shown its balance.
 #[test]
 fn a_held_payment_is_not_confirmed_beside_an_old_copys() {
     for kept in 0.. {
         let mut world = World::new();
         let mut wallet = world.create();
         world.lead(&mut wallet, "first");
-        let held = [("coffee", 500), ("rent", 100)]
-            .map(|(bill, amount)| world.sign(&mut wallet, bill, amount).unwrap());
+        let held = [500, 100].map(|amount| world.sign(&mut wallet, "", amount).unwrap());
         // From the key alone, from just before `Busy`, and from every other moment.
         let Some(log) = wallet.snapshot().get(..kept).map(<[_]>::to_vec) else { break };
         let mut old = world.open(log);
         world.pay(&mut old, ("rent", 100), nothing).unwrap();
         world.send(held[1], ALL);
-        assert_eq!(world.times_paid("rent"), 1, "after {kept} entries");
+        assert_eq!(["rent", ""].map(|bill| world.times_paid(bill)), [1, 0], "after {kept} entries");
     }
 }
 
@@ -230,7 +230,7 @@ fn a_wallet_that_has_become_quiet_opens_without_a_sweep() {
     let mut world = World::new();
     let mut wallet = world.create();
     world.lead(&mut wallet, "first");
-    let both = ["coffee", "rent"].map(|bill| world.sign(&mut wallet, bill, 100).unwrap());
+    let both = [100, 100].map(|amount| world.sign(&mut wallet, "", amount).unwrap());
     (0..2).for_each(|_| wallet.state.handle_dequeued());
     for (payment, spendable) in both.into_iter().zip([0, 790]) {
         world.deliver(&mut wallet, payment.id(&world.sample.network));
@@ -238,7 +238,7 @@ fn a_wallet_that_has_become_quiet_opens_without_a_sweep() {
         assert_eq!(world.spendable(&mut reopened), spendable);
     }
     world.sign(&mut wallet, "tea", 1).unwrap();
-    assert!(world.sign(&mut wallet, "cake", 1).is_err(), "its permission has ended");
+    assert!(world.sign(&mut wallet, "", 1).is_err(), "its permission has ended");
 }
 
 #[test]
@@ -246,13 +246,13 @@ fn a_limit_that_rises_during_a_burst_does_not_lengthen_its_reach() {
     let mut world = World::new();
     let mut wallet = world.create();
     world.lead(&mut wallet, "first");
-    let coffee = world.sign(&mut wallet, "coffee", FUNDS - 10).unwrap().id(&world.sample.network);
+    let coffee = world.sign(&mut wallet, "", FUNDS - 10).unwrap().id(&world.sample.network);
     world.deposited += 500;
     world.ask_bank(&mut wallet);
-    assert_eq!(world.sign(&mut wallet, "tea", 100), Err(Declined::Waiting(Wait::Payment(coffee))));
+    assert_eq!(world.sign(&mut wallet, "", 100), Err(Declined::Waiting(Wait::Payment(coffee))));
     world.deliver(&mut wallet, coffee);
-    let tea = world.sign(&mut wallet, "tea", 100).unwrap().id(&world.sample.network);
-    assert_eq!(world.sign(&mut wallet, "rent", 100), Err(Declined::Waiting(Wait::Payment(tea))));
+    let tea = world.sign(&mut wallet, "", 100).unwrap().id(&world.sample.network);
+    assert_eq!(world.sign(&mut wallet, "", 100), Err(Declined::Waiting(Wait::Payment(tea))));
 }
 
 #[test]
@@ -310,8 +310,8 @@ fn a_sweep_that_meets_two_half_stamped_payments_ends_with_a_validator_down() {
     let mut wallet = world.create();
     world.lead(&mut wallet, "first");
     let snapshot = wallet.snapshot();
-    for (bill, voters) in [("coffee", 0..2), ("rent", 2..4)] {
-        let payment = world.sign(&mut wallet, bill, 100).unwrap();
+    for voters in [0..2, 2..4] {
+        let payment = world.sign(&mut wallet, "", 100).unwrap();
         world.send(payment, voters);
     }
     let mut old = world.open(snapshot);
@@ -360,9 +360,8 @@ fn a_liars_hidden_vote_does_not_end_a_cancel_that_the_bank_cannot_release() {
     assert_eq!((world.spendable(&mut restored), restored.state.open()), (FUNDS - 100, Vec::new()));
 }
 
-/// The rent loses to another copy's tea. The wallet takes the rest of its range for released, and so never cancels it.
+/// The rent loses to another copy's tea. The votes that the wallet was shown release the rest of its range, and those in the logs do not.
 #[test]
-#[should_panic(expected = "money is stuck")]
 fn a_liars_hidden_vote_for_a_payment_that_dies_strands_nothing() {
     let mut world = World::new();
     let [mut wallet, mut tablet] = [world.create(), world.create()];
@@ -375,6 +374,30 @@ fn a_liars_hidden_vote_for_a_payment_that_dies_strands_nothing() {
     world.pay(&mut wallet, ("gas", 5), |_| true).unwrap();
     // The tea itself has split the vote.
     assert!(world.spendable(&mut wallet) == FUNDS - 15, "money is stuck");
+}
+
+/// As above, but the liar's vote is also shown as the death of the cancel, before any validator has seen that.
+#[test]
+fn a_hidden_vote_neither_kills_the_cancel_that_makes_up_for_it_nor_lets_the_floor_pass() {
+    let mut world = World::new();
+    let [mut wallet, mut tablet] = [world.create(), world.create()];
+    let [rent, tea] = [(&mut wallet, "rent", 100), (&mut tablet, "tea", 10)]
+        .map(|(copy, bill, amount)| world.sign(copy, bill, amount).unwrap());
+    world.send(rent, 0..2);
+    let shown = world.votes(&(rent, [0, 1, 5].into()));
+    wallet.state.handle_votes(world.now, &shown);
+    world.send(tea, 2..6);
+    world.inquire(&mut wallet, rent.id(&world.sample.network));
+    world.now = world.now + 2 * tallyline_protocol::FLOOR_AGE;
+    world.work(&mut wallet, Wait::History, |_| true);
+    let cancels = wallet.state.sweep(world.now).unwrap();
+    let cancel = wallet.state.to_send(cancels[0]).unwrap();
+    wallet.state.handle_fate(world.now, Fate::Dead(DeathProof::new(cancel, vec![shown])));
+    cancels.into_iter().rev().for_each(|id| world.deliver(&mut wallet, id));
+    assert_eq!(
+        (world.spendable(&mut wallet), wallet.state.open()),
+        (FUNDS - 10, vec![tea.id(&world.sample.network)])
+    );
 }
 
 /// Two cancels released the first points between them, and validators take neither any more.
@@ -396,7 +419,6 @@ fn a_cancel_below_a_floor_does_not_keep_the_wallet_from_asking_for_the_rest() {
 
 /// Neither can tell the payment from its own, so one never skips to the reach within which the other signs.
 #[test]
-#[should_panic(expected = "the rent is paid twice")]
 fn two_copies_that_sign_one_bill_at_the_same_instant_pay_no_other_twice() {
     let mut world = World::new();
     let [mut wallet, mut twin] = [world.create(), world.create()];
@@ -404,10 +426,41 @@ fn two_copies_that_sign_one_bill_at_the_same_instant_pay_no_other_twice() {
     world.lead(&mut wallet, "first");
     world.now = instant;
     world.pay(&mut twin, ("first", 10), nothing).unwrap();
-    let held = ["coffee", "rent"].map(|bill| world.sign(&mut wallet, bill, 100).unwrap());
+    let held = ["coffee", "rent"].map(|bill| world.sign(&mut wallet, bill, 100));
     world.pay(&mut twin, ("rent", 100), nothing).unwrap();
-    world.send(held[1], ALL);
+    held.into_iter().flatten().for_each(|payment| world.send(payment, ALL));
     assert!(world.times_paid("rent") == 1, "the rent is paid twice");
+}
+
+/// The same steps make the same memory, with the same permission. The two are then asked for their bills in different orders.
+#[test]
+fn a_busy_process_that_is_cloned_with_its_memory_pays_no_bill_twice() {
+    let mut world = World::new();
+    let (instant, mut clones) = (world.now, [world.create(), world.create()]);
+    for clone in &mut clones {
+        world.now = instant;
+        world.lead(clone, "");
+    }
+    for (clone, bills) in clones.iter_mut().zip([["rent", ""], ["", "rent"]]) {
+        let signed = bills.map(|bill| world.sign(clone, bill, 100));
+        signed
+            .into_iter()
+            .flatten()
+            .filter(|it| it.terms.reference != Reference::EMPTY)
+            .for_each(|it| world.send(it, ALL));
+    }
+    assert_eq!(world.times_paid("rent"), 1);
+    world.pay(&mut clones[1], ("rent", 100), nothing).unwrap();
+    assert_eq!(world.times_paid("rent"), 1);
+}
+
+#[test]
+fn a_bill_that_waits_ends_a_burst() {
+    let mut world = World::new();
+    let mut wallet = world.create();
+    world.lead(&mut wallet, "");
+    let signed = ["", "", "rent", ""].map(|bill| world.sign(&mut wallet, bill, 10).is_ok());
+    assert_eq!(signed, [true, true, false, false]);
 }
 
 /// Copies sign, are snapshotted and restored, and hear only part of the truth, while any payment may reach any validator at

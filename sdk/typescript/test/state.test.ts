@@ -73,6 +73,31 @@ test("a limit that rises during a burst does not lengthen its reach", () => {
   throws(() => pay(0), { code: "not_signed" });
 });
 
+test("a busy process that is cloned with its memory signs no bill beside another payment", () => {
+  const { wallet, hold, pay } = funded();
+  [wallet.busy, wallet.leader] = [100n, hold(pay(0))];
+  wallet.settle(wallet.leader, "confirmed", 0);
+  hold(pay(0));
+  hold(pay(0));
+  // Its twin may have paid the rent on either of those ranges.
+  throws(() => wallet.pay(0, { payee: terms.payee, amount: 10n, reference: "rent" }), { code: "not_signed" });
+  throws(() => pay(0), { code: "not_signed" }, "a bill that waits ends a burst");
+});
+
+test("a liar's hidden vote for a payment that dies strands nothing", () => {
+  for (const liars of [0, network.quorum.byzantine]) {
+    const { wallet, hold, vote, pay } = funded();
+    const voters = Array.from({ length: FATAL.length + liars }, (_, validator) => validator);
+    wallet.settle(vote(hold(pay(0)), voters), "dead", 0);
+    deepEqual(wallet.wait(0), liars ? undefined : { for: "sweep" });
+    const cancels = wallet.sweep(0).map(hold);
+    deepEqual(
+      [cancels.map((id) => wallet.awaitsRelease(id)), wallet.wait(0)],
+      [liars ? [] : [true], undefined],
+    );
+  }
+});
+
 test("neither a floor nor a dead rival stands in for the payments that an archive leaves out", () => {
   const original = funded();
   const rent = original.pay(0);

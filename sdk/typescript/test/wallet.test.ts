@@ -9,6 +9,7 @@ import {
   type Account,
   accountOf,
   call,
+  decode,
   encode,
   fromBase64,
   type Journal,
@@ -90,6 +91,8 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   const passOn = (body: string) =>
     post(gateway(0), "/v1/payments", Buffer.from(body, "latin1")).catch(() => null);
 
+  const amountIn = (body: string) => decode(Payment, Buffer.from(body, "latin1")).terms.amount;
+
   /** An archive that passes requests on to a real one, when `gate` lets it. */
   const relayed = (t: TestContext, gate: () => Promise<unknown>) =>
     liar(t, async (response, body) => {
@@ -169,13 +172,12 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
         new Set<string>(),
       ];
       const holder = await liar(t, async (response, body) => {
-        if (body.includes("first")) says(200, await passOn(body))(response);
+        if (amountIn(body) === 5n) says(200, await passOn(body))(response);
         else held.add(body);
       });
       const wallet = await devnet.wallet(key, { journal: inMemory(lines), gateways: [holder], archives: [] });
       await wallet.balance();
-      for (const one of [bill(5n, "first"), bill(5n, "first again"), bill(500n, "coffee"), rent])
-        wallet.pay(one).catch(() => {});
+      for (const amount of [5n, 5n, 500n, 100n]) wallet.pay(bill(amount)).catch(() => {});
       await eventually("two are in flight at once", () => held.size === 2);
       await eventually("the two before them are paid", () => wallet.payments[1]?.state === "confirmed");
       await wallet.close();
@@ -215,6 +217,21 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal(await misled.balance(), 1000n);
   });
 
+  test("cancels what only a hidden vote releases", async () => {
+    const [key, lines] = [await devnet.customer(), [] as string[]];
+    const wallet = await devnet.wallet(key, { journal: inMemory(lines) });
+    const id = await wallet.prepare(bill(400n));
+    await wallet.close();
+    // It has counted votes, and a death, that are in no log.
+    const journal = new JournalWriter(inMemory(lines));
+    await journal.read();
+    await journal.write({ voted: id, voters: [0, 1, 2] });
+    await journal.write({ id, state: "dead", atMs: Date.now(), proof: "" });
+    const misled = await devnet.wallet(key, { journal: inMemory(lines) });
+    await misled.reclaim();
+    equal(await misled.balance(), 1000n);
+  });
+
   test("opens without a sweep once a burst has ended", async () => {
     const key = await devnet.customer();
     const wallet = await devnet.wallet(key, { archives: [] });
@@ -250,13 +267,11 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const key = await devnet.customer();
     const loser = await liar(
       t,
-      async (response, body) => body.includes("lost") || says(200, await passOn(body))(response),
+      async (response, body) => amountIn(body) === 900n || says(200, await passOn(body))(response),
     );
     const wallet = await devnet.wallet(key, { gateways: [loser], archives: [] });
     await wallet.balance();
-    const paying = [bill(1n), bill(1n), bill(900n, "lost"), bill(8n)].map((one) =>
-      wallet.pay(one).catch(() => null),
-    );
+    const paying = [bill(1n), bill(1n), bill(900n), bill(8n)].map((one) => wallet.pay(one).catch(() => null));
     for (const index of [0, 1, 3]) await archived((await paying[index])?.id ?? "");
     await wallet.close();
     const alone = await devnet.wallet(key, { journal: inMemory([]), archives: ["http://127.0.0.1:1"] });

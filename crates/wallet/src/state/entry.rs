@@ -29,7 +29,7 @@ pub enum Entry {
     Dead(PaymentId, Timestamp),
     /// The cancel has no receipt, but its whole range is released.
     Released(PaymentId, Timestamp),
-    /// From now on the wallet may sign many payments at once, up to this point of the line.
+    /// From now on the wallet may sign many payments with no reference at once, up to this point of the line.
     Busy(Offset),
     /// That has ended, and the wallet has saved all that it signed.
     Quiet,

@@ -49,9 +49,9 @@ pub struct WalletState {
     end: Offset,
     /// The points that no unknown payment can ever spend.
     taken: RangeSet,
-    /// Those of them that are proved to be spent or released.
+    /// Those of them that are spent, or so released that the bank will see it whichever votes liars keep out of their logs.
     closed: RangeSet,
-    /// Those of them that are released.
+    /// Those of them that a fatal number of votes release.
     released: RangeSet,
     /// The verified voters of each payment that has some and has points that are not closed, with its range.
     voters: BTreeMap<PaymentId, (Range, ValidatorSet)>,
@@ -59,7 +59,7 @@ pub struct WalletState {
     busy: Option<Offset>,
     /// The payment that this process signed after that entry. Its receipt is the permission to sign many at once.
     leader: Option<PaymentId>,
-    /// How many callers are trying to have a bill signed.
+    /// How many callers are trying to have a payment with no reference signed.
     queued: usize,
     /// The highest floor that any payment names. Validators may refuse a cancel below it.
     highest_floor: Offset,
@@ -204,6 +204,12 @@ impl WalletState {
         self.cancels.iter().map(|&(_, id)| id)
     }
 
+    /// Whether `id` is a cancel that is sent, even if it is dead, until the bank has released its range: its votes count for that.
+    pub(crate) fn awaits_release(&self, id: PaymentId) -> bool {
+        let range = self.open.get(&id).filter(|range| self.cancels.contains(&(range.start, id)));
+        range.is_some_and(|&range| covers(&self.released, range) && !covers(&self.closed, range))
+    }
+
     /// The other open payments that claim some of the same money as the open payment `id`.
     pub fn rivals(&self, id: PaymentId) -> impl Iterator<Item = &OutgoingPayment> {
         let range = self.open.get(&id).filter(|_| self.contending.contains(&id));
@@ -274,7 +280,7 @@ impl WalletState {
             }
         }
         // A rival's receipt has done this already.
-        if self.is_unsettled(id) {
+        if self.is_unsettled(id) && !self.awaits_release(id) {
             self.record(Entry::Dead(id, now), Some(Fate::Dead(proof)));
         }
     }

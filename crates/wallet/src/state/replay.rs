@@ -99,7 +99,7 @@ impl WalletState {
         self.open.remove(&id);
         self.contending.remove(&id);
         self.cancels.remove(&(terms.offset, id));
-        if state == PaymentState::Confirmed {
+        if state != PaymentState::Dead {
             self.voters.remove(&id);
             self.close(terms.range(), terms.is_self_payment());
         }
@@ -122,6 +122,7 @@ impl WalletState {
         let near = self.voters.iter().filter(|(_, (range, _))| range.overlaps(&within));
         let near: Vec<_> =
             near.map(|(id, &(range, voters))| (range, voters, is_void(&self.outgoing[id]))).collect();
+        let quorum = self.network.quorum();
         // Between two neighbouring edges, every point is covered by the same payments.
         let edges: BTreeSet<_> = near.iter().flat_map(|(range, ..)| [range.start, range.end]).collect();
         for piece in edges.iter().zip(edges.iter().skip(1)).map(|(&start, &end)| Range { start, end }) {
@@ -130,10 +131,14 @@ impl WalletState {
                 all |= voters;
                 void |= if is_void { voters } else { ValidatorSet::default() };
             }
-            if void.len() >= self.network.quorum().fatal() {
-                self.close(piece, true);
-            } else if all.len() >= self.network.quorum().fatal() {
-                self.taken.insert(piece);
+            for (points, is_enough) in [
+                (&mut self.taken, all.len() >= quorum.fatal()),
+                (&mut self.released, void.len() >= quorum.fatal()),
+                (&mut self.closed, void.len() >= quorum.fatal() + quorum.byzantine()),
+            ] {
+                if is_enough {
+                    points.insert(piece);
+                }
             }
         }
         self.voters.retain(|_, (range, _)| !(range.overlaps(&within) && covers(&self.closed, *range)));
@@ -150,7 +155,8 @@ impl WalletState {
     /// Validators refuse everything below a floor, so it passes only what is proved to be spent or released, and no
     /// cancel that is still being sent.
     fn note_floor(&mut self, at: Timestamp) {
-        let lowest = self.closed.missing(Range::below(self.next)).next();
+        let is_past = |hole: &Range| hole.end <= self.highest_floor && covers(&self.released, *hole);
+        let lowest = self.closed.missing(Range::below(self.next)).find(|hole| !is_past(hole));
         let lowest = lowest.map_or(self.next, |hole| hole.start);
         self.floor.note(at, self.cancels.first().map_or(lowest, |&(start, _)| lowest.min(start)));
     }

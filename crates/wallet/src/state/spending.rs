@@ -188,8 +188,11 @@ impl WalletState {
         if self.open.len() >= MAX_OPEN {
             return Err(Declined::TooManyOpen);
         }
-        let is_beside_others = self.is_within_reach(self.next.0.saturating_add(amount.0));
+        let is_named = !reference.as_bytes().is_empty();
+        let is_beside_others = !is_named && self.is_within_reach(self.next.0.saturating_add(amount.0));
         if !is_beside_others && let Some(wait) = self.wait(now) {
+            // Or others could go on being signed, and its turn never come.
+            self.leader.take_if(|_| is_named);
             return Err(Declined::Waiting(wait));
         }
         self.require_money(amount.0)?;
@@ -238,10 +241,11 @@ impl WalletState {
 
     /// Where the money is, by the highest allowance seen.
     pub fn balance(&self, now: Timestamp) -> Balance {
+        let over = RangeSet::from([self.closed.ranges(), self.released.ranges()].concat());
         let unclosed = |counts: &dyn Fn(&OutgoingPayment) -> bool| {
             let open = self.open.iter().filter(|(id, _)| counts(&self.outgoing[id])).map(|(_, range)| range);
-            let all = RangeSet::from(open.chain(self.closed.ranges()).copied().collect::<Vec<_>>());
-            Amount(all.amount().0 - self.closed.amount().0)
+            let all = RangeSet::from(open.chain(over.ranges()).copied().collect::<Vec<_>>());
+            Amount(all.amount().0 - over.amount().0)
         };
         Balance {
             spendable: self.spendable(),

@@ -5,11 +5,12 @@
 //! cover it: any other payment that covers the point is then dead. A wallet signs a bill only when every point below it is
 //! taken. So of two confirmed payments, whoever signed the higher knew the lower, and they are not for one bill.
 //!
-//! That alone would allow one payment at a time. A payment's *reach* is a point above it that anyone can work out from its
-//! terms. The process that signed it and holds its receipt may sign many more at once, up to that point. Every other copy of
-//! the wallet must know that payment before it can pay above it. It either adopts the payment, or finds [`Entry::Busy`] in
-//! its own log, and in both cases it skips to the reach. It then cancels what it has skipped, a *sweep*, and so kills or
-//! meets whatever was signed there.
+//! That allows one bill at a time, and has no exception, since a permission would be copied with the process that holds it.
+//!
+//! Payments with no reference name no bill, and need only be found again. A payment's *reach* is a point above it that anyone
+//! can work out from its terms. The process that signed it and holds its receipt may sign many of those at once, up to that
+//! point. Another copy of the wallet either adopts that payment, or finds [`Entry::Busy`] in its own log, and in both cases it
+//! skips to the reach. It then cancels what it has skipped, a *sweep*, and so kills or meets whatever was signed there.
 
 use std::collections::BTreeSet;
 
@@ -82,7 +83,7 @@ impl WalletState {
         self.end_what_is_over();
     }
 
-    /// A caller has begun to ask for a bill to be signed.
+    /// A caller has begun to ask for a payment with no reference to be signed.
     pub fn handle_queued(&mut self) {
         self.queued += 1;
     }
@@ -108,7 +109,10 @@ impl WalletState {
         if !self.complete && !self.is_listed {
             return Some(Wait::History);
         }
-        let hole = self.lowest_untaken()?;
+        let Some(hole) = self.lowest_untaken() else {
+            return (self.unsure().next().is_some() && !self.unclaimed(now).is_empty())
+                .then_some(Wait::Sweep);
+        };
         let point = Range { start: hole.start, end: Offset(hole.start.0 + 1) };
         // Below a floor a cancel gets no more votes. If its own are too few, the rest are other payments'.
         let is_stalled = |it: &OutgoingPayment| {
@@ -152,14 +156,23 @@ impl WalletState {
         dead.filter(|it| it.payment.terms.range().overlaps(&range)).map(|it| it.id).collect()
     }
 
-    /// The points that are not taken, and that no payment is on its way to take.
+    /// The points that are not taken, or not surely released, and that no payment is on its way to take.
     pub(super) fn unclaimed(&self, now: Timestamp) -> Vec<Range> {
         let open = self.open.iter().filter(|(id, _)| !is_postdated_cancel(&self.outgoing[id], now));
-        let claimed: Vec<_> = open.map(|(_, range)| range).chain(self.taken.ranges()).copied().collect();
-        RangeSet::from(claimed).missing(Range::below(self.next)).collect()
+        let open = RangeSet::from(open.map(|(_, range)| *range).collect::<Vec<_>>());
+        let wanted: Vec<_> = self.taken.missing(Range::below(self.next)).chain(self.unsure()).collect();
+        RangeSet::from(wanted).ranges().iter().flat_map(|range| open.missing(*range)).collect()
     }
 
-    /// Whether a bill that ends at `end` may be signed beside others.
+    /// The released points that the bank may never release, and that a cancel can still get more votes for.
+    fn unsure(&self) -> impl Iterator<Item = Range> {
+        let above_floor = Range { start: self.highest_floor, end: self.next };
+        let released =
+            self.released.ranges().iter().filter_map(move |range| range.intersection(&above_floor));
+        released.flat_map(|range| self.closed.missing(range))
+    }
+
+    /// Whether a payment with no reference that ends at `end` may be signed beside others.
     pub(super) fn is_within_reach(&self, end: u64) -> bool {
         let has_receipt = self.leader.is_some_and(|id| self.outgoing[&id].state == PaymentState::Confirmed);
         has_receipt && self.busy.is_some_and(|reach| end <= reach.0)

@@ -152,7 +152,8 @@ impl Wallet {
     /// it was not signed. It first waits for the votes of earlier payments, for [`WalletOptions::patience`] at most.
     ///
     /// Give each bill a reference. Paying the same payee and reference again then gives the first payment and
-    /// makes no second, unless the first is dead.
+    /// makes no second, unless the first is dead. Such bills go one to a round trip, and only payments with no reference
+    /// are in flight together.
     pub async fn begin(
         &self,
         payee: Account,

@@ -13,7 +13,7 @@ use crate::inquiry::{PATIENCE, patiently};
 use crate::retry::PROMISED;
 use crate::{Balance, Declined, Error, POLL, Wait, WalletState};
 
-/// Counts a caller among those whose bills are not yet signed.
+/// Counts a caller among those whose payments are not yet signed, and may go together.
 struct Queued<'a>(&'a Wallet);
 
 impl<'a> Queued<'a> {
@@ -76,7 +76,10 @@ impl Wallet {
         if self.shared.state.lock().payment_for(payee, reference).is_none() {
             self.shared.inquirer.clears(self.account().bank, payee.bank).await.map_err(Error::BankRefused)?;
         }
-        self.sign(decide).await
+        let queued = reference.as_bytes().is_empty().then(|| Queued::new(self));
+        let signed = self.when_ready(decide).await;
+        drop(queued);
+        self.save().await.and(signed)
     }
 
     /// Saves what `decide` signs, once it is that bill's turn.
@@ -84,9 +87,7 @@ impl Wallet {
         &self,
         decide: impl Fn(&mut WalletState, Timestamp) -> Result<PaymentId, Declined>,
     ) -> Result<PaymentId, Error> {
-        let queued = Queued::new(self);
         let signed = self.when_ready(decide).await;
-        drop(queued);
         self.save().await.and(signed)
     }
 

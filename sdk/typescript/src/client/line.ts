@@ -1,8 +1,10 @@
 // What the validators' votes prove about an account's line (protocol §9).
 //
 // A point is *taken* once a fatal number of validators are known to have voted for known payments that cover it. Any other
-// payment that covers it is dead. It is *closed* if it is also spent or released, and *released* if those payments move no money.
+// payment that covers it is dead. It is *released* if those payments move no money. It is *closed* if it is spent, or so released
+// that the bank will see it whichever votes liars keep out of their logs.
 
+import type { Quorum } from "../protocol/bounds.js";
 import type { Hex } from "../protocol/codec.js";
 import { joined, overlap, type Range, uncovered } from "../protocol/range.js";
 
@@ -13,7 +15,7 @@ export class Line {
   readonly #votes = new Map<Hex, { range: Range; voters: Set<number> }>();
 
   constructor(
-    private readonly fatal: number,
+    private readonly quorum: Quorum,
     /** Whether a payment is dead, or a cancel. */
     private readonly isVoid: (id: Hex) => boolean,
   ) {}
@@ -41,8 +43,10 @@ export class Line {
     const count = (votes: typeof near) => new Set(votes.flatMap(([, { voters }]) => [...voters])).size;
     for (const piece of cutAtEdges(within, ranges)) {
       const covering = near.filter(([, { range }]) => overlap(range, piece));
-      if (count(covering.filter(([id]) => this.isVoid(id))) >= this.fatal) this.close(piece, true);
-      else if (count(covering) >= this.fatal) this.taken = joined(this.taken, piece);
+      const [{ fatal, byzantine }, voids] = [this.quorum, count(covering.filter(([id]) => this.isVoid(id)))];
+      if (count(covering) >= fatal) this.taken = joined(this.taken, piece);
+      if (voids >= fatal) this.released = joined(this.released, piece);
+      if (voids >= fatal + byzantine) this.closed = joined(this.closed, piece);
     }
     for (const [id, { range }] of near) if (covers(this.closed, range)) this.#votes.delete(id);
   }

@@ -4,11 +4,12 @@
 // Validators' votes can. It signs a bill only when every point below that is taken (see line.ts). So of two confirmed
 // payments, whoever signed the higher knew the lower, and they are not for one bill.
 //
-// That alone would allow one payment at a time. A payment's *reach* is a point above it that anyone can work out from its
-// terms. The process that signed it and holds its receipt may sign many more at once, up to that point. Every other copy
-// must know that payment before it can pay above it. It either adopts the payment, or finds in its own journal that it
-// was busy, and in both cases it skips to the reach. It then cancels what it has skipped, a *sweep*, and so kills or
-// meets whatever was signed there.
+// That allows one bill at a time, and has no exception, since a permission would be copied with the process that holds it.
+//
+// Payments with no reference name no bill, and need only be found again. A payment's *reach* is a point above it that anyone
+// can work out from its terms. The process that signed it and holds its receipt may sign many of those at once, up to that
+// point. Another copy either adopts that payment, or finds in its own journal that it was busy, and in both cases it skips
+// to the reach. It then cancels what it has skipped, a *sweep*, and so kills or meets whatever was signed there.
 
 import { hex } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
@@ -146,7 +147,7 @@ export class WalletState {
     private readonly account: Account,
   ) {
     const isVoid = (id: Hex) => this.get(id).state === "dead" || isCancel(this.get(id).payment.terms);
-    this.line = new Line(network.quorum.fatal, isVoid);
+    this.line = new Line(network.quorum, isVoid);
   }
 
   get payments(): OutgoingPayment[] {
@@ -232,7 +233,7 @@ export class WalletState {
   settle(id: Hex, state: "confirmed" | "dead" | "released", settledAtMs: number): void {
     const outgoing = Object.assign(this.get(id), { state, settledAtMs });
     this.#pending.delete(outgoing);
-    if (state === "confirmed") this.line.close(claimOf(outgoing), isCancel(outgoing.payment.terms));
+    if (state !== "dead") this.line.close(claimOf(outgoing), isCancel(outgoing.payment.terms));
     this.line.recount(claimOf(outgoing));
   }
 
@@ -240,7 +241,7 @@ export class WalletState {
   wait(nowMs: number): Wait | undefined {
     if (this.isBehind && !this.isListed) return { for: "history" };
     const hole = this.untaken;
-    if (!hole) return undefined;
+    if (!hole) return this.unclaimed(nowMs).length > 0 ? { for: "sweep" } : undefined;
     const point = { start: hole.start, end: hole.start + 1n };
     // Below a floor a cancel gets no more votes. If its own are too few, the rest are other payments'.
     const isStalled = ({ id, payment }: OutgoingPayment) =>
@@ -253,10 +254,23 @@ export class WalletState {
     return { for: "proofs", range: { start: hole.start, end: least(hole.end, this.#highestFloor) } };
   }
 
-  /** The points that are not taken, and that no payment is on its way to take. */
+  /** The points that are not taken, or not surely released, and that no payment is on its way to take. */
   unclaimed(nowMs: number): Range[] {
     const claims = this.pending.filter((it) => !isPostdatedCancel(it, nowMs)).map(claimOf);
-    return uncovered({ start: 0n, end: this.#next }, [...claims, ...this.line.taken]);
+    const { taken, released, closed } = this.line;
+    // Below a floor a cancel gets no more votes.
+    const unsure = released.flatMap((it) =>
+      uncovered(it, [...closed, { start: 0n, end: this.#highestFloor }]),
+    );
+    const sure = taken.flatMap((it) => uncovered(it, unsure));
+    return uncovered({ start: 0n, end: this.#next }, [...claims, ...sure]);
+  }
+
+  /** Whether it is a cancel that is sent, even if it is dead, until the bank has released its range: its votes count for that. */
+  awaitsRelease(id: Hex): boolean {
+    const [it, { released, closed }] = [this.get(id), this.line];
+    const isOpenCancel = it.state === "pending" && isCancel(it.payment.terms);
+    return isOpenCancel && covers(released, claimOf(it)) && !covers(closed, claimOf(it));
   }
 
   /**
@@ -271,7 +285,7 @@ export class WalletState {
       .map((piece) => this.#sign(nowMs, this.account, piece, new Uint8Array()));
   }
 
-  /** Whether a bill that ends here may be signed beside others. */
+  /** Whether a payment with no reference that ends here may be signed beside others. */
   isWithinReach(end: bigint): boolean {
     const hasReceipt = this.leader !== undefined && this.get(this.leader).state === "confirmed";
     return hasReceipt && end <= (this.busy ?? 0n);
@@ -384,6 +398,8 @@ export class WalletState {
     // A payment that no validator will stamp would hold its money until it was cancelled. A pay-back is owed anyway.
     const refusal = this.network.refusal(parseAccount(this.account).bank, parseAccount(payee).bank);
     if (refusal && !payBackOf({ reference: bytes })) throw refusal;
+    // Such a bill ends a burst, or others could go on being signed and its turn never come.
+    if (bytes.length > 0) this.leader = undefined;
     if (!this.isWithinReach(this.#next + amount)) this.#ensureTurn(nowMs);
     this.#ensureMoney(amount);
     return this.#sign(nowMs, payee, { start: this.#next, end: this.#next + amount }, bytes);
@@ -459,7 +475,7 @@ export class WalletState {
   }
 
   #sign(nowMs: number, payee: Account, { start, end }: Range, reference: Uint8Array): Payment {
-    // Two copies that signed the very same bill could not tell it from their own, and the clock has only milliseconds.
+    // Two copies that signed the very same payment could not tell it from their own, and the clock has only milliseconds.
     const micros = payee === this.account ? 0n : BigInt(Math.floor(Math.random() * 1000));
     const payment = signPayment(this.network, this.key, {
       network: this.network.tag,

@@ -90,7 +90,7 @@ export class Wallet {
   readonly #forwarding: WorkQueue<SavedReceipt>[];
   readonly #adopted = new Set<Hex>();
   readonly #held = new Set<Hex>();
-  /** How many callers are trying to have a bill signed. */
+  /** How many callers are trying to have a payment with no reference signed. */
   #queued = 0;
   /** What is being done for those who wait, by what they wait for, so that they share it. */
   readonly #steps = new Map<string, Promise<void>>();
@@ -328,12 +328,15 @@ export class Wallet {
 
   async #deliver(id: Hex, signal: AbortSignal): Promise<Fate> {
     const outgoing = this.#state.get(id);
-    const isLost = () => this.#state.line.closed.some((it) => overlap(it, rangeOf(outgoing.payment.terms)));
+    const isLost = () =>
+      [...this.#state.line.closed, ...this.#state.line.released].some((it) =>
+        overlap(it, rangeOf(outgoing.payment.terms)),
+      );
     const isReleased = () =>
       isCancel(outgoing.payment.terms) && covers(this.#state.line.released, rangeOf(outgoing.payment.terms));
     const delivered = this.#courier.deliver(outgoing.payment, {
       signal,
-      isOld: this.#adopted.has(id),
+      isOld: this.#adopted.has(id) && !this.#state.awaitsRelease(id),
       withheld: () => (this.#held.has(id) || this.#state.isWithheld(id)) && !isLost(),
       fill: (holes) => this.#fill(holes, signal),
       onVotes: (votes) => this.#learn([votes]),
@@ -350,7 +353,10 @@ export class Wallet {
     if (fate.verdict === "confirmed") this.#settle(id, fate.verdict, fate.proof);
     this.#learn(endorsementsIn(this.#network, fate));
     await this.#writer.saved();
-    return fate;
+    if (!this.#state.awaitsRelease(id) || signal.aborted) return fate;
+    await this.#askBank(signal).catch(() => {});
+    await pause(GLANCE_MS, signal);
+    return outgoing.state === "pending" ? this.#deliver(id, signal) : this.#savedFate(id);
   }
 
   /** Asks the bank while a cancel has votes enough, and no proof. */
@@ -384,7 +390,7 @@ export class Wallet {
     for (const { id, payment } of this.#state.pending) {
       const against = known.filter((it) => it.id !== id && compete(it.votes.payment.terms, payment.terms));
       const rivals = against.map(({ votes }) => votes);
-      if (new Set(rivals.flatMap(votersIn)).size >= network.quorum.fatal) {
+      if (new Set(rivals.flatMap(votersIn)).size >= network.quorum.fatal && !this.#state.awaitsRelease(id)) {
         this.#settle(id, "dead", proofFile(network, { kind: "death", death: { payment, rivals } }));
       }
     }
@@ -428,11 +434,11 @@ export class Wallet {
     // An old journal would say that nothing was paid.
     const isExpired = bill.expiresAt !== undefined && BigInt(Date.now()) * 1000n >= bill.expiresAt;
     if (isExpired && !this.#state.paymentFor(bill)) await until(this.#list(GLANCE_MS), waiting.signal);
-    return this.#sign(() => this.#state.pay(Date.now(), bill), waiting, isHeld);
+    return this.#sign(() => this.#state.pay(Date.now(), bill), waiting, isHeld, !bill.reference?.length);
   }
 
   /** Saves what `decide` signs, once it is that bill's turn. */
-  async #sign(decide: () => Payment, waiting: Waiting, isHeld: boolean): Promise<Hex> {
+  async #sign(decide: () => Payment, waiting: Waiting, isHeld: boolean, mayBurst = false): Promise<Hex> {
     // The state takes the payment before anything is awaited, so no other call can claim its range.
     const sign = () => {
       const payment = decide();
@@ -450,9 +456,9 @@ export class Wallet {
       }
       return this.#hold(payment, isHeld ? { held: true } : {});
     };
-    this.#queued++;
+    if (mayBurst) this.#queued++;
     const id = await this.#whenReady(sign, waiting).finally(() => {
-      this.#queued--;
+      if (mayBurst) this.#queued--;
       this.#endWhatIsOver();
     });
     await this.#writer.saved();
@@ -522,7 +528,10 @@ export class Wallet {
       case "sweep":
         // The journal has only the allowances of its payments, and may have skipped further.
         if (state.spendable < 0n) await this.#askBank(signal);
-        for (const cancel of state.sweep(Date.now())) this.#hold(cancel);
+        for (const id of state.sweep(Date.now()).map((cancel) => this.#hold(cancel))) {
+          // No bill waits for such a one.
+          if (state.awaitsRelease(id)) this.#fate(id, {}).catch(() => {});
+        }
         return this.#writer.saved();
       case "payment": {
         const inTheWay = state.pending.filter(
