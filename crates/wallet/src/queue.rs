@@ -117,6 +117,16 @@ impl WorkQueue {
         inquirer.archives().iter().map(start).collect()
     }
 
+    /// Has each of these queues try all its items so far, at once. Says whether each has done them.
+    pub async fn try_each(queues: &[Self]) -> bool {
+        let try_one = async |queue: &Self| {
+            let (count, mut progress) = (*queue.count.borrow(), queue.progress.clone());
+            queue.hurry.notify_one();
+            progress.wait_for(|it| it.tried >= count).await.is_ok_and(|it| it.done >= count)
+        };
+        join_all(queues.iter().map(try_one).collect::<Vec<_>>()).await.into_iter().all(|is_done| is_done)
+    }
+
     /// Waits until one of these queues has done all its items so far, and each of the others has tried.
     pub async fn finish_one(queues: &[Self]) {
         let reach = |queue: &Self, part: fn(&Progress) -> u64| {

@@ -339,6 +339,22 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await eventually("it has the receipt", () => offered.includes(base64.encode(proof)));
   });
 
+  test("offers an archive its receipt before it has closed", async (t) => {
+    let offered = "";
+    const blind = await liar(t, (response, body) => {
+      offered += body;
+      says(200, { state: body ? "confirmed" : "pending" })(response);
+    });
+    const key = await devnet.customer();
+    // On a machine that is too slow for the wallet's patience, it tries again with another payment.
+    await eventually("it has a receipt by the end of `close`", async () => {
+      const wallet = await devnet.wallet(key, { archives: [blind] });
+      const { proof } = await wallet.pay(bill(1n));
+      await wallet.close();
+      return offered.includes(base64.encode(proof));
+    });
+  });
+
   test("sends nothing that it could not save", async (t) => {
     const sent: string[] = [];
     const journal: Journal = {

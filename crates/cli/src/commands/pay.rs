@@ -15,6 +15,8 @@ use crate::wallets::{RouteArgs, WalletLocation};
 
 /// Whoever has waited this long may soon press Ctrl-C, and pay again.
 const LONG_WAIT: Duration = Duration::from_secs(2);
+/// All that an archive which hangs can add to a command. The payment has been shown by then.
+const HAND_OVER: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -143,6 +145,11 @@ impl Paying {
                     path.display()
                 )
             })?;
+        }
+        if !wallet.hand_over_receipts(HAND_OVER).await {
+            eprintln!(
+                "Not every archive has the receipt yet. The next payment offers it again, and so does `tallyline wallet resume`."
+            );
         }
         Ok(())
     }

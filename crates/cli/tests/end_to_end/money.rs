@@ -260,6 +260,8 @@ fn a_vote_that_splits_evenly_kills_both_payments_and_is_released_once() {
     rig.stamp_at(0..3, payment);
     rig.stamp_at(3..6, rival);
     rig.restart(Role::Archive, 0..2);
+    // An archive proves a death before it is ready, but lists no history, and a restore waits only seconds for that.
+    rig.wait_ready();
 
     assert_eq!(rig.wallet("alice", "resume")[0]["state"], "dead");
     rig.wallet("alice", "restore");
@@ -281,6 +283,7 @@ fn a_vote_that_splits_unevenly_is_shown_as_contested_and_is_neither_paid_nor_rel
     rig.stamp_at(0..4, payment);
     rig.stamp_at(4..6, rival);
     rig.restart(Role::Archive, 0..2);
+    rig.wait_ready();
 
     eventually("the wallet knows", || {
         rig.run("wallet resume --dir . --name alice --timeout-s 5").expect(1);
@@ -480,6 +483,7 @@ fn a_cancel_that_wins_without_a_quorum_is_counted_once() {
     rig.run(&format!("wallet cancel {id} --dir . --name alice --timeout-s 1")).expect(1);
     rig.stamp_at(2..6, rig.with_alice(false, async |wallet| wallet.payments()[1].payment));
     rig.restart(Role::Archive, 0..2);
+    rig.wait_ready();
 
     rig.wallet("alice", &format!("cancel {id}"));
     assert!(rig.wallet("alice", "list").iter().map(|payment| &payment["state"]).eq(["dead", "released"]));

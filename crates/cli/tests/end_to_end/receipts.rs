@@ -1,9 +1,12 @@
 //! A receipt that rests on a vote which is in no log still ends as a credit.
 
 use std::fs;
+use std::sync::mpsc;
 
 use tallyline_devnet::Role;
 use tallyline_protocol::{Bundle, Endorsement, Offset, Part, ProofFile, Receipt, Terms};
+use tallyline_service::api::archive::Proof;
+use tokio::runtime::Runtime;
 
 use crate::client::payer;
 use crate::liar::Liar;
@@ -38,6 +41,26 @@ fn pay_bob_unseen(rig: &mut Rig, files: &[&str]) -> Liar {
 fn bobs_gain(rig: &Rig) -> Option<u64> {
     let ran = rig.run("wallet balance --dir . --name bob --json");
     (ran.code == Some(0)).then(|| ran.json()["spendable"].as_u64().unwrap() - 1_000_000)
+}
+
+#[test]
+fn pay_offers_the_archives_its_receipt_before_it_exits() {
+    let mut rig = Rig::whole();
+    rig.kill(Role::Archive, 0..1);
+    let (sender, offers) = mpsc::channel();
+    let note = async move |axum::Json(Proof { proof })| _ = sender.send(proof.0);
+    let router = axum::Router::new().route("/v1/receipts", axum::routing::post(note));
+    let (blind, address) = (Runtime::new().unwrap(), rig.node(Role::Archive.node(0)).http_listen);
+    let listener = blind.block_on(tokio::net::TcpListener::bind(address)).unwrap();
+    blind.spawn(async { axum::serve(listener, router).await });
+
+    // On a machine that is too slow for the command's patience, it says so, and the test pays again.
+    eventually("the archive has been offered a receipt by the time that its payer exits", || {
+        let ran = rig.run("pay --dir . --from alice --to bob --amount 1 --receipt paid").expect(0);
+        assert!(ran.stderr.contains("Not every archive has the receipt"), "it has taken none");
+        let paid = fs::read(rig.devnet.dir().join("paid")).unwrap();
+        offers.try_iter().any(|offer| offer[..] == paid[..]).then_some(())
+    });
 }
 
 #[test]

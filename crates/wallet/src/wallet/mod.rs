@@ -41,7 +41,7 @@ pub struct Wallet {
     patience: Duration,
     /// Whether the driver has been given the payments that were open when the wallet was opened.
     has_resumed: Arc<AtomicBool>,
-    _forwarding: Arc<Vec<WorkQueue>>,
+    forwarding: Arc<Vec<WorkQueue>>,
     /// Held by the first of the callers that wait, so that they go in order and share its questions.
     asking: Arc<tokio::sync::Mutex<()>>,
     _driver: Arc<AbortOnDropHandle<()>>,
@@ -129,7 +129,7 @@ impl Wallet {
             )
         });
         Ok(Self {
-            _forwarding: Arc::new(forwarding.unwrap_or_default()),
+            forwarding: Arc::new(forwarding.unwrap_or_default()),
             log: log.reader(),
             saved,
             patience: options.patience,
@@ -285,6 +285,12 @@ impl Wallet {
         let cancels = self.shared.state.lock().cancel(SystemClock.now(), id)?;
         self.shared.resumed.lock().extend(&cancels);
         self.save().await.map(|()| cancels)
+    }
+
+    /// Offers every archive the receipts that it lacks, and says whether each had them within `patience`. Call it before exiting: a
+    /// liar's vote in a receipt may be in no log, and the payee's bank then needs that receipt. What is left goes at the next opening.
+    pub async fn hand_over_receipts(&self, patience: Duration) -> bool {
+        timeout(patience, WorkQueue::try_each(&self.forwarding)).await.unwrap_or(false)
     }
 
     /// The balance as of the last word from the bank.

@@ -103,6 +103,23 @@ async fn a_till_gives_the_other_archives_what_only_one_has_shown() {
 }
 
 #[tokio::test]
+async fn a_payer_can_wait_until_its_receipts_are_handed_over_and_learns_of_a_refusal() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let (blind, archive) = blind_archive(&sample, &[5]).await;
+    let mut file = with_bank(&sample, 0).await;
+    file.archives.push(blind);
+    Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
+    let routes = vec![voting_gateway(sample.clone(), QUORUM).await];
+    let options = WalletOptions { routes, ..WalletOptions::default() };
+    let wallet = Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
+    for is_taken in [true, false] {
+        wallet.pay(sample.account(1), Amount(5), Reference::EMPTY).await.unwrap();
+        assert_eq!(wallet.hand_over_receipts(PATIENCE).await, is_taken);
+        assert_eq!(archive.lock().taken, [0].into());
+    }
+}
+
+#[tokio::test]
 async fn a_payer_gives_the_archives_its_receipts_once_they_are_back() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let wallet = wallet(&sample, folder.path(), 0, voting_gateway(sample.clone(), QUORUM).await).await;

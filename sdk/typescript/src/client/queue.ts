@@ -52,6 +52,16 @@ export class WorkQueue<Item> {
     await this.#running;
   }
 
+  /** Once it is closed, gives the items that are left one more chance, the newest first. */
+  async tryOnceMore(signal: AbortSignal): Promise<void> {
+    const { name, items, work, onSetback } = this.options;
+    try {
+      for (const item of items.slice(this.#done).reverse()) await work(item, signal);
+    } catch (error) {
+      onSetback?.(name, error);
+    }
+  }
+
   async #work(afterMs: number): Promise<void> {
     const [{ name, items, work, save, onSetback }, { signal }] = [this.options, this.#scope];
     const failed: number[] = [];

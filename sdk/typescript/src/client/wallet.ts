@@ -45,6 +45,8 @@ import { backoffMs, pause, Scope, until, type Waiting } from "./time.js";
 /** What an archive gets when the wallet only looks for news, and at first when it catches up. */
 const GLANCE_MS = 1000;
 const POLL_MS = 50;
+/** All that an archive which hangs can add to closing. */
+const HAND_OVER_MS = 500;
 /** How many of the payments in a bill's way are worked on at once. */
 const WINDOW = 16;
 
@@ -273,13 +275,21 @@ export class Wallet {
     await this.#writer.saved();
   }
 
-  /** Stops sending. What is pending stays in the journal. */
+  /**
+   * Stops sending, and offers the archives the receipts that they lack, which a payee's bank may need. What is pending stays in
+   * the journal, and so does what no archive has taken.
+   */
   async close(): Promise<void> {
+    const wasOpen = !this.#open.signal.aborted;
     this.#open.end();
     const deliveries = [...this.#deliveries.values()];
     for (const { scope } of deliveries) scope.end();
     await Promise.allSettled(deliveries.map(({ fate }) => fate));
     await Promise.all(this.#forwarding.map((queue) => queue.close()));
+    if (wasOpen) {
+      const scope = new Scope().endAfter(HAND_OVER_MS);
+      await Promise.all(this.#forwarding.map((queue) => queue.tryOnceMore(scope.signal))).finally(scope.end);
+    }
     await this.#writer.close();
   }
 

@@ -54,7 +54,7 @@ pub enum Args {
         #[arg(long)]
         release: bool,
     },
-    /// Send every unsettled payment again, and wait for the outcomes
+    /// Send every unsettled payment again, wait for the outcomes, and offer the archives the receipts that they lack
     Resume(SendArgs),
     /// Try to call off an unsettled payment. It may be paid all the same, or get stuck
     Cancel {
@@ -112,7 +112,11 @@ pub async fn run(args: Args) -> Result<()> {
         Args::Proof { common, id, file, release } => proof(&common, id, &file, release).await,
         Args::Resume(send_args) => {
             let wallet = send_args.open(true).await?;
-            send_args.see_out(&wallet, unsettled(&wallet)).await
+            let outcome = send_args.see_out(&wallet, unsettled(&wallet)).await;
+            if !wallet.hand_over_receipts(send_args.sending.patience()).await {
+                eprintln!("Not every archive has this wallet's receipts yet.");
+            }
+            outcome
         }
         Args::Cancel { send_args, id } => cancel(&send_args, id).await,
         Args::Reclaim(send_args) => {
