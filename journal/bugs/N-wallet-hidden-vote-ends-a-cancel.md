@@ -1,6 +1,6 @@
 # A liar's hidden vote ended a cancel that the bank never released
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** In a test of the wallet's state. A restored wallet's sweep reached two honest validators of six. The wallet was also shown a
 liar's vote, which was in no log. It called the sweep `released` and stopped sending it. The bank saw two votes, and the whole balance was stuck.
@@ -23,4 +23,6 @@ until the bank has released its money". Both failed before. So did `a_liars_hidd
 **Cost.** A cancel that wins without a quorum stays pending while its bank is away. After a split vote a wallet may sign one cancel that was not needed.
 
 **What remains.** If the other honest validators have all voted for rivals there, a cancel gets no vote, and the money rests on the liar's. That is
-[a split vote](M17-split-vote.md), which the liar could as well cause by saying nothing.
+[a split vote](M17-split-vote.md), which the liar could as well cause by saying nothing. But the wallet shows that amount as `returning`, so it waits
+for its bank in `reclaim` and `restore` until its patience ends, and goes on sending any cancel that has no receipt. `a_wallet_does_not_wait_for_split_money_that_only_a_hidden_vote_releases`
+shows that, and is expected to fail. The cure is for the wallet to save such votes and hand them to its bank.
