@@ -12,6 +12,8 @@ import { cases, network } from "./vectors.js";
 const HOUR_MS = 3_600_000;
 const [{ seed, terms }] = cases("payments.jsonl");
 const FATAL = Array.from({ length: network.quorum.fatal }, (_, validator) => validator);
+/** So many that a fatal number are in honest logs. */
+const SURE = Array.from({ length: FATAL.length + network.quorum.byzantine }, (_, validator) => validator);
 
 function funded() {
   const wallet = new WalletState(network, new SecretKey(seed), terms.payer);
@@ -35,7 +37,7 @@ function funded() {
 
 test("the floor rises only over what was confirmed more than an hour ago", () => {
   const { wallet, hold, vote, pay } = funded();
-  const [first, second, third] = [vote(hold(pay(0))), vote(hold(pay(0))), vote(hold(pay(0)))];
+  const [first, second, third] = [vote(hold(pay(0))), vote(hold(pay(0)), SURE), vote(hold(pay(0)))];
   wallet.settle(first, "confirmed", 0);
   wallet.settle(third, "confirmed", 0);
   deepEqual([pay(HOUR_MS).terms.floor, pay(HOUR_MS + 1).terms.floor], [0n, 10n]);
@@ -85,15 +87,14 @@ test("a busy process that is cloned with its memory signs no bill beside another
 });
 
 test("a liar's hidden vote for a payment that dies strands nothing", () => {
-  for (const liars of [0, network.quorum.byzantine]) {
+  for (const isSure of [false, true]) {
     const { wallet, hold, vote, pay } = funded();
-    const voters = Array.from({ length: FATAL.length + liars }, (_, validator) => validator);
-    wallet.settle(vote(hold(pay(0)), voters), "dead", 0);
-    deepEqual(wallet.wait(0), liars ? undefined : { for: "sweep" });
+    wallet.settle(vote(hold(pay(0)), isSure ? SURE : FATAL), "dead", 0);
+    deepEqual(wallet.wait(0), isSure ? undefined : { for: "sweep" });
     const cancels = wallet.sweep(0).map(hold);
     deepEqual(
       [cancels.map((id) => wallet.awaitsRelease(id)), wallet.wait(0)],
-      [liars ? [] : [true], undefined],
+      [isSure ? [] : [true], undefined],
     );
   }
 });
@@ -168,7 +169,7 @@ test("a cancel with a wrong date gives way to a fresh one", () => {
 test("a pay-back of all that is left waits for an unfinished refund", () => {
   const { wallet, hold, vote, pay } = funded();
   const [id, sale] = ["ab".repeat(32), { ...pay(0, 50n).terms, payer: terms.payee, payee: terms.payer }];
-  const refund = vote(hold(wallet.payBack(0, id, sale, { amount: 20n })));
+  const refund = vote(hold(wallet.payBack(0, id, sale, { amount: 20n })), SURE);
   throws(() => wallet.payBack(0, id, sale, { number: 0 }), { code: "not_signed" });
   wallet.settle(refund, "dead", 0);
   equal(wallet.payBack(0, id, sale, { number: 0 }).terms.amount, 50n);
