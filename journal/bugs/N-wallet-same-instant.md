@@ -8,14 +8,17 @@ A busy process that is cloned with its memory, as by a snapshot of a running mac
 
 **Cause.** The permission to sign many bills at once was safe only while one process held it, and nothing can show a process that it has a twin.
 
-**Fix.** A bill, which is a payment with a reference, always waits until every point below it is taken. That rests on votes alone. The permission now
-covers only payments with no reference, which cannot be paid twice. A bill that has to wait ends a burst, so that it gets its turn.
+**Fix.** That open permission now covers only payments with no reference, which cannot be paid twice. A bill waits until every point below it is taken, or goes
+in a *batch*. The wallet fixes the waiting bills' ranges first, and signs in turn a cancel of one unit that names their end and a hash of the plan. Its receipt
+allows those bills on those ranges alone. So twins share a cancel only if they share its plan, and then their payments for a bill are rivals. Any other copy that pays higher
+up knows the cancel, and first sees its ranges taken.
 
-A nonce would have mended only the first case. A first payment that commits to a whole batch of bills would keep the speed, but a payment has no room for
-that, and every bill of the batch would be signed before it could be sent. That is left for whoever needs the speed.
+A nonce would have mended only the first case. Signing every bill in turn mends both, and would have limited an account to five bills a second.
 
 **Tests.** `two_copies_that_sign_one_bill_at_the_same_instant_pay_no_other_twice`, `a_busy_process_that_is_cloned_with_its_memory_pays_no_bill_twice`,
-`a_bill_that_waits_ends_a_burst`, and the SDK's "a busy process that is cloned with its memory signs no bill beside another payment". All failed before.
+`a_bill_that_waits_ends_a_burst`, and the SDK's "a busy process that is cloned with its memory signs no bill beside another payment". All failed before. For batches:
+`twins_pay_no_bill_of_a_batch_twice`, `no_copy_from_any_moment_of_a_batch_pays_one_of_its_bills_twice`, `a_wallet_has_many_bills_in_flight`, and the SDK's "twins that
+begin a batch at the same instant share a cancel only if they share its plan" and "has many bills in flight, and gets back the unit that leads them".
 
-**Cost.** One account pays one bill or pay-back in each round trip: by arithmetic, five a second at 200 ms. Of more that are asked for together, the later
-ones miss their second, and those that wait beyond the wallet's patience are told that nothing was signed. A payer who needs more has to use several accounts.
+**Cost.** A batch takes two round trips and a cancel, whose unit is away until the bank releases it. A bill that comes during one waits for it, so a steady stream
+takes up to four round trips, where it took one. Pay-backs and refunds are not batched, and go one to a round trip.

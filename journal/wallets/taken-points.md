@@ -29,7 +29,7 @@ a payment across a restore. Each earlier fix had added a question to the archive
 ## The cost
 
 - A single payment takes one round trip, and no longer asks an archive.
-- Bills and pay-backs go one to a round trip, since [a permission can be copied](../bugs/N-wallet-same-instant.md).
+- Bills go in batches, and pay-backs one to a round trip, since [a permission can be copied](../bugs/N-wallet-same-instant.md).
 - A burst of payments with no reference that starts from idle takes up to three: the payment in flight, the one that sets the reach, and then all the rest together.
 - A payment with no votes holds up later bills until it ends or is cancelled. That includes one which validators refuse for its date, or for its bank's suspension.
 - Adopting a payment, or opening after a crash in a burst, sweeps the balance. It can be spent again once the bank has released it.

@@ -31,7 +31,7 @@ pub use inquiry::{Finding, Inquirer};
 pub use mark::{BadMark, Mark};
 pub use state::{
     Balance, Declined, Entry, Fate, InvalidEntry, OutgoingPayment, Paid, PaymentState, Refund, Wait,
-    WalletState,
+    WaitingBill, WalletState,
 };
 pub use till::{Disposition, Events, Inbox, RequestState, Requests, Taking, Till};
 pub use wallet::{Wallet, WalletOptions};

@@ -11,7 +11,7 @@ use tallyline_protocol::{
     Allowance, Amount, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt,
     Reference, Stamped, Terms, Timestamp, ValidatorIndex, releasable,
 };
-use tallyline_wallet::{Declined, Entry, Fate, Identity, PaymentState, Wait, WalletState};
+use tallyline_wallet::{Declined, Entry, Fate, Identity, PaymentState, Wait, WaitingBill, WalletState};
 
 /// Of six validators, five confirm and three kill.
 const ALL: Range<u16> = 0..6;
@@ -138,6 +138,17 @@ impl World {
         (0..2).for_each(|_| copy.state.handle_queued());
         let id = self.sign(copy, bill, 10).unwrap().id(&self.sample.network);
         self.deliver(copy, id);
+    }
+
+    /// Has callers wait for these bills of 10, and returns the cancel that leads them, with their tickets.
+    fn begin_batch(&mut self, copy: &mut Copy, bills: &[&str]) -> (PaymentId, Vec<u64>) {
+        let wait_for = |bill: &&str| {
+            let (payee, reference) = (self.sample.account(1), Reference::new(bill.as_bytes()).unwrap());
+            copy.state.handle_waiting(WaitingBill { payee, amount: Amount(10), reference, expires_at: None })
+        };
+        let tickets = bills.iter().map(wait_for).collect();
+        let Err(Declined::Waiting(Wait::Payment(leader))) = self.sign(copy, bills[0], 10) else { panic!() };
+        (leader, tickets)
     }
 
     /// Does what the wallet waits for, with an archive that lists only some payments.
@@ -468,6 +479,62 @@ fn a_busy_process_that_is_cloned_with_its_memory_pays_no_bill_twice() {
     assert_eq!(world.times_paid("rent"), 1);
     world.pay(&mut clones[1], ("rent", 100), nothing).unwrap();
     assert_eq!(world.times_paid("rent"), 1);
+}
+
+#[test]
+fn bills_that_wait_together_are_in_flight_together_and_later_ones_wait() {
+    let mut world = World::new();
+    let mut wallet = world.create();
+    let (leader, _) = world.begin_batch(&mut wallet, &["a", "b", "b", "c"]);
+    assert_eq!(wallet.state.open(), [leader]);
+    world.deliver(&mut wallet, leader);
+    let open = wallet.state.open();
+    assert_eq!(
+        (open.len(), world.sign(&mut wallet, "d", 10)),
+        (3, Err(Declined::Waiting(Wait::Payment(open[0]))))
+    );
+    open.into_iter().for_each(|id| world.deliver(&mut wallet, id));
+    assert_eq!(
+        (["a", "b", "c"].map(|it| world.times_paid(it)), world.spendable(&mut wallet)),
+        ([1; 3], FUNDS - 30)
+    );
+}
+
+/// Twins begin a batch at the same instant, with one plan or with two. The second's callers give up, and it pays the last bill alone.
+#[test]
+fn twins_pay_no_bill_of_a_batch_twice() {
+    for order in [["a", "b", "c"], ["c", "b", "a"]] {
+        for gives_up in [false, true] {
+            let mut world = World::new();
+            let (instant, [mut wallet, mut twin]) = (world.now, [world.create(), world.create()]);
+            let (leader, _) = world.begin_batch(&mut wallet, &["a", "b", "c"]);
+            world.deliver(&mut wallet, leader);
+            let held: Vec<_> = wallet.state.open().iter().flat_map(|&id| wallet.state.to_send(id)).collect();
+            world.now = instant;
+            let (leader, tickets) = world.begin_batch(&mut twin, &order);
+            tickets.into_iter().filter(|_| gives_up).for_each(|it| twin.state.handle_withdrawn(it));
+            world.deliver(&mut twin, leader);
+            world.pay(&mut twin, ("c", 10), nothing).unwrap();
+            held.into_iter().for_each(|payment| world.send(payment, ALL));
+            assert_eq!(world.times_paid("c"), 1, "{order:?}, {gives_up}");
+        }
+    }
+}
+
+#[test]
+fn no_copy_from_any_moment_of_a_batch_pays_one_of_its_bills_twice() {
+    for kept in 0.. {
+        let mut world = World::new();
+        let mut wallet = world.create();
+        let (leader, _) = world.begin_batch(&mut wallet, &["a", "b", "c"]);
+        world.deliver(&mut wallet, leader);
+        let held = world.sign(&mut wallet, "c", 10).unwrap();
+        let Some(log) = wallet.snapshot().get(..kept).map(<[_]>::to_vec) else { break };
+        let mut old = world.open(log);
+        world.pay(&mut old, ("c", 10), nothing).unwrap();
+        world.send(held, ALL);
+        assert_eq!(world.times_paid("c"), 1, "after {kept} entries");
+    }
 }
 
 #[test]

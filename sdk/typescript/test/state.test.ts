@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { type Payment, paymentId, SecretKey } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
-import { WalletState } from "../src/client/state.js";
+import { type Bill, WalletState } from "../src/client/state.js";
 import { rangeOf } from "../src/protocol/payment.js";
 import { cases, network } from "./vectors.js";
 
@@ -84,6 +84,26 @@ test("a busy process that is cloned with its memory signs no bill beside another
   // Its twin may have paid the rent on either of those ranges.
   throws(() => wallet.pay(0, { payee: terms.payee, amount: 10n, reference: "rent" }), { code: "not_signed" });
   throws(() => pay(0), { code: "not_signed" }, "a bill that waits ends a burst");
+});
+
+test("twins that begin a batch at the same instant share a cancel only if they share its plan", () => {
+  const begin = (references: string[]) => {
+    const { wallet, hold } = funded();
+    const bills = references.map((reference) => ({ payee: terms.payee, amount: 10n, reference }));
+    for (const bill of bills) wallet.waiting.add(bill);
+    const leader = hold(wallet.pay(0, bills[0] as Bill));
+    wallet.settle(leader, "confirmed", 0);
+    return { wallet, leader, offsets: () => wallet.signBatch(0, leader).map(({ terms }) => terms.offset) };
+  };
+  const [one, twin, other] = [begin(["a", "b", "c"]), begin(["a", "b", "c"]), begin(["c", "b", "a"])];
+  deepEqual([twin.leader === one.leader, other.leader === one.leader], [true, false]);
+  deepEqual(one.offsets(), [1n, 11n, 21n]);
+  // The twin's callers give up, and a copy has only met the cancel. Both must take those ranges before they pay.
+  twin.wallet.waiting.clear();
+  const { wallet: copy } = funded();
+  copy.settle(copy.hold(one.wallet.get(one.leader).payment, true), "confirmed", 0);
+  deepEqual(twin.offsets(), []);
+  for (const wallet of [twin.wallet, copy]) deepEqual(wallet.unclaimed(0), [{ start: 1n, end: 31n }]);
 });
 
 test("a liar's hidden vote for a payment that dies strands nothing", () => {

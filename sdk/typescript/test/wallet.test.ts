@@ -75,6 +75,21 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual(refusals, ["insufficient", "insufficient"]);
   });
 
+  test("has many bills in flight, and gets back the unit that leads them", async (t) => {
+    // It passes on no bill of 10 until it has all five.
+    const held = new Set<string>();
+    const gatherer = await liar(t, async (response, body) => {
+      if (amountIn(body) === 10n) await eventually("all are in flight", () => held.add(body).size === 5);
+      says(200, await passOn(body))(response);
+    });
+    const wallet = await devnet.wallet(await devnet.customer(), { gateways: [gatherer], archives: [] });
+    await wallet.balance();
+    await Promise.all(
+      [5n, 10n, 10n, 10n, 10n, 10n].map((amount, at) => wallet.pay(bill(amount, `bill-${at}`))),
+    );
+    equal(await wallet.balance(), 945n);
+  });
+
   test("pays one bill once, however often it is asked and across a restart", async () => {
     const [key, lunch] = [await devnet.customer(), bill(100n, "lunch")];
     const wallet = await devnet.wallet(key);

@@ -7,6 +7,7 @@
 //! Any wallet may be an old copy, which would pay a bill again. [`turn`] says why it cannot. It forgets no payment, so the
 //! answer to "was this bill paid?" does not depend on the bill's age.
 
+mod batch;
 mod entry;
 mod floor;
 mod keeping;
@@ -17,6 +18,8 @@ mod turn;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use batch::Batch;
+pub use batch::WaitingBill;
 pub use entry::{Balance, Entry, Fate, OutgoingPayment, Paid, PaymentState};
 use floor::Floor;
 pub use replay::InvalidEntry;
@@ -61,6 +64,10 @@ pub struct WalletState {
     leader: Option<PaymentId>,
     /// How many callers are trying to have a payment with no reference signed.
     queued: usize,
+    /// The bills that callers are trying to have signed, by their tickets.
+    waiting: BTreeMap<u64, WaitingBill>,
+    tickets: u64,
+    batch: Option<Batch>,
     /// The highest floor that any payment names. Validators may refuse a cancel below it.
     highest_floor: Offset,
     floor: Floor,
@@ -98,6 +105,9 @@ impl WalletState {
             busy: None,
             leader: None,
             queued: 0,
+            waiting: BTreeMap::new(),
+            tickets: 0,
+            batch: None,
             highest_floor: Offset(0),
             floor: Floor::default(),
             outgoing: BTreeMap::new(),
@@ -248,6 +258,7 @@ impl WalletState {
             let deaths = self.deaths_by(id, &paid.receipt.0);
             self.record(Entry::Confirmed(id, now), Some(Fate::Paid(paid)));
             deaths.into_iter().for_each(|proof| self.mark_dead(now, proof));
+            self.sign_batch(now, id);
         }
     }
 

@@ -196,6 +196,9 @@ impl WalletState {
             return Err(Declined::Waiting(wait));
         }
         self.require_money(amount.0)?;
+        if is_named && let Some(leader) = self.lead_batch(now, payee, reference)? {
+            return Err(Declined::Waiting(Wait::Payment(leader)));
+        }
         let range = Range { start: self.next, end: Offset(self.next.0 + amount.0) };
         let payment = self.sign(now, payee, range, reference)?;
         if is_beside_others {

@@ -5,7 +5,7 @@
 //! cover it: any other payment that covers the point is then dead. A wallet signs a bill only when every point below it is
 //! taken. So of two confirmed payments, whoever signed the higher knew the lower, and they are not for one bill.
 //!
-//! That allows one bill at a time, and has no exception, since a permission would be copied with the process that holds it.
+//! That allows one bill at a time, or one [batch](super::batch). An open permission would be copied with the process that holds it.
 //!
 //! Payments with no reference name no bill, and need only be found again. A payment's *reach* is a point above it that anyone
 //! can work out from its terms. The process that signed it and holds its receipt may sign many of those at once, up to that
@@ -137,6 +137,7 @@ impl WalletState {
     ///
     /// Each is cut at the edges of the dead ones. So if known payments kill it, their votes take the whole of its range.
     pub fn sweep(&mut self, now: Timestamp) -> Result<Vec<PaymentId>, Declined> {
+        self.batch = None;
         let ranges = self.outgoing.values().map(|outgoing| outgoing.payment.terms.range());
         let edges: BTreeSet<_> = ranges.flat_map(|range| [range.start, range.end]).collect();
         let above_floor = Range { start: self.highest_floor, end: self.next };
@@ -190,7 +191,7 @@ impl WalletState {
     /// Takes on a payment that this key signed elsewhere, unless it has it.
     pub(super) fn adopt(&mut self, payment: Payment) {
         if payment.terms.payer == self.account() && !self.outgoing.contains_key(&payment.id(&self.network)) {
-            (self.is_listed, self.leader) = (false, None);
+            (self.is_listed, self.leader, self.batch) = (false, None, None);
             self.record(Entry::Adopted(Box::new(payment)), None);
         }
     }

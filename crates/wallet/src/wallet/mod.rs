@@ -26,7 +26,7 @@ use crate::inquiry::{Inquirer, patiently};
 use crate::queue::{Source, WorkQueue};
 use crate::{
     Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Identity, OutgoingPayment, Paid,
-    PaymentState, Refund, Route, WalletState,
+    PaymentState, Refund, Route, WaitingBill, WalletState,
 };
 
 /// An account's wallet. Its clones share one state, and may have many payments in flight.
@@ -152,15 +152,16 @@ impl Wallet {
     /// it was not signed. It first waits for the votes of earlier payments, for [`WalletOptions::patience`] at most.
     ///
     /// Give each bill a reference. Paying the same payee and reference again then gives the first payment and
-    /// makes no second, unless the first is dead. Such bills go one to a round trip, and only payments with no reference
-    /// are in flight together.
+    /// makes no second, unless the first is dead. Bills that wait together go together, behind a cancel of one
+    /// unit, which the bank gives back.
     pub async fn begin(
         &self,
         payee: Account,
         amount: Amount,
         reference: Reference,
     ) -> Result<PaymentId, Error> {
-        self.begin_bill(payee, reference, |state, now| state.pay(now, payee, amount, reference)).await
+        let bill = WaitingBill { payee, amount, reference, expires_at: None };
+        self.begin_bill(bill, |state, now| state.pay(now, payee, amount, reference)).await
     }
 
     /// As [`Self::begin`], for a till's request. It is refused once that has expired, unless it had begun before.
@@ -169,7 +170,9 @@ impl Wallet {
         if SystemClock.now() >= request.expires_at {
             self.look_for_news().await;
         }
-        self.begin_bill(request.payee, request.reference, |state, now| state.pay_request(now, request)).await
+        let &PaymentRequest { payee, amount, reference, expires_at, .. } = request;
+        let bill = WaitingBill { payee, amount, reference, expires_at: Some(expires_at) };
+        self.begin_bill(bill, |state, now| state.pay_request(now, request)).await
     }
 
     /// As [`Self::begin`], for paying back all or part of a payment to this account, once the bank has credited it.

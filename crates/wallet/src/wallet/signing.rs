@@ -4,28 +4,35 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::{Account, PaymentId, Reference, Retry, Timestamp};
+use tallyline_protocol::{PaymentId, Retry, Timestamp};
 use tallyline_service::{Clock, SystemClock};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Wallet;
 use crate::inquiry::{PATIENCE, patiently};
 use crate::retry::PROMISED;
-use crate::{Balance, Declined, Error, POLL, Wait, WalletState};
+use crate::{Balance, Declined, Error, POLL, Wait, WaitingBill, WalletState};
 
-/// Counts a caller among those whose payments are not yet signed, and may go together.
-struct Queued<'a>(&'a Wallet);
+/// Counts a caller among those whose payments are not yet signed, with its ticket if it has a bill.
+struct Queued<'a>(&'a Wallet, Option<u64>);
 
 impl<'a> Queued<'a> {
-    fn new(wallet: &'a Wallet) -> Self {
-        wallet.shared.state.lock().handle_queued();
-        Self(wallet)
+    fn new(wallet: &'a Wallet, bill: WaitingBill) -> Self {
+        let mut state = wallet.shared.state.lock();
+        if bill.reference.as_bytes().is_empty() {
+            state.handle_queued();
+            return Self(wallet, None);
+        }
+        Self(wallet, Some(state.handle_waiting(bill)))
     }
 }
 
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        self.0.shared.state.lock().handle_dequeued();
+        match self.1 {
+            Some(ticket) => self.0.shared.state.lock().handle_withdrawn(ticket),
+            None => self.0.shared.state.lock().handle_dequeued(),
+        }
         self.0.shared.changed.notify_one();
     }
 }
@@ -68,17 +75,25 @@ impl Wallet {
 
     pub(super) async fn begin_bill(
         &self,
-        payee: Account,
-        reference: Reference,
+        bill @ WaitingBill { payee, amount, reference, .. }: WaitingBill,
         decide: impl Fn(&mut WalletState, Timestamp) -> Result<PaymentId, Declined>,
     ) -> Result<PaymentId, Error> {
         // A new payment that no validator will stamp would hold its money until it was cancelled.
         if self.shared.state.lock().payment_for(payee, reference).is_none() {
             self.shared.inquirer.clears(self.account().bank, payee.bank).await.map_err(Error::BankRefused)?;
         }
-        let queued = reference.as_bytes().is_empty().then(|| Queued::new(self));
+        let queued = Queued::new(self, bill);
         let signed = self.when_ready(decide).await;
         drop(queued);
+        // A batch may have signed it just as the wait ended.
+        let signed = signed.or_else(|error| {
+            let state = self.shared.state.lock();
+            state
+                .payment_for(payee, reference)
+                .filter(|it| it.payment.terms.amount == amount)
+                .map(|it| it.id)
+                .ok_or(error)
+        });
         self.save().await.and(signed)
     }
 

@@ -218,7 +218,8 @@ async fn a_wallet_needs_no_archive_to_pay_many_bills_at_once_or_after_it_is_open
         let bills: Vec<_> = (0..20).map(|number| format!("bill-{round}-{number}")).collect();
         futures_util::future::try_join_all(bills.iter().map(|bill| world.pay(&wallet, bill))).await.unwrap();
     }
-    assert_eq!(world.paid.lock().len(), 40, "it has cancelled nothing");
+    let is_batch = |it: &&Payment| it.terms.is_self_payment() && it.terms.reference != Reference::EMPTY;
+    assert_eq!(world.paid.lock().iter().filter(|it| !is_batch(it)).count(), 40, "it has swept nothing");
 }
 
 #[tokio::test]
@@ -260,6 +261,23 @@ async fn a_wallet_has_many_payments_in_flight() {
     });
     let wallet = wallet(&sample, folder.path(), 0, route.await).await;
     let paying = (0..22).map(|_| wallet.pay(sample.account(1), Amount(1), Reference::EMPTY));
+    timeout(PATIENCE, futures_util::future::try_join_all(paying)).await.unwrap().unwrap();
+}
+
+/// The gateway answers no bill but the first until it has twenty more.
+#[tokio::test]
+async fn a_wallet_has_many_bills_in_flight() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let (own, mut seen) = (sample.clone(), std::collections::BTreeSet::new());
+    let route = gateway(move |payment| {
+        seen.insert(payment.terms.offset);
+        let is_answered = payment.terms.offset.0 <= 1 || seen.len() == 22;
+        if is_answered { receipts(&own, payment, QUORUM) } else { FromGateway::Alive }
+    });
+    let wallet = wallet(&sample, folder.path(), 0, route.await).await;
+    wallet.refresh().await.unwrap();
+    let paying =
+        (0..21).map(|bill| wallet.pay(sample.account(1), Amount(1), Reference::new(&[bill]).unwrap()));
     timeout(PATIENCE, futures_util::future::try_join_all(paying)).await.unwrap().unwrap();
 }
 

@@ -4,13 +4,16 @@
 // Validators' votes can. It signs a bill only when every point below that is taken (see line.ts). So of two confirmed
 // payments, whoever signed the higher knew the lower, and they are not for one bill.
 //
-// That allows one bill at a time, and has no exception, since a permission would be copied with the process that holds it.
+// That allows one bill at a time, or one *batch*. The wallet fixes each waiting bill's range, and then signs in turn a cancel of
+// one unit that names their end and a hash of the plan. Whoever holds its receipt may sign those bills on those ranges and nothing
+// else, so a twin with the same memory signs only rivals. Every copy that pays higher up has waited until they were all taken.
 //
 // Payments with no reference name no bill, and need only be found again. A payment's *reach* is a point above it that anyone
 // can work out from its terms. The process that signed it and holds its receipt may sign many of those at once, up to that
 // point. Another copy either adopts that payment, or finds in its own journal that it was busy, and in both cases it skips
 // to the reach. It then cancels what it has skipped, a *sweep*, and so kills or meets whatever was signed there.
 
+import { sha256 } from "@noble/hashes/sha2.js";
 import { hex } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { type Hex, U64_MAX } from "../protocol/codec.js";
@@ -45,6 +48,8 @@ const FLOOR_AGE_MS = 3_600_000;
 const MAX_ISSUED_AHEAD_MS = 30_000;
 /** A sweep uses up the points that it covers. This bound lets a line last for millions of sweeps. */
 const MAX_REACH = 1n << 40n;
+/** The first byte of the reference of a batch's cancel, and its sizes. Fewer bills are as quick one after another. */
+const BATCH = { tag: "fc", fewest: 3, most: 4096 };
 
 /** What must happen before a wallet signs another bill. */
 export type Wait =
@@ -82,6 +87,13 @@ const isPostdatedCancel = ({ payment: { terms } }: OutgoingPayment, nowMs: numbe
 function ensureSettled(outgoing: OutgoingPayment): OutgoingPayment {
   if (outgoing.state === "pending") throw new NotSigned({ for: "payment", id: outgoing.id });
   return outgoing;
+}
+
+/** Where the ranges end, if this is a batch's cancel. */
+function batchEnd(terms: Terms): bigint {
+  const reference = hex.encode(terms.reference);
+  const isBatch = isCancel(terms) && reference.startsWith(BATCH.tag) && reference.length >= 18;
+  return isBatch ? least(BigInt(`0x${reference.slice(2, 18)}`), terms.allowance.limit) : 0n;
 }
 
 const claimOf = ({ payment }: OutgoingPayment) => rangeOf(payment.terms);
@@ -137,6 +149,10 @@ export class WalletState {
   busy: bigint | undefined;
   /** The payment that this process signed after saying so. Its receipt is the permission. */
   leader: Hex | undefined;
+  /** The bills with a reference that callers are trying to have signed. While one is here, a batch may sign it. */
+  readonly waiting = new Set<Bill>();
+  /** The plan of a cancel that this process has signed. It is never saved: another process sweeps its ranges. */
+  #batch: { leader: Hex; plan: [Bill, Range][] } | undefined;
   /** How much the bank last said that it has released. It decides only whether to wait, and to go on sending. */
   releasedByBank: bigint | undefined;
   #allowance: Allowance = { limit: 0n, signature: "00".repeat(64) };
@@ -217,6 +233,7 @@ export class WalletState {
     this.#highestFloor = greatest(this.#highestFloor, terms.floor);
     this.allow(terms.allowance);
     this.skip(isAdopted && !isCancel(terms) ? reachOf(terms) : this.#end);
+    this.skip(batchEnd(terms));
     if (isAdopted) this.fallBehind();
     return id;
   }
@@ -227,7 +244,7 @@ export class WalletState {
   }
 
   fallBehind(): void {
-    [this.isBehind, this.isListed, this.leader] = [true, false, undefined];
+    [this.isBehind, this.isListed, this.leader, this.#batch] = [true, false, undefined, undefined];
   }
 
   settle(id: Hex, state: "confirmed" | "dead" | "released", settledAtMs: number): void {
@@ -278,6 +295,7 @@ export class WalletState {
    * votes take the whole of its range.
    */
   sweep(nowMs: number): Payment[] {
+    this.#batch = undefined;
     const claims = this.payments.map(claimOf);
     return this.unclaimed(nowMs)
       .flatMap((hole) => uncovered(hole, [{ start: 0n, end: this.#highestFloor }]))
@@ -291,11 +309,50 @@ export class WalletState {
     return hasReceipt && end <= (this.busy ?? 0n);
   }
 
-  /** The payment for a bill: the one that it already has unless that is dead, or else a new one to `hold`. */
+  /** The payment for a bill: the one that it already has unless that is dead, or else a new one to `hold`. That may be the cancel which leads its batch. */
   pay(nowMs: number, bill: Bill): Payment {
     const isForged = typeof bill.reference === "object" && payBackOf({ reference: bill.reference });
     ensure(!isForged, "malformed", "that is a pay-back's reference, and only `refund` may use one");
-    return this.#pay(nowMs, bill);
+    const payment = this.#pay(nowMs, bill);
+    const isInTurn = this.waiting.has(bill) && !this.paymentFor(bill);
+    return (isInTurn && this.#leadBatch(nowMs, bill)) || payment;
+  }
+
+  /** The payments to `hold` that this confirmed one leads. The range of a bill that nobody waits for any more is swept. */
+  signBatch(nowMs: number, confirmed: Hex): Payment[] {
+    if (this.#batch?.leader !== confirmed) return [];
+    const due = this.#batch.plan.filter(([bill]) => this.waiting.has(bill) && this.#isDue(nowMs, bill));
+    this.#batch = undefined;
+    return due.map(([{ payee, reference = "" }, range]) =>
+      this.#sign(nowMs, payee, range, bytesOf(reference)),
+    );
+  }
+
+  #leadBatch(nowMs: number, own: Bill): Payment | undefined {
+    const [plan, names, start] = [[] as [Bill, Range][], new Map<string, bigint>(), this.#next];
+    let end = start + 1n;
+    for (const bill of [...this.waiting].slice(0, BATCH.most)) {
+      const name = `${bill.payee} ${hex.encode(bytesOf(bill.reference ?? ""))}`;
+      if (!this.#isDue(nowMs, bill) || names.has(name) || end + bill.amount > this.#allowance.limit) continue;
+      names.set(name, bill.amount);
+      plan.push([bill, { start: end, end: end + bill.amount }]);
+      end += bill.amount;
+    }
+    if (plan.length < BATCH.fewest || !plan.some(([bill]) => bill === own)) return undefined;
+    const hash = hex.encode(sha256(bytesOf([...names].join("\n"))).subarray(0, 24));
+    const reference = hex.decode(BATCH.tag + end.toString(16).padStart(16, "0") + hash);
+    const cancel = this.#sign(nowMs, this.account, { start, end: start + 1n }, reference);
+    this.#batch = { leader: paymentId(this.network, cancel.terms), plan };
+    return cancel;
+  }
+
+  #isDue(nowMs: number, bill: Bill): boolean {
+    const [{ amount, expiresAt, payee, reference = "" }, { bank }] = [bill, parseAccount(this.account)];
+    const isValid = amount > 0n && bytesOf(reference).length <= 36;
+    const isInTime = expiresAt === undefined || BigInt(nowMs) * 1000n < expiresAt;
+    return (
+      isValid && isInTime && !this.network.refusal(bank, parseAccount(payee).bank) && !this.paymentFor(bill)
+    );
   }
 
   /** As `pay`, for a pay-back of the payment `id` to this account. Together, those of one payment never exceed it. */

@@ -415,6 +415,9 @@ export class Wallet {
       for (const queue of this.#forwarding) void queue.run();
     };
     this.#record(entry).then(forward, () => {});
+    if (state === "confirmed" && !this.#open.signal.aborted) {
+      for (const payment of this.#state.signBatch(Date.now(), id)) this.#hold(payment);
+    }
     this.#deliveries.get(id)?.scope.end();
   }
 
@@ -444,7 +447,27 @@ export class Wallet {
     // An old journal would say that nothing was paid.
     const isExpired = bill.expiresAt !== undefined && BigInt(Date.now()) * 1000n >= bill.expiresAt;
     if (isExpired && !this.#state.paymentFor(bill)) await until(this.#list(GLANCE_MS), waiting.signal);
-    return this.#sign(() => this.#state.pay(Date.now(), bill), waiting, isHeld, !bill.reference?.length);
+    const [state, own] = [this.#state, { ...bill }];
+    const decide = () => {
+      try {
+        const payment = state.pay(Date.now(), own);
+        if (!isCancel(payment.terms)) return payment;
+        throw new NotSigned({ for: "payment", id: this.#hold(payment) });
+      } catch (lack) {
+        if (lack instanceof NotSigned && !isHeld && own.reference?.length) state.waiting.add(own);
+        throw lack;
+      }
+    };
+    try {
+      return await this.#sign(decide, waiting, isHeld, !own.reference?.length);
+    } catch (error) {
+      // A batch may have signed it just as the wait ended.
+      const signed = error instanceof NotSigned ? state.paymentFor(own) : undefined;
+      if (!signed || signed.payment.terms.amount !== own.amount) throw error;
+      return signed.id;
+    } finally {
+      state.waiting.delete(own);
+    }
   }
 
   /** Saves what `decide` signs, once it is that bill's turn. */
