@@ -479,7 +479,9 @@ async fn a_bank_with_an_empty_disk_waits_for_the_archive_whose_history_is_whole(
     });
     rig.restart_without(&[&rig.config.data.clone()]).await;
     let after = rig.state(0).await.unwrap();
-    assert_eq!((after.limit, after.horizon), (before.limit + 5, Some(Timestamp(7))));
+    assert_eq!((after.limit, after.horizon.is_some()), (before.limit + 5, true));
+    // It is later than that until the feed of exceptions has been tried again too.
+    rig.until(0, |state| state.horizon == Some(Timestamp(7))).await;
 }
 
 #[tokio::test]
