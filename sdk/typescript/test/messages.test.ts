@@ -115,7 +115,7 @@ const types: Record<string, Codec<unknown>> = {
     Body,
     Receipts: { receipts: list(Endorsement), bodies: list(bytes) },
     Lost,
-    Imported: { receipts: list(Endorsement), cursor: bytes, ready: bool },
+    Imported: { receipts: list(Endorsement), cursor: bytes },
     FirstHeld: { first: list(optional(u64)) },
   }),
 };
