@@ -103,7 +103,8 @@ class Run:
             options += ["--nice=0"] * (scenario.rate < 1000)
         else:
             options += [f"--faults={self.folder}/faults.json", f"--seconds={scenario.seconds}"]
-        options.append(f"--patience-s={scenario.patience_s}")
+            options.append(f"--patience-s={scenario.patience_s}")
+        options.append(f"--overtime-s={scenario.overtime_s}")
         path = os.pathsep.join([str(Path(__file__).resolve().parents[1]), os.environ.get("PYTHONPATH", "")])
         command = [sys.executable, "-P", "-m", "blackbox", "beside", *options]
         self.spawn("record", command, env=os.environ | {"PYTHONPATH": path})

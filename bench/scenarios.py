@@ -34,6 +34,8 @@ class Scenario:
     patience_s: float = 10
     #: How long readers and archives then get to catch up with the shards.
     catch_up_s: float = 10
+    #: How much longer than usual a recorder's wallet, till and audits may take to end. It must fit within both of those.
+    overtime_s: float = 0
     #: The highest rate with no fault at which p99 is under 300 ms, on these machines. Some figures are shares of it.
     capacity: float = 0
     #: When the trouble is over, and when a quorum is back. Recovery counts from the first, draining from the second.

@@ -35,11 +35,13 @@ def _beside(options) -> bool:
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     if options.reader:
         asyncio.run(
-            beside.reader(session, options.reader, options.log, options.audit_at_s, options.patience_s, options.nice)
+            beside.reader(session, options.reader, options.log, options.audit_at_s, options.overtime_s, options.nice)
         )
     else:
         faults = json.loads(options.faults.read_text()) if options.faults else []
-        asyncio.run(beside.customers(session, faults, options.seconds, options.rate, options.patience_s))
+        asyncio.run(
+            beside.customers(session, faults, options.seconds, options.rate, options.patience_s, options.overtime_s)
+        )
     return True
 
 
@@ -155,6 +157,7 @@ def main() -> int:
     command.add_argument("--seconds", type=float, default=30)
     command.add_argument("--rate", type=float, default=12, help="plain payments a second, besides all the mischief")
     command.add_argument("--patience-s", type=float, default=10, help="how long to wait for receipts after the end")
+    command.add_argument("--overtime-s", type=float, default=0, help="more time for the wallet, its till and audits")
 
     command = commands.add_parser("watch", help="write down when faults that someone else carries out begin and end")
     command.set_defaults(run=_watch)

@@ -155,9 +155,9 @@ class Rig:
         def missing() -> list[str]:
             return [str(node) for node in nodes if str(node) not in self.retired and not node.is_ready()]
 
+        due = now() + int(allowed_s * SECOND)
         if not (awaited := missing()):
             return
-        due = now() + int(allowed_s * SECOND)
         if wait_until(lambda: not missing(), allowed_s + OVERTIME_S):
             self.journal.note_if_overdue(f"the return of {awaited} after {kind}", due)
         else:

@@ -27,6 +27,8 @@ class Result:
     broken: dict[str, list[str]] = field(default_factory=dict)
     # Why the run could not be carried out as planned. It then shows nothing to hold, but its findings count.
     flaw: str | None = None
+    # The share of its rate at which it ran.
+    scale: float = 1
 
     def fail(self, promises, finding: str, is_late: bool = False) -> None:
         finding = LATE * is_late + finding
@@ -74,5 +76,7 @@ def table(results: list[Result]) -> str:
     lines += ["", "| Promise | Result | Runs |", "|---|---|---|"]
     lines += [f"| {promise:5} | {state:11} | {runs} |" for promise, (state, runs) in rows.items()]
     totals = ", ".join(f"{counts.count(state)} {state}" for state in ("held", "BROKEN", "not checked"))
+    if scaled := [result.scale for result in results if result.scale < 1]:
+        totals += f"; {len(scaled)} runs had less than their full rate, down to {min(scaled):.0%}"
     flawed = sum(bool(result.flaw) for result in results)
     return "\n".join([*lines, "", f"{totals}; of {len(results)} runs, {flawed} could not be carried out"])

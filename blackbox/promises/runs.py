@@ -6,6 +6,7 @@ import subprocess
 import sys
 import tomllib
 import traceback
+from dataclasses import replace
 from pathlib import Path
 
 from .. import heavy, local
@@ -29,7 +30,7 @@ EVERY = [*(f"heavy/{name}" for name in HEAVY), *(f"local/{name}" for name in LOC
 def _heavy(name: str, folder: Path, scale: float) -> Result:
     verdict = heavy.run(HEAVY[name.partition("/")[2]], scale, folder / "record")
     print(verdict.text())
-    return of_heavy.result(name, verdict)
+    return replace(of_heavy.result(name, verdict), scale=scale)
 
 
 def _local(name: str, folder: Path, _scale: float) -> Result:
@@ -48,6 +49,8 @@ def _script(name: str, folder: Path, scale: float) -> Result:
     argv = [sys.executable, REPRODUCTIONS / "run", "--logs", folder, name]
     said = subprocess.run(argv, capture_output=True, text=True, env=os.environ | {"SCALE": str(scale)})
     line, result = (said.stdout or said.stderr).partition("\n")[0], Result(name, promises)
+    # Only those that run a heavy scenario read $SCALE.
+    result.scale = scale if "reproduce(" in (REPRODUCTIONS / f"{name}.py").read_text() else 1
     if line.startswith("BUG"):
         result.fail(promises, line.partition(": ")[2])
     elif not line.startswith("ok"):

@@ -126,7 +126,7 @@ class Recording:
             session.journal.write("prolonged", until=session.until)
 
     async def _converge(self, *waits) -> None:
-        """Whoever never catches up is left to the checks of what it lacks."""
+        """Whoever never catches up is overdue, and is then left to the checks of what it lacks."""
 
         async def wait() -> None:
             with contextlib.suppress(TimeoutError):

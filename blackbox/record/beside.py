@@ -39,9 +39,8 @@ POLL_S = 0.5
 AT_RISK = 30
 LOOKUPS_AT_ONCE = 32
 PAGE = 300
-# As shares of the recording's patience: how long after the load the wallet may hold up the end, and how long its till
-# or an audit may after that.
-GRACE, LAST_STEPS = 0.3, 0.8
+# How long after the load the wallet may hold up the end, and how long its till or an audit may after that.
+GRACE_S, LAST_STEPS_S = 3, 8
 # No fault strikes this early, so the validators alone can give a cut.
 NO_FAULT_S = 3
 # The retry rule (protocol.md, section 9).
@@ -158,7 +157,7 @@ class Customers:
         self.wallets = LargeWallets(session)
         self.first_absence: int | None = None
 
-    async def pay(self, rate: float, patience_s: float) -> None:
+    async def pay(self, rate: float, patience_s: float, overtime_s: float) -> None:
         session, stories = self.session, self.stories
         quiet = session.until - QUIET_S * SECOND
         mischief = [
@@ -177,7 +176,7 @@ class Customers:
                     session.every(1 / rate, stories.pay),
                     *(session.every(interval_s, story, quiet) for interval_s, story in mischief),
                     self._try_their_memory(quiet),
-                    self._use_the_wallet(patience_s),
+                    self._use_the_wallet(overtime_s),
                     session.every(0.5, self.observers.ask_archives, quiet),
                     session.every(0.2, self.observers.ask_status, quiet),
                     session.every(0.1, self.observers.note_load),
@@ -185,8 +184,8 @@ class Customers:
         except TimeoutError:
             session.journal.write("out of patience")
 
-    async def _use_the_wallet(self, patience_s: float) -> None:
-        async with _softly(self.session, "the wallet", self.session.until + GRACE * patience_s * SECOND):
+    async def _use_the_wallet(self, overtime_s: float) -> None:
+        async with _softly(self.session, "the wallet", self.session.until + (GRACE_S + overtime_s) * SECOND):
             await self.wallets.open()
             await self.observers.follow("till", "wallet", "watch", "--wallet", "shop")
             await self.wallets.run()
@@ -274,7 +273,9 @@ async def _meanwhile(*jobs):
                 task.result()
 
 
-async def customers(session: LargeSession, faults: list[dict], seconds: float, rate: float, patience_s: float) -> None:
+async def customers(
+    session: LargeSession, faults: list[dict], seconds: float, rate: float, patience_s: float, overtime_s: float
+) -> None:
     """Says `ready`, is told the start, says `paid` when it has, and ends when it has asked the archives."""
     actors, journal = Customers(session), session.journal
     session.suspects = liars(faults)
@@ -285,12 +286,13 @@ async def customers(session: LargeSession, faults: list[dict], seconds: float, r
     journal.write("schedule", zero=session.began, faults=[f | {"for_s": f.get("for_s") or seconds} for f in faults])
     try:
         async with _meanwhile(*(actors.poll(*validator) for validator in enumerate(session.network.validators))):
-            await actors.pay(rate, patience_s)
+            await actors.pay(rate, patience_s, overtime_s)
         print("paid", flush=True)
         await archives_have_passed(session, now())
         await actors.ask_about_everything()
         journal.write("finished")
-        async with _softly(session, "the archive's evidence, or the till", now() + LAST_STEPS * patience_s * SECOND):
+        until = now() + (LAST_STEPS_S + overtime_s) * SECOND
+        async with _softly(session, "the archive's evidence, or the till", until):
             await save_evidence(session)
             await actors.wallets.close()
     finally:
@@ -324,7 +326,7 @@ async def _await_receipts(session: Session, file: Path) -> None:
 
 
 async def reader(
-    session: Session, name: str, validators: list[int], audit_at_s: float | None, patience_s: float, nice: int
+    session: Session, name: str, validators: list[int], audit_at_s: float | None, overtime_s: float, nice: int
 ) -> None:
     """Says `ready`, is told the start, and is told a time up to which it must read."""
     file, (out, into) = session.folder / f"reader-{name}.jsonl", os.pipe()
@@ -344,7 +346,7 @@ async def reader(
             while follow.returncode is None and past_perfect(file) < until:
                 await asyncio.sleep(0.1)
             await archives_have_passed(session, until)
-            async with _softly(session, "an audit", until + LAST_STEPS * patience_s * SECOND):
+            async with _softly(session, "an audit", until + (LAST_STEPS_S + overtime_s) * SECOND):
                 await asyncio.gather(*audits)
         await logs.catch_up()
         async with _softly(session, "the wait for receipts"):

@@ -147,9 +147,12 @@ class Checkouts:
 
     async def run(self) -> None:
         await self.session.every(2, self._next, self.session.until - STORY_S * SECOND)
+        due, codes = now(), {code for shop in self.shops for code in shop.refund_codes}
         # Faults and a slow machine may have kept every shop so far from a sale, or from its bank.
         while not any({0, 1} <= shop.refund_codes for shop in self.shops):
             await self._next(now())
+        if not {0, 1} <= codes:
+            self.session.journal.note_if_overdue("a refund that was made, or one that was refused,", due)
 
     async def close(self) -> None:
         await asyncio.gather(*(shop.payer.close(exact=False) for shop in self.shops))

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 from dataclasses import replace
 
+from ..journal import now
 from ..protocol import zip215
 from ..protocol.payment import Payment
 from ..protocol.signatures import WEAK_KEYS
@@ -113,8 +114,11 @@ class Deceived:
             purse, gateways, route = await self._behind_impostors(f"all-liars-{number}", archives=archives)
             gateways.trick, gateways.both = trick, True
             bill = self.market.account, PRICE, "the bill"
+            await purse.pay(*bill, ALONE_WITH_LIARS_S, trick=trick, hopeless=True, **route)
+            due = now()
             while not gateways.tricksters:  # Its time may be up before it has reached them.
                 await purse.pay(*bill, ALONE_WITH_LIARS_S, trick=trick, hopeless=True, **route)
+                self.session.journal.note_if_overdue("a wallet's first request to a gateway", due)
             await purse.wallet("list", trick=trick, hopeless=True)
             await purse.insist(*bill, owed=True)
 

@@ -38,7 +38,9 @@ async def _read_from_the_start(session: Session) -> None:
                 for event in json_lines(line.decode()):
                     news = event["event"] != "past_perfect"
                     events += [event] * news
-                    awaited = [gap for gap in awaited if not _is_past(event, gap)]
+                    if any(_is_past(event, gap) for gap in awaited):
+                        awaited = [gap for gap in awaited if not _is_past(event, gap)]
+                        session.journal.note_if_overdue("a gap in a reader that started at the end", due)
                     if not (caught_up or news) and event["timestamp"] > session.until:
                         caught_up = news = True
                         session.journal.note_if_overdue("a reader that started at the end", due)

@@ -55,9 +55,11 @@ class Session:
     async def within(self, allowed_s: float, what: str):
         """Notes that it is overdue if it takes longer, and raises `TimeoutError` if it takes far longer."""
         due = now() + int(allowed_s * SECOND)
-        async with asyncio.timeout(allowed_s + OVERTIME_S):
-            yield
-        self.journal.note_if_overdue(what, due)
+        try:
+            async with asyncio.timeout(allowed_s + OVERTIME_S):
+                yield
+        finally:
+            self.journal.note_if_overdue(what, due)
 
     async def every(self, interval_s: float, story, until: int | None = None) -> None:
         """Starts `story` at a fixed rate whatever becomes of the earlier ones, then waits for them all."""

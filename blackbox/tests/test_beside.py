@@ -18,7 +18,7 @@ LAYOUT = {"validators": 6, "groups": ["127.0.0.2..3"], "gateways": "127.0.0.2..3
 LAYOUT |= {"archives": "127.0.0.3", "recorders": "127.0.0.4..6"}
 FAULTS = [{"kind": "empty_disk", "validators": [0], "at_s": 2, "for_s": 3}]
 # Each wait ends as soon as it can. These only tell late, which is not judged here, from never.
-PATIENCE = "patience_s=120,catch_up_s=120"
+PATIENCE = "patience_s=120,catch_up_s=120,overtime_s=90"
 
 
 def record(folder: Path) -> Sample:

@@ -33,6 +33,10 @@ class Table(unittest.TestCase):
         (result := Result("a")).fail([], "wrong")
         self.assertIn(f"| {OTHER} | BROKEN", table([result]))
 
+    def test_a_lowered_rate_is_shown(self):
+        self.assertIn("1 runs had less than their full rate, down to 5%", table([Result("a", scale=0.05), Result("b")]))
+        self.assertNotIn("full rate", table([Result("b")]))
+
     def test_every_local_check_reaches_the_table(self):
         self.assertEqual(local("disks").broken, {})
         for check in CHECKS:

@@ -44,9 +44,10 @@ def signed_logs(seen: Verdict) -> None:
         for v in (
             indexes([name], "validator") - seen.liars - skewed if kind in ABSENT and end - start > 2 * SECOND else ()
         ):
-            seen.looked["absences"] += 1
+            dead = max(start + SECOND // 2, seen.net.gone.get((name, start), 0))
+            seen.looked["absences"] += dead < end - SECOND // 2
             for who, (gaps, began) in seen.gaps.items():
-                reached = max(start + SECOND // 2, began, seen.net.gone.get((name, start), 0))
+                reached = max(dead, began)
                 for low, high in sorted(gaps.get(v, [])):
                     reached = max(reached, high) if low <= reached else reached
                 seen.fail(
