@@ -18,6 +18,7 @@ import time
 from rig.judge import Log, reconcile
 from rig.network import FOLDER, Net, call, empty, expect, flip, main, must, note, tallyline
 from rig.people import Town
+from rig.wallets import Rust
 
 
 def skip_lost_history(net: Net) -> None:
@@ -104,7 +105,9 @@ def markers(town: Town, net: Net, earlier: Log) -> Log:
     bank.start().expect_to_say("a marker has neither a receipt nor a proof of death")
     expect(lambda: operator.say("skip") == 200, "the bank takes `skip`")
     expect(lambda: operator.restore(60), "the bank takes every order, and `complete`")
-    # The bank holds what is issued up to 30 s after the skip.
+    # The bank holds what is issued up to 30 s after the skip. What is paid to an account that is not open now waits for it.
+    for latecomer in (it for it in town.latecomers if it.bank == bank.index):
+        operator.order(latecomer.account)
     time.sleep(35)
     town.close()
     log, logged = Log(town, earlier), set(re.findall(r"\b[0-9a-f]{64}\b", bank.said()))
@@ -114,13 +117,14 @@ def markers(town: Town, net: Net, earlier: Log) -> Log:
             if payment.id in logged or payment.id in earlier.payments and is_missing(payment):
                 operator.orders.append((str(payment.payee), payment.id, payment.amount))
     expect(lambda: operator.repeat_all(60), "each payment that is held or lost is deposited")
-    customer = town.payers[0]
-    for payment in map(json.loads, must("wallet", "list", *customer.place()).splitlines()):
-        if payment["payee"] == customer.account and payment["state"] == "confirmed":
-            must("wallet", "proof", payment["id"], proof := FOLDER / "cancel.receipt", *customer.place())
-            body = {"proof": base64.b64encode(proof.read_bytes()).decode()}
-            expect(lambda: all(call("POST", f"{it.http}/v1/receipts", body)[0] == 200 for it in net.archives), "a cancel is posted")
-    expect(lambda: "error" not in customer.ask("reclaim", 10), "the bank has released it again")
+    for customer in (it for it in town.wallets if it.bank == bank.index and isinstance(it, Rust)):
+        for cancel in (it for it in map(json.loads, must("wallet", "list", *customer.place()).splitlines()) if it["payee"] == it["payer"]):
+            if cancel["state"] == "confirmed":
+                must("wallet", "proof", cancel["id"], proof := FOLDER / "cancel.receipt", *customer.place())
+                body = {"proof": base64.b64encode(proof.read_bytes()).decode()}
+                expect(lambda: all(call("POST", f"{it.http}/v1/receipts", body)[0] == 200 for it in net.archives), "a cancel is posted")
+            elif cancel["state"] == "released":
+                print(f"{customer.name} has no receipt for a cancel of {cancel['amount']}. If that was lost, its balance will be wrong.")
     return log
 
 

@@ -24,7 +24,10 @@ class Faults:
         self.town, self.gateways, self.liar = town, gateways, liar
         self.snapshots, self.done, self.last_lost = defaultdict(list), Counter(), {}
         self.usual = town.wallets[0].network
-        self.no_archives = town.net.view(gateways.changes | {it.http: f"http://127.0.0.1:{1 + it.index}" for it in town.net.archives})
+        net, nowhere = town.net, {it.http: f"http://127.0.0.1:{1 + it.index}" for it in town.net.archives}
+        deceiver = Liar(net.archives[0], town.seed)
+        deceiver.hides = 1
+        self.lonely = [net.view(gateways.changes | nowhere), net.view(gateways.changes | nowhere | deceiver.changes)]
 
     def do(self, name: str, fault: str, snapshot: Snapshot | None = None) -> None:
         note(f"FAULT {name}: {fault} {snapshot.name if snapshot else ''}")
@@ -39,13 +42,13 @@ class Faults:
             note(f"{folder.name} is copied to {snapshot.name}")
 
     def strike_wallet(self, rng: random.Random, wallet: Wallet) -> None:
-        """It may come back alone for a while: with no archive, and with gateways that hold all that it sends."""
+        """It may come back alone for a while: with no honest archive, and often with gateways that hold all that it sends."""
         fault = rng.choices(["killed", "snapshot", "backup", "key"], [3, 6, 1, 1])[0]
         folder = wallet.mirror if wallet.mirror and rng.random() < 0.25 else wallet.folder
         # A till has to have started, and mended one of its two folders, before the other is lost.
         if wallet.mirror and self.last_lost.get(wallet, folder) != folder and not wallet.has_run_till:
             fault = "killed"
-        snapshot = rng.choice(self.snapshots[folder][-4:])
+        snapshot = rng.choice(self.snapshots[folder][-rng.choice([2, 4, 12]) :])
         with wallet.killed():
             self.do(folder.name, fault, snapshot)
             if fault == "key":
@@ -55,10 +58,10 @@ class Faults:
             if fault != "killed":
                 wallet.has_gone_back, self.last_lost[wallet] = True, folder
             self.rest(rng.choice([0, 0, 1, 4]))
-            if is_alone := rng.random() < 0.35:
+            if is_alone := rng.random() < 0.4:
                 self.do(wallet.name, "alone")
-                wallet.network = self.no_archives
-                self.gateways.victims.add(wallet.account)
+                wallet.network = rng.choice(self.lonely)
+                self.gateways.victims |= {wallet.account} if rng.random() < 0.6 else set()
         wallet.wake()
         if fault != "killed" and rng.random() < (0.6 if fault == "key" else 0.15):
             wallet.ask("restore")
@@ -68,7 +71,7 @@ class Faults:
             self.rest(rng.uniform(0, 3))
             with wallet.killed():
                 wallet.network = self.usual
-                self.gateways.victims.remove(wallet.account)
+                self.gateways.victims.discard(wallet.account)
 
     def strike_bank(self, rng: random.Random, operator: Operator, links: Links) -> None:
         """Its operator hears of a loss only from the bank's alert, and another fault may come first."""

@@ -129,6 +129,7 @@ class Town:
         self.latecomers = [Rust(f"latecomer-{n}", n % 2, network) for n in range(6)]
         self.wallets = self.payers + self.shops
         self.bills = {payer: [] for payer in self.payers}
+        self.paid = {payer: [] for payer in self.payers}
         self.sales: dict[str, Sale] = {}
         self.finished: set[str] = set()
         # What any wallet has said of a payment.
@@ -200,6 +201,8 @@ class Town:
 
         def pay(bill):
             answer = payer.ask(bill[0], 2, **bill[1])
+            if answer.get("state") == "confirmed" and bill not in self.paid[payer]:
+                self.paid[payer].append(bill)
             if "error" in answer and answer.get("id") and wants_to_cancel:
                 payer.ask("cancel", 2, id=answer["id"])
 
@@ -215,7 +218,7 @@ class Town:
 
         A large bill may come first. If it is signed, the next lies above all that the wallet has forgotten, and meets no rival.
         """
-        recent = self.bills.get(payer, [])[-8:]
+        recent = self.paid.get(payer, [])[-5:] + self.bills.get(payer, [])[-2:]
         first = [self.new_bill(rng, payer, rng.randrange(5000, 20_000))] if recent and rng.random() < 0.6 else []
         for order, bill in first + rng.sample(recent, min(len(recent), rng.randrange(6))):
             payer.ask(order, 1, **bill)

@@ -64,7 +64,9 @@ class Wallet:
         """Starts the process that stays, unless it runs."""
         with self.lock:
             if self.resident and self.resident.poll() is not None:
-                self.crashes.append(f"{self.name} stopped by itself: {self.log.read_text()[-300:].strip()}")
+                self.crashes.append(
+                    f"{self.name} stopped by itself, with {self.resident.returncode}: {self.log.read_text()[-300:].strip()}"
+                )
                 self.resident = None
             if not self.resident and (resident := self.start()):
                 self.resident = resident
