@@ -23,7 +23,7 @@ A run has 60 to 90 s of faults. The machine was shared and badly overloaded, so 
 |---|---|---|
 | `aeb8a07` | 12 | All fail. Money was made in 1, a bill was paid twice in 1, a request was paid by money that went back in 7, and a limit fell in 7. |
 | `81a1c17` | 19 | 15 pass. Two met [copies that had gone different ways](../bugs/N-money-copies-gone-different-ways.md), one the script's own impatience with the SDK, and one a death that is unexplained. |
-| `a2f9b22`, with the wallet's batches merged in | 17 | 17 pass. |
+| `a2f9b22`, with the wallet's batches merged in | 21 | 21 pass. |
 
 Three of the runs on `aeb8a07` failed only for a payment that was neither a sale nor returned. That may be the judge's fault: those programs' references
 have no random part, so a forgotten request cannot be told from a new one.
