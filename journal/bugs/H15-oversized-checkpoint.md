@@ -17,3 +17,5 @@ payments that would add a range, with `over_quota`, and nothing is ever dropped.
 where they had 128. There is a new refusal on the wire. A start passes over the table once more, which was not measured.
 
 **What remains.** The quota bounds each bank, and not their sum. By arithmetic, some 30 banks that all used theirs up would fill a shard's frame, and take 45 GB of each validator's memory. An alert comes long before.
+A customer with 64 accounts can use half of the quota, after which the bank's other accounts get 32 holes each. Reaching all of it takes a million accounts. At all of it, an account whose earlier payment
+more than 30 validators missed waits until its floor passes that payment, or the quota is raised.

@@ -12,7 +12,9 @@ and a second start would then skip the wait. Otherwise the validator asks each a
 Waiting for all would let one archive that hangs keep a network down after a power cut, and so would waiting for a majority of two.
 
 **Tests.** `a_validator_that_starts_with_its_witness_waits_for_slow_archives_however_often_it_is_started`, and the script `validator/signs-before-a-slow-archive`.
+At first an archive that had refused a connection still counted as out of reach while it was being asked again, for up to 30 s (`an_archive_that_comes_into_reach_is_waited_for_from_when_it_is_asked`).
 
 **Cost.** One more flag on the link to the witness. A validator that starts with its witness stays down while most archives in its reach hang, or rebuild their indexes. `/ready` says so.
 
 **What remains.** If half of the archives answer and all of those lie or lack the newer seal, while the one that has it is slow, the validator still signs. So does one whose witness was put back with its memory.
+With two archives no rule can do better, since a liar beside a slow archive looks like an honest one beside one that hangs on purpose. The README has this among its known limits.

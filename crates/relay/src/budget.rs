@@ -72,6 +72,16 @@ impl Budget {
     }
 }
 
+impl Loan {
+    /// Gives back all but `kept`.
+    pub fn shrink(mut self, kept: usize) -> Self {
+        let unused = self.amount.saturating_sub(kept);
+        self.lent.fetch_sub(unused, Relaxed);
+        self.amount -= unused;
+        self
+    }
+}
+
 impl Drop for Loan {
     fn drop(&mut self) {
         self.lent.fetch_sub(self.amount, Relaxed);

@@ -36,6 +36,8 @@ struct Scene {
     asked: BTreeSet<BundleRoot>,
     bodies: Arc<()>,
     most_bodies: usize,
+    /// Whether validators first answer a request for places with none.
+    answers_twice: bool,
     confirmed: BTreeSet<PaymentId>,
 }
 
@@ -45,7 +47,18 @@ impl Scene {
         let mut relay = Dispatcher::new(Arc::new(sample.network.clone()));
         (0..validators).for_each(|validator| relay.handle_connected(now, ValidatorIndex(validator)));
         let (earlier, votes, asked, bodies, confirmed) = Default::default();
-        Self { sample, relay, now, earlier, votes, asked, bodies, most_bodies: 0, confirmed }
+        Self {
+            sample,
+            relay,
+            now,
+            earlier,
+            votes,
+            asked,
+            bodies,
+            most_bodies: 0,
+            answers_twice: false,
+            confirmed,
+        }
     }
 
     /// Has `voters` cite a bundle of these payments when the first of them comes again.
@@ -55,6 +68,29 @@ impl Scene {
         let votes = voters.map(|voter| (bundle.root(), self.sample.vote(voter, 0, Sample::EPOCH, &stamp)));
         self.votes.entry(bundle.ids()[0]).or_default().extend(votes);
         self.earlier.insert(bundle.root(), bundle.body().clone());
+    }
+
+    /// Has `voters` cite, for each payment, another bundle that never comes. Their votes are never checked.
+    fn keep_open(&mut self, payments: &[Payment], voters: std::ops::Range<u16>) {
+        let stamp = Stamp { bundle: BundleRoot([0; 32]), exclusions: Default::default() };
+        let votes: Vec<_> = voters.map(|voter| self.sample.vote(voter, 0, Sample::EPOCH, &stamp)).collect();
+        for id in payments.iter().map(|payment| payment.id(&self.sample.network)) {
+            self.votes.insert(id, votes.iter().map(|vote| (BundleRoot(id.0), vote.clone())).collect());
+        }
+    }
+
+    /// Whether another client's payment is confirmed within a second. Just a quorum has stamped it, `few` of them in a second bundle.
+    fn confirms_a_retry(&mut self, offset: u64, few: u16) -> bool {
+        let [payment, other, third] = [2, 3, 4].map(|payer| self.sample.payment(payer, 1, offset, 1));
+        let quorum = self.sample.network.quorum().size() as u16;
+        self.stamp(vec![payment, other], 0..quorum - few);
+        self.stamp(vec![payment, third], quorum - few..quorum);
+        let client = Client { session: 2, origin: Origin(2) };
+        self.relay.handle_submit(self.now, client, Attempt::Retry, vec![payment]);
+        (0..100).any(|_| {
+            self.step();
+            self.confirmed.contains(&payment.id(&self.sample.network))
+        })
     }
 
     fn submit(&mut self, payments: &[Payment]) {
@@ -85,7 +121,7 @@ impl Scene {
         let reply = match request {
             ToValidator::Submit(bundle, body) => {
                 let ids = body.payments().unwrap().into_iter().map(|it| it.id(&self.sample.network));
-                let votes = ids.flat_map(|id| &self.votes[&id]);
+                let votes = ids.flat_map(|id| self.votes.get(&id)).flatten();
                 let earlier = votes.filter(|(_, vote)| vote.validator == validator).cloned().collect();
                 FromValidator::Answer(Box::new(Answer { bundle, vote: None, earlier, refusals: Vec::new() }))
             }
@@ -94,6 +130,19 @@ impl Scene {
                 let Some(body) = self.earlier.get(&wanted[0].1) else { return };
                 let counted = Counted { bytes: body.0.clone(), _held: self.bodies.clone() };
                 FromValidator::Body(wanted[0].1, Some(Body(Bytes::from_owner(counted))))
+            }
+            ToValidator::GetPlaces(wanted) => {
+                if self.answers_twice {
+                    let none = FromValidator::Places(wanted.bundle, Vec::new());
+                    self.relay.handle_message(self.now, validator, none);
+                }
+                let place = |(_, stamp): &(_, Stamp)| {
+                    let payments = self.earlier.get(&stamp.bundle)?.payments().unwrap();
+                    let bundle = Bundle::new(&self.sample.network, payments);
+                    let position = wanted.ids.iter().position(|id| *id == bundle.ids()[0])?;
+                    Some((position as u16, bundle.place(0)))
+                };
+                FromValidator::Places(wanted.bundle, wanted.stamps.iter().filter_map(place).collect())
             }
             _ => return,
         };
@@ -128,14 +177,46 @@ fn replays_from_fat_bundles_are_all_confirmed_within_a_bounded_number_of_bytes()
 fn a_relay_holds_only_so_many_of_each_validators_earlier_votes() {
     let mut scene = Scene::new(150);
     let cents: Vec<_> = (0..6000).map(|offset| scene.sample.payment(0, 1, offset, 1)).collect();
-    let stamp = Stamp { bundle: BundleRoot([0; 32]), exclusions: Default::default() };
-    let unchecked: Vec<_> = (0..30).map(|voter| scene.sample.vote(voter, 0, Sample::EPOCH, &stamp)).collect();
-    for id in cents.iter().map(|cent| cent.id(&scene.sample.network)) {
-        scene.votes.insert(id, unchecked.iter().map(|vote| (BundleRoot(id.0), vote.clone())).collect());
-    }
+    scene.keep_open(&cents, 0..30);
     for wave in cents.chunks(1000) {
         scene.submit(wave);
         (0..4).for_each(|_| scene.step());
     }
     assert!((3000..4500).contains(&scene.asked.len()), "it holds votes on {} bundles", scene.asked.len());
+}
+
+#[test]
+fn a_few_replays_in_full_bundles_do_not_use_up_the_room_for_places() {
+    let mut scene = Scene::new(150);
+    let cents: Vec<_> = (0..24 * 256).map(|offset| scene.sample.payment(0, 1, offset, 1)).collect();
+    for wave in cents.chunks(256) {
+        let replays: Vec<_> = wave.iter().copied().step_by(16).collect();
+        scene.keep_open(&replays, 110..120);
+        scene.submit(wave);
+        (0..8).for_each(|_| scene.step());
+    }
+    assert!(scene.confirms_a_retry(0, 10));
+}
+
+/// Otherwise a liar could send a full reply for each bundle that it has cited, on the room that was lent for one.
+#[test]
+fn only_the_first_reply_to_a_request_for_places_is_taken() {
+    let mut scene = Scene::new(11);
+    assert!(scene.confirms_a_retry(0, 1));
+    let mut scene = Scene { answers_twice: true, ..Scene::new(11) };
+    assert!(!scene.confirms_a_retry(0, 1));
+}
+
+#[test]
+#[should_panic(expected = "another client's retry waits")]
+fn one_clients_open_replays_leave_room_for_the_votes_on_anothers_retry() {
+    let mut scene = Scene::new(150);
+    assert!(scene.confirms_a_retry(0, 0));
+    let cents: Vec<_> = (0..4000).map(|offset| scene.sample.payment(0, 1, offset, 1)).collect();
+    scene.keep_open(&cents, 0..31);
+    for wave in cents.chunks(1000) {
+        scene.submit(wave);
+        (0..4).for_each(|_| scene.step());
+    }
+    assert!(scene.confirms_a_retry(1, 0), "another client's retry waits");
 }

@@ -55,10 +55,14 @@ fn a_full_disk_on_either_side_stops_stamping_until_there_is_room() {
             tokio::time::timeout(std::time::Duration::from_secs(1), receiver.next::<FromValidator>()).await
         });
         assert!(answer.is_err(), "{answer:?}");
+        let is_logged =
+            |rig: &Rig| find(rig, Validator.node(0), &payment.id(rig.devnet.network()).0).is_some();
+        assert!(!is_logged(&rig), "it was stamped on a full disk");
 
         reconfigure(&mut rig, role.node(0), |config| *config = roomy);
         rig.wait_ready();
         rig.stamp_at(0..6, payment);
+        assert!(is_logged(&rig));
     }
     rig.assert_audit(2);
 }

@@ -60,7 +60,9 @@ pub(crate) struct Flight {
     open: Positions,
     /// By validator.
     has_answered: Vec<bool>,
-    owes_places: Vec<bool>,
+    was_asked_for_places: Vec<bool>,
+    /// The room for each reply with places that is still to come.
+    awaited_places: BTreeMap<ValidatorIndex, Loan>,
     answers: usize,
     sources: Vec<Source>,
     source_numbers: BTreeMap<BundleRoot, usize>,
@@ -86,7 +88,8 @@ impl Flight {
             quorum,
             open: Positions::all(payments),
             has_answered: vec![false; validators],
-            owes_places: vec![false; validators],
+            was_asked_for_places: vec![false; validators],
+            awaited_places: BTreeMap::new(),
             answers: 0,
             source_numbers: BTreeMap::from([(bundle.root(), OWN)]),
             placed_numbers: BTreeMap::new(),
@@ -188,7 +191,7 @@ impl Flight {
         for (&bundle, votes) in
             self.cited.iter().filter(|(_, votes)| voters(votes) <= self.quorum.byzantine())
         {
-            for vote in votes.iter().filter(|vote| !self.owes_places[vote.validator.as_usize()]) {
+            for vote in votes.iter().filter(|vote| !self.was_asked_for_places[vote.validator.as_usize()]) {
                 let stamp = Stamp { bundle, exclusions: vote.exclusions.clone() };
                 stamps.entry(vote.validator).or_default().push((vote.sequence, stamp));
             }
@@ -202,21 +205,21 @@ impl Flight {
         stamps: Vec<(Sequence, Stamp)>,
         budget: &Budget,
     ) -> PlacesWanted {
-        self.loans.push(budget.lend(self.len()));
-        self.owes_places[validator.as_usize()] = true;
+        self.awaited_places.insert(validator, budget.lend(self.len()));
+        self.was_asked_for_places[validator.as_usize()] = true;
         PlacesWanted { bundle: self.bundle.root(), ids: self.bundle.ids().to_vec(), stamps }
     }
 
     /// A link has ended, so its validator may be asked again on the next one.
     pub fn forget_request_to(&mut self, validator: ValidatorIndex) {
-        self.owes_places[validator.as_usize()] = false;
+        self.was_asked_for_places[validator.as_usize()] = false;
+        self.awaited_places.remove(&validator);
     }
 
     /// Counts a validator's cited votes, for the payments that it has placed in their bundles.
     pub fn take_places(&mut self, from: ValidatorIndex, places: Vec<(u16, Place)>) {
-        if !self.owes_places[from.as_usize()] {
-            return;
-        }
+        let Some(loan) = self.awaited_places.remove(&from) else { return };
+        self.loans.push(loan.shrink(places.len()));
         let mut shown = BTreeMap::<_, Vec<_>>::new();
         for (position, place) in places.into_iter().take(self.len()) {
             if let Some(Ok(root)) = self.bundle.ids().get(usize::from(position)).map(|id| place.bundle(id)) {

@@ -80,9 +80,50 @@ async fn insist(
         match timeout(PEER_TIMEOUT, ask()).await {
             Ok(Ok(FromArchive::NewestSeal(seal))) => return seal.map(|seal| *seal),
             Ok(Err(tallyline_link::Error::WrongKey)) => note(Heard::OutOfReach),
-            _ if is_in_reach(&archive.address).await => note(Heard::Silence),
-            _ => note(Heard::OutOfReach),
+            _ => {}
         }
         backoff.wait().await;
+        while !is_in_reach(&archive.address).await {
+            note(Heard::OutOfReach);
+            backoff.wait().await;
+        }
+        // Before asking, since an archive that has just started may take long to answer.
+        note(Heard::Silence);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    /// As after a power cut, when it starts a moment after the validator and then opens its index.
+    #[tokio::test]
+    async fn an_archive_that_comes_into_reach_is_waited_for_from_when_it_is_asked() {
+        let (door, key) = (TcpSocket::new_v4().unwrap(), SecretKey::generate());
+        door.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let archive = ServiceInfo {
+            name: String::new(),
+            address: door.local_addr().unwrap().to_string(),
+            http: String::new(),
+            link_key: key.public(),
+        };
+        let (notes, mut heard) = watch::channel(Heard::Silence);
+        let starts_late = async {
+            heard.wait_for(|&heard| heard == Heard::OutOfReach).await.unwrap();
+            let door = door.listen(8).unwrap();
+            loop {
+                let mut caller = door.accept().await.unwrap().0;
+                if caller.read_u8().await.is_ok() {
+                    break *heard.borrow();
+                }
+            }
+        };
+        tokio::select! {
+            heard = starts_late => assert_eq!(heard, Heard::Silence),
+            _ = insist(&archive, ValidatorIndex(0), &key, |news| _ = notes.send(news)) => panic!("nobody answered"),
+        }
     }
 }
