@@ -143,7 +143,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [The independent check](testing/independent-check.md): each promise against what clients got, here and beside the peak load, and the misses.
 - [The check after the first fixes](testing/check-after-first-fixes.md): each promise of the list, as held, broken or not checked.
 - [One black box](testing/one-black-box.md): two checks under one command, what became stricter, and the first runs of the new scenarios.
-- [The black box's changed tests, reviewed](testing/attacks-second-blackbox.md): nine places tightened, and two changes not shown to be as strict.
+- [The black box's changed tests, reviewed](testing/attacks-second-blackbox.md): nine places tightened, and three changes not shown to be as strict.
 - [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
 - [Attacks on the storage fixes](testing/attacks-storage.md): three faults found, and the changed tests reviewed.
 - [Attacks on the fixes to banks and tills](testing/attacks-banks-and-tills.md): no money made, three faults in tills, and the changed tests reviewed.

@@ -55,3 +55,5 @@ The [four findings that were the check's own](one-black-box.md) were judged from
 - **`overload/courier-timers-starve`.** Its control now needs 1.43 times the load, so where it failed it now says that it cannot judge. It passed at `RATE=6500`, about a quarter of its rate.
   The reason is sound, but the code with [the bug](../bugs/Z7-courier-backlog.md) has not been run at that rate, so nothing shows that the script can still fail. The wallet's own test of the window does.
 - **A till in `checkouts`** may live longer than 2 s after four tries. No promise says that 2 s is enough, and the limit on the whole story stays. But a till that needs longer now passes.
+- **The SDK's two tests of a burst** now fill it with payments that have no reference, rightly, since bills no longer go in bursts. Bills go in batches, and only Rust has a test that
+  an old copy from any moment of a batch pays none of them twice. The SDK has one for twins.
