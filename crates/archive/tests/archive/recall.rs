@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tallyline_protocol::{Bundle, Payment, ProofFile, Receipt, Timestamp};
-use tallyline_service::api::archive::{FeedPage, History, PaymentStatus, Positions, Proof, State};
+use tallyline_protocol::{Bundle, Payment, ProofFile, Receipt, Timestamp, wire};
+use tallyline_service::api::archive::{FeedPage, History, Lookup, PaymentStatus, Positions, Proof, State};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
 
@@ -143,6 +143,26 @@ async fn with_a_validator_out_an_unseen_id_is_answered_once_the_other_archive_is
         (said(&rig, &unsent).await == Err("unknown_payment".to_owned())).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn with_a_validator_and_the_other_archive_out_all_but_unseen_ids_are_answered() {
+    let rig = Rig::new().await;
+    let [before, after, unsent] = [0, 70, 140].map(|offset| rig.payment(0, 1, offset, 70));
+    let archive = rig.start(0).await;
+    rig.stamp(&[before], 1..6, &[]);
+    rig.committee.logs[0].go_away();
+    let _archive = rig.replace_disk(0, archive).await;
+    rig.stamp(&[after], 1..6, &[]);
+    comes_to_say(&rig, &before, State::Confirmed).await;
+    eventually("it confirms", async || (said(&rig, &after).await == Ok(State::Confirmed)).then_some(()))
+        .await;
+    assert_eq!(said(&rig, &unsent).await, Err("catching_up".to_owned()));
+    let lookup = Lookup { payment: Base64(wire::encode(&unsent)) };
+    assert_eq!(
+        rig.post::<PaymentStatus>("/v1/payments/lookup", &lookup).await.unwrap().state,
+        State::Pending
+    );
 }
 
 #[tokio::test]

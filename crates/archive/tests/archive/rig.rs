@@ -188,6 +188,14 @@ impl Rig {
         read(self.request(path).send().await.unwrap()).await
     }
 
+    /// The archive's refusal, once it is more than `catching_up`. One that is ready may still lack the last validator's log.
+    pub async fn problem(&self, path: &str) -> Problem {
+        eventually("it has every log", async || {
+            Some(self.get::<PaymentStatus>(path).await.unwrap_err()).filter(|it| it.code != "catching_up")
+        })
+        .await
+    }
+
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Problem> {
         read(self.http.post(format!("{}{path}", self.committee.url(0))).json(body).send().await.unwrap())
             .await

@@ -147,7 +147,7 @@ async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
         ("/v1/banks/3/feed", "unknown_bank", false),
         ("/v1/validators/6/log", "unknown_validator", false),
     ] {
-        let problem = rig.get::<PaymentStatus>(path).await.unwrap_err();
+        let problem = rig.problem(path).await;
         assert_eq!((problem.code.as_str(), problem.retry), (code, retry), "{path}");
     }
     let junk = serde_json::json!({"proof": "AAAA", "payment": "AAAA"});

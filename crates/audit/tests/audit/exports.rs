@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
-use tallyline_audit::{Error, Export, Fault, Flaw, Goal, Log, Progress, Records, Source, Wanted};
+use tallyline_audit::{Books, Error, Export, Fault, Flaw, Goal, Log, Progress, Records, Source, Wanted};
 use tallyline_protocol::{
     Body, Fate, LONE_BYTES_PER_S, LossNotice, LostBody, Network, Record, Sequence, Timestamp, ValidatorIndex,
 };
@@ -220,6 +220,34 @@ fn the_bodies_that_one_log_adds_in_one_extension_are_limited_and_the_next_goes_o
 
     assert!((0..100).any(|_| extend_a_little(&transcript, folder.path(), Goal::Newest).is_empty()));
     assert_eq!(audit(transcript.network(), folder.path()).unwrap(), transcript.audit());
+}
+
+#[test]
+fn what_lies_behind_a_liars_padding_is_settled_once_and_alike_by_one_who_is_given_the_cuts() {
+    let ((mut transcript, _), [folder, others]) = (with_lone_bundles(), [(); 2].map(|()| tempdir().unwrap()));
+    // Some of these bodies fall to the liar's log to fetch, and the last payment needs its vote.
+    (0..30).for_each(|_| transcript.confirm_more());
+    transcript.submit(&[transcript.sample.payment(9, 1, 0, 1)], 1..6);
+    let (network, progress, mut chain) = (transcript.network(), Progress::default(), Vec::new());
+    let mut books = [(); 2].map(|()| Books::temporary(network));
+    let is_whole = |_| {
+        let flaws = extend_a_little(&transcript, folder.path(), Goal::Newest);
+        let cut = Export::open(network, folder.path()).unwrap().cut().clone();
+        extend_a_little(&transcript, others.path(), Goal::Cut(&cut));
+        let settle = |(books, folder): (&mut Books, &Path)| {
+            let export = Export::open(network, folder).unwrap();
+            let settlement = books.draw_up((&cut, &[]), &export, &progress, None).unwrap();
+            let statement = settlement.statement().clone();
+            books.enter(settlement).unwrap();
+            (statement.hash, statement.payments)
+        };
+        let both = Vec::from_iter(books.iter_mut().zip([folder.path(), others.path()]).map(settle));
+        assert_eq!(both[0], both[1]);
+        chain.push(both[0].1);
+        flaws.is_empty()
+    };
+    assert!((0..100).any(is_whole));
+    assert_eq!((chain[0], chain.iter().sum()), (120, 121), "{chain:?}");
 }
 
 #[test]

@@ -83,5 +83,7 @@ fn a_gateway_whose_links_cannot_be_reached_is_not_ready() {
     let elsewhere = file.validators[0].address.clone();
     file.gateways.iter_mut().for_each(|gateway| gateway.address = elsewhere.clone());
     std::fs::write(rig.devnet.dir().join("astray.toml"), toml::to_string(&file).unwrap()).unwrap();
-    assert!(rig.run("status --network astray.toml").expect(1).stdout.contains("no link to"));
+    eventually("a gateway answers in time, and its link is blamed", || {
+        rig.run("status --network astray.toml").expect(1).stdout.contains("no link to").then_some(())
+    });
 }

@@ -257,6 +257,25 @@ fn a_payment_that_only_a_posted_receipt_confirms_is_sent_until_the_logs_confirm_
 }
 
 #[test]
+fn a_receipt_that_is_posted_again_and_again_is_journaled_and_sent_no_more_for_it() {
+    let mut stage = Stage::new();
+    let payment = stage.sample.payment(0, 1, 0, 1);
+    stage.hand_in(payment);
+    let bundle = Bundle::new(&stage.sample.network, vec![payment]);
+    let receipt = Receipt(stage.sample.endorsement(&bundle, 0, [0, 1, 2, 3, 5]));
+    let post_again = |stage: &mut Stage| {
+        let end = stage.writer.appender.end();
+        (0..50).for_each(|_| stage.writer.import(&receipt).unwrap());
+        assert_eq!(stage.writer.appender.end(), end);
+        stage.wait().len()
+    };
+    assert_eq!(post_again(&mut stage), 1);
+    stage.stamp([4], &[payment]);
+    stage.wait();
+    assert_eq!(post_again(&mut stage), 0);
+}
+
+#[test]
 fn a_posted_receipt_is_let_go_once_every_other_validator_has_ruled_its_payment_out() {
     let mut stage = Stage::new();
     stage.hand_in(stage.sample.payment(0, 1, 0, 1));
