@@ -14,12 +14,14 @@ and readers got the receipt from there. So nobody sent the payment to the honest
 The honest validators may be unable to stamp it: they have voted for a rival, or were away for over an hour and have since seen the payer's floor pass it. Readers, archives and `settle` then confirm it
 by its receipt. `audit --cut books` now counts the statements' receipts too, so all four give one verdict.
 
-**Tests.** `an_audit_with_the_statements_receipts_confirms_just_what_they_settle`;
+That left a plain `audit` calling such a payment pending for ever, which breaks B2. Like `settle`, an audit with no `--cut` now asks its archives for the receipts of payments that have lacked β votes or fewer for 10 s.
+That also covers a vote on the archives' side of a fork. The digest is unchanged, and with `--cut` no archive is asked, so one cut still gives one result.
+
+**Tests.** `an_audit_confirms_by_its_receipt_a_payment_that_the_logs_never_will`, with real processes, which failed before the last part;
+`an_audit_with_the_statements_receipts_confirms_just_what_they_settle`;
 `a_payment_that_only_a_posted_receipt_confirms_is_sent_until_the_logs_confirm_it`, through restarts and a full queue, which fails without the fix, and
 `a_posted_receipt_is_let_go_once_every_other_validator_has_ruled_its_payment_out`. `promises/audit-lacks-handed-in` went from BUG to ok.
 
-**Cost.** One more kind of journal entry, once for each imported receipt, and a byte in each tally. The payments share the archive's 1,000 a second for sending again.
+**Cost.** One more kind of journal entry, once for each imported receipt, and a byte in each tally. The payments share the archive's 1,000 a second for sending again. An audit asks each archive once about each payment that is stuck so near a quorum. A lying archive can take 50 ms over each.
 
-**What remains.** An audit that is given no statements calls such a payment pending or contested, which is all that the logs say. Asking the archives there would make one cut
-give different results, and the black box holds an audit to the definitions. The same holds if a liar shows every archive a vote in its log, and gives the auditor another branch or
-a shorter log, while honest validators have missed the payment: no receipt is imported then, and sending every payment to every validator that was away is beyond what archives can send.
+**What remains.** An audit with a cut's file, or with no archive, says only what the logs say. A payment that only loss notices name is listed as `lost`, and no archive is asked about it, since liars can name millions.

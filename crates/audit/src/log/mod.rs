@@ -16,6 +16,7 @@ mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,8 @@ use crate::votes::stamps::{self, Remarks};
 
 /// The digest covers a hash of each run of this many entries, so that they can be hashed side by side.
 const ENTRIES_PER_HASH: u64 = 4096;
+/// A payment that is younger than this at the cut may just be gathering its votes, and a later cut will have them.
+const GATHERING: Duration = Duration::from_secs(10);
 
 /// What the signed output under a cut says.
 pub struct Log {
@@ -123,6 +126,22 @@ impl Log {
             convictions,
         );
         Ok(Self { digest: Domain::Audit.hash(&content), entries, counts, lost, past_perfect, gaps, evidence })
+    }
+
+    /// The payments that have long lacked no more votes under `cut` than liars can hide, and so may have a receipt.
+    pub fn short_of_hidden_votes(&self, network: &Network, cut: &Cut) -> Result<Vec<PaymentId>, Error> {
+        if self.count(Fate::Pending) + self.count(Fate::Contested) == 0 {
+            return Ok(Vec::new());
+        }
+        let (quorum, now) = (network.quorum(), cut.quorum_time(network));
+        let is_short = |entry: &Entry| {
+            !entry.state.is_final()
+                && usize::from(entry.votes) + quorum.byzantine() >= quorum.size()
+                && now.since(entry.sway.min) >= GATHERING
+        };
+        self.entries()
+            .filter_map(|entry| entry.map(|it| is_short(&it).then_some(it.id)).transpose())
+            .collect()
     }
 
     /// Confirms the payments of these receipts, as a statement does, where the logs do not. Returns how many those are.

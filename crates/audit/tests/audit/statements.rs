@@ -1,5 +1,7 @@
 //! Statements, honest and edited.
 
+use std::time::Duration;
+
 use tallyline_audit::{Error, Fault, Statement, json};
 use tallyline_protocol::{Digest, Domain, Fate};
 
@@ -59,6 +61,25 @@ fn an_audit_with_the_statements_receipts_confirms_just_what_they_settle() {
     let mut short = chain[1].receipts[0].clone();
     short.0.parts[0].votes.pop();
     assert!(matches!(log.add_receipts(transcript.network(), [Ok(short)]), Err(Error::BadReceipt { .. })));
+}
+
+#[test]
+fn a_receipt_is_looked_for_only_where_liars_could_long_have_hidden_the_missing_votes() {
+    let mut transcript = Transcript::busy(2);
+    let [pending, contested, scant, young] =
+        [3, 4, 5, 6].map(|payer| transcript.sample.payment(payer, 0, 0, 5));
+    transcript.submit(&[pending, contested], 0..4);
+    transcript.submit(&[transcript.sample.payment(4, 1, 0, 5)], 4..6);
+    transcript.submit(&[scant], 0..3);
+    transcript.clock = transcript.clock + Duration::from_secs(11);
+    transcript.submit(&[young], 0..4);
+    transcript.confirm_more();
+    let mut expected = [pending, contested].map(|it| it.id(transcript.network()));
+    expected.sort();
+    assert_eq!(
+        transcript.audit().short_of_hidden_votes(transcript.network(), &transcript.cut()).unwrap(),
+        expected
+    );
 }
 
 #[test]

@@ -7,11 +7,16 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use tallyline_audit::{Books, Cut, Flaw, Hole, Log, json, listing};
-use tallyline_protocol::{Digest, Evidence, Fate, Order, PaymentId, Sequence, Timestamp, ValidatorIndex};
+use tallyline_protocol::{
+    Digest, Evidence, Fate, Network, Order, PaymentId, Sequence, ServiceInfo, Timestamp, ValidatorIndex,
+};
 use tallyline_service::load_network;
 
 use crate::log_source::{LogSource, LogSources, with_progress};
+use crate::overdue::ArchiveLookups;
 use crate::statements::StatementFolder;
+
+const RECEIPTS_AT_ONCE: usize = 1024;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -100,14 +105,18 @@ pub fn run(args: Args) -> Result<()> {
         Some(statements) => Some(statements.cut(&Books::temporary(&network))?),
         None => args.cut.as_deref().map(json::read).transpose()?,
     };
+    let sources = args.sources.or(LogSource::Network).for_audit(&network);
     let (cut, mut log, flaws) = with_progress(|progress| {
-        let sources = args.sources.or(LogSource::Network).for_audit(&network);
         let fetched = sources.fetch(&network, given.as_ref(), args.export.as_deref(), progress)?;
         let cut = given.unwrap_or_else(|| fetched.export.cut().clone());
         let log = Log::at(&network, &cut, &fetched.export, progress)?;
         anyhow::Ok((cut, log, fetched.flaws))
     })?;
-    let by_receipt = log.add_receipts(&network, statements.iter().flat_map(StatementFolder::receipts))?;
+    // Auditors who agree on a cut expect the same result, which what an archive knows would change.
+    let by_receipt = match args.cut {
+        Some(_) => log.add_receipts(&network, statements.iter().flat_map(StatementFolder::receipts))?,
+        None => add_archives_receipts(&network, &sources.archives(&network), &cut, &mut log)?,
+    };
     // A broken link ends a log, so it always lies just outside the cut.
     let evidence: Vec<_> = log.evidence().iter().chain(flaws.iter().filter_map(Flaw::evidence)).collect();
 
@@ -124,6 +133,20 @@ pub fn run(args: Args) -> Result<()> {
         report.print();
     }
     Ok(())
+}
+
+/// Confirms the payments whose receipts have a vote that a liar keeps out of its log, and returns how many those are.
+fn add_archives_receipts(
+    network: &Network,
+    archives: &[ServiceInfo],
+    cut: &Cut,
+    log: &mut Log,
+) -> Result<u64> {
+    let ids = log.short_of_hidden_votes(network, cut)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut lookups = ArchiveLookups::new(network, archives);
+    let receipts = ids.chunks(RECEIPTS_AT_ONCE).flat_map(|ids| runtime.block_on(lookups.receipts(ids)));
+    Ok(log.add_receipts(network, receipts.map(Ok))?)
 }
 
 fn list(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> Result<()> {
@@ -185,7 +208,10 @@ impl Report {
         println!("  digest        {digest}");
         println!("  confirmed     {confirmed} ({pending} pending, {contested} contested, {dead} dead)");
         if self.by_receipt > 0 {
-            println!("  by_receipt    {} (of the confirmed, by the statements' receipts)", self.by_receipt);
+            println!(
+                "  by_receipt    {} (of the confirmed, by receipts with votes that the logs lack)",
+                self.by_receipt
+            );
         }
         if *lost > 0 {
             println!("  lost          {lost} (named only by loss notices; one with a receipt is final)");

@@ -1,10 +1,10 @@
-//! Asking the archives what became of payments that a statement's cut does not confirm.
+//! Asking the archives what became of payments that a cut does not confirm.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use tallyline_protocol::{Network, PaymentId, ProofFile, ServiceInfo};
+use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, ServiceInfo};
 use tallyline_service::api::archive::Proof;
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_wallet::Fate;
@@ -34,8 +34,18 @@ impl<'a> ArchiveLookups<'a> {
 
     /// The verified receipts and proofs of death that the archives have for these payments.
     pub async fn ask(&mut self, ids: &[PaymentId]) -> Vec<ProofFile> {
+        self.ask_for(&["receipt", "death"], ids).await
+    }
+
+    /// The verified receipts alone.
+    pub async fn receipts(&mut self, ids: &[PaymentId]) -> Vec<Receipt> {
+        let proofs = self.ask_for(&["receipt"], ids).await;
+        proofs.into_iter().filter_map(|proof| proof.into_receipt(self.network).ok()).collect()
+    }
+
+    async fn ask_for(&mut self, kinds: &[&str], ids: &[PaymentId]) -> Vec<ProofFile> {
         let (mut found, mut missing) = (BTreeMap::new(), ids.to_vec());
-        for kind in ["receipt", "death"] {
+        for &kind in kinds {
             for archive in std::mem::take(&mut self.archives) {
                 let outcome = ask(self.network, (archive, kind), &missing, &mut found).await;
                 if let Err(error) = &outcome {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::sync::mpsc;
 
+use serde_json::Value;
 use tallyline_devnet::Role;
 use tallyline_protocol::{Bundle, Endorsement, Offset, Part, ProofFile, Receipt, Terms};
 use tallyline_service::api::archive::Proof;
@@ -87,4 +88,23 @@ fn a_merchant_who_accepts_a_receipt_is_credited_though_a_liar_hides_its_vote() {
     rig.restart(Role::Archive, 0..2);
     let _till = Background::start(rig.devnet.dir(), "wallet watch --dir . --name bob --json");
     eventually("all are credited", || (bobs_gain(&rig)? == 300).then_some(()));
+}
+
+#[test]
+fn an_audit_confirms_by_its_receipt_a_payment_that_the_logs_never_will() {
+    let mut rig = Rig::whole();
+    let _liar = pay_bob_unseen(&mut rig, &["receipt"]);
+    let accepted = rig.run("wallet accept --dir . --name bob receipt --timeout-s 100 --json").json();
+    let audit = |options: &str| {
+        let ran = rig.run(&format!("audit --network network.toml --json --jsonl log.jsonl {options}"));
+        let log = (ran.code == Some(0)).then(|| fs::read_to_string(rig.devnet.dir().join("log.jsonl")))?;
+        let rows =
+            Vec::from_iter(log.unwrap().lines().map(|row| serde_json::from_str::<Value>(row).unwrap()));
+        let row = rows.into_iter().find(|row| row["id"] == accepted["id"])?;
+        Some((row["state"] == "confirmed", ran.json()["digest"].clone()))
+    };
+    let (_, digest) = eventually("an audit confirms it", || {
+        audit("--save-cut cut.json --export exported").filter(|(is_confirmed, _)| *is_confirmed)
+    });
+    assert_eq!(audit("--cut cut.json --from exported"), Some((false, digest)), "the cut alone says no more");
 }
