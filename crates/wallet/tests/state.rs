@@ -226,6 +226,26 @@ fn a_cancel_that_wins_without_a_quorum_is_settled_and_kills_its_payment() {
     assert_eq!((bench.balance(), bench.wallet.open()), (balance(60, 0, 0), Vec::new()));
 }
 
+/// The bank has lost both its disks, and the archives the cancel's votes. It learns of a cancel only from a log or a receipt.
+#[test]
+#[should_panic(expected = "nothing will make the bank release it again")]
+fn a_cancel_with_no_receipt_is_made_good_when_the_bank_forgets_its_release() {
+    let mut bench = Bench::new();
+    let id = bench.pay(40);
+    let cancel = bench.wallet.cancel(bench.now, id).unwrap()[0];
+    bench.vote(id, 0..2);
+    bench.vote(cancel, 2..6);
+    bench.wallet.handle_released_by_bank(bench.now, 40);
+    assert_eq!((bench.state(cancel), bench.balance().returning), (PaymentState::Released, Amount(0)));
+
+    bench.wallet.handle_released_by_bank(bench.now, 0);
+    assert_eq!(bench.pay_bill(100, ""), Err(Declined::Waiting(Wait::Release)));
+    bench.wallet.sweep(bench.now).unwrap();
+    let sends = bench.wallet.open().into_iter().any(|id| bench.wallet.to_send(id).is_some());
+    let has_receipt = bench.wallet.poll_unsaved().iter().any(|(_, fate)| matches!(fate, Some(Fate::Paid(_))));
+    assert!(sends || has_receipt, "nothing will make the bank release it again");
+}
+
 #[test]
 fn a_payment_and_a_cancel_with_a_wrong_date_give_way_to_a_fresh_cancel() {
     let (mut bench, year) = (Bench::new(), 365 * 24 * 60 * MINUTE);

@@ -171,3 +171,49 @@ fn a_double_voters_copies_are_not_gathered_for_each_other_and_its_vote_still_cou
     stage.wait();
     assert_eq!(stage.confirmed(), 1);
 }
+
+/// The work of listing an account's ten payments, when a liar has voted for each in so many copies.
+fn work_of_a_history(copies: u64) -> usize {
+    let mut stage = Stage::new();
+    let own: Vec<_> = (0..10).map(|offset| stage.sample.payment(0, 1, offset, 1)).collect();
+    stage.stamp(0..5, &own);
+    for filler in 0..copies {
+        stage.stamp([5], &[&own[..], &[stage.sample.payment(2, 1, filler, 1)]].concat());
+    }
+    stage.wait();
+    stage.writer.indexer.start_checkpoint().and_then(|()| stage.writer.indexer.finish_checkpoint()).unwrap();
+    let mut context = QueryContext::new(&stage.writer.store);
+    assert_eq!(context.outgoing(&own[0].terms.payer, Default::default(), 10).unwrap().payments.len(), 10);
+    context.work
+}
+
+#[test]
+#[should_panic(expected = "every copy is read")]
+fn the_work_of_a_history_does_not_grow_with_a_liars_copies() {
+    let (few, many) = (work_of_a_history(20), work_of_a_history(200));
+    assert!(many <= 2 * few, "every copy is read: {many} rows for 200 copies, and {few} for 20");
+}
+
+/// Two of eleven validators lie, and each stays well within what its budget lets it send at once.
+#[test]
+#[should_panic(expected = "pages of forgeries come first")]
+fn liars_fresh_forgeries_do_not_lengthen_a_history() {
+    let mut stage = Stage::of(11);
+    let own = stage.sample.payment(0, 1, 0, 1);
+    stage.stamp(0..9, &[own]);
+    let forge = |offset| Payment { terms: Terms { offset: Offset(offset), ..own.terms }, ..own };
+    for (forged, liar) in Vec::from_iter((1..=6000).map(forge)).chunks(1000).zip([9, 10].repeat(3)) {
+        stage.stamp_but([liar], forged, 0..1000);
+    }
+    stage.writer.checkpoint_if_padded(Duration::from_secs(1)).unwrap();
+    stage.writer.indexer.finish_checkpoint().unwrap();
+    let (mut cursor, mut empty) = (Default::default(), 0);
+    loop {
+        let page = QueryContext::new(&stage.writer.store).outgoing(&own.terms.payer, cursor, 500).unwrap();
+        if !page.payments.is_empty() {
+            break;
+        }
+        (cursor, empty) = (page.next.unwrap().parse().unwrap(), empty + 1);
+    }
+    assert!(empty == 0, "{empty} pages of forgeries come first");
+}
