@@ -17,5 +17,10 @@ its script shows it. `bank/repeated-stamps` and `bank/liars-copies` went from BU
 
 **Cost.** A payment whose only votes are a double voter's, in many copies, is not sent again, nor reported as dead.
 
-**What remains.** A question about such a payment still reads every copy, and each copy still costs the writer a signature check. Many liars at
-their full budgets were not tried.
+**What remains.** A question about such a payment still reads every copy, and each copy still costs the writer a signature check. One liar is
+enough, and no checkpoint removes the copies. `the_work_of_a_history_does_not_grow_with_a_liars_copies` is expected to fail: listing ten payments
+counts 231 rows of work with 20 copies, and 2,211 with 200. Only the liars' budgets bound how fast that grows. How long it takes them to make a
+restore give up was not measured.
+
+No fix was tried. One would be to index a validator's vote for a payment only in the first two copies, which are enough for its vote and for the
+evidence against it. The marking of copies, which keeps a payment from being announced twice, reads the same rows and would have to be argued again.

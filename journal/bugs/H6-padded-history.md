@@ -12,5 +12,10 @@ Status: partly fixed
 
 **Cost.** Liars can cause a small checkpoint each second.
 
-**What remains.** A history holds the forgeries of the last few seconds. One thread checks them, so many liars at their full budgets could
-outrun it. That was not tried.
+**What remains.** A history holds the forgeries of the last few seconds. `liars_fresh_forgeries_do_not_lengthen_a_history` is expected to fail:
+after two liars have stamped 3,000 each, twelve empty pages of 500 come before the account's one payment. A wallet gives an archive no more
+patience for an empty page. The budgets let 29 liars bring some 7 MiB a second, and eight times that at once. One thread checks them, so they could
+outrun it. Whether that makes a restore give up was not tried.
+
+No fix was tried. One would be to list a payment under its payer only once its bundle has an honest stamp, or its signature has been checked.
+A liar's [copies](H4-repeated-stamps-and-copies.md) of true payments slow a history too.

@@ -15,7 +15,17 @@ them too, and post the receipts of lost cancels. The bank cannot do either, sinc
 **Cost.** Work by hand, after three archives and both of a bank's disks are lost.
 
 **What remains.** A wallet often has no receipt for a cancel, since it needs none once the bank has released the money. Then there is nothing to post, the
-limit stays too low, and `reclaim` and `restore` fail for good. `money/lost-history` met that once, for a cancel of 1. It depends on a race, so there is
-no test that always shows it, and no fix was tried. One would be for a bank to take a wallet's release proof, which `wallet proof --release` writes.
+limit stays too low, and `reclaim` and `restore` fail for good. `money/lost-history` met that once, for a cancel of 1. `a_cancel_with_no_receipt_is_made_good_when_the_bank_forgets_its_release`
+shows it in the wallet's state, and is expected to fail: the wallet waits for the release, with nothing to send and no receipt to post.
+
+No fix was tried, since neither of these two is small.
+
+- **The wallet sends its cancel again.** `released` is a final state in both wallets, and would have to be reopened on the bank's unproved word. It
+  also fails once a later payment's floor has passed the cancel, since validators may then refuse it.
+- **The bank takes a release proof**, which is the better design. `ReleaseProof::verify` yields points, and the ledger releases by points, so a proof
+  that is posted twice, or whose votes come later in a feed, counts once. The bank would pass each range to the ledger as it does a confirmed
+  cancel's. But it needs a new route, as a bank takes proofs only from the archives' feeds, and `/v1/receipts` is the archives' and takes only receipts.
+  Both wallets must also save the votes behind a release. Today they save only who voted, unless the votes are in another payment's proof of
+  death, so `wallet proof --release` can write nothing for a sweep of points that no payment claimed.
 
 By reasoning, an operator who deposits a lost pay-back, and then sees its receipt posted, has counted it twice. The procedure warns of that.
