@@ -4,6 +4,7 @@ import { copyFileSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
 import {
+  BankOperator,
   call,
   type Journal,
   Network,
@@ -303,6 +304,18 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await (await shop.open({ network })).till.request({ amount: 1n, reference: "cake" });
   });
 
+  test("an operator repeats an order that the validators have yet to confirm", async (t) => {
+    const { account } = await customer();
+    const answer = await call(devnet.network.bank(0).http ?? "", `/v1/accounts/${account}`);
+    let asked = 0;
+    const slow = await liar(t, (response) =>
+      (asked++ % 2 ? says(200, answer) : says(503, { code: "catching_up", retry: true }))(response),
+    );
+    const bank = new BankOperator(withBankAt(slow), "token");
+    const allowances = [await bank.openAccount(account), await bank.deposit(account, "first", 1000n)];
+    deepEqual([allowances.map(({ limit }) => limit), asked], [[1000n, 1000n], 4]);
+  });
+
   test("is neither paid by a payment from before it, nor returns one", async (t) => {
     const [shop, payer] = await Promise.all([merchant(t), customer()]);
     const first = await shop.open({ archives: [NOWHERE] });
@@ -355,7 +368,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const second = await shop.open({ archives: [devnet.node("archive", 0).http, NOWHERE] });
     deepEqual(await ended(second.till, "tea"), { state: "paid", id: paid.id });
     await rejects(second.wallet.refund(paid, { number: 0 }), { code: "kept" });
-    await archived(second.wallet.payments[0]?.id ?? "");
+    await archived(second.wallet.payments.find(({ state }) => state === "confirmed")?.id ?? "");
     await second.close();
 
     shop.restore(false);

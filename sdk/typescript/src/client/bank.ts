@@ -1,10 +1,13 @@
 // A bank's API: allowances for anyone, and orders for its operator.
 
-import { ensure } from "../error.js";
+import { ensure, TallylineError } from "../error.js";
 import type { Network } from "../protocol/network.js";
 import { type Account, type Allowance, parseAccount, verifyAllowance } from "../protocol/payment.js";
 import type { Paid } from "../protocol/proof.js";
 import { call, type Request } from "./http.js";
+import { backoffMs } from "./time.js";
+
+const ORDER_PATIENCE_MS = 60_000;
 
 /** The account's current allowance, with the bank's signature checked. */
 export function fetchAllowance(network: Network, account: Account, signal?: AbortSignal): Promise<Allowance> {
@@ -40,13 +43,26 @@ export class BankOperator {
 
   /** Opening an account again changes nothing. */
   openAccount(account: Account): Promise<Allowance> {
-    return ask(this.network, account, "", { method: "PUT", token: this.#token });
+    return order(this.network, account, "", { method: "PUT", token: this.#token });
   }
 
   /** Takes a deposit, once for each `name`. */
   deposit(account: Account, name: string, amount: bigint): Promise<Allowance> {
     const request = { method: "PUT", token: this.#token, body: { amount: String(amount) } } as const;
-    return ask(this.network, account, `/deposits/${encodeURIComponent(name)}`, request);
+    return order(this.network, account, `/deposits/${encodeURIComponent(name)}`, request);
+  }
+}
+
+/** A bank waits only a moment for the validators to confirm an order, and is then to be given it again. */
+async function order(network: Network, account: Account, path: string, request: Request): Promise<Allowance> {
+  for (let [failures, deadline] = [0, performance.now() + ORDER_PATIENCE_MS]; ; failures++) {
+    try {
+      return await ask(network, account, path, request);
+    } catch (error) {
+      const isEarly = error instanceof TallylineError && error.code === "catching_up";
+      if (!isEarly || performance.now() > deadline) throw error;
+    }
+    await new Promise((resolve) => setTimeout(resolve, backoffMs(failures)));
   }
 }
 
