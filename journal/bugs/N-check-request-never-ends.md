@@ -25,3 +25,6 @@ trip, waits for the bank's credit, and needs one unit to spend, which comes back
 **What remains.** Every request ends, but one payment can still wait for the merchant: it has over β votes from before the expiry, it is confirmed only after an archive has shown
 the request unpaid, and the till has been restarted since the request was opened. That till cannot tell it from a sale that the archive had hidden, and returning that would
 give away the goods. `a_payment_that_is_confirmed_after_its_request_has_expired_unwatched_goes_back` is expected to fail.
+
+The receipt's own dates do not tell the two apart, even if every archive is honest. With four early votes and a late fifth, the payment may be just what it seems. Or a liar gave the payer
+an early fifth vote that is in no log, a lost run sold on that receipt, and the liar has now voted again. So the payment can go back unasked only if no till ever sells on a receipt alone.

@@ -11,11 +11,14 @@ use tallyline_protocol::{
     Allowance, Amount, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt,
     Reference, Stamped, Terms, Timestamp, ValidatorIndex, releasable,
 };
-use tallyline_wallet::{Declined, Entry, Fate, Identity, PaymentState, Wait, WaitingBill, WalletState};
+use tallyline_wallet::{
+    Declined, Entry, Fate, Identity, PaymentState, Refund, Wait, WaitingBill, WalletState,
+};
 
 /// Of six validators, five confirm and three kill.
 const ALL: Range<u16> = 0..6;
 const FUNDS: u64 = 1000;
+const UNASKED: Refund = Refund { amount: None, number: Some(0), unless_returned: None };
 
 /// The validators' logs, and the bank.
 struct World {
@@ -186,6 +189,11 @@ impl World {
             }
         }
         Err(self.sign(copy, bill, amount).unwrap_err())
+    }
+
+    /// A payment to the wallet, for a request.
+    fn sale(&self) -> Terms {
+        Terms { reference: Reference::new(b"tea.aaaaaaaaaaaaa").unwrap(), ..self.sample.terms(1, 0, 0, 10) }
     }
 
     fn times_paid(&self, bill: &str) -> usize {
@@ -601,15 +609,44 @@ fn no_run_of_copies_and_late_payments_pays_a_bill_twice() {
     assert!(paid > 180, "only {paid} bills were paid");
 }
 
+/// The lost run's pay-back is held. A keep above a point that is not taken could be confirmed beside it.
+#[test]
+fn a_keep_waits_for_its_turn_and_so_meets_a_held_pay_back() {
+    let mut world = World::new();
+    let (mut lost, mut old, sale) = (world.create(), world.create(), world.sale());
+    let id = lost.state.pay_back(world.now, &sale, UNASKED).unwrap();
+    let pay_back = lost.state.outgoing(id).unwrap().payment;
+    let rent = world.sign(&mut old, "rent", 10).unwrap().id(&world.sample.network);
+    assert_eq!(old.state.keep(world.now, &sale), Err(Declined::Waiting(Wait::Payment(rent))));
+    world.send(pay_back, ALL);
+    world.deliver(&mut old, rent);
+    assert!(old.state.keep(world.now, &sale).is_err());
+}
+
+#[test]
+fn a_keep_that_is_released_with_no_receipt_is_signed_again_and_costs_nothing() {
+    let mut world = World::new();
+    let (mut wallet, sale) = (world.create(), world.sale());
+    let mut keeps = Vec::new();
+    for (up, state) in [(0..4, PaymentState::Released), (ALL, PaymentState::Confirmed)] {
+        world.up = up;
+        let id = wallet.state.keep(world.now, &sale).unwrap();
+        world.deliver(&mut wallet, id);
+        assert_eq!((world.spendable(&mut wallet), wallet.state.outgoing(id).unwrap().state), (FUNDS, state));
+        keeps.push(id);
+    }
+    assert_eq!(wallet.state.keep(world.now, &sale), Ok(keeps[1]));
+    assert!(matches!(wallet.state.pay_back(world.now, &sale, UNASKED), Err(Declined::Kept(_))));
+    assert!(wallet.state.pay_back(world.now, &sale, Refund::default()).is_ok());
+}
+
 /// Old copies sign keeps and pay-backs of one payment, and any of these may be held, or reach only some validators, at any time.
 #[test]
 fn a_payment_is_never_both_kept_and_paid_back() {
     let (mut kept, mut returned) = (0, 0);
     for seed in 0..60 {
         let (mut world, mut rng) = (World::new(), StdRng::seed_from_u64(seed));
-        let reference = Reference::new(b"tea.aaaaaaaaaaaaa").unwrap();
-        let sale = Terms { reference, ..world.sample.terms(1, 0, 0, 10) };
-        let unasked = tallyline_wallet::Refund { number: Some(0), ..Default::default() };
+        let sale = world.sale();
         let (mut copy, mut held) = (world.create(), Vec::<Payment>::new());
         let mut snapshots = vec![copy.snapshot()];
         for _ in 0..30 {
@@ -626,7 +663,7 @@ fn a_payment_is_never_both_kept_and_paid_back() {
                     continue;
                 }
                 1..4 => copy.state.keep(world.now, &sale),
-                4..7 => copy.state.pay_back(world.now, &sale, unasked),
+                4..7 => copy.state.pay_back(world.now, &sale, UNASKED),
                 _ => copy.state.pay(world.now, world.sample.account(1), Amount(3), Reference::EMPTY),
             };
             match signed {

@@ -65,6 +65,28 @@ test("a bill waits for the votes of the one before, and after a split only that 
   deepEqual([pay(0).terms.offset, wallet.get(id).state], [10n, "pending"]);
 });
 
+test("a keep waits for its turn, counts only with a receipt, and never stands beside a pay-back", () => {
+  const reference = new TextEncoder().encode("tea.aaaaaaaaaaaaa");
+  const { wallet, hold, vote, pay } = funded();
+  const sale = { ...pay(0).terms, payer: terms.payee, payee: terms.payer, reference };
+  const id = paymentId(network, sale);
+  const rent = hold(pay(0));
+  throws(() => wallet.keep(0, id, sale), { code: "not_signed", wait: { for: "payment", id: rent } });
+  vote(rent);
+  const first = vote(hold(wallet.keep(0, id, sale)), SURE);
+  throws(() => wallet.payBack(0, id, sale, { number: 0 }), { code: "not_signed" });
+  wallet.settle(first, "released", 0);
+  const second = hold(wallet.keep(0, id, sale));
+  wallet.settle(second, "confirmed", 0);
+  deepEqual([second === first, paymentId(network, wallet.keep(0, id, sale).terms)], [false, second]);
+  throws(() => wallet.payBack(0, id, sale, { number: 0 }), { code: "kept" });
+  equal(wallet.payBack(0, id, sale, {}).terms.amount, sale.amount);
+
+  const other = funded();
+  other.wallet.settle(other.hold(other.wallet.payBack(0, id, sale, { number: 0 })), "confirmed", 0);
+  throws(() => other.wallet.keep(0, id, sale), { code: "returned" });
+});
+
 test("a limit that rises during a burst does not lengthen its reach", () => {
   const { wallet, hold, pay } = funded();
   [wallet.busy, wallet.leader] = [30n, hold(pay(0))];

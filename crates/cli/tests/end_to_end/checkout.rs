@@ -514,7 +514,9 @@ fn a_timely_payment_pays_though_the_till_was_off_and_a_late_one_goes_back() {
     });
     assert_eq!(rig.answer("tea")["id"], timely);
     assert_eq!(rig.answer("cake")["state"], "expired");
-    let keeps = rig.wallet("bob", "list");
+    // A keep whose unit is released before its last votes come is signed again.
+    let keeps: Vec<_> =
+        rig.wallet("bob", "list").into_iter().filter(|it| it["state"] != "released").collect();
     assert_eq!((keeps.len(), &keeps[0]["payer"]), (1, &keeps[0]["payee"]));
 
     // The keep is a second record, so even a backup gives the same answer.
@@ -525,6 +527,24 @@ fn a_timely_payment_pays_though_the_till_was_off_and_a_late_one_goes_back() {
     let _till = rig.till();
     rig.assert_paid_back(&[(&late, 100)]);
     rig.assert_spendable("bob", START + 100);
+}
+
+/// Four votes give a keep no receipt, and yet release its unit.
+#[test]
+fn a_till_that_needs_a_keep_and_has_no_quorum_says_open_and_is_paid_once_there_is_one() {
+    let (mut rig, _, sale) = before_the_expiry(|rig, life| {
+        let request = rig.request(&format!("--reference tea {life}")).json();
+        let sale = rig.pay_bob(0, 100, reference(&request));
+        (request, sale)
+    });
+    rig.wait_archived(&sale);
+    rig.assert_spendable("bob", START + 100);
+    rig.kill(Role::Validator, 0..2);
+    assert_eq!(rig.request("--reference tea").json()["state"], "open");
+    rig.restart(Role::Validator, 0..2);
+    assert_eq!(rig.answer("tea")["id"], sale);
+    rig.refund(&sale);
+    rig.assert_spendable("bob", START);
 }
 
 #[test]

@@ -134,7 +134,8 @@ async fn a_request_that_was_not_watched_expires_only_once_an_archive_has_all_of_
     let shop = Shop::new().await;
     let request = shop.open(Duration::ZERO).await;
     assert_eq!(shop.state(&request).await, RequestState::Open);
-    shop.archives[0].lock().caught_up_to = Some(Timestamp(request.expires_at.0 - 1));
+    // The last of a payment's votes may come a second after its first.
+    shop.archives[0].lock().caught_up_to = Some(Timestamp(request.expires_at.0 + 999_999));
     shop.show(1, &[]);
     shop.archives[1].lock().horizon = Some(request.expires_at);
     assert_eq!(shop.state(&request).await, RequestState::Open);
@@ -242,6 +243,71 @@ async fn a_payment_that_was_saved_in_time_vouches_for_no_other() {
     );
 }
 
+/// A pay-back from a lost disk could still win against it.
+#[tokio::test]
+async fn a_keep_with_no_receipt_pays_no_request() {
+    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let request = shop.open(Duration::ZERO).await;
+    shop.show(0, &[&shop.pay(&request, QUORUM).receipt]);
+    let routes = vec![voting_gateway(shop.sample.clone(), QUORUM - 1).await];
+    let options = WalletOptions { routes, patience: Duration::from_millis(100), ..WalletOptions::default() };
+    let network = Arc::new(Network::new(with_bank(&shop.sample, 0).await).unwrap());
+    Wallet::create(&folder, shop.sample.account(0).bank, &shop.sample.wallet(0)).unwrap();
+    let (requests, wallet) = (shop.requests(), Wallet::open(&folder, network, options).await.unwrap());
+    let shared = wallet.clone();
+    requests.use_wallet(move || std::future::ready(Ok(shared.clone())));
+    while wallet.payments().is_empty() {
+        assert_eq!(requests.state(request.reference).await.unwrap(), RequestState::Open);
+    }
+}
+
+/// The lost run kept one payment. The snapshot first hears of another, which is older, and the archives hide the keep.
+#[tokio::test]
+async fn a_snapshot_comes_back_to_the_payment_that_has_the_keep() {
+    for has_named_the_other in [false, true] {
+        let (shop, [folder, snapshot]) = (Shop::new().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        let request = shop.open(PATIENCE * 10).await;
+        copy("-al", shop.folder.path(), snapshot.path());
+        let (sale, other) = (shop.pay(&request, 2), shop.pay_from(2, &request, QUORUM));
+        let paid = RequestState::Paid(sale.confirmation.id());
+        shop.show(0, &[&sale.receipt]);
+        let (requests, wallet) = shop.with_wallet(folder.path()).await;
+        requests.disposition(&sale).await.unwrap();
+        assert_eq!(requests.outcome(request.reference).await.unwrap(), paid);
+
+        copy("-al", snapshot.path(), shop.folder.path());
+        if has_named_the_other {
+            shop.show(0, &[]);
+            assert_eq!(requests.disposition(&other).await.unwrap(), Disposition::Paid);
+            let (mut till, wallet) = (shop.till(), wallet.clone());
+            till.pay_back_with(move || std::future::ready(Ok(wallet.clone())));
+            till.accept(&shop.file(&sale)).await.unwrap();
+            timeout(PATIENCE, till.paid_back()).await.unwrap();
+        } else {
+            shop.show(0, &[&other.receipt, &sale.receipt]);
+            for heard in [&other, &sale] {
+                assert!(matches!(requests.pay_back(heard).await, Err(Error::Undecided(_))));
+            }
+        }
+        assert_eq!(requests.outcome(request.reference).await.unwrap(), paid);
+        assert_eq!(wallet.payments().len(), 1);
+    }
+}
+
+/// Before the expiry, so only the mark of the backup calls for the keep.
+#[tokio::test]
+async fn a_known_backup_is_paid_only_by_a_keep() {
+    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let request = shop.open(PATIENCE * 10).await;
+    let (paid, (requests, wallet)) = (shop.pay(&request, QUORUM), shop.with_wallet(folder.path()).await);
+    requests.mark_restored().unwrap();
+    (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
+    while requests.state(request.reference).await.unwrap() != RequestState::Paid(paid.confirmation.id()) {}
+    let refused = wallet.begin_refund(&paid, UNASKED).await;
+    assert!(matches!(refused, Err(Error::Declined(Declined::Kept(_)))), "{refused:?}");
+    wallet.begin_refund(&paid, Refund::default()).await.expect("a keep does not stop a refund");
+}
+
 /// The lost run had passed the expiry, and returned the payment. The archives hide that.
 #[tokio::test]
 #[should_panic(expected = "paid with no money")]
@@ -322,6 +388,8 @@ async fn a_payment_that_was_saved_in_time_pays_its_request_however_late_that_is_
         till.close().await;
         if SystemClock.now() < request.expires_at {
             tokio::time::sleep(life).await;
+            let overruled = shop.requests().settle(request.reference, None).await;
+            assert!(matches!(overruled, Err(Error::CannotSettle)), "{overruled:?}");
             return assert_eq!(shop.state(&request).await, RequestState::Paid(paid.confirmation.id()));
         }
     }
