@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::{self, Answer, Attempt, FromGateway, FromValidator, ToValidator};
+use tallyline_protocol::wire::{
+    self, Answer, Attempt, FromGateway, FromValidator, PlacesFound, PlacesWanted, ToValidator,
+};
 use tallyline_protocol::{
     Body, Bundle, BundleRoot, MAX_BUNDLE_PAYMENTS, Payment, PaymentId, Stamp, Timestamp, ValidatorIndex, Vote,
 };
@@ -39,6 +41,9 @@ struct Scene {
     /// Whether validators first answer a request for places with none.
     answers_twice: bool,
     confirmed: BTreeSet<PaymentId>,
+    /// It answers no request for bodies or places by itself.
+    liar: Option<ValidatorIndex>,
+    asked_of_liar: Option<PlacesWanted>,
 }
 
 impl Scene {
@@ -58,6 +63,8 @@ impl Scene {
             most_bodies: 0,
             answers_twice: false,
             confirmed,
+            liar: None,
+            asked_of_liar: None,
         }
     }
 
@@ -125,6 +132,10 @@ impl Scene {
                 let earlier = votes.filter(|(_, vote)| vote.validator == validator).cloned().collect();
                 FromValidator::Answer(Box::new(Answer { bundle, vote: None, earlier, refusals: Vec::new() }))
             }
+            ToValidator::GetPlaces(wanted) if self.liar == Some(validator) => {
+                return self.asked_of_liar = Some(*wanted);
+            }
+            _ if self.liar == Some(validator) => return,
             ToValidator::GetBodies(wanted) => {
                 self.asked.insert(wanted[0].1);
                 let Some(body) = self.earlier.get(&wanted[0].1) else { return };
@@ -136,18 +147,37 @@ impl Scene {
                     let none = FromValidator::Places(wanted.bundle, Vec::new());
                     self.relay.handle_message(self.now, validator, none);
                 }
-                let place = |(_, stamp): &(_, Stamp)| {
-                    let payments = self.earlier.get(&stamp.bundle)?.payments().unwrap();
-                    let bundle = Bundle::new(&self.sample.network, payments);
-                    let position = wanted.ids.iter().position(|id| *id == bundle.ids()[0])?;
-                    Some((position as u16, bundle.place(0)))
-                };
-                FromValidator::Places(wanted.bundle, wanted.stamps.iter().filter_map(place).collect())
+                self.places(&wanted)
             }
             _ => return,
         };
         self.relay.handle_message(self.now, validator, reply);
         self.most_bodies = self.most_bodies.max(Arc::strong_count(&self.bodies) - 1);
+    }
+
+    fn places(&self, wanted: &PlacesWanted) -> FromValidator {
+        let mut found = PlacesFound::new(wanted);
+        for (_, stamp) in &wanted.stamps {
+            if let Some(body) = self.earlier.get(&stamp.bundle) {
+                found.search(stamp, &Bundle::decode(&self.sample.network, body.clone()).unwrap());
+            }
+        }
+        found.finish()
+    }
+
+    /// Has each of `voters` cite a bundle of its own for this payment.
+    fn split(&mut self, payment: Payment, voters: std::ops::Range<u16>) {
+        for voter in voters {
+            self.stamp(vec![payment, self.sample.payment(1, 0, voter.into(), 1)], voter..voter + 1);
+        }
+    }
+
+    fn step_until_the_liar_is_asked_for_places(&mut self) -> PlacesWanted {
+        let step = |_| {
+            self.step();
+            self.asked_of_liar.take()
+        };
+        (0..100).find_map(step).expect("the liar is never asked")
     }
 }
 
@@ -219,4 +249,24 @@ fn one_clients_open_replays_leave_room_for_the_votes_on_anothers_retry() {
         (0..4).for_each(|_| scene.step());
     }
     assert!(scene.confirms_a_retry(1, 0), "another client's retry waits");
+}
+
+/// The liar's forged vote makes the bundle one to fetch, so validator 0 is not asked for its places there.
+#[test]
+fn a_liars_places_do_not_call_off_the_fetch_that_an_honest_vote_waits_for() {
+    let (mut scene, liar) = (Scene::new(6), ValidatorIndex(1));
+    let [victim, other] = [0, 1].map(|offset| scene.sample.payment(0, 1, offset, 1));
+    scene.liar = Some(liar);
+    scene.stamp(vec![victim, scene.sample.payment(2, 0, 0, 1)], 0..2);
+    let (shared, forged) = &mut scene.votes.get_mut(&victim.id(&scene.sample.network)).unwrap()[1];
+    forged.sequence = forged.sequence.next();
+    let stamp = (forged.sequence, Stamp { bundle: *shared, exclusions: Default::default() });
+    scene.split(victim, 2..6);
+    scene.split(other, 0..6);
+
+    scene.submit(&[victim, other]);
+    let wanted = PlacesWanted { stamps: vec![stamp], ..scene.step_until_the_liar_is_asked_for_places() };
+    scene.relay.handle_message(scene.now, liar, scene.places(&wanted));
+    (0..40).for_each(|_| scene.step());
+    assert_eq!(scene.confirmed.len(), 2);
 }

@@ -227,7 +227,9 @@ impl Flight {
             }
         }
         for (root, places) in shown {
-            let Some(cited) = self.cited.get_mut(&root) else { continue };
+            // A bundle that is being fetched keeps its voters, since the others are not asked for their places in it.
+            let is_lone = |votes: &&mut Vec<Vote>| voters(votes) <= self.quorum.byzantine();
+            let Some(cited) = self.cited.get_mut(&root).filter(is_lone) else { continue };
             let votes: Vec<_> = cited.extract_if(.., |vote| vote.validator == from).collect();
             if cited.is_empty() {
                 self.cited.remove(&root);
