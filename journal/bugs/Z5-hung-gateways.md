@@ -19,7 +19,8 @@ copy. Slow or busy gateways never cause that, or one liar could make every walle
 On a quiet machine, `overload/two-hung-gateways` took 807 to 809 ms in three runs, and `promises/pay-waits` 465 ms.
 
 **Cost.** A payment that two gateways leave unanswered may have one more copy. Stand-alone wallets cannot know of others' refusals. When the simulator's couriers ignored them too, a
-third copy at 750 ms took the slowest payment around a stall of 1 s from 1.7 to 1.8 s. If every gateway dies, every Rust wallet that is paying asks for the validators' seats for strangers.
+third copy at 750 ms took the slowest payment around a stall of 1 s from 1.7 to 1.8 s. If every gateway dies, every Rust wallet that is paying asks for the validators' seats for strangers,
+and shows them all its address. So does one that is too slow or too far away to hear from a gateway in time.
 
 **What remains.** Three gateways in a row that keep a payment cost it 1.6 s or more (`sim: nor_do_three`, expected to fail). On links they must lie, with signs of life. Over
 HTTP it is enough that they hang. Two liars suffice against a courier if one refuses some of its other payments. A wallet cannot tell any of this from a stall, and copies to every gateway would

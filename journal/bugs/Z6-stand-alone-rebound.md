@@ -7,7 +7,8 @@ Status: partly fixed
 **Cause.** There are two. The lab put a new payment that found all its sockets taken behind its own whole backlog, which no real wallet does. And there is a queue in front of the
 gateway's door, in its HTTP server, where an attempt has no priority.
 
-**Fix.** In the lab, a new payment takes the first socket that comes free. The gateway is unchanged. Letting only 512 backlog requests in at once was tried, in one run each
+**Fix.** Only the load generator changed, so the better figures are a truer measurement and not a better system. In the lab, a new payment takes the first socket that comes free. The gateway is unchanged.
+Letting only 512 backlog requests in at once was tried, in one run each
 way on a quiet machine, and left out. The slowest new payment took 1,437 ms and not 1,615, but refusals doubled, later seconds were slower, and the backlog took 4 s longer to drain.
 
 **Tests.** `lab: a_new_payment_that_finds_no_socket_does_not_queue_behind_the_backlog`. `reproductions/overload/stand-alone-rebound.py` shows the rest.

@@ -1,6 +1,6 @@
 # Z7. A courier's backlog waited with room to spare
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** After an outage, gateways refused nothing while 140,000 payments sat in the courier, whose timers ran up to 11 s late.
 
@@ -13,10 +13,12 @@ and cost nothing. The lock is released in the ordinary way, and the table of pay
 **Tests.** `wallet: a_backlog_leaves_only_as_its_copies_are_answered_and_a_new_payment_does_not_wait_for_it` and
 `a_gateway_that_keeps_the_backlog_s_copies_does_not_stop_the_rest`. The first fails without the window.
 
-`overload/courier-timers-starve` [went on failing](../../docs/performance.md#what-the-correctness-fixes-cost) on a quiet machine without IFMA, and the script was at fault. Its 24,000 a second kept
+`overload/courier-timers-starve` [went on failing](../../docs/performance.md#what-the-correctness-fixes-cost) on a quiet machine without IFMA, probably for want of cores. Its 24,000 a second kept
 24 such cores 93% busy before the fault and 94 to 99% after it, so there was no room to drain in. With the same rate and no mischief, a backlog of 190,000 was gone 13 s after the return, at 40,000 a second.
 The script's control is now the load together with the drain that it demands. At `RATE=6500` on ten of those cores it passed three times of three, with under 1% of the backlog left where it allows a quarter.
-The old code has not been run at that rate.
 
 **Cost.** On a path that takes over 300 ms when it is empty, a courier's backlog drains at only 512 payments a round trip. A payment whose votes were cast
 just before an outage can wait until validators have forgotten them, and its receipt then comes from an archive.
+
+**What remains.** The script has never passed at its own rate, and with the new control it gives no verdict there. The passes were at about a quarter of that rate. The old code failed at
+`RATE=6500` in one run, but on a crowded machine, where the control failed in every later run of either code. So it is not shown that the lower rate tells the two apart. That takes both, in turn, on quiet cores.

@@ -100,6 +100,7 @@ impl Rig {
         let outcome = work(self);
         validators.for_each(|validator| self.processes.resume(validator).unwrap());
         self.restart(Role::Gateway, 0..2);
+        self.wait_ready();
         outcome
     }
 
