@@ -13,7 +13,7 @@ of bytes is gone. What is left of it is 250 bundles a second for each validator,
 A gateway takes one answer to each request, and no place in a bundle that it is fetching. At first it took any number, so a liar could make it hold a million places
 for one bundle, and could call off a fetch that an honest vote waited for.
 
-**Tests.** `relay: a_relay_takes_one_answer_to_a_request_for_places` and `a_liars_places_do_not_call_off_the_fetch_that_an_honest_vote_waits_for`;
+**Tests.** `relay: only_the_first_reply_to_a_request_for_places_is_taken` and `a_liars_places_do_not_call_off_the_fetch_that_an_honest_vote_waits_for`;
 `sim: padding_those_bundles_costs_no_payment_its_second`, with 6 and 150 validators, and `liars_who_keep_or_falsify_their_places_lose_only_their_own_votes`;
 `end_to_end: so_does_one_that_a_gateway_gave_each_validator_in_another_bundle`. The first fails on the old relay, with 2,833 ms. The seeds' liars give false places. On a quiet machine the slowest payment of
 `overload/splitting-gateway` now takes 626 ms.

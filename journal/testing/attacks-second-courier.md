@@ -6,7 +6,7 @@ By someone who wrote none of them, on a crowded machine. Nothing here measures s
 
 | Where | What | Now |
 |---|---|---|
-| Z4 | A validator that was asked for places once could answer any number of times. The budget lends room for one answer, so by arithmetic a liar could make a gateway hold 1,024 places in each of 1,024 invented bundles, about 400 MB, for one bundle in flight. | Fixed. The test failed before. |
+| Z4 | A validator that was asked for places once could answer any number of times. The budget lends room for one answer, so by arithmetic a liar could make a gateway hold 1,024 places in each of 1,024 invented bundles, about 400 MB, for one bundle in flight. | A test showed it. The attack on the gateway's budgets found it too, and its fix and test were kept. |
 | Z4 | A liar's places took its vote out of a bundle that β + 1 had cited. The fetch then stopped, the honest voter was never asked for places, and the payment got no receipt from that bundle in flight. | Fixed. The test failed before. |
 | Z5 | `promises/snapshot-pays-twice` paused only the gateways, so its payments now reached the validators and it told another story. | It pauses the validators too. |
 | Z7 | It was called fixed on a change to its script alone. | Partly fixed, and listed as a known issue again. |
