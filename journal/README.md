@@ -148,6 +148,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Attacks on the storage fixes](testing/attacks-storage.md): three faults found, and the changed tests reviewed.
 - [Attacks on the fixes to banks and tills](testing/attacks-banks-and-tills.md): no money made, three faults in tills, and the changed tests reviewed.
 - [Attacks on keeps](testing/attacks-second-till.md): no money lost, and the rules that no test had pinned.
+- [Attacks on batches and on a bank's names](testing/attacks-second-wallet.md): nothing paid twice, three faults fixed and one left, and the changed tests reviewed.
 - [Attacks on the wallet's turn](testing/attacks-wallets.md): a stranded sweep, two stalls, one way to pay twice, and the changed tests reviewed.
 - [Attacks on readers, audits and operations](testing/attacks-readers-and-operations.md): four faults found, and the changed tests reviewed.
 - [Attacks on the second fixes to archives and audits](testing/attacks-second-archive.md): an audit that never confirmed a payment, and three races in tests.

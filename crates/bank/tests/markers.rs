@@ -263,6 +263,16 @@ fn an_account_that_the_operator_leaves_out_has_nothing_paid_back_and_holds_up_no
 }
 
 #[test]
+fn a_payment_to_a_key_that_begins_like_an_open_accounts_is_paid_back() {
+    let (mut world, mut lookalike) = (World::started(), SHOP);
+    lookalike.0[31] ^= 1;
+    world.open(SHOP);
+    world.hear(lookalike, payment(1));
+    (0..2).for_each(|_| world.run());
+    assert_eq!(world.disk.books.misdirected, [payment(1)].into());
+}
+
+#[test]
 fn a_process_is_not_up_to_date_until_every_order_that_it_found_is_carried_out() {
     let mut world = World::new();
     (1..=8).for_each(|key| world.open(PublicKey([key; 32])));

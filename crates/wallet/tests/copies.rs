@@ -8,8 +8,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Allowance, Amount, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt,
-    Reference, Stamped, Terms, Timestamp, ValidatorIndex, releasable,
+    Account, Allowance, Amount, Bundle, DeathProof, Endorsement, Invalid, Offset, Payment, PaymentId,
+    ProofFile, PublicKey, Receipt, Reference, Stamped, Terms, Timestamp, ValidatorIndex, releasable,
 };
 use tallyline_wallet::{
     Declined, Entry, Fate, Identity, PaymentState, Refund, Wait, WaitingBill, WalletState,
@@ -143,13 +143,15 @@ impl World {
         self.deliver(copy, id);
     }
 
-    /// Has callers wait for these bills of 10, and returns the cancel that leads them, with their tickets.
+    /// Has a caller wait for a bill of 10, and returns its ticket.
+    fn wait_for(&self, copy: &mut Copy, bill: &str) -> u64 {
+        let (payee, reference) = (self.sample.account(1), Reference::new(bill.as_bytes()).unwrap());
+        copy.state.handle_waiting(WaitingBill { payee, amount: Amount(10), reference, expires_at: None })
+    }
+
+    /// Returns the cancel that leads these bills, with their tickets.
     fn begin_batch(&mut self, copy: &mut Copy, bills: &[&str]) -> (PaymentId, Vec<u64>) {
-        let wait_for = |bill: &&str| {
-            let (payee, reference) = (self.sample.account(1), Reference::new(bill.as_bytes()).unwrap());
-            copy.state.handle_waiting(WaitingBill { payee, amount: Amount(10), reference, expires_at: None })
-        };
-        let tickets = bills.iter().map(wait_for).collect();
+        let tickets = bills.iter().map(|bill| self.wait_for(copy, bill)).collect();
         let Err(Declined::Waiting(Wait::Payment(leader))) = self.sign(copy, bills[0], 10) else { panic!() };
         (leader, tickets)
     }
@@ -543,6 +545,104 @@ fn no_copy_from_any_moment_of_a_batch_pays_one_of_its_bills_twice() {
         world.send(held, ALL);
         assert_eq!(world.times_paid("c"), 1, "after {kept} entries");
     }
+}
+
+/// Its range would be swept, and three such bills would lead one batch after another.
+#[test]
+fn a_bill_that_cannot_be_signed_is_refused_and_gets_no_range_in_a_batch() {
+    let mut world = World::new();
+    let mut wallet = world.create();
+    let payee = Account { key: PublicKey([0; 32]), ..world.sample.account(1) };
+    let references = [b"x", b"y", b"z"].map(|it| Reference::new(it).unwrap());
+    for reference in references {
+        wallet.state.handle_waiting(WaitingBill { payee, amount: Amount(300), reference, expires_at: None });
+    }
+    let refusal = wallet.state.pay(world.now, payee, Amount(300), references[0]);
+    assert_eq!(refusal, Err(Declined::Invalid(Invalid::WeakKey)));
+    let (leader, _) = world.begin_batch(&mut wallet, &["a", "b", "c"]);
+    world.deliver(&mut wallet, leader);
+    assert_eq!(wallet.state.balance(world.now).unclaimed, Amount(0));
+}
+
+/// Pays three bills as a batch, with no word from the bank, and returns what is left of the funds.
+fn after_a_batch() -> (World, Copy, u64) {
+    let mut world = World::new();
+    let mut wallet = world.create();
+    let (leader, _) = world.begin_batch(&mut wallet, &["a", "b", "c"]);
+    world.deliver(&mut wallet, leader);
+    wallet.state.open().into_iter().for_each(|id| world.deliver(&mut wallet, id));
+    (world, wallet, FUNDS - 30)
+}
+
+#[test]
+fn a_wallet_spends_its_whole_balance_after_a_batch() {
+    let (mut world, mut wallet, left) = after_a_batch();
+    world.pay(&mut wallet, ("rest", left), nothing).unwrap();
+    assert_eq!((world.times_paid("rest"), world.spendable(&mut wallet)), (1, 0));
+}
+
+#[test]
+#[should_panic(expected = "the last unit waits for the bank")]
+fn a_wallet_spends_its_whole_balance_after_a_batch_while_its_bank_is_down() {
+    let (mut world, mut wallet, left) = after_a_batch();
+    let signed = world.sign(&mut wallet, "rest", left);
+    assert!(signed != Err(Declined::Waiting(Wait::Release)), "the last unit waits for the bank");
+}
+
+/// Processes begin batches, lose callers, are cloned with their memory, and are put back to any entry, while the clock often stands
+/// still and any payment may reach any validator at any later time.
+#[test]
+fn no_run_of_batches_clones_and_old_copies_pays_a_bill_twice() {
+    const BILLS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+    let (mut paid, mut batches) = (0, 0);
+    for seed in 0..40 {
+        let (mut world, mut random) = (World::new(), StdRng::seed_from_u64(seed));
+        let (mut copies, mut held) = ([world.create(), world.create()], Vec::new());
+        for step in 0..24 {
+            // For as long as both take the same steps at the same instants, they are clones. Their callers may come in another order.
+            let (instant, dice) = (world.now, random.random());
+            let are_clones = step < seed % 6;
+            for copy in &mut copies {
+                let turn = random.random_range(0..2);
+                let mut random = StdRng::seed_from_u64(if are_clones { dice } else { random.random() });
+                world.now = instant;
+                world.ask_bank(copy);
+                match random.random_range(0..10) {
+                    0..3 => {
+                        let first = random.random_range(0..BILLS.len());
+                        let bills = (0..4).map(|at| BILLS[(first + (at + turn) % 4) % BILLS.len()]);
+                        let tickets: Vec<_> = bills.map(|bill| world.wait_for(copy, bill)).collect();
+                        if let Err(Declined::Waiting(wait)) = world.sign(copy, BILLS[first], 10) {
+                            world.work(copy, wait, nothing);
+                        }
+                        tickets.into_iter().for_each(|it| copy.state.handle_withdrawn(it));
+                    }
+                    3..5 => _ = world.pay(copy, (BILLS[random.random_range(0..BILLS.len())], 10), nothing),
+                    5..7 if !held.is_empty() => {
+                        let validators = if random.random() { ALL } else { random.random_range(0..6)..6 };
+                        world.send(held[random.random_range(0..held.len())], validators);
+                    }
+                    7 => _ = copy.state.open().pop().map(|id| copy.state.cancel(world.now, id)),
+                    8 => {
+                        let log = copy.snapshot();
+                        *copy = world.open(log[..random.random_range(0..=log.len())].to_vec());
+                    }
+                    _ => copy.state.open().into_iter().for_each(|id| world.inquire(copy, id)),
+                }
+                let open = copy.state.open().into_iter().map(|id| copy.state.outgoing(id).unwrap().payment);
+                let new: Vec<_> = open.filter(|it| !held.contains(it)).collect();
+                held.extend(new);
+            }
+        }
+        let mut last = world.open(Vec::new());
+        world.pay(&mut last, ("last", 1), |_| true).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        held.into_iter().for_each(|payment| world.send(payment, ALL));
+        assert!(BILLS.iter().all(|bill| world.times_paid(bill) <= 1), "seed {seed}");
+        paid += BILLS.iter().map(|bill| world.times_paid(bill)).sum::<usize>();
+        let is_leader = |it: &Payment| it.terms.reference.as_bytes().first() == Some(&0xfc);
+        batches += world.stamped.values().filter(|(it, voters)| is_leader(it) && voters.len() >= 5).count();
+    }
+    assert!(paid > 120 && batches > 15, "only {paid} bills were paid, in {batches} batches");
 }
 
 #[test]

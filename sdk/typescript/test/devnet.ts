@@ -69,8 +69,11 @@ export class Devnet {
       this.network,
       readFileSync(join(this.dir, `keys/bank-${index}.token`), "utf8"),
     );
-    await bank.openAccount(accountOf(index, key.publicKey));
-    await bank.deposit(accountOf(index, key.publicKey), "first", deposit);
+    const account = accountOf(index, key.publicKey);
+    // On a busy machine an order may outlast the bank's patience, and is then to be repeated.
+    const unlessLasting = (error: { retry?: boolean }) => (error.retry ? false : Promise.reject(error));
+    await eventually("the account is open", () => bank.openAccount(account).catch(unlessLasting));
+    await eventually("it has money", () => bank.deposit(account, "first", deposit).catch(unlessLasting));
     return key;
   }
 

@@ -3,7 +3,7 @@ import { appendFileSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { type Payment, paymentId, SecretKey } from "@tallyline/sdk";
+import { accountOf, type Payment, paymentId, SecretKey } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
 import { type Bill, WalletState } from "../src/client/state.js";
 import { rangeOf } from "../src/protocol/payment.js";
@@ -126,6 +126,17 @@ test("twins that begin a batch at the same instant share a cancel only if they s
   copy.settle(copy.hold(one.wallet.get(one.leader).payment, true), "confirmed", 0);
   deepEqual(twin.offsets(), []);
   for (const wallet of [twin.wallet, copy]) deepEqual(wallet.unclaimed(0), [{ start: 1n, end: 31n }]);
+});
+
+test("a bill that cannot be signed gets no range in a batch, and spoils no other", () => {
+  const { wallet, hold } = funded();
+  const bills = ["a", "b", "c"].map((reference) => ({ payee: terms.payee, amount: 10n, reference }));
+  const weak = { payee: accountOf(0, "00".repeat(32)), amount: 10n, reference: "x" };
+  for (const bill of [weak, ...bills]) wallet.waiting.add(bill);
+  const leader = hold(wallet.pay(0, bills[0] as Bill));
+  wallet.settle(leader, "confirmed", 0);
+  equal(wallet.signBatch(0, leader).map(hold).length, 3);
+  deepEqual(wallet.unclaimed(0), []);
 });
 
 test("a liar's hidden vote for a payment that dies strands nothing", () => {

@@ -90,6 +90,31 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal(await wallet.balance(), 945n);
   });
 
+  test("learns its balance while it keeps paying batches", async (t) => {
+    const [key, bank] = [await devnet.customer(1_000_000n), devnet.node("bank", 0).http];
+    const state = await call<object>(bank, `/v1/accounts/${accountOf(0, key.publicKey)}`);
+    // It is always three batches behind, so some unit is always on its way back.
+    const laggard = await liar(t, (response) => {
+      const cancels = wallet.payments.map((it) => it.payment.terms).filter((it) => it.payee === it.payer);
+      const released = cancels.slice(0, -3).reduce((sum, { amount }) => sum + amount, 0n);
+      says(200, { ...state, released: String(released) })(response);
+    });
+    const file = readFileSync(`${devnet.dir}/network.toml`, "utf8");
+    const network = Network.fromToml(file.replace(`"${bank}"`, `"${laggard}"`));
+    const wallet = await devnet.wallet(key, { network, patienceMs: PATIENCE_MS });
+    const payFive = (round: number) =>
+      Promise.all([0, 1, 2, 3, 4].map((at) => wallet.pay(bill(1n, `${round}-${at}`))));
+    await payFive(0);
+    let isKnown = false;
+    const keepPaying = async () => {
+      for (let round = 1; !isKnown; round++) await payFive(round);
+    };
+    const balance = wallet.balance().finally(() => {
+      isKnown = true;
+    });
+    await Promise.all([balance, keepPaying()]);
+  });
+
   test("pays one bill once, however often it is asked and across a restart", async () => {
     const [key, lunch] = [await devnet.customer(), bill(100n, "lunch")];
     const wallet = await devnet.wallet(key);

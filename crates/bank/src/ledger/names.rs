@@ -4,6 +4,7 @@
 //! nothing that is paid to the account, though its own books may lack the opening.
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tallyline_protocol::PublicKey;
 
 use super::{Books, Ledger, Marker, Order, Purpose};
@@ -26,9 +27,9 @@ pub struct Named {
 }
 
 impl Name {
-    /// The start of the key, with one bit set so that it is never zero.
+    /// The start of the key's hash, with one bit set so that it is never zero. Anyone can make up a key that starts like another.
     pub fn of(account: &PublicKey) -> Self {
-        let mut name = *account.0.first_chunk::<NAME_BYTES>().expect("a key is longer");
+        let mut name = *Sha256::digest(account.0).first_chunk::<NAME_BYTES>().expect("a hash is longer");
         name[NAME_BYTES - 1] |= 1;
         Self(name)
     }

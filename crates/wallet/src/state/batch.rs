@@ -101,7 +101,8 @@ impl WalletState {
     }
 
     fn is_due(&self, now: Timestamp, bill: &WaitingBill) -> bool {
-        let is_valid = bill.amount.0 > 0 && bill.payee != self.account();
+        let is_payable = bill.payee != self.account() && !bill.payee.key.has_small_order();
+        let is_valid = is_payable && bill.amount.0 > 0;
         (is_valid && PayBack::from_reference(&bill.reference).is_none())
             && bill.expires_at.is_none_or(|expiry| now < expiry)
             && self.payment_for(bill.payee, bill.reference).is_none()

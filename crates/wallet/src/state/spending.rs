@@ -268,8 +268,18 @@ impl WalletState {
     }
 
     pub(super) fn returning(&self) -> Amount {
+        self.unreturned(self.released())
+    }
+
+    /// All that the wallet has seen released.
+    pub(crate) fn released(&self) -> Amount {
+        self.released.amount()
+    }
+
+    /// How much of that total, as it once stood, the bank has yet to give back.
+    pub(crate) fn unreturned(&self, released: Amount) -> Amount {
         let by_bank = self.released_by_bank.and_then(|total| total.try_into().ok()).unwrap_or(u64::MAX);
-        Amount(self.released.amount().0.saturating_sub(by_bank))
+        Amount(released.0.saturating_sub(by_bank))
     }
 
     pub(super) fn cancel_each(

@@ -55,7 +55,9 @@ impl Wallet {
         patiently(|| self.ask_bank(), |error| error.retry() != Retry::No).await?;
         self.catch_up(|_| false).await?;
         self.ask_bank().await?;
-        let is_back = |state: &mut WalletState, now| match state.balance(now).returning.0 {
+        // Not what is cancelled later, or a wallet that keeps paying batches would wait for ever.
+        let released = self.shared.state.lock().released();
+        let is_back = |state: &mut WalletState, _| match state.unreturned(released).0 {
             0 => Ok(()),
             _ => Err(Declined::Waiting(Wait::Release)),
         };

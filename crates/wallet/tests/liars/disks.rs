@@ -281,6 +281,45 @@ async fn a_wallet_has_many_bills_in_flight() {
     timeout(PATIENCE, futures_util::future::try_join_all(paying)).await.unwrap().unwrap();
 }
 
+/// The bank is always two batches behind, so some unit is always on its way back.
+#[tokio::test]
+async fn a_wallet_that_keeps_paying_batches_still_learns_its_balance() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let cancels = Arc::<Mutex<std::collections::BTreeSet<_>>>::default();
+    let (own, stamped) = (sample.clone(), cancels.clone());
+    let route = gateway(move |payment| {
+        stamped.lock().extend(payment.terms.is_self_payment().then_some(payment.terms.offset));
+        receipts(&own, payment, QUORUM)
+    });
+    let state = account_state(&sample, 0);
+    let answer = async move || {
+        let released = cancels.lock().len().saturating_sub(2) as u128;
+        axum::Json(AccountState { released, ..state })
+    };
+    let mut file = sample.network.file().clone();
+    file.banks[0].http = Some(serve_routes(Router::new().fallback(answer)).await);
+    Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
+    let options = WalletOptions { routes: vec![route.await], patience: PATIENCE, ..WalletOptions::default() };
+    let wallet = Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
+    wallet.refresh().await.unwrap();
+
+    let pay_five = async |round: u32| {
+        let reference = |bill| Reference::new(format!("{round}-{bill}").as_bytes()).unwrap();
+        let paying = (0..5).map(|bill| wallet.pay(sample.account(1), Amount(1), reference(bill)));
+        futures_util::future::try_join_all(paying).await.unwrap();
+    };
+    pay_five(0).await;
+    let keep_paying = async {
+        for round in 1.. {
+            pay_five(round).await;
+        }
+    };
+    tokio::select! {
+        () = keep_paying => unreachable!(),
+        reclaimed = wallet.reclaim() => reclaimed.unwrap(),
+    }
+}
+
 #[tokio::test]
 async fn a_wallet_on_a_full_disk_sends_nothing_that_it_has_not_saved() {
     let Some(disk) = SmallDisk::for_this_test() else { return };

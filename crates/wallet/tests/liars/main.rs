@@ -78,11 +78,10 @@ async fn serve_routes(routes: Router) -> String {
     url
 }
 
-/// A network in which wallet 0's bank hands out the allowance of wallet `funded`.
-async fn with_bank(sample: &Sample, funded: u64) -> NetworkFile {
+fn account_state(sample: &Sample, funded: u64) -> AccountState {
     let (account, allowance) = (sample.account(0), sample.terms(funded, 1, 0, 1).allowance);
     let (limit, signature) = (allowance.limit.0, allowance.signature);
-    let state = AccountState {
+    AccountState {
         account,
         deposited: limit.into(),
         received: 0,
@@ -91,8 +90,12 @@ async fn with_bank(sample: &Sample, funded: u64) -> NetworkFile {
         limit,
         signature,
         horizon: None,
-    };
-    let mut file = sample.network.file().clone();
+    }
+}
+
+/// A network in which wallet 0's bank hands out the allowance of wallet `funded`.
+async fn with_bank(sample: &Sample, funded: u64) -> NetworkFile {
+    let (state, mut file) = (account_state(sample, funded), sample.network.file().clone());
     file.banks[0].http = Some(serve(serde_json::to_string(&state).unwrap()).await);
     file
 }

@@ -40,7 +40,7 @@ import {
   verifyPayment,
 } from "../protocol/payment.js";
 import { greatest, least, overlap, type Range, uncovered } from "../protocol/range.js";
-import type { SecretKey } from "../protocol/signature.js";
+import { isWeak, type SecretKey } from "../protocol/signature.js";
 import { covers, cutAtEdges, Line } from "./line.js";
 
 const FLOOR_AGE_MS = 3_600_000;
@@ -195,7 +195,16 @@ export class WalletState {
 
   /** What has been cancelled, and by the bank's last word is not yet back in the limit. */
   get returning(): bigint {
-    const released = this.line.released.reduce((sum, { start, end }) => sum + end - start, 0n);
+    return this.unreturned(this.releasedTotal);
+  }
+
+  /** All that the wallet has seen released. */
+  get releasedTotal(): bigint {
+    return this.line.released.reduce((sum, { start, end }) => sum + end - start, 0n);
+  }
+
+  /** How much of that total, as it once stood, the bank has yet to give back. */
+  unreturned(released: bigint): bigint {
     return greatest(0n, released - (this.releasedByBank ?? released));
   }
 
@@ -348,7 +357,7 @@ export class WalletState {
 
   #isDue(nowMs: number, bill: Bill): boolean {
     const [{ amount, expiresAt, payee, reference = "" }, { bank }] = [bill, parseAccount(this.account)];
-    const isValid = amount > 0n && bytesOf(reference).length <= 36;
+    const isValid = amount > 0n && bytesOf(reference).length <= 36 && !isWeak(parseAccount(payee).key);
     const isInTime = expiresAt === undefined || BigInt(nowMs) * 1000n < expiresAt;
     return (
       isValid && isInTime && !this.network.refusal(bank, parseAccount(payee).bank) && !this.paymentFor(bill)

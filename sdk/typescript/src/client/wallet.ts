@@ -269,8 +269,10 @@ export class Wallet {
     await this.#askBank(waiting.signal);
     await this.#catchUp(() => false, waiting);
     await this.#askBank(waiting.signal);
+    // Not what is cancelled later, or a wallet that keeps paying batches would wait for ever.
+    const released = this.#state.releasedTotal;
     await this.#whenReady(() => {
-      if (this.#state.returning > 0n) throw new NotSigned({ for: "release" });
+      if (this.#state.unreturned(released) > 0n) throw new NotSigned({ for: "release" });
     }, waiting);
     await this.#writer.saved();
   }
