@@ -104,9 +104,15 @@ impl Rig {
         outcome
     }
 
-    /// Runs `tallyline LINE` in the network's folder.
+    /// Runs `tallyline LINE` in the network's folder. A wallet gives its bank 3 s to answer, which a busy machine can miss.
+    /// It then signs nothing and says to retry, so that one failure is retried.
     pub fn run(&self, line: &str) -> Ran {
-        run(self.devnet.dir(), line)
+        let bank_was_slow = |line: &str| {
+            line.starts_with("error: the bank gave no allowance") && line.ends_with("operation timed out")
+        };
+        eventually("the bank answers in time", || {
+            Some(run(self.devnet.dir(), line)).filter(|ran| !ran.stderr.lines().any(bank_was_slow))
+        })
     }
 
     /// Waits until `status` says what is expected. It gives each node only so long, which a busy machine can miss.
