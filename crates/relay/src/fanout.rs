@@ -34,6 +34,7 @@ struct Outgoing {
     due: Timestamp,
     /// How many validators have voted on it, or still may.
     voters: usize,
+    rejected_by: Vec<ValidatorIndex>,
 }
 
 #[derive(Debug)]
@@ -108,7 +109,9 @@ impl FanOut {
             self.peers.iter_mut().map(|peer| (peer.forecast(now).unwrap_or(Duration::MAX), peer)).collect();
         ranked.sort_by_key(|(forecast, _)| *forecast);
         let due = now + ranked[self.quorum.size() - 1].0.saturating_add(SLACK).min(LATE);
-        let (mut bundle, mut skipped) = (Outgoing { root, frame, cost, made_at: now, due, voters: 0 }, 0);
+        let mut bundle =
+            Outgoing { root, frame, cost, made_at: now, due, voters: 0, rejected_by: Vec::new() };
+        let mut skipped = 0;
         for (rank, (forecast, peer)) in ranked.into_iter().enumerate().rev() {
             if rank < self.quorum.size() && forecast < Duration::MAX || peer.has_room(now, SLACK) {
                 self.outputs.push_back(peer.send(now, &mut bundle));
@@ -141,6 +144,20 @@ impl FanOut {
             bundle.voters = bundle.voters.saturating_sub(1);
         }
         self.catch_up(now, validator.as_usize());
+    }
+
+    /// A validator has called a bundle bad. It is treated as if it had said nothing, except that nobody waits for its vote.
+    /// Returns all who have said so, once they are a quorum.
+    pub fn handle_rejected(&mut self, validator: ValidatorIndex, root: BundleRoot) -> Vec<ValidatorIndex> {
+        let Some(bundle) = self.unfinished.values_mut().find(|bundle| bundle.root == root) else {
+            return Vec::new();
+        };
+        if !bundle.rejected_by.contains(&validator) {
+            bundle.rejected_by.push(validator);
+            bundle.voters = bundle.voters.saturating_sub(1);
+        }
+        let is_bad = bundle.rejected_by.len() == self.quorum.size();
+        if is_bad { std::mem::take(&mut bundle.rejected_by) } else { Vec::new() }
     }
 
     /// No payment of this bundle needs more votes.

@@ -67,13 +67,21 @@ fn service_resumes_at_once_when_validators_stop_calling_bundles_bad() {
     assert!(world.failures().iter().all(|failure| *failure == Failure::NoQuorum));
 }
 
-/// A known miss: a quorum's answers make room even if they hold no votes, so all are sent and must be retried.
 #[test]
-#[should_panic(expected = "were sent")]
 fn little_is_sent_while_too_many_validators_call_bundles_bad() {
     let (world, sent) = too_many_slanderers();
     assert!(sent < 1700, "{sent} were sent");
     assert!(slowest_ms(&world, 1) <= 110);
+}
+
+#[test]
+fn a_bundle_that_a_quorum_calls_bad_is_given_up() {
+    let mut world = World::new(6);
+    world.corrupt(0..6, &Conduct::Slanders);
+    world.stream(1, 1);
+    world.settle();
+    assert_eq!(world.failures(), [Failure::NoQuorum]);
+    assert!(world.all_received(1));
 }
 
 #[test]
