@@ -79,6 +79,11 @@ impl FanOut {
         self.peers[validator].link.as_ref().is_none_or(|link| link.is_behind(now))
     }
 
+    /// Whether there is reason to expect a quorum's answers soon.
+    pub fn has_quorum(&self, now: Timestamp) -> bool {
+        (0..self.peers.len()).filter(|&validator| !self.is_away(now, validator)).count() >= self.quorum.size()
+    }
+
     /// Whether all validators are taking longer than this to answer, but for as many as a quorum can do without.
     pub fn all_take_over(&self, now: Timestamp, delay: Duration) -> bool {
         let is_slow = |peer: &&Peer| peer.link.as_ref().is_none_or(|link| link.delay(now) > delay);
@@ -107,7 +112,8 @@ impl FanOut {
     ) {
         let mut ranked: Vec<_> =
             self.peers.iter_mut().map(|peer| (peer.forecast(now).unwrap_or(Duration::MAX), peer)).collect();
-        ranked.sort_by_key(|(forecast, _)| *forecast);
+        // The forecast of one that has just woken is swollen by its sleep, but it is still a better hope than one that sleeps on.
+        ranked.sort_by_key(|(forecast, peer)| (*forecast == Duration::MAX || peer.is_down(now), *forecast));
         let due = now + ranked[self.quorum.size() - 1].0.saturating_add(SLACK).min(LATE);
         let mut bundle =
             Outgoing { root, frame, cost, made_at: now, due, voters: 0, rejected_by: Vec::new() };
@@ -229,6 +235,10 @@ impl Peer {
         let Some(link) = &self.link else { return false };
         let keeps_up = self.skipped.is_empty() && !link.is_behind(now);
         keeps_up && link.forecast(now).is_some() || link.has_room(now, slack)
+    }
+
+    fn is_down(&self, now: Timestamp) -> bool {
+        self.link.as_ref().is_none_or(|link| link.is_down(now))
     }
 
     fn forecast(&self, now: Timestamp) -> Option<Duration> {

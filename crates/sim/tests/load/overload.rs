@@ -101,6 +101,33 @@ fn a_rebound_within_capacity_costs_no_new_payment_its_second() {
     }
 }
 
+/// The same with validators 50 ms further away, and for longer. Returns how long the slowest new payment took.
+fn distant_rebound_ms(outage: Trouble, payments_per_s: u32) -> u64 {
+    let phases = vec![
+        Phase::new(ms(1000), payments_per_s),
+        Phase { twice_percent: 80, ..Phase::new(ms(4000), payments_per_s) },
+        Phase::new(ms(3000), payments_per_s * 3 / 2),
+        Phase::new(ms(1000), payments_per_s),
+    ];
+    let mut load = Load { phases, ..small(6, 4, 40, 0, 9000) };
+    load.validators.iter_mut().for_each(|validator| validator.round_trip += ms(50));
+    let load = load.with(ms(1000)..ms(4980), outage);
+    let figures = load.with(ms(5000)..ms(10_000), Trouble::GatewaysKilled(vec![1])).run().unwrap();
+    println!("{figures}");
+    assert_eq!(figures.unconfirmed(), 0);
+    figures.latency_ms(100, 5000..)
+}
+
+#[test]
+fn validators_that_wake_are_preferred_to_one_that_sleeps_on() {
+    assert!(distant_rebound_ms(Trouble::Frozen(vec![0, 1, 2]), PEAK * 6 / 5) < 1000);
+}
+
+#[test]
+fn new_payments_are_not_shed_while_restarted_validators_work_through_what_the_outage_held() {
+    assert!(distant_rebound_ms(Trouble::Killed(vec![0, 1, 2]), PEAK) < 1000);
+}
+
 /// The window is cut to nothing by the stall, and must grow back although no bundle is much quicker than a cut aims for.
 #[test]
 fn the_delay_ends_with_a_stall_on_a_slow_path() {

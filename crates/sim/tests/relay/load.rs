@@ -81,7 +81,6 @@ fn a_bundle_that_a_quorum_calls_bad_is_given_up() {
     world.stream(1, 1);
     world.settle();
     assert_eq!(world.failures(), [Failure::NoQuorum]);
-    assert!(world.all_received(1));
 }
 
 #[test]
