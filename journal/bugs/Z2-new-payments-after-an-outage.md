@@ -26,9 +26,39 @@ Later, the old and the new code [ran in turn on a quiet machine](../../docs/perf
 5.5 to 6.4 s to 961 and 1,087 ms, and 1,024 and 971 ms. In the other run its control failed, at 568 ms. `promises/rebound`, at 9,000 a second, went from 10.0, 10.1 and 9.7 s, with five to seven
 late seconds, to 11.9, 1.2 and 1.2 s, with three, one and one. Its controls passed, but that of the 11.9 s only just, with a p99 of 293 ms.
 
-**Cost.** The retry rule has one more case. No format changed.
+**Two more causes,** found by tracing payments in the simulator. In neither did the late payments wait behind the backlog at first.
 
-**What remains.** Both scripts still fail on a quiet machine, mostly by under a quarter of a second. The latest runs of `overload/outage-rebound` gave 835 and 1,013 ms,
+- *A validator that had woken was passed over for one that was still frozen.* Its pace counted the whole outage as work, so its forecast was worse than the sleeper's silence. Bundles went to the
+  sleeper, and to the needed validator only when they were overdue, 350 ms later. Now one that has been silent for 2 s ranks last. This needs a validator that stays out, so it does not explain `overload/outage-rebound`.
+- *After a restart, the door stayed shut until the gateway's first receipt.* That takes the dial, the handshake, a round trip and the queue of held bundles, which together can exceed the door's 325 ms. A payment that was made after
+  the return was then shed, and as a copy it found no room for seconds. Now first attempts may leave for 350 ms from when a quorum is linked again. That happens once in a silence, since a liar can reconnect at will.
+
+`sim: validators_that_wake_are_preferred_to_one_that_sleeps_on` and `new_payments_are_not_shed_while_restarted_validators_work_through_what_the_outage_held` both fail on the relay as it was.
+The table has the slowest new payment in ms, before and after, in their load with one seed. The validators' round trips are 20 to 80 ms plus the distance, and the load is the rebound's share of their capacity.
+
+| Three of six are | A fourth stays frozen | Distance | Load | Before | After |
+|---|---|---|---|---|---|
+| frozen | yes | 50 | 75% | 944 | 685 |
+| frozen | yes | 50 | 90% | 1,170 | 824 |
+| frozen | yes | 130 | 75% | 1,010 | 728 |
+| frozen | yes | 130 | 90% | 1,195 | 887 |
+| frozen | no | 130 | 75% | 690 | 700 |
+| frozen | no | 130 | 90% | 800 | 840 |
+| killed | yes | 50 | 75% | 5,339 | 864 |
+| killed | yes | 130 | 75% | not run | 5,894 |
+| killed | yes | 130 | 90% | 7,534 | 1,044 |
+| killed | no | 50 | 75% | 652 | 688 |
+| killed | no | 130 | 75% | 6,123 | 880 |
+| killed | no | 130 | 90% | not run | 1,174 |
+
+**Cost.** The retry rule has one more case. No format changed. Up to 325 ms of the outage's last payments are now sent, not shed, ahead of the new ones.
+
+**What remains.** The 5,894 ms above: a gateway's last needed link came up 387 ms after the return, and it shed the payments of the first 55 ms or so. A first attempt that is shed while there is no quorum comes back
+as a `Retry`, for which there is no room while the stall's queue drains, and at 1 s it is backlog. The cure to try is a refusal that means "no quorum" and leaves the next copy a first attempt while it is under a second old, as
+a lost link does. That changes the retry rule in every client. A longer wait at the door would do it too, but lengthens the queue at the return.
+
+Neither script has been run since those two fixes, nor have 150 simulated validators. The simulator's copy of `overload/outage-rebound` takes 700 ms with or without them, so expect no change there: the rest of its time is
+spent on something that the simulator does not model. Before them, both scripts failed on a quiet machine, mostly by under a quarter of a second. The latest runs of `overload/outage-rebound` gave 835 and 1,013 ms,
 and 948 and 1,097 ms, and a third failed its control. Those of `promises/rebound`, at 9,000 a second, gave 1,006, 1,131 and 1,252 ms, each in one late second. The run of 11.9 s is unexplained. In that draft's `outage-rebound` with 150 simulated validators (180,000 a second, most sent twice, a
 quarter of the gateways dead), the 99th percentile was 3 to 4 s while the rebound lasted, and the slowest took 11 s. The margin is thin in the first second after the return, when what the stall held is served first: at three quarters of capacity the slowest
 payment takes about 1 s. Stand-alone wallets are [Z6](Z6-stand-alone-rebound.md).
