@@ -57,7 +57,11 @@ The table has the slowest new payment in ms, before and after, in their load wit
 as a `Retry`, for which there is no room while the stall's queue drains, and at 1 s it is backlog. The cure to try is a refusal that means "no quorum" and leaves the next copy a first attempt while it is under a second old, as
 a lost link does. That changes the retry rule in every client. A longer wait at the door would do it too, but lengthens the queue at the return.
 
-Neither script has been run since those two fixes, nor have 150 simulated validators. The simulator's copy of `overload/outage-rebound` takes 700 ms with or without them, so expect no change there: the rest of its time is
+With 150 simulated validators at 1:16, the slowest new payment in the six seconds after `outage` went from 872 to 706 ms with those two fixes, though the last five of those seconds were about 0.1 s slower. At 1:64, which is
+much harsher for a reason that was not looked into, both `outage` and `outage-rebound` miss by many seconds, before and after. After, 320 and 153,728 payments were unconfirmed when those runs ended, and before, 207,104 and 396,032.
+`outage-rebound` has not been run at 1:16.
+
+Neither script has been run since. The simulator's copy of `overload/outage-rebound` takes 700 ms with or without them, so expect no change there: the rest of its time is
 spent on something that the simulator does not model. Before them, both scripts failed on a quiet machine, mostly by under a quarter of a second. The latest runs of `overload/outage-rebound` gave 835 and 1,013 ms,
 and 948 and 1,097 ms, and a third failed its control. Those of `promises/rebound`, at 9,000 a second, gave 1,006, 1,131 and 1,252 ms, each in one late second. The run of 11.9 s is unexplained. In that draft's `outage-rebound` with 150 simulated validators (180,000 a second, most sent twice, a
 quarter of the gateways dead), the 99th percentile was 3 to 4 s while the rebound lasted, and the slowest took 11 s. The margin is thin in the first second after the return, when what the stall held is served first: at three quarters of capacity the slowest
