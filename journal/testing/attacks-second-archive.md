@@ -24,7 +24,7 @@ By someone who wrote none of them. "Ran" means that a test now holds it, and "re
 ## Seen and left
 
 - Near its limit on bodies, a log fetches fewer at a time, down to one. With tiny bundles that costs a settlement some thousands of round trips each time that the limit is reached (read).
-- A lying validator can sign ever new votes for future seals, and have each journaled by posting it in a receipt. That is older than these fixes, and its log can grow as well (read).
+- A lying validator can sign ever new votes for future seals, and have each journaled by posting it in a receipt. That is older than these fixes, and its log can grow as well. It has since been [shown](../bugs/N-archive-future-votes.md).
 - The black box's `strangers` scenario also runs `status` once, and judges it strictly.
 
 ## Changed tests

@@ -29,8 +29,8 @@ The second that an expiry waits is now pinned too, and the SDK's wallet has a te
 - **That an old disk with no mirror has no fix.** The [argument](../wallets/keeps.md#what-no-till-can-do-without-a-second-record) holds, but it shows less: a keep for every answer would do as well as a mirror.
   Leaving that out is a choice of cost, and the README now says so.
 - **The payment that waits for the merchant** cannot be told from a hidden sale by its votes. [The bug's file](../bugs/N-check-request-never-ends.md) has the reason.
-- A shop that has spent its last unit cannot sign a keep, so such a request stays open until it has one, or is settled.
-- A wallet can hold a released keep of a payment that another copy has paid back. It then answers with that keep for the request's other payments, and the merchant must settle. That needs old disks and a split vote.
+- A shop that has spent its last unit cannot sign a keep, so such a request stays open until it has one, or is settled. It has since been [shown](../bugs/N-till-no-unit-for-a-keep.md).
+- A wallet can hold a released keep of a payment that another copy has paid back. It then answers with that keep for the request's other payments, and the merchant must settle. That needs old disks and a split vote, and has since been [fixed](../bugs/N-till-released-keep.md).
 
 ## The changed tests
 

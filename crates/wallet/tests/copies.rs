@@ -740,6 +740,51 @@ fn a_keep_that_is_released_with_no_receipt_is_signed_again_and_costs_nothing() {
     assert!(wallet.state.pay_back(world.now, &sale, Refund::default()).is_ok());
 }
 
+/// The keep splits the vote with another copy's cancel. That copy never hears of it, and pays the payment back.
+#[test]
+fn a_released_keep_of_a_payment_that_has_gone_back_gives_way_to_anothers() {
+    let mut world = World::new();
+    let (mut wallet, mut other, returned) = (world.create(), world.create(), world.sale());
+    let sale = Terms { offset: Offset(10), ..returned };
+    let stale = wallet.state.keep(world.now, &returned).unwrap();
+    let rent = world.sign(&mut other, "rent", 1).unwrap().id(&world.sample.network);
+    let cancel = other.state.cancel(world.now, rent).unwrap()[0];
+    for (copy, id, voters) in [(&mut wallet, stale, 0..3), (&mut other, cancel, 3..6)] {
+        world.send(copy.state.outgoing(id).unwrap().payment, voters);
+        copy.state.handle_votes(world.now, &world.votes(&world.stamped[&id]));
+        world.ask_bank(copy);
+    }
+    assert_eq!(wallet.state.keep(world.now, &sale), Ok(stale), "for all it knows, that is the sale");
+
+    let pay_back = other.state.pay_back(world.now, &returned, UNASKED).unwrap();
+    world.deliver(&mut other, pay_back);
+    let mut keep = |original| {
+        let attempt = |_| {
+            world.ask_bank(&mut wallet);
+            match wallet.state.keep(world.now, original) {
+                Err(Declined::Waiting(wait)) => world.work(&mut wallet, wait, |_| true),
+                Ok(id) if wallet.state.open().contains(&id) => world.deliver(&mut wallet, id),
+                answer => return Some(answer.map(|id| wallet.state.outgoing(id).unwrap().state)),
+            }
+            None
+        };
+        (0..40).find_map(attempt).unwrap()
+    };
+    assert_eq!(keep(&returned), Err(Declined::Returned(pay_back)));
+    assert_eq!(keep(&sale), Ok(PaymentState::Confirmed));
+}
+
+/// The funds include the sale's own money.
+#[test]
+#[should_panic(expected = "the request waits for money")]
+fn a_shop_that_has_spent_everything_can_still_keep_a_sale() {
+    let mut world = World::new();
+    let (mut wallet, sale) = (world.create(), world.sale());
+    world.pay(&mut wallet, ("takings", FUNDS), nothing).unwrap();
+    let keep = wallet.state.keep(world.now, &sale);
+    assert!(keep != Err(Declined::Insufficient { spendable: Amount(0) }), "the request waits for money");
+}
+
 /// Old copies sign keeps and pay-backs of one payment, and any of these may be held, or reach only some validators, at any time.
 #[test]
 fn a_payment_is_never_both_kept_and_paid_back() {

@@ -87,6 +87,21 @@ test("a keep waits for its turn, counts only with a receipt, and never stands be
   throws(() => other.wallet.keep(0, id, sale), { code: "returned" });
 });
 
+test("a released keep of a payment that has gone back gives way to another's", () => {
+  const reference = new TextEncoder().encode("tea.aaaaaaaaaaaaa");
+  const [{ wallet, hold, vote, pay }, other] = [funded(), funded()];
+  const returned = { ...pay(0).terms, payer: terms.payee, payee: terms.payer, reference };
+  const sale = { ...returned, offset: 10n };
+  const keep = (of: typeof sale) => wallet.keep(0, paymentId(network, of), of);
+  const stale = vote(hold(keep(returned)), SURE);
+  wallet.settle(stale, "released", 0);
+  other.wallet.settle(other.hold(other.pay(0, 1n)), "confirmed", 0);
+  const payBack = hold(other.wallet.payBack(0, paymentId(network, returned), returned, { number: 0 }));
+  equal(paymentId(network, keep(sale).terms), stale);
+  wallet.settle(payBack, "confirmed", 0);
+  equal(keep(sale).terms.offset, 11n);
+});
+
 test("a limit that rises during a burst does not lengthen its reach", () => {
   const { wallet, hold, pay } = funded();
   [wallet.busy, wallet.leader] = [30n, hold(pay(0))];

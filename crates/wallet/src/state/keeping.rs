@@ -3,7 +3,7 @@
 //! A keep is signed in its turn, as a pay-back is. So of a confirmed keep and a confirmed pay-back, whoever signed the higher
 //! knew the lower. A wallet signs neither if it knows the other, so at most one is confirmed, whatever is held on its way.
 
-use tallyline_protocol::{Keep, Offset, PayBack, PaymentId, Range, Terms, Timestamp};
+use tallyline_protocol::{Keep, Offset, PayBack, PaymentId, Range, Reference, Terms, Timestamp};
 
 use super::{Declined, Entry, OutgoingPayment, PaymentState, Wait, WalletState};
 
@@ -17,9 +17,11 @@ impl WalletState {
         if let Some(&(PayBack::AUTOMATIC, pay_back)) = self.pay_backs(original).first() {
             return Err(once_settled(pay_back, Declined::Returned));
         }
-        // One that was released with no receipt proves nothing, so it is signed again.
+        // One that was released with no receipt proves nothing, so it is signed again. Another payment's may yet get a
+        // receipt, unless that payment has gone back.
+        let is_void = |it: Keep| it == keep || self.has_returned(it, &original.reference);
         let is_it = |(it, outgoing): &(Keep, OutgoingPayment)| {
-            it.shares_request(keep) && (*it != keep || outgoing.state != PaymentState::Released)
+            it.shares_request(keep) && !(outgoing.state == PaymentState::Released && is_void(*it))
         };
         if let Some((_, outgoing)) = self.keeps().find(is_it) {
             return if outgoing.state.is_open() { Err(waiting_for(outgoing)) } else { Ok(outgoing.id) };
@@ -39,6 +41,14 @@ impl WalletState {
         let keep = Keep::of(original.id(&self.network), &original.reference);
         let found = self.keeps().find(|(it, _)| Some(*it) == keep);
         found.map_or(Ok(()), |(_, outgoing)| Err(once_settled(outgoing, Declined::Kept)))
+    }
+
+    /// Whether pay-back 0 of the payment that `keep` names is confirmed.
+    fn has_returned(&self, keep: Keep, request: &Reference) -> bool {
+        let confirmed = self.outgoing.values().filter(|it| it.state == PaymentState::Confirmed);
+        confirmed
+            .filter_map(|it| PayBack::from_reference(&it.payment.terms.reference))
+            .any(|it| it.number == PayBack::AUTOMATIC && Keep::of(it.original, request) == Some(keep))
     }
 
     fn keeps(&self) -> impl Iterator<Item = (Keep, OutgoingPayment)> {

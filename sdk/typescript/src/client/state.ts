@@ -424,14 +424,24 @@ export class WalletState {
     if (payBack) ensureSettled(payBack);
     ensure(!payBack, "returned", `payment ${id}, which was to be kept, is paid back`);
     const keep = keepReference(id, original.reference);
-    // One that was released with no receipt proves nothing, so it is signed again.
+    // One that was released with no receipt proves nothing, so it is signed again. Another payment's may yet get a
+    // receipt, unless that payment has gone back.
+    const isVoid = (it: Hex) => it === keep || this.#hasReturned(it, original.reference);
     const earlier = this.#keeps(keep).find(
-      ({ state, payment }) => state !== "released" || hex.encode(payment.terms.reference) !== keep,
+      ({ state, payment }) => state !== "released" || !isVoid(hex.encode(payment.terms.reference)),
     );
     if (earlier) return ensureSettled(earlier).payment;
     this.#ensureTurn(nowMs);
     this.#ensureMoney(1n);
     return this.#sign(nowMs, this.account, { start: this.#next, end: this.#next + 1n }, hex.decode(keep));
+  }
+
+  /** Whether pay-back 0 of the payment that `keep` names is confirmed. */
+  #hasReturned(keep: Hex, request: Uint8Array): boolean {
+    return this.payments.some(({ state, payment }) => {
+      const payBack = state === "confirmed" ? payBackOf(payment.terms) : undefined;
+      return payBack?.number === AUTOMATIC && keepReference(payBack.original, request) === keep;
+    });
   }
 
   #keeps(keep: Hex): OutgoingPayment[] {

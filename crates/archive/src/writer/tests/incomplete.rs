@@ -276,6 +276,27 @@ fn a_receipt_that_is_posted_again_and_again_is_journaled_and_sent_no_more_for_it
 }
 
 #[test]
+#[should_panic(expected = "the journal goes on growing")]
+fn a_liars_votes_for_ever_new_future_seals_are_not_all_journaled() {
+    let mut stage = Stage::new();
+    let bundle = Bundle::new(&stage.sample.network, vec![stage.sample.payment(0, 1, 0, 1)]);
+    stage.stamp(0..5, bundle.payments());
+    stage.wait();
+    let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+    let [first, second] = [1000..1200, 1200..1210].map(|seals| {
+        for seal in seals {
+            let mut receipt = Receipt(stage.sample.endorsement(&bundle, 0, 0..4));
+            let time = Sample::EPOCH + Duration::from_secs(1_000_000_000 + seal);
+            receipt.0.parts[0].votes.push(stage.sample.vote(5, seal, time, &stamp));
+            receipt.verify(&stage.sample.network).unwrap();
+            stage.writer.import(&receipt).unwrap();
+        }
+        stage.writer.appender.end()
+    });
+    assert_eq!(first, second, "the journal goes on growing");
+}
+
+#[test]
 fn a_posted_receipt_is_let_go_once_every_other_validator_has_ruled_its_payment_out() {
     let mut stage = Stage::new();
     stage.hand_in(stage.sample.payment(0, 1, 0, 1));
