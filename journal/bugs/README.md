@@ -11,7 +11,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 | L2 | [A resynced validator or witness was ready before it had its log](L2-ready-before-whole.md) | fixed |
 | L3 | [A wiped witness never got older entries once its validator pruned](L3-resync-never-finishes.md) | fixed |
 | L4 | [After one hole, replacing an archive's disk lost all later history](L4-refill-stops-at-a-hole.md) | fixed |
-| L5 | [An archive never looked for rot](L5-unnoticed-rot.md) | partly fixed |
+| L5 | [An archive never looked for rot](L5-unnoticed-rot.md) | fixed |
 | L6 | [Replacing archives' disks in turn lost receipts that both had acknowledged](L6-receipts-not-refilled.md) | fixed |
 | L7 | [An archive refused for ever a good receipt whose body was lost](L7-archive-refuses-receipt.md) | fixed |
 | L7 | [A final payment whose body was lost was never audited or settled](L7-lost-body-never-settled.md) | fixed |
@@ -28,7 +28,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 
 | | Bug | Status |
 |---|---|---|
-| M1 | [A bank that is restored as documented pays its shops' final sales back](M1-restored-bank-pays-back.md) | fixed, given a true `complete` |
+| M1 | [A bank that is restored as documented pays its shops' final sales back](M1-restored-bank-pays-back.md) | fixed |
 | M2 | [A bank both credits a payment and pays it back](M2-credited-and-paid-back.md) | fixed |
 | M3 | [A bank that was merely moved serves nobody while one archive is down, and strands a payment](M3-moved-bank-serves-nobody.md) | fixed |
 | M4 | [A declared restore paid a bill twice](M4-restore-pays-twice.md) | fixed |
@@ -69,12 +69,12 @@ The scripts that they name are in [reproductions/](../../reproductions).
 | Z1 | [An idle network collapsed once the quorum took over 350 ms](Z1-slow-quorum.md) | fixed |
 | Z2 | [New payments took 6 s after an outage](Z2-new-payments-after-an-outage.md) | partly fixed |
 | Z3 | [Lying validators stalled every gateway with large frames](Z3-garbage-from-validators.md) | fixed |
-| Z4 | [One lying gateway holds payments for 10 s](Z4-splitting-gateway.md) | open |
-| Z5 | [Two hung gateways cost the second, and with none a wallet waits](Z5-hung-gateways.md) | open |
-| Z6 | [Stand-alone wallets take seconds after an outage](Z6-stand-alone-rebound.md) | open |
+| Z4 | [One lying gateway held payments for 10 s](Z4-splitting-gateway.md) | fixed |
+| Z5 | [Two hung gateways cost the second, and with none a wallet waited](Z5-hung-gateways.md) | partly fixed |
+| Z6 | [Stand-alone wallets take seconds after an outage](Z6-stand-alone-rebound.md) | partly fixed |
 | Z7 | [A courier's backlog waited with room to spare](Z7-courier-backlog.md) | partly fixed |
-| Z8 | [With f liars hiding votes, readers take 2.2 s](Z8-hidden-votes.md) | open |
-| Z9 | [Eight simulated fault tests miss their limits](Z9-simulated-misses.md) | open |
+| Z8 | [With f liars hiding votes, readers take 2.2 s](Z8-hidden-votes.md) | partly fixed |
+| Z9 | [Eight simulated fault tests miss their limits](Z9-simulated-misses.md) | partly fixed |
 
 ## One party stopped or exhausted the others
 
@@ -95,14 +95,14 @@ The scripts that they name are in [reproductions/](../../reproductions).
 | H12 | [One archive that was down or lied stopped refunds, restores and the SDK's payments](H12-one-archive-stops-a-wallet.md) | fixed |
 | H13 | [Output that could not be written aborted nodes and commands](H13-unwritable-output-aborts.md) | fixed |
 | H14 | [Anyone could write into the permanent log, from a bank that does not exist](H14-unknown-bank-in-the-log.md) | fixed |
-| H15 | [One bank halted a validator for good, with a checkpoint too large for its witness](H15-oversized-checkpoint.md) | partly fixed |
+| H15 | [One bank halted a validator for good, with a checkpoint too large for its witness](H15-oversized-checkpoint.md) | fixed |
 | H16 | [After a corrected clock leap a validator never pruned](H16-clock-leap-stops-pruning.md) | fixed |
 | H17 | [Liars or one archive held a reader back by tens of seconds](H17-reader-held-back.md) | fixed |
-| H18 | [One liar bloated the books, and made audits quadratic](H18-liar-bloats-the-books.md) | partly fixed |
+| H18 | [One liar bloated the books, and made audits quadratic](H18-liar-bloats-the-books.md) | fixed |
 | H19 | [Another bank keeps a payer from being paid back](H19-pay-backs-starved.md) | fixed |
 | H19 | [An archive's repeats filled a till's disk](H19-repeats-fill-a-till.md) | fixed |
-| H19 | [Replayed payments fill a gateway's memory](H19-replays-fill-a-gateway.md) | open |
-| H20 | [One /24 keeps all strangers from the validators](H20-one-prefix-takes-every-seat.md) | open |
+| H19 | [Replayed payments fill a gateway's memory](H19-replays-fill-a-gateway.md) | partly fixed |
+| H20 | [One /24 keeps all strangers from the validators](H20-one-prefix-takes-every-seat.md) | fixed |
 | H21 | [The SDK's lock blocked for ever, or admitted two processes](H21-sdk-journal-lock.md) | fixed |
 | H22 | [A config error printed a whole secret](H22-secret-in-config-error.md) | fixed |
 
@@ -110,17 +110,27 @@ The scripts that they name are in [reproductions/](../../reproductions).
 
 | | Bug | Status |
 |---|---|---|
-|  | [After a lost disk, an archive calls a dead payment unknown](N-archive-dead-becomes-unknown.md) | open |
+|  | [After a lost disk, an archive called a dead payment unknown](N-archive-dead-becomes-unknown.md) | fixed |
+|  | [A liar's votes for future seals fill an archive's journal](N-archive-future-votes.md) | open |
 |  | [A restarted archive believed pages whose sync had failed](N-archive-page-cache.md) | fixed |
 |  | [`settle` deleted other files in its `index` folder](N-audit-settle-deletes-other-files.md) | fixed |
-|  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | partly fixed |
-|  | [An audit lacks an honest payment whose receipt was handed in](N-check-audit-lacks-handed-in.md) | open |
-|  | [With skewed clocks a request never ends](N-check-request-never-ends.md) | open |
+|  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | fixed |
+|  | [An audit lacked an honest payment whose receipt was handed in](N-check-audit-lacks-handed-in.md) | fixed |
+|  | [With skewed clocks a request never ends](N-check-request-never-ends.md) | partly fixed |
+|  | [`amendment sign` failed while the witness's disk was slow](N-link-handshake-waits-for-a-disk.md) | fixed |
+|  | [A bank refuses to start, and no procedure says what to do](N-money-copies-gone-different-ways.md) | fixed |
+|  | [After a skip, no earlier sale can be refunded, and tills return nothing](N-money-held-payment-never-goes-back.md) | fixed |
+|  | [The procedure for a skip left customers without what the archives had lost](N-money-skip-loses-credits-and-releases.md) | partly fixed |
+|  | [A small reader took minutes to fetch what it had to forget](N-reader-refetches-slowly.md) | fixed |
+|  | [The SDK's balance left out what had just been swept](N-sdk-balance-during-a-sweep.md) | fixed |
 |  | [Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
 |  | [A till's mirror that was put back stayed old, and a late mirror dropped pay-backs](N-till-mirror-stays-old.md) | fixed |
-|  | [A validator with two old disks signs before a slow archive can stop it](N-validator-signs-before-a-slow-archive.md) | open |
+|  | [A shop that has spent everything cannot sign a keep](N-till-no-unit-for-a-keep.md) | open |
+|  | [A released keep of a returned payment held its request open](N-till-released-keep.md) | fixed |
+|  | [A validator with two old disks signs before a slow archive can stop it](N-validator-signs-before-a-slow-archive.md) | fixed |
+|  | [A wallet whose bank is down cannot spend the units that led its batches](N-wallet-batch-holds-a-unit.md) | open |
 |  | [A liar's hidden vote ended a cancel that the bank never released](N-wallet-hidden-vote-ends-a-cancel.md) | partly fixed |
 |  | [A wallet did not ask for what it lacked, and paid nothing more](N-wallet-never-catches-up.md) | fixed |
-|  | [`pay` may exit before the archives have its receipt](N-wallet-receipt-waits-for-next-use.md) | open |
+|  | [`pay` may exit before the archives have its receipt](N-wallet-receipt-waits-for-next-use.md) | fixed |
 |  | [An unfinished refund shortened a pay-back](N-wallet-refund-shortens-pay-back.md) | fixed |
-|  | [Two copies that sign one bill at the same instant can pay another twice](N-wallet-same-instant.md) | open |
+|  | [Two copies that sign one bill at the same instant can pay another twice](N-wallet-same-instant.md) | fixed |
