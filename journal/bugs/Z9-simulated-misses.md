@@ -8,9 +8,9 @@ or limits well under a second.
 **Cause.** A payer leaves a gateway only when it is refused or after 600 ms, a gateway sheds during a long stall, and a validator that called a bundle bad made room in the window.
 
 **Fix.** Only the last. `Rejected` now counts as silence, except that the spared are called on at once. If a quorum calls a bundle bad, the gateway's own machine has spoilt it, and it is given up as before:
-otherwise it would be sent for ever, and each time validators would stop serving the gateway for 2 s.
+otherwise it would be sent for ever, and each time validators would stop serving the gateway for 2 s. At first those who said so after the quorum still counted as silent, and were sent it five more times.
 
-**Tests.** `little_is_sent_while_too_many_validators_call_bundles_bad` passes unchanged. `a_bundle_that_a_quorum_calls_bad_is_given_up` guards what was kept. The other seven are unchanged, and marked `should_panic`.
+**Tests.** `little_is_sent_while_too_many_validators_call_bundles_bad` passes unchanged. `a_bundle_that_a_quorum_calls_bad_is_given_up` guards what was kept, and that each validator is sent it once. The other seven are unchanged, and marked `should_panic`.
 
 **Cost.** With f validators down and one more calling bundles bad, payments wait at the gateway, as they do if that one is silent, and are not answered `NoQuorum`.
 

@@ -153,17 +153,20 @@ impl FanOut {
     }
 
     /// A validator has called a bundle bad. It is treated as if it had said nothing, except that nobody waits for its vote.
-    /// Returns all who have said so, once they are a quorum.
+    /// Once a quorum has said so, it returns those whose word now counts as their answer.
     pub fn handle_rejected(&mut self, validator: ValidatorIndex, root: BundleRoot) -> Vec<ValidatorIndex> {
         let Some(bundle) = self.unfinished.values_mut().find(|bundle| bundle.root == root) else {
             return Vec::new();
         };
+        if bundle.rejected_by.len() == self.quorum.size() {
+            return vec![validator];
+        }
         if !bundle.rejected_by.contains(&validator) {
             bundle.rejected_by.push(validator);
             bundle.voters = bundle.voters.saturating_sub(1);
         }
         let is_bad = bundle.rejected_by.len() == self.quorum.size();
-        if is_bad { std::mem::take(&mut bundle.rejected_by) } else { Vec::new() }
+        if is_bad { bundle.rejected_by.clone() } else { Vec::new() }
     }
 
     /// No payment of this bundle needs more votes.

@@ -81,6 +81,24 @@ fn a_bundle_that_a_quorum_calls_bad_is_given_up() {
     world.stream(1, 1);
     world.settle();
     assert_eq!(world.failures(), [Failure::NoQuorum]);
+    assert_eq!([0, 1, 2, 3, 4, 5].map(|validator| world.received(validator)), [1; 6]);
+}
+
+/// One validator is silent, so the liar's every new link makes a quorum seem within reach.
+#[test]
+fn a_liar_that_keeps_reconnecting_opens_the_door_once_in_a_silence() {
+    let mut world = World::new(6);
+    world.corrupt(0..2, &Conduct::Silent);
+    let mut flap = |times| {
+        for _ in 0..times {
+            world.stream(3, 100);
+            world.disconnect([0]);
+            world.connect([0]);
+        }
+        world.received(5)
+    };
+    let (early, late) = (flap(10), flap(40));
+    assert!(early < 3000 && late == early, "{early} were sent, and then {late}");
 }
 
 #[test]
