@@ -153,6 +153,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Attacks on readers, audits and operations](testing/attacks-readers-and-operations.md): four faults found, and the changed tests reviewed.
 - [Attacks on the second fixes to archives and audits](testing/attacks-second-archive.md): an audit that never confirmed a payment, and three races in tests.
 - [The attackers' own changes, reviewed](testing/attacks-second-late.md): three suspicions confirmed, one of them fixed, and one more that was only read.
+- [Attacks on the last fixes](testing/attacks-second-last.md): two faults in a gateway, both fixed.
 - [The remaining changed tests](testing/changed-tests-reviewed.md): three judges that excuse more than they need, and the rest.
 - [Changed fault tests](testing/changed-tests.md): each one against its original, and which are weaker.
 - [Money, by chance and by the book](testing/money-by-chance.md): a randomised test on real processes, and each recovery procedure under load.

@@ -44,6 +44,9 @@ struct Scene {
     /// It answers no request for bodies or places by itself.
     liar: Option<ValidatorIndex>,
     asked_of_liar: Option<PlacesWanted>,
+    /// The requests that wait in `held` for the test to have them answered.
+    holds: fn(ValidatorIndex, &ToValidator) -> bool,
+    held: Vec<(ValidatorIndex, ToValidator)>,
 }
 
 impl Scene {
@@ -65,6 +68,8 @@ impl Scene {
             confirmed,
             liar: None,
             asked_of_liar: None,
+            holds: |_, _| false,
+            held: Vec::new(),
         }
     }
 
@@ -111,7 +116,10 @@ impl Scene {
         self.relay.handle_timeout(self.now);
         while let Some(output) = self.relay.poll_output() {
             match output {
-                Output::Send(to, frame) => self.answer(to, wire::decode(&frame).unwrap()),
+                Output::Send(to, frame) => match wire::decode(&frame).unwrap() {
+                    request if (self.holds)(to, &request) => self.held.push((to, request)),
+                    request => self.answer(to, request),
+                },
                 Output::Reply(_, FromGateway::Receipts(batch)) => {
                     let batch = batch.verify(&self.sample.network).unwrap();
                     self.confirmed.extend(batch.confirmations().iter().map(|it| it.id()));
@@ -269,4 +277,68 @@ fn a_liars_places_do_not_call_off_the_fetch_that_an_honest_vote_waits_for() {
     scene.relay.handle_message(scene.now, liar, scene.places(&wanted));
     (0..40).for_each(|_| scene.step());
     assert_eq!(scene.confirmed.len(), 2);
+}
+
+/// The liar cites validator 0's bundle, which makes it one to fetch, and then sends a false body, which makes it lone again.
+/// Validator 0 has been asked for places by then. Returns whether the payment that needs its vote there is confirmed.
+fn survives_a_fetch_that_is_called_off(cites_late: bool, places_come_first: bool) -> bool {
+    const LIAR: ValidatorIndex = ValidatorIndex(5);
+    let mut scene = Scene::new(6);
+    let [bait, victim, other] = [0, 1, 2].map(|offset| scene.sample.payment(0, 1, offset, 1));
+    // Whoever has served a body is asked first for the next.
+    scene.stamp(vec![bait, scene.sample.payment(2, 0, 0, 1)], 0..6);
+    scene.submit(&[bait]);
+    (0..20).for_each(|_| scene.step());
+
+    let shared = vec![victim, scene.sample.payment(2, 0, 1, 1)];
+    [0..1, 5..6].into_iter().for_each(|voters| scene.stamp(shared.clone(), voters));
+    scene.split(victim, 1..5);
+    scene.split(other, 0..5);
+    scene.holds = |to, request| to == LIAR || to.0 == 0 && matches!(request, ToValidator::GetPlaces(_));
+    let take = |scene: &mut Scene, from: ValidatorIndex| {
+        let is_held = |_| {
+            scene.step();
+            scene.held.iter().position(|(to, _)| *to == from)
+        };
+        let position = (0..10).find_map(is_held).expect("it is never asked");
+        scene.held.remove(position).1
+    };
+    scene.submit(&[victim, other]);
+    let mut bundle = Some(take(&mut scene, LIAR));
+    bundle.take_if(|_| !cites_late).into_iter().for_each(|it| scene.answer(LIAR, it));
+    let mut places = Some(take(&mut scene, ValidatorIndex(0)));
+    bundle.into_iter().for_each(|it| scene.answer(LIAR, it));
+    places.take_if(|_| places_come_first).into_iter().for_each(|it| scene.answer(ValidatorIndex(0), it));
+
+    let ToValidator::GetBodies(wanted) = take(&mut scene, LIAR) else { panic!("no body is wanted") };
+    let false_body = FromValidator::Body(wanted[0].1, Some(Body(Bytes::new())));
+    scene.relay.handle_message(scene.now, LIAR, false_body);
+    (0..3).for_each(|_| scene.step());
+    places.into_iter().for_each(|it| scene.answer(ValidatorIndex(0), it));
+    scene.holds = |to, _| to == LIAR;
+    while let Some((to, request)) = scene.held.pop() {
+        scene.answer(to, request);
+    }
+    (0..40).for_each(|_| scene.step());
+    scene.confirmed.len() == 3
+}
+
+#[test]
+fn a_validator_is_asked_again_for_its_places_that_were_dropped_for_a_liars_vote() {
+    assert!(survives_a_fetch_that_is_called_off(true, true));
+}
+
+#[test]
+fn a_validator_is_asked_for_its_places_in_a_bundle_that_is_no_longer_fetched() {
+    assert!(survives_a_fetch_that_is_called_off(false, true));
+}
+
+#[test]
+fn it_is_asked_for_those_even_if_it_has_yet_to_answer_about_others() {
+    assert!(survives_a_fetch_that_is_called_off(false, false));
+}
+
+#[test]
+fn places_that_come_after_a_fetch_is_called_off_are_taken() {
+    assert!(survives_a_fetch_that_is_called_off(true, false));
 }

@@ -185,13 +185,16 @@ impl Flight {
         budget.has_room().then(|| self.add_source(bundle, budget)).is_some()
     }
 
-    /// The stamps on bundles that too few cite to be fetched, of each validator that has not been asked about its own.
+    /// The stamps on bundles that too few cite to be fetched, of each validator that is still to be asked about its own.
     pub fn lone_stamps(&self) -> BTreeMap<ValidatorIndex, Vec<(Sequence, Stamp)>> {
         let mut stamps = BTreeMap::<_, Vec<_>>::new();
+        let may_ask = |validator: ValidatorIndex| {
+            !self.was_asked_for_places[validator.as_usize()] && !self.awaited_places.contains_key(&validator)
+        };
         for (&bundle, votes) in
             self.cited.iter().filter(|(_, votes)| voters(votes) <= self.quorum.byzantine())
         {
-            for vote in votes.iter().filter(|vote| !self.was_asked_for_places[vote.validator.as_usize()]) {
+            for vote in votes.iter().filter(|vote| may_ask(vote.validator)) {
                 let stamp = Stamp { bundle, exclusions: vote.exclusions.clone() };
                 stamps.entry(vote.validator).or_default().push((vote.sequence, stamp));
             }
@@ -292,7 +295,12 @@ impl Flight {
             source.unchecked.retain(|ballot| ballot.vote.validator != liar);
         }
         self.cited.retain(|_, votes| {
+            let was_fetched = voters(votes) > self.quorum.byzantine();
             votes.retain(|vote| vote.validator != liar);
+            // It is fetched no longer, and its voters' places in it were not asked for, or not taken.
+            if was_fetched && voters(votes) <= self.quorum.byzantine() {
+                votes.iter().for_each(|vote| self.was_asked_for_places[vote.validator.as_usize()] = false);
+            }
             !votes.is_empty()
         });
     }
