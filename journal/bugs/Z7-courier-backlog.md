@@ -22,3 +22,4 @@ just before an outage can wait until validators have forgotten them, and its rec
 
 **What remains.** The script has never passed at its own rate, and with the new control it gives no verdict there. The passes were at about a quarter of that rate. The old code failed at
 `RATE=6500` in one run, but on a crowded machine, where the control failed in every later run of either code. So it is not shown that the lower rate tells the two apart. That takes both, in turn, on quiet cores.
+`81a1c17` and `add81d4` [have since run so](../../docs/performance.md#what-the-later-fixes-cost), and each passed three times of three. Both have the window, so that says nothing of the code without it.
