@@ -75,7 +75,10 @@ def nothing_is_stamped_on_an_added_banks_forged_allowance(h: History):
 def a_payment_takes_a_second_from_when_the_amendments_allow_it(h: History):
     excused = outages(h)
     for sent, latency in latencies(h, "amended"):
-        due, barred = sent["due"], _barred(h, sent["payment"], surely=False)
-        freed = max((end for start, end in barred if start - LIMIT <= due <= end), default=due)
+        freed = due = sent["due"]
+        # One bar may follow another: a bank that is added as suspended cannot pay until it is resumed.
+        for start, end in _barred(h, sent["payment"], surely=False):
+            if start - LIMIT <= freed <= end:
+                freed = end
         if deadline_for(freed, excused) < due + latency < math.inf:
             yield f"{sent['payment'].id[:12]} took {latency / 1000:.0f} ms {circumstances(h, due)}"
