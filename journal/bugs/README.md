@@ -73,7 +73,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 | Z5 | [Two hung gateways cost the second, and with none a wallet waited](Z5-hung-gateways.md) | partly fixed |
 | Z6 | [Stand-alone wallets take seconds after an outage](Z6-stand-alone-rebound.md) | partly fixed |
 | Z7 | [A courier's backlog waited with room to spare](Z7-courier-backlog.md) | partly fixed |
-| Z8 | [With f liars hiding votes, readers take 2.2 s](Z8-hidden-votes.md) | partly fixed |
+| Z8 | [With f liars hiding votes, readers take 2.2 s](Z8-hidden-votes.md) | fixed |
 | Z9 | [Eight simulated fault tests miss their limits](Z9-simulated-misses.md) | partly fixed |
 
 ## One party stopped or exhausted the others
@@ -116,12 +116,17 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [`settle` deleted other files in its `index` folder](N-audit-settle-deletes-other-files.md) | fixed |
 |  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | fixed |
 |  | [An audit lacked an honest payment whose receipt was handed in](N-check-audit-lacks-handed-in.md) | fixed |
+|  | [With every gateway down, only Rust wallets can pay](N-check-clients-need-a-gateway.md) | open |
+|  | [A forker's later votes keep a payment from the validators that missed it](N-check-forkers-votes-stop-resending.md) | open |
+|  | [A paid request is undecided after a backup, though nobody lies](N-check-paid-becomes-undecided.md) | open |
+|  | [`pay` exits after the second while an archive hangs](N-check-pay-exits-late.md) | open |
 |  | [With skewed clocks a request never ends](N-check-request-never-ends.md) | partly fixed |
 |  | [`amendment sign` failed while the witness's disk was slow](N-link-handshake-waits-for-a-disk.md) | fixed |
 |  | [A bank refuses to start, and no procedure says what to do](N-money-copies-gone-different-ways.md) | fixed |
 |  | [After a skip, no earlier sale can be refunded, and tills return nothing](N-money-held-payment-never-goes-back.md) | fixed |
 |  | [The procedure for a skip left customers without what the archives had lost](N-money-skip-loses-credits-and-releases.md) | partly fixed |
 |  | [A small reader took minutes to fetch what it had to forget](N-reader-refetches-slowly.md) | fixed |
+|  | [A liar could keep a gateway from using an honest validator's earlier vote](N-relay-places-never-asked-again.md) | fixed |
 |  | [The SDK's balance left out what had just been swept](N-sdk-balance-during-a-sweep.md) | fixed |
 |  | [Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
 |  | [A till's mirror that was put back stayed old, and a late mirror dropped pay-backs](N-till-mirror-stays-old.md) | fixed |

@@ -70,4 +70,4 @@ The second held in `full-size` with 150 validators at 30 a second (slowest 512 m
 ## Changes to the check
 
 One finding was the check's own. In `local/amendments` it called eight payments late that validators had to refuse: their bank was first unknown and then suspended, and the judge
-counted from the end of the first bar. It now follows one bar into the next. On the same record it reports the other 23 as before, and still catches its spoiler. Nobody else has reviewed that.
+counted from the end of the first bar. It now follows one bar into the next. On the same record it reports the other 23 as before, and still catches its spoiler. A second reader accepted that: the limit is the same, and the bars are in order, so only a time at which validators may refuse the payment is left out.
