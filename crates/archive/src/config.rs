@@ -23,6 +23,9 @@ pub struct Config {
     pub http: HttpConfig,
     /// Whether to go on past a part of a log that neither its validator nor any other archive has. They are all asked
     /// first, and must all answer. The hole is never filled, so restore any backup before you set it.
+    // Gain: the archive follows a log again, where it would wait at the hole for ever. That was not measured. Off because
+    // the payments in the hole are then missing from its answers for good. Turn it on only when no validator, archive or
+    // backup has that part. See journal/bugs/L4-refill-stops-at-a-hole.md.
     #[serde(default)]
     pub skip_lost_history: bool,
     /// The index goes to disk whenever the journal has grown by this much. It bounds the archive's memory, and how much a

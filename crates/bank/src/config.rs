@@ -23,6 +23,9 @@ pub struct Config {
     /// Either folder can then be lost or rolled back, and no limit falls.
     pub mirror: PathBuf,
     /// Whether `mirror` may be on the same disk as `data`, whose loss then loses every deposit. It is for trials.
+    // Gain: a bank runs on a machine with one disk. No gain in speed was measured. Off because a mirror whose volume is not
+    // mounted would pass unnoticed, and be lost with the data. Turn it on for a trial with no real money. See
+    // journal/bugs/L13-mirror-on-the-same-disk.md.
     #[serde(default)]
     pub one_disk: bool,
     /// A file, private to its owner, with the bearer token that opens accounts and takes deposits.

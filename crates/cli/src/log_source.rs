@@ -41,6 +41,9 @@ pub struct LogSources {
     max_lost_payments: Option<usize>,
     /// Go on past records that every source says it lacks, and name those holes in the cut. A payment in one is settled only
     /// by its receipt, so first look for any backup or export that has them
+    // Gain: `settle` and `audit` work again after history is lost. That was not measured. Off because a payment in a hole
+    // drops out of settlement until someone gives its receipt, and every later statement keeps the hole. Turn it on for one
+    // run, when no backup or export has the records. See journal/bugs/L8-hole-ends-settlement.md.
     #[arg(long)]
     pub skip_lost_history: bool,
     #[arg(skip = Export::LEAST_GROWTH_BYTES)]

@@ -36,6 +36,10 @@ pub struct WalletLocation {
 #[derive(clap::Args)]
 pub struct RouteArgs {
     /// Talk to the validators directly, with no gateway
+    // Gain: it pays even if every gateway lies. Its gain in time was not measured; without it, a `pay` that finds every
+    // gateway down turns to the validators by itself, and took 465 ms. Off because it dials every validator, shows them all
+    // the payer's address, and competes for their seats for strangers. Turn it on when gateways answer but confirm nothing.
+    // See journal/bugs/Z5-hung-gateways.md.
     #[arg(long)]
     direct: bool,
     /// How long to wait for earlier payments' votes, and then for a receipt. A payment that is signed stays saved after that

@@ -47,6 +47,8 @@ pub struct Export {
     /// One extension stops a log once its records, or its bodies, have grown by this much and by far more than an honest one. The next goes on.
     pub least_growth_bytes: u64,
     /// The operator's word that records which every source lacks are gone for good, so that logs may go on after them.
+    // Gain: an export can be extended past lost history. That was not measured. Off because a hole stays in every later cut.
+    // Turn it on only on that word, which is `--skip-lost-history`. See journal/bugs/L8-hole-ends-settlement.md.
     pub skip_lost_history: bool,
     folder: PathBuf,
     manifest: Manifest,

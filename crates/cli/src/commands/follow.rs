@@ -45,6 +45,9 @@ pub struct Args {
     #[arg(long)]
     evidence: Option<PathBuf>,
     /// Never re-send stuck payments to validators
+    // Gain: the reader only reads, and adds no payments to the validators' load. That saving was not measured. Off because a
+    // payment that too few validators have stamped then stays pending until somebody else sends it again. Turn it on for an
+    // observer that must not affect the network. See journal/readers/one-resend-rule.md.
     #[arg(long)]
     no_resend: bool,
     /// About the most memory to spend on remembering payments, which decides how far back the horizon is

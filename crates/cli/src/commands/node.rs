@@ -28,6 +28,9 @@ pub struct LogArgs {
     #[command(flatten)]
     node: Args,
     /// Create an empty log and exit. Only once in a key's life: a lost disk is refilled by a normal start
+    // Gain: a new key gets its first log; there is nothing to measure. Off because an empty folder must otherwise mean a
+    // lost log, or two wiped disks would start a second history. Turn it on once, before a key's first start. See
+    // journal/validators/witness.md.
     #[arg(long)]
     create_log: bool,
 }

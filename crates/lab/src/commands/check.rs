@@ -10,6 +10,9 @@ pub struct Args {
     /// A folder of fleet-*.jsonl and reader-*.jsonl
     dir: PathBuf,
     /// Others paid on this network too, so readers may confirm payments that the fleet did not send
+    // Gain: a network that others use can be checked; there is nothing to measure. Off because a confirmed payment that
+    // nobody sent would go unseen. Turn it on only when the fleet was not alone. It has no journal entry of its own; the
+    // checker's is journal/testing/lab-checking-at-the-peak.md.
     #[arg(long)]
     others_paid: bool,
 }

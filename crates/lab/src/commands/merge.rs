@@ -21,6 +21,9 @@ pub struct Args {
     #[arg(long, value_name = "UNIX_S", value_parser = crate::clock::parse_unix)]
     start_at: Option<tallyline_protocol::Timestamp>,
     /// Go on although some shards are missing
+    // Gain: a report from the shards that are left; there is nothing to measure. Off because a missing shard's slow payments
+    // would be missing too. Turn it on to look into a failed run, never for figures that are published. It has no journal
+    // entry of its own; the fleet's is journal/testing/lab-load.md.
     #[arg(long)]
     partial: bool,
 }

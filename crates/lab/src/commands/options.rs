@@ -78,6 +78,8 @@ pub struct LoadOptions {
     #[arg(long, value_name = "N", default_value = "1")]
     pub sample: NonZero<u64>,
     /// Record and check no history, as for a very long run; `violations` is then null
+    // Gain: it saves about 1 kB of history and 8.5 µs of the checker's CPU for each payment. Off because a wrong answer
+    // would go unseen. Turn it on only when even `--sample` is too much. See journal/testing/lab-checking-at-the-peak.md.
     #[arg(long, conflicts_with = "history")]
     pub no_check: bool,
 }

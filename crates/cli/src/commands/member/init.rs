@@ -54,6 +54,8 @@ pub struct Args {
     #[arg(long, value_name = "FOLDER", group = "second_copy")]
     mirror: Option<String>,
     /// For a trial: keep both copies of the bank's journal on one disk
+    // Gain: a bank needs no second disk. No gain in speed was measured. Off because losing that disk loses every deposit.
+    // Turn it on for a trial with no real money. See journal/bugs/L13-mirror-on-the-same-disk.md.
     #[arg(long, group = "second_copy")]
     one_disk: bool,
     /// The folder in which each node keeps its data. This and the next two start from --dir if they are relative
@@ -66,6 +68,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<String>,
     /// Replace configs that differ from what the options say, edits included
+    // Gain: configs are written afresh without being removed first; there is nothing to measure. Off because it discards the
+    // operator's edits. Turn it on when hosts or roles have changed and no edit is worth keeping. The command's journal
+    // entry is journal/network/joining.md; this option has none of its own.
     #[arg(long)]
     overwrite: bool,
     /// Print the files' names as JSON
