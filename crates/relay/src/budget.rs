@@ -2,7 +2,8 @@
 //!
 //! A replay is a few hundred bytes, but validators answer it with votes on earlier bundles whose number and size the payer
 //! has chosen. What goes over a budget is left out, which can only make a payment wait or be sent again. Each validator has
-//! budgets of its own for what rests on its word alone, so a liar uses up nobody else's.
+//! budgets of its own for what rests on its word alone, so a liar uses up nobody else's. A spent budget for votes is shared out among
+//! clients by the collector.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -73,6 +74,10 @@ impl Budget {
 }
 
 impl Loan {
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+
     /// Gives back all but `kept`.
     pub fn shrink(mut self, kept: usize) -> Self {
         let unused = self.amount.saturating_sub(kept);

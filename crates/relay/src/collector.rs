@@ -11,13 +11,14 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tallyline_protocol::wire::{self, Answer, Failure, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, MAX_BODY_BYTES, Place, Quorum, Timestamp, ValidatorIndex,
+    Body, Bundle, BundleRoot, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Place, Quorum, Timestamp, ValidatorIndex,
 };
 
 use crate::budget::{Budgets, Loan};
 use crate::fanout::FanOut;
 use crate::fetch::Fetches;
 use crate::flight::{Ballot, Flight, FlightId, Key, OWN, Positions, TIMEOUT, voters};
+use crate::intake::Origin;
 use crate::job::{SourceId, Work};
 use crate::output::{Measure, Output, Stage};
 use crate::shelf::Shelf;
@@ -128,9 +129,10 @@ impl Collector {
 
     pub fn handle_answer(&mut self, now: Timestamp, from: ValidatorIndex, answer: Answer, links: &FanOut) {
         let Some(&id) = self.ids.get(&answer.bundle) else { return };
-        if now < self.distrusted_until[from.as_usize()] {
+        if now < self.distrusted_until[from.as_usize()] || self.flights[&id].has_answer_of(from) {
             return;
         }
+        self.make_room_for_votes(id, from, answer.earlier.len());
         let flight = self.flights.get_mut(&id).expect("every id has a flight");
         let had_quorum = flight.answered_at.is_some();
         let well_cited = flight.take_answer(now, from, answer, &self.shelf, &self.budgets);
@@ -237,6 +239,35 @@ impl Collector {
         self.distrusted_until[liar.as_usize()] = now + DISTRUST;
         self.flights.values_mut().for_each(|flight| flight.disregard(liar));
         self.measure(Measure::Distrusted(liar));
+    }
+
+    /// If a validator's budget for votes is spent, those who hold more of it than this flight's clients give way.
+    ///
+    /// A vote does not say which payment it is for, so a flight's votes are charged evenly to its open payments. Bundles mix
+    /// clients, so a flight has the claim of the most modest one that still waits in it. Only this validator's votes are
+    /// given up, or a liar could end other people's flights by citing a great deal.
+    fn make_room_for_votes(&mut self, id: FlightId, from: ValidatorIndex, wanted: usize) {
+        let budget = &self.budgets.votes[from.as_usize()];
+        if wanted == 0 || budget.has_room() {
+            return;
+        }
+        let (mut held, mut holders) = (HashMap::<Origin, usize>::default(), Vec::new());
+        for (&its, flight) in &self.flights {
+            let votes = if its == id { wanted.min(flight.len()) } else { flight.earlier_votes(from) };
+            if votes > 0 {
+                let each = votes * MAX_BUNDLE_PAYMENTS / flight.open().len().max(1);
+                flight.open_origins().for_each(|origin| *held.entry(origin).or_default() += each);
+                holders.push(its);
+            }
+        }
+        let least_held = |id: &FlightId| self.flights[id].open_origins().map(|origin| held[&origin]).min();
+        let own = least_held(&id);
+        let mut greedier: Vec<_> =
+            holders.iter().map(|its| (least_held(its), *its)).filter(|&(held, _)| held > own).collect();
+        greedier.sort_unstable();
+        while let Some((_, its)) = greedier.pop().filter(|_| !budget.has_room()) {
+            self.flights.get_mut(&its).expect("it was just listed").give_up_earlier_votes(from);
+        }
     }
 
     /// Forgets a flight, and gives up on any payments that are still open in it.

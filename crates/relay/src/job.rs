@@ -71,10 +71,10 @@ pub(crate) enum Outcome {
 
 #[derive(Debug)]
 pub(crate) struct Packed {
-    /// The valid payments, each bundle with the frame that submits it to every validator. Those that validators should refuse
+    /// The valid payments, each bundle with the frame that submits it and with its payments' origins. Those that validators should refuse
     /// for their banks have a bundle to themselves. Anyone can sign such payments, and a bundle is kept whole and for ever if
     /// a single payment of it is stamped.
-    pub bundles: Vec<(Arc<Bundle>, Bytes)>,
+    pub bundles: Vec<(Arc<Bundle>, Bytes, Vec<Origin>)>,
     pub failed: Vec<(Key, Failure)>,
     /// How many of each origin's payments were valid, and how many forged.
     pub conduct: BTreeMap<Origin, (usize, usize)>,
@@ -137,7 +137,7 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
         match verdict {
             Ok(id) if seen.insert(id) => {
                 conduct.0 += 1;
-                if is_doubtful { &mut doubtful } else { &mut cleared }.push(waiting.payment);
+                if is_doubtful { &mut doubtful } else { &mut cleared }.push(waiting);
             }
             // Its payer has signed it in two ways, and a bundle holds an id once. The retry will find its votes.
             Ok(_) => packed.failed.push((key, Failure::Busy { retry_after_ms: 0 })),
@@ -150,10 +150,11 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
             }
         }
     }
-    for payments in [cleared, doubtful].into_iter().filter(|payments| !payments.is_empty()) {
+    for valid in [cleared, doubtful].into_iter().filter(|valid| !valid.is_empty()) {
+        let (payments, origins) = valid.iter().map(|waiting| (waiting.payment, waiting.origin)).unzip();
         let bundle = Bundle::new(network, payments);
         let frame = wire::encode(&ToValidator::Submit(bundle.root(), bundle.body().clone()));
-        packed.bundles.push((Arc::new(bundle), frame));
+        packed.bundles.push((Arc::new(bundle), frame, origins));
     }
     packed
 }
@@ -207,7 +208,7 @@ mod tests {
         let packed = pack(&network, &batch, Sample::EPOCH);
         let refused = (batch[0].id, batch[0].payment.signature);
         assert_eq!(packed.failed, [(refused, Failure::Bank(BankRefusal::Suspended))]);
-        let bundles: Vec<_> = packed.bundles.iter().map(|(bundle, _)| bundle.ids().to_vec()).collect();
+        let bundles: Vec<_> = packed.bundles.iter().map(|(bundle, ..)| bundle.ids().to_vec()).collect();
         let ids =
             |positions: &[usize]| positions.iter().map(|&position| batch[position].id).collect::<Vec<_>>();
         assert_eq!(bundles, [ids(&[3, 4]), ids(&[1, 2, 5])]);

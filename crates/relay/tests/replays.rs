@@ -246,7 +246,6 @@ fn only_the_first_reply_to_a_request_for_places_is_taken() {
 }
 
 #[test]
-#[should_panic(expected = "another client's retry waits")]
 fn one_clients_open_replays_leave_room_for_the_votes_on_anothers_retry() {
     let mut scene = Scene::new(150);
     assert!(scene.confirms_a_retry(0, 0));
@@ -257,6 +256,30 @@ fn one_clients_open_replays_leave_room_for_the_votes_on_anothers_retry() {
         (0..4).for_each(|_| scene.step());
     }
     assert!(scene.confirms_a_retry(1, 0), "another client's retry waits");
+}
+
+/// The retry shares its bundle with replays, and more of those fill the budget before its body has come.
+#[test]
+fn a_retry_keeps_its_votes_while_another_clients_replays_keep_coming() {
+    let mut scene = Scene::new(150);
+    let cents: Vec<_> = (0..9000).map(|offset| scene.sample.payment(0, 1, offset, 1)).collect();
+    scene.keep_open(&cents, 0..31);
+    let retry = scene.sample.payment(2, 1, 0, 1);
+    scene
+        .stamp(vec![retry, scene.sample.payment(3, 1, 0, 1)], 0..scene.sample.network.quorum().size() as u16);
+    scene.holds = |_, request| matches!(request, ToValidator::GetBodies(_));
+    for (number, wave) in cents.chunks(1000).enumerate() {
+        if number == 4 {
+            let client = Client { session: 2, origin: Origin(2) };
+            scene.relay.handle_submit(scene.now, client, Attempt::First, vec![retry]);
+        }
+        scene.submit(wave);
+        (0..4).for_each(|_| scene.step());
+    }
+    std::mem::take(&mut scene.held).into_iter().for_each(|(to, request)| scene.answer(to, request));
+    (0..3).for_each(|_| scene.step());
+    assert_eq!(scene.confirmed, [retry.id(&scene.sample.network)].into());
+    assert!(scene.asked.len() < 4500, "it holds votes on {} bundles", scene.asked.len());
 }
 
 /// The liar's forged vote makes the bundle one to fetch, so validator 0 is not asked for its places there.

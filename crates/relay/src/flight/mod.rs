@@ -30,6 +30,7 @@ use tallyline_protocol::{
 };
 
 use crate::budget::{Budget, Budgets, Loan};
+use crate::intake::Origin;
 use crate::shelf::Shelf;
 use crate::window::Sent;
 
@@ -57,6 +58,8 @@ pub(crate) struct Flight {
     pub answered_at: Option<Timestamp>,
     quorum: Quorum,
     bundle: Arc<Bundle>,
+    /// By position.
+    origins: Vec<Origin>,
     open: Positions,
     /// By validator.
     has_answered: Vec<bool>,
@@ -74,18 +77,27 @@ pub(crate) struct Flight {
     claimed: Tally,
     checked: Tally,
     refusals: Refusals,
-    /// For the earlier votes and places that it holds.
+    /// For each validator's earlier votes that it holds.
+    vote_loans: BTreeMap<ValidatorIndex, Loan>,
+    /// For the places that it holds.
     loans: Vec<Loan>,
 }
 
 impl Flight {
-    pub fn new(quorum: Quorum, bundle: Arc<Bundle>, submitted_at: Timestamp, sent: Sent) -> Self {
+    pub fn new(
+        quorum: Quorum,
+        bundle: Arc<Bundle>,
+        origins: Vec<Origin>,
+        submitted_at: Timestamp,
+        sent: Sent,
+    ) -> Self {
         let (validators, payments) = (quorum.validators(), bundle.ids().len());
         Self {
             submitted_at,
             sent,
             answered_at: None,
             quorum,
+            origins,
             open: Positions::all(payments),
             has_answered: vec![false; validators],
             was_asked_for_places: vec![false; validators],
@@ -100,6 +112,7 @@ impl Flight {
             claimed: Tally::new(validators, payments),
             checked: Tally::new(validators, payments),
             refusals: Refusals::default(),
+            vote_loans: BTreeMap::new(),
             loans: Vec::new(),
         }
     }
@@ -126,6 +139,20 @@ impl Flight {
         self.open
     }
 
+    /// Who submitted each of those.
+    pub fn open_origins(&self) -> impl Iterator<Item = Origin> {
+        self.open.iter().map(|position| self.origins[position])
+    }
+
+    pub fn has_answer_of(&self, validator: ValidatorIndex) -> bool {
+        self.has_answered[validator.as_usize()]
+    }
+
+    /// How much of a validator's budget for votes it holds.
+    pub fn earlier_votes(&self, validator: ValidatorIndex) -> usize {
+        self.vote_loans.get(&validator).map_or(0, Loan::amount)
+    }
+
     /// Whether a quorum has answered, and yet some payment could not be confirmed even if every vote held.
     pub fn is_short_of_votes(&self) -> bool {
         self.answered_at.is_some() && self.claimed.reaching(self.quorum.size(), self.open) != self.open
@@ -145,9 +172,7 @@ impl Flight {
         shelf: &Shelf,
         budgets: &Budgets,
     ) -> Vec<BundleRoot> {
-        if std::mem::replace(&mut self.has_answered[from.as_usize()], true) {
-            return Vec::new();
-        }
+        self.has_answered[from.as_usize()] = true;
         self.answers += 1;
         if self.answers == self.quorum.size() {
             self.answered_at = Some(now);
@@ -155,7 +180,7 @@ impl Flight {
         self.refusals.add(answer.refusals, self.open);
         let budget = &budgets.votes[from.as_usize()];
         let earlier = answer.earlier.into_iter().take(if budget.has_room() { self.len() } else { 0 });
-        self.loans.extend((earlier.len() > 0).then(|| budget.lend(earlier.len())));
+        self.vote_loans.extend((earlier.len() > 0).then(|| (from, budget.lend(earlier.len()))));
         let places = &budgets.lone_places[from.as_usize()];
         let votes = answer.vote.map(|vote| (answer.bundle, vote)).into_iter().chain(earlier);
         let mut real = Vec::new();
@@ -280,7 +305,11 @@ impl Flight {
 
     /// Counts votes that hold, and closes and returns the payments that now have a quorum.
     pub fn end_check(&mut self, source: usize, good: Vec<Ballot>) -> Positions {
-        good.iter().for_each(|ballot| self.checked.add(ballot.vote.validator, ballot.covers));
+        for ballot in &good {
+            // Its validator may have been taken out of `claimed` while the check ran.
+            self.claimed.add(ballot.vote.validator, ballot.covers);
+            self.checked.add(ballot.vote.validator, ballot.covers);
+        }
         self.sources[source].checking = false;
         self.sources[source].good.extend(good);
         let confirmed = self.checked.reaching(self.quorum.size(), self.open);
@@ -294,9 +323,34 @@ impl Flight {
         for source in &mut self.sources {
             source.unchecked.retain(|ballot| ballot.vote.validator != liar);
         }
+        self.forget_cited(liar);
+    }
+
+    /// Gives back the room that a validator's votes on earlier bundles take. Its votes on this one still count.
+    pub fn give_up_earlier_votes(&mut self, validator: ValidatorIndex) {
+        self.vote_loans.remove(&validator);
+        self.forget_cited(validator);
+        let (own, earlier) = self.sources.split_first_mut().expect("the first is its own");
+        for ballots in earlier.iter_mut().flat_map(|source| [&mut source.unchecked, &mut source.good]) {
+            ballots.retain(|ballot| ballot.vote.validator != validator);
+            ballots.shrink_to(2 * ballots.len());
+        }
+        let is_its = |ballot: &&Ballot| ballot.vote.validator == validator;
+        self.claimed.remove(validator);
+        self.checked.remove(validator);
+        own.unchecked
+            .iter()
+            .chain(&own.good)
+            .filter(is_its)
+            .for_each(|it| self.claimed.add(validator, it.covers));
+        own.good.iter().filter(is_its).for_each(|it| self.checked.add(validator, it.covers));
+    }
+
+    fn forget_cited(&mut self, validator: ValidatorIndex) {
         self.cited.retain(|_, votes| {
             let was_fetched = voters(votes) > self.quorum.byzantine();
-            votes.retain(|vote| vote.validator != liar);
+            votes.retain(|vote| vote.validator != validator);
+            votes.shrink_to(2 * votes.len());
             // It is fetched no longer, and its voters' places in it were not asked for, or not taken.
             if was_fetched && voters(votes) <= self.quorum.byzantine() {
                 votes.iter().for_each(|vote| self.was_asked_for_places[vote.validator.as_usize()] = false);
