@@ -14,7 +14,7 @@ A program that holds a `Wallet` calls `hand_over_receipts`.
 **Tests.** `cli: pay_offers_the_archives_its_receipt_before_it_exits` and the SDK's "offers an archive its receipt before it has closed", which failed before;
 `a_payer_can_wait_until_its_receipts_are_handed_over_and_learns_of_a_refusal`.
 
-**Cost.** `pay` exits up to two round trips to the archives later, and half a second later if one hangs. Archives check a receipt for most such payments.
+**Cost.** `pay` exits up to two round trips to the archives later, and [up to half a second later](N-check-pay-exits-late.md) if one hangs. Archives check a receipt for most such payments.
 
 **What remains.** An archive that is down, or takes over half a second, gets the receipt at the wallet's next use or from another archive, and `pay` says so. Waiting longer
 would let [one archive hold up a wallet](H12-one-archive-stops-a-wallet.md).

@@ -8,11 +8,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tallyline_protocol::Receipt;
 use tallyline_service::api::client::CallError;
 use tallyline_service::write_atomic;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::retry::PROMISED;
@@ -117,14 +119,22 @@ impl WorkQueue {
         inquirer.archives().iter().map(start).collect()
     }
 
-    /// Has each of these queues try all its items so far, at once. Says whether each has done them.
-    pub async fn try_each(queues: &[Self]) -> bool {
+    /// Has each of these queues try all its items so far, at once. Says whether each has done them. Once one has, the others
+    /// are waited for only until `leave_at`.
+    pub async fn try_each(queues: &[Self], leave_at: Instant) -> bool {
         let try_one = async |queue: &Self| {
             let (count, mut progress) = (*queue.count.borrow(), queue.progress.clone());
             queue.hurry.notify_one();
             progress.wait_for(|it| it.tried >= count).await.is_ok_and(|it| it.done >= count)
         };
-        join_all(queues.iter().map(try_one).collect::<Vec<_>>()).await.into_iter().all(|is_done| is_done)
+        let (mut tries, mut done) = (queues.iter().map(try_one).collect::<FuturesUnordered<_>>(), 0);
+        while let Some(is_done) = match done {
+            0 => tries.next().await,
+            _ => timeout_at(leave_at, tries.next()).await.unwrap_or(None),
+        } {
+            done += usize::from(is_done);
+        }
+        done == queues.len()
     }
 
     /// Waits until one of these queues has done all its items so far, and each of the others has tried.
@@ -208,4 +218,32 @@ fn read_note(note: &Path, seal: impl Fn(u64) -> Option<String>) -> Option<u64> {
     let text = std::fs::read_to_string(note).ok()?;
     let (done, sealed) = text.split_once(' ')?;
     done.parse().ok().filter(|&done| seal(done).as_deref() == Some(sealed))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_caller_with_no_time_left_waits_for_one_queue_to_finish_and_not_for_one_that_hangs() {
+        let (_items, count) = watch::channel(1);
+        let start = |takes| {
+            WorkQueue::start(
+                PathBuf::new(),
+                count.clone(),
+                |_| None,
+                move |_| async move {
+                    sleep(takes).await;
+                    Ok(())
+                },
+            )
+        };
+        let queues = [Duration::MAX, Duration::from_millis(20)].map(start);
+        let tried = timeout(Duration::from_secs(30), WorkQueue::try_each(&queues, Instant::now())).await;
+        assert_eq!((tried, queues[1].progress.borrow().done), (Ok(false), 1));
+    }
 }

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
-use tallyline_protocol::{Amount, Network, PayBack, PaymentId, PaymentRequest, Reference, Timestamp};
+use tallyline_protocol::{
+    Amount, Network, PROMISED, PayBack, PaymentId, PaymentRequest, Reference, Timestamp,
+};
 use tallyline_service::{Clock, SystemClock, write_atomic};
 use tallyline_wallet::{Declined, Error, Fate, Wait, Wallet};
 
@@ -17,6 +19,8 @@ use crate::wallets::{RouteArgs, WalletLocation};
 const LONG_WAIT: Duration = Duration::from_secs(2);
 /// All that an archive which hangs can add to a command. The payment has been shown by then.
 const HAND_OVER: Duration = Duration::from_millis(500);
+/// Once one archive has the receipt, no other keeps a payment that was in time beyond this age. That leaves time to start and to exit.
+const LEAVE_BY: Duration = Duration::from_millis(850);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -146,7 +150,9 @@ impl Paying {
                 )
             })?;
         }
-        if !wallet.hand_over_receipts(HAND_OVER).await {
+        let age = began.elapsed();
+        let hurry = if age < PROMISED { LEAVE_BY.saturating_sub(age) } else { HAND_OVER };
+        if !wallet.hand_over_receipts_in_a_hurry(HAND_OVER, hurry).await {
             eprintln!(
                 "Not every archive has the receipt yet. The next payment offers it again, and so does `tallyline wallet resume`."
             );

@@ -293,7 +293,13 @@ impl Wallet {
     /// Offers every archive the receipts that it lacks, and says whether each had them within `patience`. Call it before exiting: a
     /// liar's vote in a receipt may be in no log, and the payee's bank then needs that receipt. What is left goes at the next opening.
     pub async fn hand_over_receipts(&self, patience: Duration) -> bool {
-        timeout(patience, WorkQueue::try_each(&self.forwarding)).await.unwrap_or(false)
+        self.hand_over_receipts_in_a_hurry(patience, patience).await
+    }
+
+    /// The same for a caller who would like to leave after `hurry`, and does if some archive has the receipts by then.
+    pub async fn hand_over_receipts_in_a_hurry(&self, patience: Duration, hurry: Duration) -> bool {
+        let leave_at = tokio::time::Instant::now() + hurry.min(Duration::from_secs(u32::MAX.into()));
+        timeout(patience, WorkQueue::try_each(&self.forwarding, leave_at)).await.unwrap_or(false)
     }
 
     /// The balance as of the last word from the bank.
