@@ -1,5 +1,5 @@
-"""B11, D8. One liar of six forks its log and goes on voting. Then an honest validator is away for 3 s. The archives count the liar's later votes, so they
-never send the other what it missed. But their copy of the liar's log ends at the fork, so an audit of that cut calls honest, confirmed payments pending for ever.
+"""B11, D8. One liar of six forks its log and goes on voting. Then an honest validator is away for 3 s. The archives count the liar's later votes, but a cut
+ends at the fork. Unless they send the honest validator what it missed, an audit of that cut calls honest, confirmed payments pending for ever.
 """
 
 import time

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use tallyline_protocol::{PaymentId, Quorum};
+use tallyline_protocol::{PaymentId, Quorum, ValidatorSet};
 
 use crate::address::{Address, Bitmap, Location};
 use crate::tally::Ballot;
@@ -127,6 +127,12 @@ impl Split {
     pub fn is_quorum_of_two(&self, quorum: Quorum) -> bool {
         self.votes >= quorum.size()
             && matches!(self.copies[..], [one, other] if one.address() != other.address())
+    }
+
+    /// Whether the logs have a quorum without the `forkers`.
+    pub fn is_logged(&self, quorum: Quorum, forkers: ValidatorSet) -> bool {
+        let forked = forkers.iter().filter(|forker| self.voters.contains(forker.as_usize()));
+        self.votes - forked.count() >= quorum.size()
     }
 
     fn count(&mut self, ballot: &Ballot) {

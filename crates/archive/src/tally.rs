@@ -50,8 +50,8 @@ pub(crate) struct Verdicts {
     pub invalid: Bitmap,
     /// For each void payment, how many of its votes here have been reported to its bank.
     pub reported: BTreeMap<usize, usize>,
-    /// Whether this is an imported receipt whose payment the logs may yet come to confirm without it.
-    pub awaits_logs: bool,
+    /// Payments that are confirmed, but perhaps not in a cut: by an imported receipt, or with the vote of a forker.
+    pub awaits_logs: Bitmap,
 }
 
 impl Ballot {
@@ -150,13 +150,19 @@ impl Tally {
     }
 
     pub fn needs_review(&self) -> bool {
-        self.verdicts.awaits_logs || self.open().next().is_some()
+        !self.verdicts.awaits_logs.is_empty() || self.open().next().is_some()
     }
 
     pub fn is_open(&self, index: usize) -> bool {
         let Verdicts { confirmed, dead, invalid, .. } = &self.verdicts;
         !(confirmed.contains(index) || invalid.contains(index) || self.unvoted.contains(index))
             && (!dead.contains(index) || self.has_unreported_votes(index))
+    }
+
+    /// Stops awaiting the logs for the payments that have a quorum in this logged bundle without the `forkers`.
+    pub fn note_logged(&mut self, quorum: Quorum, forkers: ValidatorSet) {
+        let is_short = |&index: &usize| (self.voters(index) - forkers).len() < quorum.size();
+        self.verdicts.awaits_logs = self.verdicts.awaits_logs.iter().filter(is_short).collect();
     }
 
     /// The open payments that have a quorum in this bundle alone.

@@ -125,12 +125,21 @@ impl<K: Copy + Ord> Resender<K> {
     /// [`Self::add`] for a payment whose `voters` may all be liars, who can make any number of those. It takes the turn of
     /// the one that has fewest waiting.
     pub fn add_doubtful(&mut self, key: K, to: ValidatorSet, voters: ValidatorSet) {
-        let waiting = |voter: &ValidatorIndex| self.doubtful.get(voter).map_or(0, VecDeque::len);
-        let voter = voters.iter().min_by_key(waiting).filter(|voter| waiting(voter) < MAX_DOUBTFUL);
+        let voter = self.voter_with_room(voters);
         if let Some(voter) = voter.filter(|_| !to.is_empty() && !self.recipients.contains_key(&key)) {
             self.recipients.insert(key, (to, false));
             self.doubtful.entry(voter).or_default().push_back(key);
         }
+    }
+
+    /// Whether [`Self::add_doubtful`] would find room.
+    pub fn has_room_for_doubtful(&self, voters: ValidatorSet) -> bool {
+        self.voter_with_room(voters).is_some()
+    }
+
+    fn voter_with_room(&self, voters: ValidatorSet) -> Option<ValidatorIndex> {
+        let waiting = |voter: &ValidatorIndex| self.doubtful.get(voter).map_or(0, VecDeque::len);
+        voters.iter().min_by_key(waiting).filter(|voter| waiting(voter) < MAX_DOUBTFUL)
     }
 
     /// Votes come in the log. All that matters here is a refusal for too many holes.

@@ -35,8 +35,9 @@ pub(crate) enum Entry<'a> {
         archive: String,
         cursor: String,
     },
-    /// The payment of the receipt at this address has a quorum in the logs too, or nobody is left to vote for it.
-    Logged(Address),
+    /// These confirmed payments of a bundle or a receipt have a quorum in logs that never forked, or nobody is left to vote
+    /// for them.
+    Logged(Address, Bitmap),
 }
 
 /// A dead payment, or a cancel without a quorum, has votes that its bank should add up.

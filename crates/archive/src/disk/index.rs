@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Record, Reference,
+    Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Quorum, Record, Reference,
     SealHeader, Sequence, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorSet, Vote, wire,
 };
 use tallyline_store::{Disk, RealDisk};
@@ -236,8 +236,25 @@ impl Index {
         }));
     }
 
-    pub fn mark_logged(&self, receipt: Address) -> Result<()> {
-        self.tallies.update([receipt.0], |tally| tally.verdicts.awaits_logs = false)
+    pub fn await_logs(&self, bundle: Address, payments: &Bitmap) -> Result<()> {
+        self.tallies.update([bundle.0], |tally| tally.verdicts.awaits_logs.unite(payments))
+    }
+
+    pub fn mark_logged(&self, bundle: Address, logged: &Bitmap) -> Result<()> {
+        self.tallies.update([bundle.0], |Tally { verdicts, .. }| {
+            verdicts.awaits_logs =
+                verdicts.awaits_logs.iter().filter(|&index| !logged.contains(index)).collect();
+        })
+    }
+
+    /// See [`Tally::note_logged`]. A receipt's votes are in no log.
+    pub fn note_logged(&self, bundle: Address, quorum: Quorum, forkers: ValidatorSet) -> Result<()> {
+        let is_receipt =
+            |tally: &Tally| tally.ballots().first().is_some_and(|ballot| ballot.source == bundle);
+        if self.tally(bundle, |tally| tally.verdicts.awaits_logs.is_empty() || is_receipt(tally))? {
+            return Ok(());
+        }
+        self.tallies.update([bundle.0], |tally| tally.note_logged(quorum, forkers))
     }
 
     /// Marks the payments of a new bundle that were announced from their receipts, before the bundle came.

@@ -76,6 +76,12 @@ struct Indexer {
 impl Writer {
     /// Takes what the follower yielded, and announces what that confirms. `now` is on any steady clock.
     pub fn take(&mut self, batch: &[Followed], now: Duration) -> Result<()> {
+        // Evidence goes first, so that no crash leaves a broken link in the journal without it.
+        for followed in batch {
+            if let Followed::Evidence(evidence) = followed {
+                self.accuse(evidence)?;
+            }
+        }
         let (mut bundles, mut records, mut roots) = (Vec::new(), Vec::new(), BTreeSet::new());
         let mut losses = Vec::new();
         for followed in batch {
@@ -106,11 +112,6 @@ impl Writer {
             .iter()
             .try_for_each(|(address, bundle)| self.indexer.apply_late_stamps(*address, &bundle.root()))?;
         self.store.summary.write().end = self.appender.end();
-        for followed in batch {
-            if let Followed::Evidence(evidence) = followed {
-                self.accuse(evidence)?;
-            }
-        }
         self.compare_awaited()?;
         self.announce_quorums(now)
     }
@@ -196,9 +197,9 @@ impl Indexer {
             }
             Entry::Record(record) => self.apply_records(&[(address, record)])?,
             Entry::Receipt(receipt) => self.apply_receipt(address, receipt),
-            &Entry::Logged(receipt) => {
-                self.store.index.mark_logged(receipt)?;
-                self.touched.insert(receipt);
+            Entry::Logged(bundle, logged) => {
+                self.store.index.mark_logged(*bundle, logged)?;
+                self.touched.insert(*bundle);
             }
             Entry::Outcome(outcome) => {
                 let contents = self.store.contents(outcome.bundle)?;
@@ -206,6 +207,9 @@ impl Indexer {
                     return Err(Error::DamagedJournal(address.0));
                 }
                 paid = self.store.index.add_outcome(address, outcome, contents.payments())?;
+                if !self.store.summary.read().forkers().is_empty() {
+                    self.store.index.await_logs(outcome.bundle, &outcome.confirmed)?;
+                }
                 self.store.summary.write().add_outcome(outcome, contents.payments());
                 self.touched.extend(outcome.copies.iter().map(|copy| copy.address()).chain([outcome.bundle]));
             }
@@ -288,7 +292,7 @@ impl Indexer {
     /// It goes straight to the review queue, since its payment may have other copies.
     fn apply_receipt(&mut self, source: Address, receipt: &Receipt) {
         let mut tally = Tally::new(1, self.store.network.quorum());
-        tally.verdicts.awaits_logs = true;
+        tally.verdicts.awaits_logs.insert(0);
         for vote in receipt.0.votes() {
             let exclusions = Bitmap::default();
             tally.add(Ballot {
@@ -310,7 +314,11 @@ impl Indexer {
     }
 
     fn update_review_queue(&mut self, now: Duration) -> Result<()> {
+        let forkers = self.store.summary.read().forkers();
         for bundle in std::mem::take(&mut self.touched) {
+            if !forkers.is_empty() {
+                self.store.index.note_logged(bundle, self.store.network.quorum(), forkers)?;
+            }
             self.store.index.tally(bundle, |tally| {
                 self.splits.handle_ballots(bundle, tally.ballots(), self.store.network.quorum());
                 if tally.is_vouched_for(self.store.network.quorum()) {

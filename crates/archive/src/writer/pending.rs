@@ -19,7 +19,8 @@ impl PaymentStore for QueryContext<'_> {
     type Error = Error;
 
     fn pending(&mut self, location: Location) -> Result<Option<Payment>> {
-        let lacks_votes = |tally: &Tally| tally.is_open(location.index()) || tally.verdicts.awaits_logs;
+        let index = location.index();
+        let lacks_votes = |tally: &Tally| tally.is_open(index) || tally.verdicts.awaits_logs.contains(index);
         self.store.index.tally(location.address(), lacks_votes)?.then(|| self.payment(location)).transpose()
     }
 

@@ -35,6 +35,8 @@ pub(super) struct Review<'a> {
     searches: &'a Searches,
     /// The rivals of the one payment that is reviewed, if a long search has found them.
     found: Option<&'a [PaymentId]>,
+    /// Whether to look up the payments that may need a forker's vote. There can be very many.
+    is_completing: bool,
     findings: Findings,
 }
 
@@ -49,8 +51,10 @@ pub(super) struct Findings {
     pub pending: Vec<(Location, ValidatorSet)>,
     /// One that votes in skipped parts of the logs may have confirmed.
     pub in_doubt: Option<PaymentId>,
-    /// Whether this is an imported receipt whose payment need not be sent to anybody any more.
-    pub is_logged: bool,
+    /// The same for payments that are confirmed, but only with the votes of forkers.
+    pub forked: Vec<(Location, ValidatorSet)>,
+    /// The payments that awaited the logs, and need not be sent to anybody any more.
+    pub logged: Bitmap,
 }
 
 impl<'a> Review<'a> {
@@ -58,11 +62,15 @@ impl<'a> Review<'a> {
         let mut context = QueryContext::new(store);
         context.max_rows = SHORT_SEARCH_ROWS;
         let findings = Findings { outcome: Outcome::of(bundle), ..Findings::default() };
-        Self { context, splits, searches, found: None, findings }
+        Self { context, splits, searches, found: None, is_completing: false, findings }
     }
 
     pub fn with_rivals(self, rivals: &'a [PaymentId]) -> Self {
         Self { found: Some(rivals), ..self }
+    }
+
+    pub fn completing(self, is_completing: bool) -> Self {
+        Self { is_completing, ..self }
     }
 
     /// Looks at the open payments, or `only` at some of them.
@@ -73,8 +81,8 @@ impl<'a> Review<'a> {
     fn decide_open(&mut self, only: Option<&Bitmap>) -> Result<()> {
         let bundle = self.findings.outcome.bundle;
         let (contents, tally) = (self.context.contents(bundle)?, self.context.tally(bundle)?);
-        let open: Bitmap =
-            tally.open().filter(|&index| only.is_none_or(|only| only.contains(index))).collect();
+        let is_asked = |&index: &usize| only.is_none_or(|only| only.contains(index));
+        let open: Bitmap = tally.open().filter(is_asked).collect();
         if !tally.is_vouched_for(self.context.quorum) {
             self.findings.outcome.invalid = self.find_invalid(&open, contents.payments());
         }
@@ -102,33 +110,40 @@ impl<'a> Review<'a> {
                 self.decide(index, &known)?;
             }
         }
-        if tally.verdicts.awaits_logs {
-            self.complete_logs(contents.payments()[0])?;
+        let (quorum, forkers) = (self.context.quorum, self.context.store.summary.read().forkers());
+        for index in tally.verdicts.awaits_logs.iter().filter(is_asked) {
+            let (location, is_imported) =
+                (bundle.location(index), matches!(*contents, Contents::Imported(_)));
+            if self.splits.without_double_vote(location).is_some_and(|it| it.is_logged(quorum, forkers)) {
+                self.findings.logged.insert(index);
+            } else if self.context.work >= MAX_WORK && !is_imported {
+                self.findings.unfinished.insert(index);
+            } else if is_imported || self.is_completing {
+                match self.missing_from_logs(location, forkers)? {
+                    missing if missing.is_empty() => self.findings.logged.insert(index),
+                    missing if is_imported => self.findings.pending.push((location, missing)),
+                    missing => self.findings.forked.push((location, missing)),
+                }
+            }
         }
         Ok(())
     }
 
-    /// An audit reads only logs, and a receipt may have votes that liars keep out of theirs. So its payment goes on being
-    /// sent, like a pending one, until the logs alone confirm it.
-    fn complete_logs(&mut self, payment: Payment) -> Result<()> {
+    /// Whom a confirmed payment must still be sent to. An audit reads only logs, and each only up to a broken link. So a
+    /// payment goes on being sent, like a pending one, until logs that never forked confirm it.
+    fn missing_from_logs(&mut self, location: Location, forkers: ValidatorSet) -> Result<ValidatorSet> {
+        let payment = self.context.payment(location)?;
         let (known, quorum) = (self.context.with_votes(payment)?, self.context.quorum);
         let logged = known.votes().filter(|stored| !stored.is_imported());
         let logged: ValidatorSet = logged.map(|stored| stored.ballot.validator).collect();
-        let undecided = if logged.len() >= quorum.size() {
-            ValidatorSet::default()
-        } else {
-            match self.context.search(&known) {
-                Err(Error::LongSearch) => Opposition::default(),
-                judged => judged?.opposition,
-            }
-            .undecided(quorum, known.voters())
-        };
-        if undecided.is_empty() {
-            self.findings.is_logged = true;
-        } else {
-            self.findings.pending.push((self.findings.outcome.bundle.location(0), undecided));
+        if (logged - forkers).len() >= quorum.size() {
+            return Ok(ValidatorSet::default());
         }
-        Ok(())
+        let opposition = match self.context.search(&known) {
+            Err(Error::LongSearch) => Opposition::default(),
+            judged => judged?.opposition,
+        };
+        Ok(opposition.undecided(quorum, known.voters()) - forkers)
     }
 
     /// Whether this is one of very many copies, and only proven double voters have voted in it. Reading all the others for

@@ -84,15 +84,20 @@ impl Writer {
 
     /// Announces whatever fates can now be told among a bundle's open payments.
     pub fn review(&mut self, Due { bundle, only, resend }: Due) -> Result<()> {
-        let findings = self.start_review(bundle).run(only.as_ref())?;
+        let forkers = self.store.summary.read().forkers();
+        let is_completing = resend && self.resender.has_room_for_doubtful(forkers);
+        let findings = self.start_review(bundle).completing(is_completing).run(only.as_ref())?;
         let is_whole = only.is_none() && findings.unfinished.is_empty();
         self.indexer.doubts.handle_reviewed(bundle, findings.in_doubt, is_whole);
-        if !findings.pending.is_empty() {
+        let awaits_logs = |tally: &Tally| !tally.verdicts.awaits_logs.is_empty();
+        if !findings.pending.is_empty() || self.store.index.tally(bundle, awaits_logs)? {
             self.indexer.review_queue.handle_pending(bundle);
         }
         if resend {
             findings.pending.iter().for_each(|&(location, undecided)| self.resender.add(location, undecided));
         }
+        // Their payees are paid already, so they go after all that is pending.
+        findings.forked.iter().for_each(|&(location, to)| self.resender.add_doubtful(location, to, forkers));
         self.record(findings, resend)
     }
 
@@ -112,7 +117,7 @@ impl Writer {
 
     fn record(
         &mut self,
-        Findings { outcome, void, evidence, unfinished, is_logged, .. }: Findings,
+        Findings { outcome, void, evidence, unfinished, logged, .. }: Findings,
         resend: bool,
     ) -> Result<()> {
         let (store, bundle) = (self.store.clone(), outcome.bundle);
@@ -124,7 +129,8 @@ impl Writer {
         // Evidence goes first, because once the outcome is in, nothing would look for it again.
         evidence.iter().try_for_each(|evidence| self.accuse(evidence))?;
         let outcome = (!outcome.is_empty()).then_some(Entry::Outcome(Cow::Owned(outcome)));
-        let rest = void.into_iter().map(Entry::Void).chain(is_logged.then_some(Entry::Logged(bundle)));
+        let logged = (!logged.is_empty()).then_some(Entry::Logged(bundle, logged));
+        let rest = void.into_iter().map(Entry::Void).chain(logged);
         self.commit(&Vec::from_iter(outcome.into_iter().chain(rest)))?;
         for bundle in std::mem::take(&mut self.indexer.touched).into_iter().chain([bundle]) {
             if !store.index.tally(bundle, Tally::needs_review)? {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Evidence, Gap, MAX_ISSUED_AHEAD, Network, Payment, Quorum, Seal, SealHeader, Sequence, Timestamp,
-    ValidatorIndex,
+    ValidatorIndex, ValidatorSet,
 };
 
 use super::entry::Outcome;
@@ -108,6 +108,19 @@ impl Summary {
     pub fn has_evidence(&self, validator: ValidatorIndex, kind: &str) -> bool {
         let log = self.validators.get(validator.as_usize());
         log.is_some_and(|log| log.evidence.iter().any(|(held, _)| held == kind))
+    }
+
+    /// The validators whose logs are known to have two branches. A cut ends at a broken link, or may hold the other
+    /// branch, so it may lack any of their votes.
+    pub fn forkers(&self) -> ValidatorSet {
+        self.convicted_of(&["fork", "broken_link"])
+    }
+
+    fn convicted_of(&self, kinds: &[&str]) -> ValidatorSet {
+        let is_convicted =
+            |log: &LogSummary| log.evidence.iter().any(|(kind, _)| kinds.contains(&kind.as_str()));
+        let logs = (0..).map(ValidatorIndex).zip(&self.validators);
+        logs.filter_map(|(validator, log)| is_convicted(log).then_some(validator)).collect()
     }
 
     /// Whether a seal's validator exists, and its log has not got this far.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Answer, Refusal};
 use tallyline_protocol::{
-    Bundle, LostBody, MAX_ISSUED_AHEAD, Offset, Payment, Range, Receipt, Record, Stamp, Timestamp,
+    Bundle, Evidence, LostBody, MAX_ISSUED_AHEAD, Offset, Payment, Range, Receipt, Record, Stamp, Timestamp,
     ValidatorIndex,
 };
 use tallyline_reader::{Followed, Resend};
@@ -102,6 +102,21 @@ impl Stage {
     fn skip(&mut self, validator: u16, time: Timestamp) {
         let [_, record] = [(); 2].map(|()| self.sign(validator, time, Vec::new()));
         self.writer.take(&[record], self.now).unwrap();
+    }
+
+    /// A log goes on from another record than the one that the archive has.
+    fn fork(&mut self, validator: u16) {
+        let last = self.logs[usize::from(validator)].clone();
+        let time = Sample::EPOCH + self.now;
+        let [ours, theirs] = [0, 1].map(|us| {
+            self.sample.record(validator, last.as_ref(), time + Duration::from_micros(us), Vec::new())
+        });
+        let next = self.sample.record(validator, Some(&theirs), time + Duration::from_micros(2), Vec::new());
+        let evidence = Followed::Evidence(Box::new(Evidence::BrokenLink(ours.seal, next.seal)));
+        self.logs[usize::from(validator)] = Some(next.clone());
+        let [ours, next] =
+            [ours, next].map(|it| Followed::Record(Arc::new(it.verify(&self.sample.network).unwrap())));
+        self.writer.take(&[evidence, ours, next], self.now).unwrap();
     }
 
     /// What the archive sends after a minute, in which every validator is heard from.
@@ -254,6 +269,55 @@ fn a_payment_that_only_a_posted_receipt_confirms_is_sent_until_the_logs_confirm_
         assert_eq!((stage.writer.indexer.review_queue.len(), stage.confirmed()), (0, 1));
         assert!(stage.restart().wait().is_empty());
     }
+}
+
+#[test]
+fn a_payment_whose_quorum_needs_a_forker_is_sent_until_the_other_logs_confirm_it() {
+    for room in [usize::MAX, 0] {
+        let mut stage = Stage::new();
+        let [whole, plain, split, posted, other] =
+            [0, 2, 3, 4, 5].map(|payer| stage.sample.payment(payer, 1, 0, 1));
+        stage.fork(5);
+        stage.stamp((0..6).rev(), &[whole]);
+        assert_eq!(stage.writer.indexer.review_queue.len(), 0);
+        stage.stamp([0, 1, 2, 3, 5], &[plain]);
+        stage.stamp(0..3, &[split]);
+        stage.stamp_but([3, 5], &[other, split], 0..1);
+        stage.hand_in(posted);
+        stage.stamp([5], &[posted]);
+        for _ in 0..3 {
+            stage.writer.indexer.review_queue.room = room;
+            let (bundle, to) = stage.wait().pop().expect("the validator that missed them is not sent them");
+            assert_eq!((bundle.ids().len(), Vec::from_iter(to.iter())), (3, vec![ValidatorIndex(4)]));
+            assert!([plain, split, posted].iter().all(|it| bundle.payments().contains(it)));
+            stage = stage.restart();
+        }
+        stage.stamp([4], &[plain, split, posted]);
+        assert!(stage.wait().is_empty());
+        assert_eq!((stage.writer.indexer.review_queue.len(), stage.confirmed()), (0, 4));
+        assert!(stage.restart().wait().is_empty());
+    }
+}
+
+#[test]
+fn payments_that_need_a_forker_hold_up_no_pending_one_and_all_get_their_turn() {
+    let mut stage = Stage::new();
+    let first = stage.sample.payment(0, 1, 0, 1);
+    stage.fork(5);
+    let line = Vec::from_iter((0..5000).map(|offset| stage.sample.payment(2, 1, offset, 1)));
+    line.chunks(1000).for_each(|payments| stage.stamp([0, 1, 2, 3, 5], payments));
+    stage.stamp(0..4, &[first]);
+    let mut sent = stage.wait();
+    assert!(sent[0].0.payments().contains(&first));
+    let mut stamped = std::collections::BTreeSet::new();
+    for _ in 0..1000 {
+        for (bundle, _) in sent {
+            assert!(bundle.ids().iter().all(|id| stamped.insert(*id)));
+            stage.stamp([4], bundle.payments());
+        }
+        sent = stage.sent_after(Duration::from_millis(250));
+    }
+    assert_eq!((stamped.len(), stage.writer.indexer.review_queue.len()), (5001, 0));
 }
 
 #[test]
