@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Body, BundleRoot, Evidence, LossNotice, MAX_BANKS, NetworkId, Payment, PaymentId, Receipt, Record, Vote,
+    Body, Endorsement, Evidence, LossNotice, MAX_BANKS, NetworkId, Payment, PaymentId, Receipt, Record,
 };
 
 use crate::address::{Address, Bitmap, Location};
@@ -26,8 +26,9 @@ pub(crate) enum Entry<'a> {
     Outcome(Cow<'a, Outcome>),
     Evidence(Box<Evidence>),
     Void(VoidReport),
-    /// Votes from a receipt that lie beyond the heads of their logs, kept to be compared with those later.
-    Awaited(Vec<(BundleRoot, Vote)>),
+    /// Votes from a receipt that lie beyond the heads of their logs, kept to be compared with those later. No validator
+    /// has two for one payment.
+    Awaited(Box<Endorsement>),
     /// It comes before its record, in place of a bundle. If that comes after all, the stamp is counted then.
     Lost(Cow<'a, LossNotice>),
     /// All that another archive had imported before its `cursor` is confirmed here.

@@ -21,7 +21,7 @@ use crate::address::{Address, Bitmap, Location};
 use crate::error::{Error, Result};
 use crate::tally::{Ballot, Tally};
 
-pub(crate) const TABLES: u8 = 19;
+pub(crate) const TABLES: u8 = 20;
 
 pub(crate) struct Index {
     disk: Arc<tallyline_store::Index>,
@@ -39,6 +39,8 @@ pub(crate) struct Index {
     deaths: Table<2, ()>,
     /// Validator and sequence number, or validator and time; a hash of the vote → where it waits for its log.
     awaited: [Table<3, Address>; 2],
+    /// Id, an entry with such votes for the payment.
+    awaited_for: Table<2, ()>,
     /// Bank, location in an outcome or a report.
     pub exceptions: Table<2, ()>,
     /// Payer, end of the range, id → the range's length, the payment's floor, and any location that holds it. Anyone can make
@@ -126,6 +128,7 @@ impl Index {
             unvoted: Table::new(&disk, 4),
             deaths: Table::new(&disk, 5),
             awaited: [Table::new(&disk, 6), Table::new(&disk, 7)],
+            awaited_for: Table::new(&disk, 19),
             exceptions: Table::new(&disk, 8),
             outgoing: Table::new(&disk, 9),
             incoming: Table::new(&disk, 10),
@@ -185,6 +188,11 @@ impl Index {
 
     pub fn is_awaited(&self, vote: &(BundleRoot, Vote)) -> Result<bool> {
         Ok(self.awaited[0].get(awaited_keys(vote)[0])?.is_some())
+    }
+
+    /// The entries that may have awaited votes for a payment.
+    pub fn awaited_for(&self, id: &PaymentId) -> impl Iterator<Item = Result<Address>> + use<'_> {
+        locations(&self.awaited_for, id_tag(id)).map(|location| location.map(Location::address))
     }
 
     /// The entries with a vote of `validator` that its log passes, by number or by time, in going from `from` to `to`.
@@ -288,7 +296,8 @@ impl Index {
         }
     }
 
-    pub fn add_awaited(&self, address: Address, votes: &[(BundleRoot, Vote)]) {
+    pub fn add_awaited(&self, address: Address, id: &PaymentId, votes: &[(BundleRoot, Vote)]) {
+        self.awaited_for.scatter([([id_tag(id), address.location(0).0], ())]);
         for keys in votes.iter().map(awaited_keys) {
             self.awaited.iter().zip(keys).for_each(|(table, key)| table.insert([(key, address)]));
         }
@@ -429,6 +438,7 @@ impl Index {
             &self.deaths,
             &self.awaited[0],
             &self.awaited[1],
+            &self.awaited_for,
             &self.outgoing,
             &self.incoming,
             &self.references,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use tallyline_protocol::{
-    Bundle, BundleRoot, DeathProof, Endorsement, Fate, PackedReceipt, Part, Payment, PaymentVote, Place,
-    ProofFile, Receipt, Record, ValidatorSet, VoidVotes, Vote, wire,
+    Bundle, DeathProof, Endorsement, Fate, PackedReceipt, Part, Payment, PaymentVote, Place, ProofFile,
+    Receipt, Record, ValidatorSet, VoidVotes, Vote, wire,
 };
 use tallyline_service::api::archive::VoteEntry;
 use tallyline_service::api::text::Base64;
@@ -110,31 +110,29 @@ impl QueryContext<'_> {
     /// Whether a verified receipt would confirm its payment, or has a vote that should be compared with its log.
     pub fn adds_anything(&mut self, receipt: &Receipt) -> Result<bool> {
         let known = self.with_votes(*receipt.payment())?;
-        Ok(!known.is_confirmed(self.quorum) || !self.unlogged(&known, receipt)?.is_empty())
+        Ok(!known.is_confirmed(self.quorum) || !self.unlogged(&known, receipt)?.parts.is_empty())
     }
 
     /// The votes of a verified receipt that no log has shown, and that are not yet kept to be compared with one.
-    pub fn unlogged(&self, known: &KnownPayment, receipt: &Receipt) -> Result<Vec<(BundleRoot, Vote)>> {
-        let (index, mut unlogged) = (&self.store.index, Vec::new());
+    pub fn unlogged(&self, known: &KnownPayment, receipt: &Receipt) -> Result<Endorsement> {
+        let (index, mut parts) = (&self.store.index, Vec::new());
         let logged = known.votes().filter(|stored| !stored.is_imported());
         let logged: HashSet<_> = logged
             .map(|StoredVote { location, ballot }| (location.address(), ballot.validator, ballot.timestamp))
             .collect();
         for Part { place, votes } in &receipt.0.parts {
             let root = place.bundle(&known.id).expect("the receipt was verified");
-            let bundle = index.bundle(&root)?;
+            let (bundle, mut unlogged) = (index.bundle(&root)?, Vec::new());
             for vote in votes {
                 let is_logged =
                     bundle.is_some_and(|it| logged.contains(&(it, vote.validator, vote.timestamp)));
-                if !is_logged
-                    && let stored = (root, vote.clone())
-                    && !index.is_awaited(&stored)?
-                {
-                    unlogged.push(stored);
+                if !is_logged && !index.is_awaited(&(root, vote.clone()))? {
+                    unlogged.push(vote.clone());
                 }
             }
+            parts.extend((!unlogged.is_empty()).then(|| Part { place: place.clone(), votes: unlogged }));
         }
-        Ok(unlogged)
+        Ok(Endorsement { payment: *receipt.payment(), parts })
     }
 
     /// One vote, as evidence quotes it.

@@ -230,8 +230,10 @@ impl Indexer {
             Entry::Copied { archive, cursor } => {
                 self.store.summary.write().copied.insert(archive.clone(), cursor.clone());
             }
-            Entry::Awaited(votes) => {
-                self.store.index.add_awaited(address, votes);
+            Entry::Awaited(awaited) => {
+                let id = awaited.payment.id(&self.store.network);
+                let votes = receipts::with_bundles(awaited, &id).ok_or(Error::DamagedJournal(address.0))?;
+                self.store.index.add_awaited(address, &id, &votes);
                 let logs = &mut self.store.summary.write().validators;
                 for (_, vote) in votes {
                     let log =

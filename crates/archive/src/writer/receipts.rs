@@ -2,16 +2,38 @@
 //!
 //! A vote names a seal by number and time. Once the log has passed either, it bears the vote out or contradicts it. A
 //! vote that is still ahead of its log is journalled, and compared when the log gets there.
+//!
+//! A liar's log need never get there. So only a validator's first such vote for a payment is kept. Another either says the
+//! same, or is evidence at once.
 
 use std::borrow::Cow;
 
-use tallyline_protocol::{BundleRoot, Evidence, Receipt, SealOrVote, Vote};
+use tallyline_protocol::{
+    BundleRoot, Endorsement, Evidence, Part, Payment, PaymentId, PaymentVote, Place, Receipt, SealOrVote,
+    Vote,
+};
 
 use super::Writer;
 use super::reviewing::Due;
+use crate::address::Address;
 use crate::disk::Entry;
 use crate::error::{Error, Result};
 use crate::query::QueryContext;
+
+/// Each vote, with the bundle that it was cast on. `None` if a path is impossible.
+pub(super) fn with_bundles(votes: &Endorsement, id: &PaymentId) -> Option<Vec<(BundleRoot, Vote)>> {
+    let mut all = Vec::new();
+    for Part { place, votes } in &votes.parts {
+        let root = place.bundle(id).ok()?;
+        all.extend(votes.iter().map(|vote| (root, vote.clone())));
+    }
+    Some(all)
+}
+
+fn quote(payment: Payment, place: &Place, vote: &Vote) -> PaymentVote {
+    let payment = Payment { signature: place.signature, ..payment };
+    PaymentVote { payment, path: place.path.clone(), vote: vote.clone() }
+}
 
 impl Writer {
     /// Takes a verified receipt as votes. It waits for no bundle, since one may never come.
@@ -19,7 +41,7 @@ impl Writer {
         let store = self.store.clone();
         let mut context = QueryContext::new(&store);
         let known = context.with_votes(*receipt.payment())?;
-        self.compare_or_keep(context.unlogged(&known, receipt)?)?;
+        self.compare_or_keep(&context.unlogged(&known, receipt)?)?;
         if !known.is_confirmed(context.quorum) {
             let address = self.appender.end();
             self.commit(&[Entry::Receipt(Cow::Borrowed(receipt))])?;
@@ -29,14 +51,53 @@ impl Writer {
     }
 
     /// Takes verified votes.
-    pub(super) fn compare_or_keep(&mut self, votes: Vec<(BundleRoot, Vote)>) -> Result<()> {
-        let mut ahead = Vec::new();
-        for stored in votes {
-            if !self.compare(&stored)? && !self.store.index.is_awaited(&stored)? {
-                ahead.push(stored);
+    pub(super) fn compare_or_keep(&mut self, Endorsement { payment, parts }: &Endorsement) -> Result<()> {
+        let id = payment.id(&self.store.network);
+        let (kept, mut ahead) = (self.awaited_for(&id)?, Vec::new());
+        for Part { place, votes } in parts {
+            let (root, mut new) = (place.bundle(&id).expect("the votes were verified"), Vec::new());
+            for vote in votes {
+                if self.compare(&(root, vote.clone()))?
+                    || self.store.index.is_awaited(&(root, vote.clone()))?
+                {
+                    continue;
+                }
+                let says = |vote: &Vote| (vote.sequence, vote.timestamp, vote.exclusions.clone());
+                match kept.iter().find(|(_, first)| first.validator == vote.validator) {
+                    None => new.push(vote.clone()),
+                    Some((at, first)) if at == place && says(first) == says(vote) => {}
+                    Some((at, first)) => {
+                        let pair = (quote(*payment, at, first), quote(*payment, place, vote));
+                        self.accuse(&Evidence::DoubleVote(pair.0, pair.1))?;
+                    }
+                }
+            }
+            ahead.extend((!new.is_empty()).then(|| Part { place: place.clone(), votes: new }));
+        }
+        if ahead.is_empty() {
+            return Ok(());
+        }
+        self.commit(&[Entry::Awaited(Box::new(Endorsement { payment: *payment, parts: ahead }))])
+    }
+
+    /// The votes that are kept for a payment, each with its place. There are at most n.
+    fn awaited_for(&self, id: &PaymentId) -> Result<Vec<(Place, Vote)>> {
+        let mut kept = Vec::new();
+        for address in self.store.index.awaited_for(id) {
+            let Endorsement { payment, parts } = self.awaited(address?)?;
+            for Part { place, votes } in parts.into_iter().filter(|_| payment.id(&self.store.network) == *id)
+            {
+                kept.extend(votes.into_iter().map(|vote| (place.clone(), vote)));
             }
         }
-        if ahead.is_empty() { Ok(()) } else { self.commit(&[Entry::Awaited(ahead)]) }
+        Ok(kept)
+    }
+
+    fn awaited(&self, address: Address) -> Result<Endorsement> {
+        let Entry::Awaited(votes) = self.store.journal.read(address)? else {
+            return Err(Error::DamagedIndex);
+        };
+        Ok(*votes)
     }
 
     /// Compares the kept votes that the logs have passed since the last call.
@@ -49,9 +110,9 @@ impl Writer {
         }
         for (validator, from, to) in moved {
             for address in store.index.awaited(validator, from, to)? {
-                let Entry::Awaited(votes) = store.journal.read(address)? else {
-                    return Err(Error::DamagedIndex);
-                };
+                let awaited = self.awaited(address)?;
+                let votes = with_bundles(&awaited, &awaited.payment.id(&store.network));
+                let votes = votes.ok_or(Error::DamagedJournal(address.0))?;
                 for stored in votes.iter().filter(|(_, vote)| vote.validator == validator) {
                     self.compare(stored)?;
                 }

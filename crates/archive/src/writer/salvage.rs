@@ -144,11 +144,7 @@ impl Writer {
                 self.commit(std::slice::from_ref(entry))
             }
             Entry::Evidence(evidence) => self.accuse(evidence),
-            Entry::Awaited(votes)
-                if votes.iter().all(|(bundle, vote)| vote.verify(network, bundle).is_ok()) =>
-            {
-                self.compare_or_keep(votes.clone())
-            }
+            Entry::Awaited(votes) if votes.verify(network).is_ok() => self.compare_or_keep(votes),
             _ => Ok(()),
         }
     }

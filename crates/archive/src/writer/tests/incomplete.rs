@@ -6,8 +6,8 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Answer, Refusal};
 use tallyline_protocol::{
-    Bundle, Evidence, LostBody, MAX_ISSUED_AHEAD, Offset, Payment, Range, Receipt, Record, Stamp, Timestamp,
-    ValidatorIndex,
+    Bundle, Evidence, LostBody, MAX_ISSUED_AHEAD, Offset, Part, Payment, Range, Receipt, Record, Stamp,
+    Timestamp, ValidatorIndex,
 };
 use tallyline_reader::{Followed, Resend};
 use tallyline_store::FaultyDisk;
@@ -340,7 +340,6 @@ fn a_receipt_that_is_posted_again_and_again_is_journaled_and_sent_no_more_for_it
 }
 
 #[test]
-#[should_panic(expected = "the journal goes on growing")]
 fn a_liars_votes_for_ever_new_future_seals_are_not_all_journaled() {
     let mut stage = Stage::new();
     let bundle = Bundle::new(&stage.sample.network, vec![stage.sample.payment(0, 1, 0, 1)]);
@@ -358,6 +357,35 @@ fn a_liars_votes_for_ever_new_future_seals_are_not_all_journaled() {
         stage.writer.appender.end()
     });
     assert_eq!(first, second, "the journal goes on growing");
+    assert!(stage.writer.store.summary.read().has_evidence(ValidatorIndex(5), "double_vote"));
+}
+
+#[test]
+fn the_first_future_vote_is_held_against_later_ones_and_against_the_log_across_a_restart() {
+    let mut stage = Stage::new();
+    let payment = stage.sample.payment(0, 1, 0, 1);
+    stage.stamp(0..5, &[payment]);
+    let post = |stage: &mut Stage, filler| {
+        let [bundle, other] = [vec![payment], vec![payment, stage.sample.payment(2, 1, filler, 1)]]
+            .map(|payments| Bundle::new(&stage.sample.network, payments));
+        let stamp = Stamp { bundle: other.root(), exclusions: Default::default() };
+        let vote = stage.sample.vote(5, 1000, Sample::EPOCH + Duration::from_secs(1), &stamp);
+        let mut receipt = Receipt(stage.sample.endorsement(&bundle, 0, 0..4));
+        receipt.0.parts.push(Part { place: other.place(0), votes: vec![vote] });
+        receipt.verify(&stage.sample.network).unwrap();
+        stage.writer.import(&receipt).unwrap();
+    };
+    let kinds = |stage: &Stage| {
+        Vec::from_iter(stage.writer.store.summary.read().validators[5].evidence.iter().map(|it| it.0.clone()))
+    };
+    post(&mut stage, 0);
+    let mut stage = stage.restart();
+    post(&mut stage, 0);
+    assert!(kinds(&stage).is_empty());
+    post(&mut stage, 1);
+    assert_eq!(kinds(&stage), ["double_vote"]);
+    stage.wait();
+    assert_eq!(kinds(&stage), ["double_vote", "time_reversed"]);
 }
 
 #[test]
