@@ -1,6 +1,6 @@
 # A liar's hidden vote ended a cancel that the bank never released
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** In a test of the wallet's state. A restored wallet's sweep reached two honest validators of six. The wallet was also shown a
 liar's vote, which was in no log. It called the sweep `released` and stopped sending it. The bank saw two votes, and the whole balance was stuck.
@@ -15,14 +15,20 @@ The hidden vote could also be for a payment that then died of another copy's sho
 It now counts on the bank only where `fatal` + β votes release a point, since `fatal` of those are in honest logs. It sweeps the other released points too. That cancel is dead
 from the start, so no proof of death ends it, and the floor does not pass it.
 
+That left a range on which the other honest validators have all voted for rivals. A cancel gets no vote there, and the money rests on the liar's. The wallet showed it as `returning`,
+and waited for its bank in vain. It now [hands the bank its votes](N-money-skip-loses-credits-and-releases.md), and gets that money back.
+
+So the bank's word no longer shows that the logs hold a fatal number of votes. It never quite did, since a lying archive could put a hidden vote in its feed. A wallet that is
+restored from its key must find that many, or else be able to cancel again, which validators refuse below a floor. So the floor does not pass a cancel that ended on the bank's word
+with fewer than `fatal` + β votes.
+
 **Tests.** `a_liars_hidden_vote_does_not_end_a_cancel_that_the_bank_cannot_release`, and the SDK's "goes on sending a cancel that has no receipt
 until the bank has released its money". Both failed before. So did `a_liars_hidden_vote_for_a_payment_that_dies_strands_nothing`,
 `a_hidden_vote_neither_kills_the_cancel_that_makes_up_for_it_nor_lets_the_floor_pass`, and the SDK's "a liar's hidden vote for a payment that dies strands nothing" and
-"cancels what only a hidden vote releases".
+"cancels what only a hidden vote releases". For the rest: `a_wallet_does_not_wait_for_split_money_that_only_a_hidden_vote_releases`,
+`the_floor_does_not_pass_a_release_that_may_rest_on_a_hidden_vote`, and the SDK's test of that name.
 
-**Cost.** A cancel that wins without a quorum stays pending while its bank is away. After a split vote a wallet may sign one cancel that was not needed.
+**Cost.** A cancel that wins without a quorum stays pending while its bank is away. After a split vote a wallet may sign one cancel that was not needed. After a cancel that ends with so few
+votes, that wallet's floor rises no further, as after a split vote. Validators then keep the account's holes until it fills them.
 
-**What remains.** If the other honest validators have all voted for rivals there, a cancel gets no vote, and the money rests on the liar's. That is
-[a split vote](M17-split-vote.md), which the liar could as well cause by saying nothing. But the wallet shows that amount as `returning`, so it waits
-for its bank in `reclaim` and `restore` until its patience ends, and goes on sending any cancel that has no receipt. `a_wallet_does_not_wait_for_split_money_that_only_a_hidden_vote_releases`
-shows that, and is expected to fail. The cure is for the wallet to save such votes and hand them to its bank.
+**What remains.** Nothing that is known.

@@ -6,8 +6,6 @@ One entry is damaged in every archive. Then every archive loses its disk, after 
 and its markers with them. Whoever counts the money has kept a list of what was lost.
 """
 
-import base64
-import json
 import random
 import re
 import shutil
@@ -18,7 +16,6 @@ import time
 from rig.judge import Log, reconcile
 from rig.network import FOLDER, Net, call, empty, expect, flip, main, must, note, tallyline
 from rig.people import Town
-from rig.wallets import Rust
 
 
 def skip_lost_history(net: Net) -> None:
@@ -117,14 +114,6 @@ def markers(town: Town, net: Net, earlier: Log) -> Log:
             if payment.id in logged or payment.id in earlier.payments and is_missing(payment):
                 operator.orders.append((str(payment.payee), payment.id, payment.amount))
     expect(lambda: operator.repeat_all(60), "each payment that is held or lost is deposited")
-    for customer in (it for it in town.wallets if it.bank == bank.index and isinstance(it, Rust)):
-        for cancel in (it for it in map(json.loads, must("wallet", "list", *customer.place()).splitlines()) if it["payee"] == it["payer"]):
-            if cancel["state"] == "confirmed":
-                must("wallet", "proof", cancel["id"], proof := FOLDER / "cancel.receipt", *customer.place())
-                body = {"proof": base64.b64encode(proof.read_bytes()).decode()}
-                expect(lambda: all(call("POST", f"{it.http}/v1/receipts", body)[0] == 200 for it in net.archives), "a cancel is posted")
-            elif cancel["state"] == "released":
-                print(f"{customer.name} has no receipt for a cancel of {cancel['amount']}. If that was lost, its balance will be wrong.")
     return log
 
 

@@ -10,8 +10,9 @@ use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use sha2::{Digest, Sha256};
-use tallyline_protocol::{Account, Amount, Offset, PaymentId, PublicKey, Retry};
-use tallyline_service::api::bank::{AccountState, CompleteQuery, CreditQuery, Deposit, Recovery};
+use tallyline_protocol::{Account, Amount, Offset, PaymentId, PublicKey, Retry, VoidVotes, wire};
+use tallyline_service::api::archive::Feed;
+use tallyline_service::api::bank::{AccountState, CompleteQuery, CreditQuery, Deposit, Recovery, Release};
 use tallyline_service::{Problem, http};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
@@ -37,13 +38,15 @@ struct Api {
     /// Hashes are compared, so that the time taken says nothing about the token.
     token_hash: [u8; 32],
     at_disk: Arc<Semaphore>,
+    /// Anyone may hand in votes, so they are checked one request at a time.
+    checking: Arc<Semaphore>,
     failures: mpsc::Sender<Error>,
 }
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tallyline bank", description = "Accounts, deposits and allowances."),
-    paths(state, credit, open, deposit, recovery, complete, skip),
+    paths(state, credit, release, open, deposit, recovery, complete, skip),
     modifiers(&OperatorToken)
 )]
 struct Document;
@@ -60,11 +63,13 @@ impl Modify for OperatorToken {
 /// The routes. A failure of the disk is sent to `failures`, whose owner stops the bank.
 pub fn router(bank: Arc<Bank>, follower: Follower, token: &str, failures: mpsc::Sender<Error>) -> Router {
     let (token_hash, at_disk) = (Sha256::digest(token).into(), Arc::new(Semaphore::new(MAX_AT_DISK)));
-    let api = Arc::new(Api { bank, follower, token_hash, at_disk, failures });
+    let checking = Arc::new(Semaphore::new(1));
+    let api = Arc::new(Api { bank, follower, token_hash, at_disk, checking, failures });
     let authorize = axum::middleware::map_request_with_state(api.clone(), authorize);
     Router::new()
         .route("/v1/accounts/{account}", put(open).route_layer(authorize.clone()).merge(get(state)))
         .route("/v1/accounts/{account}/credits/{id}", get(credit))
+        .route("/v1/accounts/{account}/releases", post(release))
         .route("/v1/accounts/{account}/deposits/{name}", put(deposit).route_layer(authorize.clone()))
         .route("/v1/recovery", get(recovery).route_layer(authorize.clone()))
         .route("/v1/recovery/complete", post(complete).route_layer(authorize.clone()))
@@ -123,6 +128,46 @@ async fn credit(
         let detail = "that payment has not been credited to this account";
         return Err(Problem::new(StatusCode::NOT_FOUND, "not_credited", Retry::Later, detail));
     }
+    api.state(key).await
+}
+
+/// Counts votes for a cancel or a dead payment, as if a feed had brought them. It is durable before the answer.
+///
+/// A feed lacks the votes that a liar keeps out of its log, and those that the archives have lost. A point is released once,
+/// however often and from wherever its votes come.
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/releases",
+    params(("account" = String, Path, description = "Its address", pattern = "^tl1[02-9ac-hj-np-z]{61}$")),
+    request_body = Release,
+    responses(
+        (status = 200, description = "The votes have been counted, now or earlier", body = AccountState),
+        (status = "default", description = "`malformed`, `invalid_proof`, `unknown_account` or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+async fn release(
+    State(api): State<Arc<Api>>,
+    Path(account): Path<String>,
+    Json(Release { votes }): Json<Release>,
+) -> Result<Json<AccountState>, Problem> {
+    let key = api.key_of(&account)?;
+    let votes: VoidVotes =
+        wire::decode(&votes.0).map_err(|error| Problem::bad_request("malformed", error))?;
+    if votes.endorsement.payment.terms.payer != (Account { bank: api.bank.index, key }) {
+        return Err(Problem::bad_request("malformed", "the votes are for another account's payment"));
+    }
+    api.check_caught_up()?;
+    api.check_not_missing(key).await?;
+    let _is_open = api.state(key).await?;
+    let turn = api.checking.clone().acquire_owned().await;
+    let count = move |bank: &Bank| {
+        let _turn = turn;
+        let take = |void| bank.take_feed(&Feed { confirmed: Vec::new(), void: vec![void] }, None);
+        votes.verify(&bank.network).map_or_else(|error| Ok(Err(error)), |void| take(void).map(Ok))
+    };
+    let invalid = |error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_proof", Retry::No, error);
+    api.at_disk(count).await?.map_err(invalid)?;
     api.state(key).await
 }
 

@@ -1,8 +1,9 @@
 //! A bank's service: keeps its customers' ledger and issues their allowances, off the payment's path.
 //!
 //! Money comes in two ways. The operator gives orders, which open accounts and make deposits. The archives'
-//! feeds bring proofs, which credit payments and release points. The [`ledger`] counts each exactly once, and
-//! the API signs an allowance for whatever is durable. A payment to an account that is not open is paid back.
+//! feeds bring proofs, which credit payments and release points, and a wallet may hand in votes that no feed has. The
+//! [`ledger`] counts each exactly once, and the API signs an allowance for whatever is durable. A payment to an account that
+//! is not open is paid back.
 //!
 //! Its disks may be an old copy, and nothing shows that. So it answers nobody, carries out no order and pays nothing back
 //! until the validators have confirmed a [`ledger::Marker`] that says so, which they do only for a bank that is up to date.
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 pub use config::{Config, OpeningDeposit};
 pub use error::Error;
+use tallyline_service::api::bank::Release;
 use tallyline_service::api::client;
 use tallyline_service::http::Server;
 use tallyline_service::{ConfigError, Monitor, Shutdown, read_private};
@@ -48,6 +50,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     }
     let server = Server::bind(config.http.clone()).await?;
     let bank = Arc::new(spawn_blocking(move || Bank::open(&config)).await.map_err(std::io::Error::other)??);
+    let server = server.allowing_bodies_of(Release::max_bytes(bank.network.quorum().validators()));
 
     let monitor = Monitor::new();
     if bank.network.file().archives.is_empty() {

@@ -13,10 +13,10 @@ use tallyline_bank::{Config, Error, OpeningDeposit};
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{
     Allowance, Amount, Bundle, Extract, Network, Offset, Payment, ProofFile, Receipt, ServiceInfo, Terms,
-    Timestamp, wire,
+    Timestamp, VoidVotes, wire,
 };
 use tallyline_service::api::archive::FeedPage;
-use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit, Recovery};
+use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit, Recovery, Release};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::gateway::{Confirmed, Submission};
 use tallyline_service::api::text::Base64;
@@ -191,6 +191,11 @@ impl Rig {
         call(request.bearer_auth(token), PATIENCE).await
     }
 
+    async fn hand_in(&self, wallet: u64, votes: VoidVotes) -> Result<AccountState, CallError> {
+        let release = Release { votes: Base64(wire::encode(&votes)) };
+        call(self.http.post(format!("{}/releases", self.url(wallet))).json(&release), PATIENCE).await
+    }
+
     /// Has an archive show a receipt with so many votes. Five confirm.
     fn publish(&self, archive: usize, (payer, payee, offset, amount): (u64, u64, u64, u64), votes: u16) {
         self.publish_payment(archive, self.sample.payment(payer, payee, offset, amount), votes);
@@ -233,6 +238,35 @@ async fn a_lying_archive_adds_nothing_and_money_waits_for_its_account() {
     assert_eq!(rig.until(0, |state| state.received > 0).await.limit, 1020);
     assert_eq!(code(rig.state(3).await), "unknown_account");
     assert_eq!(rig.open(3, TOKEN).await.unwrap().limit, 7);
+}
+
+#[tokio::test]
+async fn votes_that_no_archive_has_release_their_points_once_and_only_if_they_prove_it() {
+    let mut rig = Rig::start().await;
+    let sample = rig.sample.clone();
+    let votes = |payment, voters| sample.endorsement(&Bundle::new(&sample.network, vec![payment]), 0, voters);
+    let alone = |payment, voters| VoidVotes { endorsement: votes(payment, voters), rivals: Vec::new() };
+    let [cancel, rent, tea] =
+        [(0, 0, 40), (1, 40, 100), (2, 40, 10)].map(|(to, at, amount)| sample.payment(0, to, at, amount));
+    let dead = |against| VoidVotes { endorsement: votes(rent, 0..3), rivals: vec![votes(tea, against)] };
+    let mut forged = alone(cancel, 0..3);
+    forged.endorsement.parts[0].votes[2].timestamp.0 += 1;
+    for lie in [forged, alone(rent, 0..5), dead(3..5)] {
+        assert_eq!(code(rig.hand_in(0, lie).await), "invalid_proof");
+    }
+    let anothers = alone(sample.payment(3, 3, 0, 5), 0..5);
+    assert_eq!(code(rig.hand_in(0, anothers.clone()).await), "malformed");
+    assert_eq!(code(rig.hand_in(3, anothers).await), "unknown_account");
+
+    for (voters, released) in [(0..2, 0), (0..2, 0), (2..3, 40), (0..5, 40)] {
+        assert_eq!(rig.hand_in(0, alone(cancel, voters)).await.unwrap().released, released);
+    }
+    assert_eq!(rig.hand_in(0, dead(3..6)).await.unwrap().limit, 1140);
+    let data = rig.config.data.clone();
+    rig.restart_without(&[&data]).await;
+    rig.publish_payment(0, cancel, 5);
+    rig.publish(0, (1, 0, 0, 1), 5);
+    assert_eq!(rig.until(0, |state| state.received == 1).await.limit, 1141);
 }
 
 #[tokio::test]

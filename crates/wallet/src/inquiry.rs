@@ -8,11 +8,11 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tallyline_protocol::{
     Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile, Receipt, ServiceInfo,
-    Stamped, wire,
+    Stamped, VoidVotes, wire,
 };
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Endorsed, Lookup, PaymentStatus, Proof, State};
-use tallyline_service::api::bank::AccountState;
+use tallyline_service::api::bank::{AccountState, Release};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
 use tokio::sync::OnceCell;
@@ -209,14 +209,24 @@ impl Inquirer {
 
     /// The allowance, and the total that the bank says it has released.
     pub(crate) async fn ask_bank(&self, account: &Account, path: &str) -> Result<(Allowance, u128), Error> {
-        let bank =
-            self.network.bank(account.bank).and_then(|bank| bank.http.as_ref()).ok_or(Error::NoBank)?;
-        let request =
-            self.http().await.map_err(Error::Bank)?.get(format!("{bank}/v1/accounts/{account}{path}"));
+        let request = self.http().await.map_err(Error::Bank)?.get(self.at_bank(account, path)?);
         let state: AccountState = call(request, PATIENCE).await.map_err(Error::Bank)?;
         let forged =
             |error: tallyline_protocol::Invalid| Error::Bank(CallError::Malformed(error.to_string()));
         Ok((state.allowance(&self.network, account).map_err(forged)?, state.released))
+    }
+
+    /// Gives votes to their payer's bank, and returns the total that it then says it has released.
+    pub(crate) async fn hand_to_bank(&self, votes: &VoidVotes) -> Result<u128, Error> {
+        let url = self.at_bank(&votes.endorsement.payment.terms.payer, "/releases")?;
+        let release = Release { votes: Base64(wire::encode(votes)) };
+        let request = self.http().await.map_err(Error::Bank)?.post(url).json(&release);
+        Ok(call::<AccountState>(request, PATIENCE).await.map_err(Error::Bank)?.released)
+    }
+
+    fn at_bank(&self, account: &Account, path: &str) -> Result<String, Error> {
+        let bank = self.network.bank(account.bank).and_then(|bank| bank.http.as_ref());
+        Ok(format!("{}/v1/accounts/{account}{path}", bank.ok_or(Error::NoBank)?))
     }
 
     pub(crate) async fn http(&self) -> Result<&reqwest::Client, CallError> {

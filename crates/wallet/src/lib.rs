@@ -30,8 +30,8 @@ pub use identity::Identity;
 pub use inquiry::{Finding, Inquirer};
 pub use mark::{BadMark, Mark};
 pub use state::{
-    Balance, Declined, Entry, Fate, InvalidEntry, OutgoingPayment, Paid, PaymentState, Refund, Wait,
-    WaitingBill, WalletState,
+    Balance, Declined, Entry, Fate, Grounds, InvalidEntry, OutgoingPayment, Paid, PaymentState, Refund,
+    SavedVotes, Wait, WaitingBill, WalletState,
 };
 pub use till::{Disposition, Events, Inbox, RequestState, Requests, Taking, Till};
 pub use wallet::{Wallet, WalletOptions};

@@ -9,10 +9,11 @@ use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
     Account, Allowance, Amount, Bundle, DeathProof, Endorsement, Invalid, Offset, Payment, PaymentId,
-    ProofFile, PublicKey, Receipt, Reference, Stamped, Terms, Timestamp, ValidatorIndex, releasable,
+    ProofFile, PublicKey, Receipt, Reference, Stamped, Terms, Timestamp, ValidatorIndex, VoidVotes,
+    releasable,
 };
 use tallyline_wallet::{
-    Declined, Entry, Fate, Identity, PaymentState, Refund, Wait, WaitingBill, WalletState,
+    Declined, Entry, Fate, Grounds, Identity, PaymentState, Refund, Wait, WaitingBill, WalletState,
 };
 
 /// Of six validators, five confirm and three kill.
@@ -28,17 +29,24 @@ struct World {
     stamped: BTreeMap<PaymentId, (Payment, BTreeSet<u16>)>,
     /// The validators that wallets can reach.
     up: Range<u16>,
+    /// The votes that wallets have handed to the bank.
+    handed: Vec<Stamped>,
 }
 
 /// A process with the wallet open, and its disk.
 struct Copy {
     state: WalletState,
     log: Vec<Entry>,
+    /// What was saved with each entry of this process, by its number.
+    grounds: BTreeMap<u64, Grounds>,
 }
 
 impl Copy {
     fn snapshot(&mut self) -> Vec<Entry> {
-        self.log.extend(self.state.poll_unsaved().into_iter().map(|(entry, _)| entry));
+        for (entry, grounds) in self.state.poll_unsaved() {
+            self.grounds.extend(grounds.map(|it| (self.log.len() as u64, it)));
+            self.log.push(entry);
+        }
         self.log.clone()
     }
 }
@@ -51,6 +59,7 @@ impl World {
             deposited: FUNDS,
             stamped: BTreeMap::new(),
             up: ALL,
+            handed: Vec::new(),
         }
     }
 
@@ -64,7 +73,7 @@ impl World {
         let mut state = WalletState::new(Arc::new(self.sample.network.clone()), identity);
         log.iter().for_each(|entry| state.replay(entry).unwrap());
         state.handle_opened();
-        let mut copy = Copy { state, log };
+        let mut copy = Copy { state, log, grounds: BTreeMap::new() };
         self.ask_bank(&mut copy);
         copy
     }
@@ -73,7 +82,7 @@ impl World {
         let summary = |(id, (payment, voters)): (&PaymentId, &(Payment, BTreeSet<u16>))| {
             Stamped::new(*id, &payment.terms, voters.iter().copied().map(ValidatorIndex))
         };
-        let stamped: Vec<_> = self.stamped.iter().map(summary).collect();
+        let stamped: Vec<_> = self.stamped.iter().map(summary).chain(self.handed.clone()).collect();
         releasable(self.sample.network.quorum(), &self.sample.account(0), &stamped).amount().0
     }
 
@@ -86,6 +95,23 @@ impl World {
             limit,
         ));
         copy.state.handle_released_by_bank(self.now, self.released().into());
+    }
+
+    fn hand_to_bank(&mut self, copy: &mut Copy) {
+        copy.snapshot();
+        for saved in copy.state.poll_votes_for_bank() {
+            let endorsement = match copy.grounds[&saved.votes].clone() {
+                Grounds::Votes(votes) => votes,
+                Grounds::Fate(fate) => fate.proof().into_receipt(&self.sample.network).unwrap().0,
+            };
+            let rivals = match saved.death.map(|number| &copy.grounds[&number]) {
+                Some(Grounds::Fate(Fate::Dead(proof))) => proof.rivals.clone(),
+                _ => Vec::new(),
+            };
+            let void = VoidVotes { endorsement, rivals }.verify(&self.sample.network).unwrap();
+            let (id, payer, range, voters) = (void.id, void.payer, void.range, void.voters.iter().collect());
+            self.handed.push(Stamped { id, payer, range, to_self: true, voters });
+        }
     }
 
     fn send(&mut self, payment: Payment, validators: Range<u16>) {
@@ -430,10 +456,11 @@ fn a_hidden_vote_neither_kills_the_cancel_that_makes_up_for_it_nor_lets_the_floo
 
 /// The tea's range is stuck behind a split vote, and only the hidden vote releases it.
 #[test]
-#[should_panic(expected = "it waits for ever")]
 fn a_wallet_does_not_wait_for_split_money_that_only_a_hidden_vote_releases() {
-    let (world, mut wallet) = cancel_beside_a_hidden_vote();
+    let (mut world, mut wallet) = cancel_beside_a_hidden_vote();
     world.ask_bank(&mut wallet);
+    world.hand_to_bank(&mut wallet);
+    assert_eq!(world.spendable(&mut wallet), FUNDS);
     assert!(wallet.state.balance(world.now).returning == Amount(0), "it waits for ever");
 }
 

@@ -7,9 +7,11 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
     Allowance, Amount, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt,
-    Reference, Timestamp,
+    Reference, Timestamp, VoidVotes,
 };
-use tallyline_wallet::{Balance, Declined, Entry, Fate, Identity, PaymentState, Refund, Wait, WalletState};
+use tallyline_wallet::{
+    Balance, Declined, Entry, Fate, Grounds, Identity, PaymentState, Refund, Wait, WalletState,
+};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -169,7 +171,9 @@ fn a_cancel_stops_the_sending_and_its_receipt_proves_the_death() {
     assert!(bench.wallet.to_send(id).is_none() && bench.wallet.to_send(cancels[0]).is_some());
 
     bench.confirm(cancels[0]);
-    let Some((_, Some(Fate::Dead(proof)))) = bench.wallet.poll_unsaved().pop() else { panic!("no proof") };
+    let Some((_, Some(Grounds::Fate(Fate::Dead(proof))))) = bench.wallet.poll_unsaved().pop() else {
+        panic!("no proof")
+    };
     assert_eq!(proof.verify(&bench.sample.network).unwrap().id(), id);
     assert_eq!(bench.balance(), balance(90, 0, 0));
 }
@@ -226,9 +230,8 @@ fn a_cancel_that_wins_without_a_quorum_is_settled_and_kills_its_payment() {
     assert_eq!((bench.balance(), bench.wallet.open()), (balance(60, 0, 0), Vec::new()));
 }
 
-/// The bank has lost both its disks, and the archives the cancel's votes. It learns of a cancel only from a log or a receipt.
+/// The bank has lost both its disks, and the archives the cancel's votes. Only the wallet still has them.
 #[test]
-#[should_panic(expected = "nothing will make the bank release it again")]
 fn a_cancel_with_no_receipt_is_made_good_when_the_bank_forgets_its_release() {
     let mut bench = Bench::new();
     let id = bench.pay(40);
@@ -240,10 +243,45 @@ fn a_cancel_with_no_receipt_is_made_good_when_the_bank_forgets_its_release() {
 
     bench.wallet.handle_released_by_bank(bench.now, 0);
     assert_eq!(bench.pay_bill(100, ""), Err(Declined::Waiting(Wait::Release)));
-    bench.wallet.sweep(bench.now).unwrap();
-    let sends = bench.wallet.open().into_iter().any(|id| bench.wallet.to_send(id).is_some());
-    let has_receipt = bench.wallet.poll_unsaved().iter().any(|(_, fate)| matches!(fate, Some(Fate::Paid(_))));
-    assert!(sends || has_receipt, "nothing will make the bank release it again");
+    let log = bench.wallet.poll_unsaved();
+    let mut reopened = empty_state(&bench.sample);
+    log.iter().for_each(|(entry, _)| reopened.replay(entry).unwrap());
+    reopened.handle_released_by_bank(bench.now, 0);
+    let saved = reopened.poll_votes_for_bank()[0];
+    let Some(Grounds::Votes(endorsement)) = log[saved.votes as usize].1.clone() else { panic!("no votes") };
+    let void = VoidVotes { endorsement, rivals: Vec::new() }.verify(&bench.sample.network).unwrap();
+    assert_eq!((void.range.amount(), void.voters.len()), (Amount(40), 4));
+}
+
+#[test]
+fn a_bank_that_stays_short_gets_every_cancels_votes_in_turn_and_one_that_is_not_gets_none() {
+    let mut bench = Bench::new();
+    for _ in 0..40 {
+        let id = bench.pay(1);
+        let cancel = bench.wallet.cancel(bench.now, id).unwrap()[0];
+        bench.confirm(cancel);
+    }
+    let mut after_word = |total| {
+        assert_eq!(bench.wallet.poll_votes_for_bank(), []);
+        bench.wallet.handle_released_by_bank(bench.now, total);
+        bench.wallet.poll_votes_for_bank()
+    };
+    let [newest, oldest, again, none, afresh] = [39, 39, 39, 40, 0].map(&mut after_word);
+    assert!([&newest[..], &oldest].concat().is_sorted_by(|a, b| a.votes > b.votes));
+    assert_eq!((newest.len() + oldest.len(), &again, none.len(), &afresh), (40, &newest, 0, &newest));
+}
+
+/// One of three votes may be a liar's that the bank was handed. A restored wallet would find two, and could get no more below a floor.
+#[test]
+fn the_floor_does_not_pass_a_release_that_may_rest_on_a_hidden_vote() {
+    for (voters, floor) in [(0..3, 0), (0..4, 40)] {
+        let mut bench = Bench::new();
+        let id = bench.pay(40);
+        let cancel = bench.wallet.cancel(bench.now, id).unwrap()[0];
+        bench.vote(cancel, voters);
+        bench.wallet.handle_released_by_bank(bench.now, 40);
+        assert_eq!((bench.state(cancel), bench.next_floor(600 * MINUTE)), (PaymentState::Released, floor));
+    }
 }
 
 #[test]

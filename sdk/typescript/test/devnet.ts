@@ -9,6 +9,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { accountOf, BankOperator, Network, SecretKey, Wallet, type WalletOptions } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
+import { hash, struct, u16, u64 } from "../src/protocol/codec.js";
+import { type Payment, paymentId } from "../src/protocol/payment.js";
+import type { Endorsement } from "../src/protocol/receipt.js";
+import { digest } from "../src/protocol/signature.js";
+import { bundleRoot, stampLeaf } from "../src/protocol/vote.js";
 
 const root = fileURLToPath(new URL("../../..", import.meta.url));
 export const TALLYLINE = resolve(root, process.env.CARGO_TARGET_DIR ?? "target", "debug/tallyline");
@@ -75,6 +80,22 @@ export class Devnet {
     await eventually("the account is open", () => bank.openAccount(account).catch(unlessLasting));
     await eventually("it has money", () => bank.deposit(account, "first", deposit).catch(unlessLasting));
     return key;
+  }
+
+  /** Votes that are in no log. */
+  hiddenVotes(payment: Payment, validators: number[]): Endorsement {
+    const place = { signature: payment.signature, path: { index: 0, count: 1, siblings: [] } };
+    const bundle = bundleRoot(paymentId(this.network, payment.terms), place.signature, place.path);
+    const Signed = struct({ network: hash, validator: u16, sequence: u64, timestamp: u64, leaf: hash });
+    const votes = validators.map((validator) => {
+      const file = readFileSync(join(this.dir, `keys/validator-${validator}.key`), "utf8");
+      const key = new SecretKey(/signing = "(\w+)"/.exec(file)?.[1] ?? "");
+      const [position, exclusions] = [{ validator, sequence: 0n, timestamp: 1n }, new Uint8Array()];
+      const signed = { network: this.network.id, ...position, leaf: stampLeaf({ bundle, exclusions }) };
+      const signature = key.sign("tl/vote", digest("tl/vote", Signed, signed));
+      return { ...position, exclusions, proof: { kind: "signed", signature } as const };
+    });
+    return { payment, parts: [{ place, votes }] };
   }
 
   journal(name: string): Promise<FileJournal> {

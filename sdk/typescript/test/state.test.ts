@@ -45,6 +45,15 @@ test("the floor rises only over what was confirmed more than an hour ago", () =>
   equal(pay(9 * HOUR_MS).terms.floor, 10n);
 });
 
+test("the floor does not pass a release that may rest on a hidden vote", () => {
+  for (const voters of [FATAL, SURE]) {
+    const { wallet, hold, vote, pay } = funded();
+    const [cancel = ""] = wallet.cancel(1, hold(pay(0))).map(hold);
+    wallet.settle(vote(cancel, voters), "released", 0);
+    equal(pay(9 * HOUR_MS).terms.floor, voters === SURE ? 10n : 0n);
+  }
+});
+
 test("a second cancel is the first again, and the payment is withheld until the cancel is dead", () => {
   const { wallet, hold, pay } = funded();
   const id = hold(pay(0));

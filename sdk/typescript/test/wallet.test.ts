@@ -20,6 +20,9 @@ import {
 } from "@tallyline/sdk";
 import { post } from "../src/client/http.js";
 import { JournalWriter } from "../src/journal/journal.js";
+import { paymentId, signPayment } from "../src/protocol/payment.js";
+import { proofFile } from "../src/protocol/proof.js";
+import { Endorsement } from "../src/protocol/receipt.js";
 import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
@@ -270,6 +273,47 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const misled = await devnet.wallet(key, { journal: inMemory(lines) });
     await misled.reclaim();
     equal(await misled.balance(), 1000n);
+  });
+
+  test("hands its bank the votes of each kind that release its money, when no archive has them", async (t) => {
+    const [key, lines, { network }] = [await devnet.customer(), [] as string[], devnet];
+    const packed = (payment: Payment, voters: number[]) =>
+      base64.encode(encode(Endorsement, devnet.hiddenVotes(payment, voters)));
+    // A cancel with no receipt, whose votes only a liar shows.
+    const archive = await liar(t, (response) => {
+      const cancel = wallet.payments[1]?.payment as Payment;
+      says(200, { state: "pending", votes: 4, endorsement: packed(cancel, [0, 1, 2, 3]) })(response);
+    });
+    const options = { gateways: ["http://127.0.0.1:1"], archives: [archive], patienceMs: PATIENCE_MS };
+    const wallet = await devnet.wallet(key, { ...options, journal: inMemory(lines) });
+    equal((await wallet.cancel(await wallet.prepare(bill(400n)))).verdict, "dead");
+    equal(wallet.payments[1]?.state, "released");
+
+    // A dead payment whose own votes release it, and a cancel with a receipt.
+    const id = await wallet.prepare(bill(50n));
+    const payment = wallet.payments[2]?.payment as Payment;
+    await wallet.close();
+    const sign = (terms: object) => signPayment(network, key, { ...payment.terms, ...terms });
+    const rivals = [devnet.hiddenVotes(sign({ amount: 1n }), [3, 4, 5])];
+    const cancel = sign({ payee: wallet.account, offset: 450n, amount: 7n });
+    const receipt = devnet.hiddenVotes(cancel, [0, 1, 2, 3, 4]);
+    const [death, paid] = [
+      proofFile(network, { kind: "death", death: { payment, rivals } }),
+      proofFile(network, { kind: "receipt", receipt }),
+    ].map((proof) => base64.encode(proof));
+    const journal = new JournalWriter(inMemory(lines));
+    await journal.read();
+    await journal.write({ voted: id, voters: [0, 1, 2, 3], votes: packed(payment, [0, 1, 2, 3]) });
+    await journal.write({ id, state: "dead", atMs: Date.now(), proof: death });
+    await journal.write({ signed: base64.encode(encode(Payment, cancel)) });
+    await journal.write({
+      id: paymentId(network, cancel.terms),
+      state: "confirmed",
+      atMs: Date.now(),
+      proof: paid,
+    });
+    const reopened = await devnet.wallet(key, { ...options, archives: [], journal: inMemory(lines) });
+    equal(await reopened.balance(), 1000n);
   });
 
   test("opens without a sweep once a burst has ended", async () => {

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `GET /v1/accounts/{account}` | anyone | [`AccountState`]; 404 `unknown_account`; 503 `catching_up` |
 //! | `GET /v1/accounts/{account}/credits/{id}` | anyone | [`CreditQuery`] → [`AccountState`], if that payment is in its limit; 404 `not_credited` |
+//! | `POST /v1/accounts/{account}/releases` | anyone | [`Release`] → [`AccountState`], once the votes are counted; 422 `invalid_proof` |
 //! | `PUT /v1/accounts/{account}` | the operator | opens it → [`AccountState`] |
 //! | `PUT /v1/accounts/{account}/deposits/{name}` | the operator | [`Deposit`] → [`AccountState`]; 409 `deposit_conflict`, `deposit_too_large` |
 //! | `GET /v1/recovery` | the operator | [`Recovery`] |
@@ -77,6 +78,21 @@ pub struct Deposit {
     #[serde(with = "text")]
     #[schema(value_type = String, pattern = "^[1-9][0-9]{0,18}$")]
     pub amount: u64,
+}
+
+/// Votes that the bank may not have seen, for one of the account's payments that moves no money.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Release {
+    /// The wire encoding of [`tallyline_protocol::VoidVotes`].
+    pub votes: text::Base64,
+}
+
+impl Release {
+    /// No valid one is longer in JSON, among so many validators.
+    pub fn max_bytes(validators: usize) -> usize {
+        (1_000 + 2_300 * validators) * 4 / 3
+    }
 }
 
 /// Which restore the operator has finished.

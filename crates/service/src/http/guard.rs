@@ -19,7 +19,7 @@ use super::rate::RateLimit;
 use super::{HttpConfig, Problem};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
-const MAX_BODY_BYTES: usize = 256 << 10;
+pub(super) const MAX_BODY_BYTES: usize = 256 << 10;
 const MAX_DETAIL_BYTES: usize = 4096;
 
 /// A node's routes, behind the limits. It wraps them as a whole, so that it sees what the router itself answers, `Allow`
@@ -28,12 +28,13 @@ pub(super) struct Guard {
     routes: Router,
     rate: RateLimit,
     cors: CorsLayer,
+    max_body_bytes: usize,
 }
 
 impl Guard {
-    pub fn new(routes: Router, config: &HttpConfig) -> io::Result<Self> {
+    pub fn new(routes: Router, config: &HttpConfig, max_body_bytes: usize) -> io::Result<Self> {
         let (rate, cors) = (RateLimit::new(config.requests_per_second), cors(&config.cors_origins)?);
-        Ok(Self { routes: routes.with_state(()), rate, cors })
+        Ok(Self { routes: routes.with_state(()), rate, cors, max_body_bytes })
     }
 
     pub async fn answer(&self, client: SocketAddr, request: Request) -> Result<Response, Infallible> {
@@ -51,7 +52,7 @@ impl Guard {
         // The body is read here, under one deadline, so that no handler can be held by a client that trickles.
         let (parts, body) = request.into_parts();
         let mut unread = Request::new(body);
-        DefaultBodyLimit::max(MAX_BODY_BYTES).apply(&mut unread);
+        DefaultBodyLimit::max(self.max_body_bytes).apply(&mut unread);
         let mut request = match timeout(BODY_TIMEOUT, Bytes::from_request(unread, &())).await {
             Ok(Ok(body)) => Request::from_parts(parts, Body::from(body)),
             Ok(Err(rejection)) => return rejection.into_response(),

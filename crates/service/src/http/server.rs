@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::guard::Guard;
+use super::guard::{Guard, MAX_BODY_BYTES};
 use super::{HttpConfig, TlsFiles};
 use crate::{ConfigError, Shutdown, read_private};
 
@@ -36,6 +36,7 @@ pub struct Server {
     config: HttpConfig,
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
+    max_body_bytes: usize,
 }
 
 impl Server {
@@ -44,7 +45,12 @@ impl Server {
         let tls = config.tls.as_ref().map(acceptor).transpose().map_err(io::Error::other)?;
         let listener = tcp::listen(config.listen)?;
         config.listen = listener.local_addr()?;
-        Ok(Self { config, listener, tls })
+        Ok(Self { config, listener, tls, max_body_bytes: MAX_BODY_BYTES })
+    }
+
+    /// For a node that has a route whose requests may be longer than the usual limit.
+    pub fn allowing_bodies_of(self, bytes: usize) -> Self {
+        Self { max_body_bytes: self.max_body_bytes.max(bytes), ..self }
     }
 
     /// The address in use.
@@ -54,7 +60,7 @@ impl Server {
 
     /// Serves `routes` until `shutdown`. Handlers may extract `ConnectInfo<SocketAddr>`.
     pub async fn serve(self, routes: Router, shutdown: Shutdown) -> io::Result<()> {
-        let guard = Arc::new(Guard::new(routes, &self.config)?);
+        let guard = Arc::new(Guard::new(routes, &self.config, self.max_body_bytes)?);
         let slots = Slots::new(self.config.max_connections);
         let mut connections = JoinSet::new();
         while let Some(accepted) = shutdown.until(self.listener.accept()).await {

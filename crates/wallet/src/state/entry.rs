@@ -4,8 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Allowance, Amount, Confirmation, DeathProof, Network, Offset, Payment, PaymentId, ProofFile,
-    Receipt, Timestamp, ValidatorSet,
+    Account, Allowance, Amount, Confirmation, DeathProof, Endorsement, Network, Offset, Payment, PaymentId,
+    ProofFile, Receipt, Timestamp, ValidatorSet,
 };
 
 /// One change to a wallet. Its state is nothing but its entries, replayed.
@@ -21,7 +21,7 @@ pub enum Entry {
     Adopted(Box<Payment>),
     /// Whether the archives say that the payment can be neither confirmed nor proved dead. It is only ever shown.
     Contested(PaymentId, bool),
-    /// These validators' votes for the payment were verified.
+    /// These validators' votes for the payment were verified. The votes are saved with it, since the bank may need them.
     Voted(PaymentId, Timestamp, Box<ValidatorSet>),
     /// The payment's receipt was verified.
     Confirmed(PaymentId, Timestamp),
@@ -53,6 +53,15 @@ pub enum Fate {
     Paid(Paid),
     /// It never will be.
     Dead(DeathProof),
+}
+
+/// What an entry rests on, and is saved with it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Grounds {
+    /// Of [`Entry::Confirmed`] and [`Entry::Dead`].
+    Fate(Fate),
+    /// Of [`Entry::Voted`].
+    Votes(Endorsement),
 }
 
 impl Paid {

@@ -11,6 +11,7 @@ mod batch;
 mod entry;
 mod floor;
 mod keeping;
+mod releases;
 mod replay;
 mod spending;
 mod turn;
@@ -20,8 +21,10 @@ use std::sync::Arc;
 
 use batch::Batch;
 pub use batch::WaitingBill;
-pub use entry::{Balance, Entry, Fate, OutgoingPayment, Paid, PaymentState};
+pub use entry::{Balance, Entry, Fate, Grounds, OutgoingPayment, Paid, PaymentState};
 use floor::Floor;
+use releases::Releases;
+pub use releases::SavedVotes;
 pub use replay::InvalidEntry;
 pub use spending::{Declined, Refund};
 use tallyline_protocol::{
@@ -56,6 +59,10 @@ pub struct WalletState {
     closed: RangeSet,
     /// Those of them that a fatal number of votes release.
     released: RangeSet,
+    /// The points that count as closed only on the bank's word. The logs may hold too few votes to show a restored wallet that
+    /// they are taken, so the floor stays below them, and that wallet can still cancel them.
+    unproved: RangeSet,
+    releases: Releases,
     /// The verified voters of each payment that has some and has points that are not closed, with its range.
     voters: BTreeMap<PaymentId, (Range, ValidatorSet)>,
     /// See [`Entry::Busy`].
@@ -83,7 +90,7 @@ pub struct WalletState {
     /// The open cancels, by where they start.
     cancels: BTreeSet<(Offset, PaymentId)>,
     entries: u64,
-    unsaved: Vec<(Entry, Option<Fate>)>,
+    unsaved: Vec<(Entry, Option<Grounds>)>,
 }
 
 impl WalletState {
@@ -101,6 +108,8 @@ impl WalletState {
             taken: RangeSet::default(),
             closed: RangeSet::default(),
             released: RangeSet::default(),
+            unproved: RangeSet::default(),
+            releases: Releases::default(),
             voters: BTreeMap::new(),
             busy: None,
             leader: None,
@@ -131,6 +140,7 @@ impl WalletState {
     /// The total that the bank says it has released.
     pub fn handle_released_by_bank(&mut self, now: Timestamp, total: u128) {
         self.released_by_bank = Some(total);
+        self.releases.handle_word(self.returning().0 > 0);
         self.settle_released(now);
     }
 
@@ -166,7 +176,7 @@ impl WalletState {
     }
 
     /// The entries to save, each with the proof that it rests on. Act on none before it is durable.
-    pub fn poll_unsaved(&mut self) -> Vec<(Entry, Option<Fate>)> {
+    pub fn poll_unsaved(&mut self) -> Vec<(Entry, Option<Grounds>)> {
         std::mem::take(&mut self.unsaved)
     }
 
@@ -243,9 +253,9 @@ impl WalletState {
         self.line.range(..start).next_back().into_iter().chain(inside).map(|(.., id)| &self.outgoing[id])
     }
 
-    fn record(&mut self, entry: Entry, fate: Option<Fate>) {
+    fn record(&mut self, entry: Entry, grounds: Option<Grounds>) {
         self.apply(&entry);
-        self.unsaved.push((entry, fate));
+        self.unsaved.push((entry, grounds));
     }
 
     fn is_unsettled(&self, id: PaymentId) -> bool {
@@ -256,7 +266,7 @@ impl WalletState {
         let id = paid.confirmation.id();
         if self.is_unsettled(id) {
             let deaths = self.deaths_by(id, &paid.receipt.0);
-            self.record(Entry::Confirmed(id, now), Some(Fate::Paid(paid)));
+            self.record(Entry::Confirmed(id, now), Some(Grounds::Fate(Fate::Paid(paid))));
             deaths.into_iter().for_each(|proof| self.mark_dead(now, proof));
             self.sign_batch(now, id);
         }
@@ -292,7 +302,7 @@ impl WalletState {
         }
         // A rival's receipt has done this already.
         if self.is_unsettled(id) && !self.awaits_release(id) {
-            self.record(Entry::Dead(id, now), Some(Fate::Dead(proof)));
+            self.record(Entry::Dead(id, now), Some(Grounds::Fate(Fate::Dead(proof))));
         }
     }
 
@@ -301,7 +311,7 @@ impl WalletState {
         let voters: ValidatorSet = endorsement.votes().map(|vote| vote.validator).collect();
         let new = voters - self.voters.get(&id).map(|(_, counted)| *counted).unwrap_or_default();
         if self.outgoing.contains_key(&id) && !new.is_empty() && !covers(&self.closed, range) {
-            self.record(Entry::Voted(id, now, Box::new(new)), None);
+            self.record(Entry::Voted(id, now, Box::new(new)), Some(Grounds::Votes(endorsement.clone())));
         }
     }
 

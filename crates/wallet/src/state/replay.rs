@@ -55,6 +55,7 @@ impl WalletState {
             Entry::Voted(id, at, voters) => {
                 let range = self.outgoing[id].payment.terms.range();
                 self.voters.entry(*id).or_insert((range, ValidatorSet::default())).1 |= **voters;
+                self.releases.saved.insert(self.entries, *id);
                 self.recount(range);
                 self.note_floor(*at);
             }
@@ -100,6 +101,12 @@ impl WalletState {
         self.open.remove(&id);
         self.contending.remove(&id);
         self.cancels.remove(&(terms.offset, id));
+        if state == PaymentState::Confirmed && terms.is_self_payment() {
+            self.releases.saved.insert(self.entries, id);
+        }
+        if state == PaymentState::Released {
+            self.closed.missing(terms.range()).for_each(|hole| self.unproved.insert(hole));
+        }
         if state != PaymentState::Dead {
             self.voters.remove(&id);
             self.close(terms.range(), terms.is_self_payment());
@@ -159,6 +166,8 @@ impl WalletState {
         let is_past = |hole: &Range| hole.end <= self.highest_floor && covers(&self.released, *hole);
         let lowest = self.closed.missing(Range::below(self.next)).find(|hole| !is_past(hole));
         let lowest = lowest.map_or(self.next, |hole| hole.start);
+        let unproved = self.unproved.ranges().iter().find(|range| range.end > self.highest_floor);
+        let lowest = unproved.map_or(lowest, |range| lowest.min(range.start));
         self.floor.note(at, self.cancels.first().map_or(lowest, |&(start, _)| lowest.min(start)));
     }
 }

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tallyline_protocol::{Network, PaymentId, Range, Timestamp};
+use tallyline_protocol::{Network, PaymentId, Range, Retry, Timestamp};
 use tallyline_service::{Clock, SystemClock};
-use tallyline_store::Log;
+use tallyline_store::{Log, LogReader};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -19,7 +19,9 @@ use super::storage;
 use crate::history::Answer;
 use crate::inquiry::Inquirer;
 use crate::tracker::{Step, Tracker};
-use crate::{Courier, Deliveries, Delivery, Entry, Fate, Outcome, Paid, Submission, WalletState};
+use crate::{
+    Courier, Deliveries, Delivery, Entry, Fate, Grounds, Outcome, Paid, SavedVotes, Submission, WalletState,
+};
 
 /// Is told how a payment ended, which for a released cancel is with no proof.
 type Waiter = oneshot::Sender<Option<Fate>>;
@@ -46,6 +48,8 @@ pub(super) struct Driver {
     saved: watch::Sender<u64>,
     tracker: Tracker,
     inquiries: JoinSet<(PaymentId, Answer)>,
+    /// At most one task, which hands votes to the bank.
+    handing: JoinSet<()>,
     started: Instant,
 }
 
@@ -55,8 +59,8 @@ impl Driver {
         (courier, deliveries): (Courier, Deliveries),
         saved: watch::Sender<u64>,
     ) -> Self {
-        let (tracker, inquiries) = (Tracker::default(), JoinSet::new());
-        Self { shared, courier, deliveries, saved, tracker, inquiries, started: Instant::now() }
+        let (tracker, inquiries, handing) = (Tracker::default(), JoinSet::new(), JoinSet::new());
+        Self { shared, courier, deliveries, saved, tracker, inquiries, handing, started: Instant::now() }
     }
 
     pub async fn run(mut self, log: Log) {
@@ -67,10 +71,11 @@ impl Driver {
 
     async fn keep(&mut self, mut log: Log) -> Result<std::convert::Infallible, tallyline_store::Error> {
         loop {
-            // Taken together, so that every payment resumed is durable after this write.
-            let (unsaved, resumed) = {
+            // Taken together, so that every payment resumed, and every vote for the bank, is durable after this write.
+            let (unsaved, resumed, votes) = {
                 let mut state = self.shared.state.lock();
-                (state.poll_unsaved(), std::mem::take(&mut *self.shared.resumed.lock()))
+                let votes = if self.handing.is_empty() { state.poll_votes_for_bank() } else { Vec::new() };
+                (state.poll_unsaved(), std::mem::take(&mut *self.shared.resumed.lock()), votes)
             };
             if !unsaved.is_empty() {
                 let (folder, network) = (self.shared.folder.clone(), self.shared.network.clone());
@@ -80,17 +85,21 @@ impl Driver {
                 let saved;
                 (log, saved) = spawn_blocking(write).await.map_err(std::io::Error::other)??;
                 self.saved.send_replace(log.next());
-                saved.into_iter().for_each(|(entry, fate)| self.act_on(entry, fate));
+                saved.into_iter().for_each(|(entry, grounds)| self.act_on(entry, grounds));
             }
             for id in resumed {
                 self.tracker.handle_saved(self.uptime(), &self.shared.state.lock(), id);
+            }
+            if !votes.is_empty() {
+                self.handing.spawn(hand_to_bank(self.shared.clone(), log.reader(), votes));
             }
             self.take_steps();
             self.wait().await;
         }
     }
 
-    fn act_on(&mut self, entry: Entry, fate: Option<Fate>) {
+    fn act_on(&mut self, entry: Entry, grounds: Option<Grounds>) {
+        let fate = if let Some(Grounds::Fate(fate)) = grounds { Some(fate) } else { None };
         match (entry, fate) {
             (Entry::Added(payment) | Entry::Adopted(payment), _) => {
                 let id = payment.id(&self.shared.network);
@@ -128,6 +137,7 @@ impl Driver {
             () = tokio::time::sleep(timeout) => {}
             Some(news) = self.deliveries.next() => self.take_news(news),
             Some(Ok((id, answer))) = self.inquiries.join_next() => self.take_answer(id, answer),
+            Some(_) = self.handing.join_next() => {}
         }
         while let Some(Some(news)) = self.deliveries.next().now_or_never() {
             self.take_news(news);
@@ -168,5 +178,23 @@ impl Driver {
 
     fn uptime(&self) -> Timestamp {
         Timestamp::ZERO + self.started.elapsed()
+    }
+}
+
+/// It stops once the bank has caught up, or cannot answer. Whoever waits for the money asks the bank again, and so brings more.
+async fn hand_to_bank(shared: Arc<Shared>, log: LogReader, votes: Vec<SavedVotes>) {
+    let expected = u128::from(shared.state.lock().released().0);
+    for saved in votes {
+        let answer = match storage::void_votes(&log, &shared.network, saved) {
+            Ok(votes) => shared.inquirer.hand_to_bank(&votes).await,
+            Err(error) => Err(error.into()),
+        };
+        match answer {
+            Ok(released) if released < expected => {}
+            Err(error) if error.retry() == Retry::No => {
+                tracing::warn!(%error, "the bank cannot count saved votes")
+            }
+            _ => return,
+        }
     }
 }

@@ -4,10 +4,10 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, wire};
+use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, VoidVotes, wire};
 use tallyline_store::{Error as StoreError, Log, LogReader, Options, RealDisk, copy_check};
 
-use crate::{Entry, Error, Fate, InvalidEntry, WalletState};
+use crate::{Entry, Error, Fate, Grounds, InvalidEntry, SavedVotes, WalletState};
 
 const FOLDER: &str = "log";
 const SEGMENT_BYTES: u64 = 16 << 20;
@@ -66,10 +66,14 @@ pub(super) fn save(
     log: &mut Log,
     folder: &Path,
     network: &Network,
-    entries: &[(Entry, Option<Fate>)],
+    entries: &[(Entry, Option<Grounds>)],
 ) -> Result<(), StoreError> {
-    for (entry, fate) in entries {
-        let proof = fate.as_ref().map(|fate| fate.proof().encode(network)).unwrap_or_default();
+    for (entry, grounds) in entries {
+        let proof = match grounds {
+            Some(Grounds::Fate(fate)) => fate.proof().encode(network),
+            Some(Grounds::Votes(votes)) => wire::encode(votes),
+            None => Default::default(),
+        };
         log.append(&wire::encode(entry), &[&proof])?;
     }
     log.sync()?;
@@ -99,4 +103,22 @@ pub(super) fn receipt(
         Ok(ProofFile::Receipt(receipt)) if !receipt.payment().terms.is_self_payment() => Some(receipt),
         _ => None,
     })
+}
+
+/// Saved votes, with what shows that their payment moves no money. The bank verifies them.
+pub(super) fn void_votes(
+    log: &LogReader,
+    network: &Network,
+    SavedVotes { votes, death }: SavedVotes,
+) -> Result<VoidVotes, StoreError> {
+    let saved = log.read(votes)?.payload;
+    let endorsement = match ProofFile::decode(network, &saved) {
+        Ok(ProofFile::Receipt(receipt)) => receipt.0,
+        _ => wire::decode(&saved).map_err(|_| StoreError::Corrupt { number: votes })?,
+    };
+    let rivals = |number| match ProofFile::decode(network, &log.read(number)?.payload) {
+        Ok(ProofFile::Death(proof)) => Ok(proof.rivals),
+        _ => Err(StoreError::Corrupt { number }),
+    };
+    Ok(VoidVotes { endorsement, rivals: death.map(rivals).transpose()?.unwrap_or_default() })
 }

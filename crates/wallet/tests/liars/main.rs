@@ -2,6 +2,7 @@
 
 mod disks;
 mod forwarding;
+mod releases;
 mod requests;
 
 use std::path::Path;

@@ -1,9 +1,12 @@
 // A bank's API: allowances for anyone, and orders for its operator.
 
+import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
+import { encode } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { type Account, type Allowance, parseAccount, verifyAllowance } from "../protocol/payment.js";
 import type { Paid } from "../protocol/proof.js";
+import { VoidVotes } from "../protocol/receipt.js";
 import { call, type Request } from "./http.js";
 import { backoffMs } from "./time.js";
 
@@ -17,6 +20,12 @@ export function fetchAllowance(network: Network, account: Account, signal?: Abor
 /** The allowance, and the total that the bank says it has released, which nothing proves. */
 export function fetchTotals(network: Network, account: Account, signal?: AbortSignal): Promise<Totals> {
   return askTotals(network, account, "", { signal });
+}
+
+/** Gives votes to their payer's bank, which may not have seen them, and returns its totals once it has counted them. */
+export function handToBank(network: Network, votes: VoidVotes, signal?: AbortSignal): Promise<Totals> {
+  const body = { votes: base64.encode(encode(VoidVotes, votes)) };
+  return askTotals(network, votes.endorsement.payment.terms.payer, "/releases", { body, signal });
 }
 
 type Totals = { allowance: Allowance; released: bigint };

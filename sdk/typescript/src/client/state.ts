@@ -141,6 +141,11 @@ export class WalletState {
   #end = 0n;
   /** The highest floor that any payment names. Validators may refuse a cancel below it. */
   #highestFloor = 0n;
+  /**
+   * The points that count as closed only on the bank's word. The logs may hold too few votes to show a restored wallet that they
+   * are taken, so the floor stays below them, and that wallet can still cancel them.
+   */
+  readonly #unproved: Range[] = [];
   /** There has been a sign that the key has made payments which the wallet does not know, and it has not caught up since. */
   isBehind = false;
   /** Whether an archive has listed the key's payments since the wallet was opened, and since it last adopted one. */
@@ -259,6 +264,7 @@ export class WalletState {
   settle(id: Hex, state: "confirmed" | "dead" | "released", settledAtMs: number): void {
     const outgoing = Object.assign(this.get(id), { state, settledAtMs });
     this.#pending.delete(outgoing);
+    if (state === "released") this.#unproved.push(...uncovered(claimOf(outgoing), this.line.closed));
     if (state !== "dead") this.line.close(claimOf(outgoing), isCancel(outgoing.payment.terms));
     this.line.recount(claimOf(outgoing));
   }
@@ -547,7 +553,8 @@ export class WalletState {
       { start: 0n, end: U64_MAX },
       old.map(({ payment }) => rangeOf(payment.terms)),
     );
-    return open[0]?.start ?? 0n;
+    const unproved = this.#unproved.filter(({ end }) => end > this.#highestFloor);
+    return unproved.reduce((lowest, { start }) => least(lowest, start), open[0]?.start ?? 0n);
   }
 
   #sign(nowMs: number, payee: Account, { start, end }: Range, reference: Uint8Array): Payment {

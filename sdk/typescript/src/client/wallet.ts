@@ -21,7 +21,7 @@ import {
 } from "../protocol/payment.js";
 import { endorsementsIn, type Fate, type Paid, proofFile, verifyFate } from "../protocol/proof.js";
 import { overlap, type Range } from "../protocol/range.js";
-import { type Endorsement, votersIn } from "../protocol/receipt.js";
+import { Endorsement, votersIn } from "../protocol/receipt.js";
 import { parseRequest } from "../protocol/request.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { fetchAmendments } from "./amendments.js";
@@ -31,6 +31,7 @@ import { Courier, type CourierOptions } from "./courier.js";
 import { fetchVotes, listOutgoing } from "./history.js";
 import { covers } from "./line.js";
 import { type Progress, WorkQueue } from "./queue.js";
+import { Releases } from "./releases.js";
 import {
   type Bill,
   NotSigned,
@@ -68,7 +69,8 @@ type Entry =
   /** It is `adopted` if another copy of the wallet signed it, and `held` if it is not to be sent until that is asked for. */
   | { signed: string; adopted?: true; held?: true }
   | { sent: Hex }
-  | { voted: Hex; voters: number[] }
+  /** It has the `votes` themselves, since the bank may need them. */
+  | { voted: Hex; voters: number[]; votes: string }
   | { id: Hex; state: Fate["verdict"]; atMs: number; proof: string }
   | { released: Hex; atMs: number }
   /** From now on many payments may be signed at once, up to this point of the line. `null` ends that. */
@@ -85,6 +87,7 @@ export class Wallet {
   readonly #writer: JournalWriter<Entry>;
   readonly #courier: Courier;
   readonly #proofs = new Map<Hex, string>();
+  readonly #releases: Releases;
   readonly #deliveries = new Map<Hex, { fate: Promise<Fate>; scope: Scope }>();
   readonly #patienceMs: number;
   /** The durable receipts of payments to others, and a queue for each archive that hands them over. */
@@ -104,6 +107,7 @@ export class Wallet {
     this.account = accountOf(options.bank, options.key.publicKey);
     this.#network = options.network;
     this.#state = new WalletState(options.network, options.key, this.account);
+    this.#releases = new Releases(options.network, this.#state, this.#proofs);
     this.#writer = new JournalWriter(options.journal);
     this.#courier = new Courier(options.network, options);
     this.#patienceMs = options.patienceMs ?? 30_000;
@@ -396,7 +400,9 @@ export class Wallet {
         this.#settle(id, "confirmed", proofFile(network, { kind: "receipt", receipt: votes }));
       }
       const isNews = voters.some((voter) => !line.votersOf(id).has(voter));
-      if (isNews && !covers(line.closed, rangeOf(votes.payment.terms))) this.#note({ voted: id, voters });
+      if (isNews && !covers(line.closed, rangeOf(votes.payment.terms))) {
+        this.#note({ voted: id, voters, votes: base64.encode(encode(Endorsement, votes)) });
+      }
     }
     // So a cancel needs no archive to kill its payment.
     for (const { id, payment } of this.#state.pending) {
@@ -610,7 +616,9 @@ export class Wallet {
     const { allowance, released } = await fetchTotals(this.#network, this.account, signal);
     this.#state.allow(allowance);
     this.#state.releasedByBank = released;
-    if (!this.#open.signal.aborted) this.#endWhatIsOver();
+    if (this.#open.signal.aborted) return;
+    this.#endWhatIsOver();
+    void this.#releases.handleWord(this.#open.signal);
   }
 
   /** Adopts the payments that the archives list, and says whether any came to the end of its list, which may be a lie. */
@@ -665,10 +673,13 @@ export class Wallet {
       this.#held.delete(entry.sent);
     } else if ("voted" in entry) {
       state.line.vote(entry.voted, rangeOf(state.get(entry.voted).payment.terms), entry.voters);
+      this.#releases.saved.push({ id: entry.voted, votes: entry.votes });
     } else if ("state" in entry) {
       state.settle(entry.id, entry.state, entry.atMs);
       this.#proofs.set(entry.id, entry.proof);
       this.#held.delete(entry.id);
+      const isReceiptOfCancel = entry.state === "confirmed" && isCancel(state.get(entry.id).payment.terms);
+      if (isReceiptOfCancel) this.#releases.saved.push({ id: entry.id });
     } else if ("released" in entry) {
       state.settle(entry.released, "released", entry.atMs);
     } else if ("busy" in entry) {

@@ -59,7 +59,7 @@ export function verifyFate(network: Network, id: string, proof: Uint8Array): Fat
 }
 
 /** The votes in a payment's proof: its own if it is confirmed, and otherwise its rivals'. */
-export function endorsementsIn(network: Network, { proof }: Fate): Endorsement[] {
+export function endorsementsIn(network: Network, { proof }: Pick<Fate, "proof">): Endorsement[] {
   const content = decode(Proof, proof.subarray(36));
   if (content.kind === "packed") return [unpack(network, content.packed)];
   return content.kind === "receipt"

@@ -18,6 +18,10 @@ export type Endorsement = Decoded<typeof Endorsement>;
 
 export const DeathProof = struct({ payment: Payment, rivals: list(Endorsement) });
 
+/** Votes for a payment that moves no money, and unless it is a cancel, the rivals of its proof of death. */
+export const VoidVotes = struct({ endorsement: Endorsement, rivals: list(Endorsement) });
+export type VoidVotes = Decoded<typeof VoidVotes>;
+
 /** The payment is final. */
 export interface Confirmed {
   verdict: "confirmed";
