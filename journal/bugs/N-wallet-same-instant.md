@@ -13,6 +13,8 @@ in a *batch*. The wallet fixes the waiting bills' ranges first, and signs in tur
 allows those bills on those ranges alone. So twins share a cancel only if they share its plan, and then their payments for a bill are rivals. Any other copy that pays higher
 up knows the cancel, and first sees its ranges taken.
 
+[A later fix](N-wallet-batch-holds-a-unit.md) put the first bill in the place of that cancel.
+
 A nonce would have mended only the first case. Signing every bill in turn mends both, and would have limited an account to five bills a second.
 
 **Tests.** `two_copies_that_sign_one_bill_at_the_same_instant_pay_no_other_twice`, `a_busy_process_that_is_cloned_with_its_memory_pays_no_bill_twice`,

@@ -131,6 +131,14 @@ impl Terms {
         Payment { signature: payer.sign(Domain::Payment, &Digest(self.id(network).0)), terms: self }
     }
 
+    /// As [`Self::sign`], with another signature for each salt. The id is the same, but a vote is for one signature.
+    pub fn sign_salted(self, network: &Network, payer: &SecretKey, salt: &[u8; 32]) -> Payment {
+        Payment {
+            signature: payer.sign_salted(Domain::Payment, &Digest(self.id(network).0), salt),
+            terms: self,
+        }
+    }
+
     /// The range claimed. It is cut short if it overflows, which makes the payment invalid anyway.
     pub fn range(&self) -> Range {
         Range { start: self.offset, end: Offset(self.offset.0.saturating_add(self.amount.0)) }

@@ -76,3 +76,19 @@ fn a_body_must_be_whole_bounded_and_match_its_root() {
     let resigned = Payment { signature: Signature([1; 64]), ..payment };
     assert_eq!(decode(wire::encode(&vec![resigned])), Some(BundleError::WrongRoot));
 }
+
+/// Two signatures with one commitment would give the key away, and so would a nonce that needs no secret.
+#[test]
+fn each_salt_gives_a_valid_signature_whose_nonce_no_other_salt_payment_or_key_shares() {
+    let (sample, mut commitments) = (Sample::new(1, 6), std::collections::BTreeSet::new());
+    for terms in [0, 1].map(|offset| sample.terms(0, 1, offset, 5)) {
+        for wallet in 0..2 {
+            let salted = |salt| terms.sign_salted(&sample.network, &sample.wallet(wallet), &[salt; 32]);
+            assert_eq!(salted(0), salted(0));
+            for payment in [terms.sign(&sample.network, &sample.wallet(wallet)), salted(0), salted(1)] {
+                assert_eq!(payment.verify(&sample.network).is_ok(), wallet == 0);
+                assert!(commitments.insert(payment.signature.0[..32].to_vec()));
+            }
+        }
+    }
+}

@@ -27,6 +27,8 @@ struct World {
     now: Timestamp,
     deposited: u64,
     stamped: BTreeMap<PaymentId, (Payment, BTreeSet<u16>)>,
+    /// The copy of a payment that each validator voted for. Twins may sign one in different ways.
+    copies: BTreeMap<(PaymentId, u16), Payment>,
     /// The validators that wallets can reach.
     up: Range<u16>,
     /// The votes that wallets have handed to the bank.
@@ -58,6 +60,7 @@ impl World {
             now: Sample::EPOCH,
             deposited: FUNDS,
             stamped: BTreeMap::new(),
+            copies: BTreeMap::new(),
             up: ALL,
             handed: Vec::new(),
         }
@@ -120,12 +123,23 @@ impl World {
             let mut voted = self.stamped.values().filter(|(_, voters)| voters.contains(&validator));
             if !voted.any(|(other, _)| other.terms.overlaps(&terms) || other.terms.floor > terms.offset) {
                 self.stamped.entry(id).or_insert((payment, BTreeSet::new())).1.insert(validator);
+                self.copies.insert((id, validator), payment);
             }
         }
     }
 
     fn votes(&self, (payment, voters): &(Payment, BTreeSet<u16>)) -> Endorsement {
-        self.sample.endorsement(&Bundle::new(&self.sample.network, vec![*payment]), 0, voters.iter().copied())
+        let (network, mut by_copy) = (&self.sample.network, BTreeMap::<_, Vec<_>>::new());
+        for &voter in voters {
+            let copy = self.copies.get(&(payment.id(network), voter)).unwrap_or(payment);
+            by_copy.entry(copy.signature).or_default().push(voter);
+        }
+        let parts = by_copy.into_iter().flat_map(|(signature, voters)| {
+            self.sample
+                .endorsement(&Bundle::new(network, vec![Payment { signature, ..*payment }]), 0, voters)
+                .parts
+        });
+        Endorsement { payment: *payment, parts: parts.collect() }
     }
 
     /// What an honest archive says of one of the wallet's payments.
@@ -175,11 +189,10 @@ impl World {
         copy.state.handle_waiting(WaitingBill { payee, amount: Amount(10), reference, expires_at: None })
     }
 
-    /// Returns the cancel that leads these bills, with their tickets.
+    /// Returns the first of these bills, which leads the others, with their tickets.
     fn begin_batch(&mut self, copy: &mut Copy, bills: &[&str]) -> (PaymentId, Vec<u64>) {
         let tickets = bills.iter().map(|bill| self.wait_for(copy, bill)).collect();
-        let Err(Declined::Waiting(Wait::Payment(leader))) = self.sign(copy, bills[0], 10) else { panic!() };
-        (leader, tickets)
+        (self.sign(copy, bills[0], 10).unwrap().id(&self.sample.network), tickets)
     }
 
     /// Does what the wallet waits for, with an archive that lists only some payments.
@@ -522,7 +535,7 @@ fn a_busy_process_that_is_cloned_with_its_memory_pays_no_bill_twice() {
 fn bills_that_wait_together_are_in_flight_together_and_later_ones_wait() {
     let mut world = World::new();
     let mut wallet = world.create();
-    let (leader, _) = world.begin_batch(&mut wallet, &["a", "b", "b", "c"]);
+    let (leader, _) = world.begin_batch(&mut wallet, &["first", "a", "b", "b", "c"]);
     assert_eq!(wallet.state.open(), [leader]);
     world.deliver(&mut wallet, leader);
     let open = wallet.state.open();
@@ -533,14 +546,15 @@ fn bills_that_wait_together_are_in_flight_together_and_later_ones_wait() {
     open.into_iter().for_each(|id| world.deliver(&mut wallet, id));
     assert_eq!(
         (["a", "b", "c"].map(|it| world.times_paid(it)), world.spendable(&mut wallet)),
-        ([1; 3], FUNDS - 30)
+        ([1; 3], FUNDS - 40)
     );
 }
 
-/// Twins begin a batch at the same instant, with one plan or with two. The second's callers give up, and it pays the last bill alone.
+/// Twins begin a batch at the same instant, with one plan or with two, or the second signs the leader alone. Its callers may
+/// give up, and it pays the last bill alone.
 #[test]
 fn twins_pay_no_bill_of_a_batch_twice() {
-    for order in [["a", "b", "c"], ["c", "b", "a"]] {
+    for order in [&["a", "b", "c"][..], &["c", "b", "a"], &["a", "c", "b"], &["a", "c", "d"], &["a"]] {
         for gives_up in [false, true] {
             let mut world = World::new();
             let (instant, [mut wallet, mut twin]) = (world.now, [world.create(), world.create()]);
@@ -548,7 +562,7 @@ fn twins_pay_no_bill_of_a_batch_twice() {
             world.deliver(&mut wallet, leader);
             let held: Vec<_> = wallet.state.open().iter().flat_map(|&id| wallet.state.to_send(id)).collect();
             world.now = instant;
-            let (leader, tickets) = world.begin_batch(&mut twin, &order);
+            let (leader, tickets) = world.begin_batch(&mut twin, order);
             tickets.into_iter().filter(|_| gives_up).for_each(|it| twin.state.handle_withdrawn(it));
             world.deliver(&mut twin, leader);
             world.pay(&mut twin, ("c", 10), nothing).unwrap();
@@ -556,6 +570,63 @@ fn twins_pay_no_bill_of_a_batch_twice() {
             assert_eq!(world.times_paid("c"), 1, "{order:?}, {gives_up}");
         }
     }
+}
+
+/// The twins' leader has one id, and each has its own signature stamped by some validators. The second may hear only of a few votes.
+#[test]
+fn twins_whose_leader_is_stamped_with_either_signature_pay_no_bill_twice() {
+    for (order, share, shown) in [&["a", "c", "b"][..], &["a"]]
+        .into_iter()
+        .flat_map(|order| (0..=6).flat_map(move |share| [0..3, 3..6, ALL].map(|shown| (order, share, shown))))
+    {
+        let mut world = World::new();
+        let (instant, [mut wallet, mut twin]) = (world.now, [world.create(), world.create()]);
+        let (leader, _) = world.begin_batch(&mut wallet, &["a", "b", "c"]);
+        world.now = instant;
+        let (same, tickets) = world.begin_batch(&mut twin, order);
+        assert_eq!(same, leader);
+        world.send(wallet.state.to_send(leader).unwrap(), 0..share);
+        world.send(twin.state.to_send(leader).unwrap(), share..6);
+        world.inquire(&mut wallet, leader);
+        let held: Vec<_> = wallet.state.open().iter().flat_map(|&id| wallet.state.to_send(id)).collect();
+        assert_eq!(held.len(), if share == 6 { 2 } else { 0 });
+        twin.state.handle_votes(world.now, &world.votes(&(world.stamped[&leader].0, shown.collect())));
+        tickets.into_iter().for_each(|it| twin.state.handle_withdrawn(it));
+        let mut reopened = world.open(twin.snapshot());
+        world.pay(&mut reopened, ("c", 10), nothing).unwrap();
+        held.into_iter().for_each(|payment| world.send(payment, ALL));
+        assert_eq!(["a", "c"].map(|bill| world.times_paid(bill)), [1, 1], "{order:?}, {share}");
+    }
+}
+
+#[test]
+fn a_liars_vote_for_a_forged_copy_of_its_leader_does_not_end_a_batch() {
+    let mut world = World::new();
+    let mut wallet = world.create();
+    let (leader, _) = world.begin_batch(&mut wallet, &["a", "b", "c"]);
+    let mut copy = wallet.state.to_send(leader).unwrap();
+    world.send(copy, 0..4);
+    copy.signature.0[40] ^= 1;
+    world.send(copy, 4..5);
+    world.inquire(&mut wallet, leader);
+    assert_eq!((wallet.state.open().len(), world.spendable(&mut wallet)), (2, FUNDS - 30));
+}
+
+/// A copy that adopts the leader skips no further.
+#[test]
+fn a_batch_stays_within_its_leaders_reach() {
+    let mut world = World { deposited: 1 << 62, ..World::new() };
+    let mut wallet = world.create();
+    let (payee, reference) = (world.sample.account(1), Reference::new(b"fleet").unwrap());
+    wallet.state.handle_waiting(WaitingBill {
+        payee,
+        amount: Amount((1 << 40) + 1),
+        reference,
+        expires_at: None,
+    });
+    let (leader, _) = world.begin_batch(&mut wallet, &["a", "b", "c"]);
+    world.deliver(&mut wallet, leader);
+    assert_eq!(wallet.state.balance(world.now).in_flight, Amount(20));
 }
 
 #[test]
@@ -609,11 +680,10 @@ fn a_wallet_spends_its_whole_balance_after_a_batch() {
 }
 
 #[test]
-#[should_panic(expected = "the last unit waits for the bank")]
 fn a_wallet_spends_its_whole_balance_after_a_batch_while_its_bank_is_down() {
     let (mut world, mut wallet, left) = after_a_batch();
     let signed = world.sign(&mut wallet, "rest", left);
-    assert!(signed != Err(Declined::Waiting(Wait::Release)), "the last unit waits for the bank");
+    assert!(signed.is_ok(), "the last unit waits for the bank");
 }
 
 /// Processes begin batches, lose callers, are cloned with their memory, and are put back to any entry, while the clock often stands
@@ -637,10 +707,12 @@ fn no_run_of_batches_clones_and_old_copies_pays_a_bill_twice() {
                 match random.random_range(0..10) {
                     0..3 => {
                         let first = random.random_range(0..BILLS.len());
-                        let bills = (0..4).map(|at| BILLS[(first + (at + turn) % 4) % BILLS.len()]);
+                        let bills = (0..4).map(|at| BILLS[(first + (at + 2 * turn) % 4) % BILLS.len()]);
                         let tickets: Vec<_> = bills.map(|bill| world.wait_for(copy, bill)).collect();
-                        if let Err(Declined::Waiting(wait)) = world.sign(copy, BILLS[first], 10) {
-                            world.work(copy, wait, nothing);
+                        match world.sign(copy, BILLS[first], 10) {
+                            Ok(leader) => world.deliver(copy, leader.id(&world.sample.network)),
+                            Err(Declined::Waiting(wait)) => world.work(copy, wait, nothing),
+                            Err(_) => {}
                         }
                         tickets.into_iter().for_each(|it| copy.state.handle_withdrawn(it));
                     }
@@ -666,7 +738,7 @@ fn no_run_of_batches_clones_and_old_copies_pays_a_bill_twice() {
         held.into_iter().for_each(|payment| world.send(payment, ALL));
         assert!(BILLS.iter().all(|bill| world.times_paid(bill) <= 1), "seed {seed}");
         paid += BILLS.iter().map(|bill| world.times_paid(bill)).sum::<usize>();
-        let is_leader = |it: &Payment| it.terms.reference.as_bytes().first() == Some(&0xfc);
+        let is_leader = |it: &Payment| *it != it.terms.sign(&world.sample.network, &world.sample.wallet(0));
         batches += world.stamped.values().filter(|(it, voters)| is_leader(it) && voters.len() >= 5).count();
     }
     assert!(paid > 120 && batches > 15, "only {paid} bills were paid, in {batches} batches");

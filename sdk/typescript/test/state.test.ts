@@ -5,8 +5,9 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { accountOf, type Payment, paymentId, SecretKey } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
-import { type Bill, WalletState } from "../src/client/state.js";
-import { rangeOf } from "../src/protocol/payment.js";
+import { type Bill, reachOf, WalletState } from "../src/client/state.js";
+import { rangeOf, verifyPayment } from "../src/protocol/payment.js";
+import { signatureHolds } from "../src/protocol/signature.js";
 import { cases, network } from "./vectors.js";
 
 const HOUR_MS = 3_600_000;
@@ -19,8 +20,8 @@ function funded() {
   const wallet = new WalletState(network, new SecretKey(seed), terms.payer);
   wallet.allow({ ...terms.allowance, limit: BigInt(terms.allowance.limit) });
   const hold = (payment: Payment) => {
-    wallet.hold(payment);
-    return paymentId(network, payment.terms);
+    wallet.skip(wallet.endOfBatch(paymentId(network, payment.terms)) ?? 0n);
+    return wallet.hold(payment);
   };
   /** Enough votes that the next bill may be signed. */
   const vote = (id: string, voters = FATAL) => {
@@ -132,24 +133,78 @@ test("a busy process that is cloned with its memory signs no bill beside another
   throws(() => pay(0), { code: "not_signed" }, "a bill that waits ends a burst");
 });
 
-test("twins that begin a batch at the same instant share a cancel only if they share its plan", () => {
-  const begin = (references: string[]) => {
-    const { wallet, hold } = funded();
-    const bills = references.map((reference) => ({ payee: terms.payee, amount: 10n, reference }));
-    for (const bill of bills) wallet.waiting.add(bill);
-    const leader = hold(wallet.pay(0, bills[0] as Bill));
+/** A wallet that has signed the first of these bills of 10, while the others wait. */
+function inBatch(references: string[]) {
+  const { wallet, hold, pay } = funded();
+  const bills = references.map((reference) => ({ payee: terms.payee, amount: 10n, reference }));
+  for (const bill of bills) wallet.waiting.add(bill);
+  const leader = hold(wallet.pay(0, bills[0] as Bill));
+  const signRest = () => {
     wallet.settle(leader, "confirmed", 0);
-    return { wallet, leader, offsets: () => wallet.signBatch(0, leader).map(({ terms }) => terms.offset) };
+    return wallet.signBatch(0, leader);
   };
-  const [one, twin, other] = [begin(["a", "b", "c"]), begin(["a", "b", "c"]), begin(["c", "b", "a"])];
-  deepEqual([twin.leader === one.leader, other.leader === one.leader], [true, false]);
-  deepEqual(one.offsets(), [1n, 11n, 21n]);
-  // The twin's callers give up, and a copy has only met the cancel. Both must take those ranges before they pay.
+  return { wallet, hold, pay, leader, payment: wallet.get(leader).payment, signRest };
+}
+
+/** Votes that have been verified, for a payment with each of these signatures. */
+const votesFor = (payment: Payment, signatures: string[]) => ({
+  payment,
+  parts: signatures.map((signature) => ({
+    place: { signature, path: { index: 0, count: 1, siblings: [] } },
+    votes: [],
+  })),
+});
+
+test("twins that begin a batch at the same instant share a signature only if they share its plan", (t) => {
+  t.mock.method(Math, "random", () => 0);
+  const [one, twin] = [inBatch(["a", "b", "c"]), inBatch(["a", "b", "c"])];
+  const votes = votesFor(one.payment, [one.payment.signature]);
+  for (const { wallet, leader } of [one, twin]) equal(wallet.lookForTwin(leader, votes), undefined);
+  deepEqual(
+    one.signRest().map(({ terms }) => terms.offset),
+    [10n, 20n],
+  );
+  // The twin's callers give up. It must take those ranges before it pays.
   twin.wallet.waiting.clear();
+  deepEqual([twin.signRest(), twin.wallet.unclaimed(0)], [[], [{ start: 10n, end: 30n }]]);
+
+  // So must one with another plan or none, and a copy that has only met the leader.
+  const reach = reachOf(one.payment.terms);
+  for (const { wallet, leader, payment, signRest } of [inBatch(["a", "c", "b"]), inBatch(["a"])]) {
+    equal(verifyPayment(network, payment), one.leader);
+    const mixed = votesFor(payment, [payment.signature, one.payment.signature]);
+    deepEqual([wallet.lookForTwin(leader, mixed), signRest()], [reach, []]);
+  }
   const { wallet: copy } = funded();
-  copy.settle(copy.hold(one.wallet.get(one.leader).payment, true), "confirmed", 0);
-  deepEqual(twin.offsets(), []);
-  for (const wallet of [twin.wallet, copy]) deepEqual(wallet.unclaimed(0), [{ start: 1n, end: 31n }]);
+  copy.settle(copy.hold(one.payment, true), "confirmed", 0);
+  deepEqual(copy.unclaimed(0), [{ start: 10n, end: reach }]);
+});
+
+test("a liar's vote for a forged copy of its leader does not end a batch", () => {
+  const { wallet, leader, payment, signRest } = inBatch(["a", "b", "c"]);
+  const votes = votesFor(payment, [payment.signature, terms.allowance.signature]);
+  deepEqual([wallet.lookForTwin(leader, votes), signRest().length], [undefined, 2]);
+});
+
+test("a wallet spends its whole balance after a batch while its bank is down", () => {
+  const { wallet, hold, pay, signRest } = inBatch(["a", "b", "c"]);
+  for (const id of signRest().map(hold)) wallet.settle(id, "confirmed", 0);
+  hold(pay(0, BigInt(terms.allowance.limit) - 30n));
+  equal(wallet.spendable, 0n);
+});
+
+test("each salt gives a valid signature, whose nonce no other salt, hash or key shares", () => {
+  const [commitments, hashes] = [new Set<string>(), ["00".repeat(32), "01".repeat(32)]];
+  for (const key of hashes.map((seed) => new SecretKey(seed))) {
+    for (const hash of hashes) {
+      const salted = hashes.map((salt) => key.signSalted("tl/payment", hash, salt));
+      for (const signature of [key.sign("tl/payment", hash), ...salted]) {
+        ok(signatureHolds(key.publicKey, "tl/payment", hash, signature));
+        commitments.add(signature.slice(0, 64));
+      }
+    }
+  }
+  equal(commitments.size, 12);
 });
 
 test("a bill that cannot be signed gets no range in a batch, and spoils no other", () => {
@@ -159,7 +214,7 @@ test("a bill that cannot be signed gets no range in a batch, and spoils no other
   for (const bill of [weak, ...bills]) wallet.waiting.add(bill);
   const leader = hold(wallet.pay(0, bills[0] as Bill));
   wallet.settle(leader, "confirmed", 0);
-  equal(wallet.signBatch(0, leader).map(hold).length, 3);
+  equal(wallet.signBatch(0, leader).map(hold).length, 2);
   deepEqual(wallet.unclaimed(0), []);
 });
 

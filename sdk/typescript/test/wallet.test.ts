@@ -78,7 +78,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual(refusals, ["insufficient", "insufficient"]);
   });
 
-  test("has many bills in flight, and gets back the unit that leads them", async (t) => {
+  test("has many bills in flight, and cancels nothing for that", async (t) => {
     // It passes on no bill of 10 until it has all five.
     const held = new Set<string>();
     const gatherer = await liar(t, async (response, body) => {
@@ -88,15 +88,15 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const wallet = await devnet.wallet(await devnet.customer(), { gateways: [gatherer], archives: [] });
     await wallet.balance();
     await Promise.all(
-      [5n, 10n, 10n, 10n, 10n, 10n].map((amount, at) => wallet.pay(bill(amount, `bill-${at}`))),
+      [5n, 5n, 10n, 10n, 10n, 10n, 10n].map((amount, at) => wallet.pay(bill(amount, `bill-${at}`))),
     );
-    equal(await wallet.balance(), 945n);
+    deepEqual([await wallet.balance(), wallet.payments.length], [940n, 7]);
   });
 
-  test("learns its balance while it keeps paying batches", async (t) => {
+  test("learns its balance while it keeps cancelling", async (t) => {
     const [key, bank] = [await devnet.customer(1_000_000n), devnet.node("bank", 0).http];
     const state = await call<object>(bank, `/v1/accounts/${accountOf(0, key.publicKey)}`);
-    // It is always three batches behind, so some unit is always on its way back.
+    // It is always three cancels behind, so some unit is always on its way back.
     const laggard = await liar(t, (response) => {
       const cancels = wallet.payments.map((it) => it.payment.terms).filter((it) => it.payee === it.payer);
       const released = cancels.slice(0, -3).reduce((sum, { amount }) => sum + amount, 0n);
@@ -105,17 +105,17 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const file = readFileSync(`${devnet.dir}/network.toml`, "utf8");
     const network = Network.fromToml(file.replace(`"${bank}"`, `"${laggard}"`));
     const wallet = await devnet.wallet(key, { network, patienceMs: PATIENCE_MS });
-    const payFive = (round: number) =>
-      Promise.all([0, 1, 2, 3, 4].map((at) => wallet.pay(bill(1n, `${round}-${at}`))));
-    await payFive(0);
+    const cancelOne = async () => wallet.cancel(await wallet.prepare(bill(1n)));
+    await cancelOne();
     let isKnown = false;
-    const keepPaying = async () => {
-      for (let round = 1; !isKnown; round++) await payFive(round);
+    const keepCancelling = async () => {
+      // The wallet can catch up only between two cancels.
+      while (!isKnown) await sleep(50).then(cancelOne);
     };
     const balance = wallet.balance().finally(() => {
       isKnown = true;
     });
-    await Promise.all([balance, keepPaying()]);
+    await Promise.all([balance, keepCancelling()]);
   });
 
   test("pays one bill once, however often it is asked and across a restart", async () => {
@@ -230,6 +230,81 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       for (const body of held) equal(await passOn(body), null, `after ${kept} lines`);
       equal(await old.balance(), 890n);
     }
+  });
+
+  /** Pays a bill, and begins a batch of four whose last three a gateway holds. */
+  const holdBatch = async (t: TestContext, key: SecretKey, lines: string[]) => {
+    const held = new Set<string>();
+    const holder = await liar(t, async (response, body) => {
+      if (amountIn(body) === 5n) says(200, await passOn(body))(response);
+      else held.add(body);
+    });
+    const options = { gateways: [holder], archives: [], patienceMs: PATIENCE_MS };
+    const wallet = await devnet.wallet(key, { ...options, journal: inMemory(lines) });
+    await wallet.balance();
+    for (const one of [
+      bill(5n, "tea"),
+      bill(5n, "leader"),
+      bill(20n, "gas"),
+      bill(30n, "water"),
+      bill(10n, "rent"),
+    ])
+      wallet.pay(one).catch(() => {});
+    await eventually("three are in flight at once", () => held.size === 3);
+    await wallet.close();
+    return { held, leader: wallet.payments[1]?.payment as Payment };
+  };
+
+  /** Has an old copy pay the batch's last bill, and then lets the held payments go. */
+  const paysRentOnce = async (key: SecretKey, lines: string[], held: Set<string>) => {
+    const old = await devnet.wallet(key, { journal: inMemory(lines), patienceMs: PATIENCE_MS });
+    const rent = bill(10n, "rent");
+    const { id } = await old.pay(rent).catch(() => old.pay(rent));
+    for (const body of held) {
+      const { terms } = decode(Payment, Buffer.from(body, "latin1"));
+      if (old.payments.every((it) => it.id !== paymentId(devnet.network, terms)))
+        equal(await passOn(body), null);
+    }
+    const isRent = ({ state, payment }: (typeof old.payments)[number]) =>
+      state !== "dead" && Buffer.from(payment.terms.reference).toString() === "rent";
+    deepEqual(
+      old.payments.filter(isRent).map((it) => it.id),
+      [id],
+    );
+  };
+
+  test("pays no bill twice from a copy of its journal from any moment of a batch", async (t) => {
+    // The first bill and its receipt, the plan's end, the leader and its receipt, and three bills.
+    const copies = Array.from({ length: 9 }, async (_, kept) => {
+      const [key, lines] = [await devnet.customer(), [] as string[]];
+      const { held } = await holdBatch(t, key, lines);
+      const entries = await new JournalWriter<object>(inMemory(lines)).read();
+      const steps = entries.filter((it) => "signed" in it || "state" in it || "skipped" in it);
+      equal(steps.length, 8);
+      const copy: string[] = [];
+      const journal = new JournalWriter<object>(inMemory(copy));
+      await journal.read();
+      for (const entry of steps.slice(0, kept)) await journal.write(entry);
+      await paysRentOnce(key, copy, held);
+    });
+    await Promise.all(copies);
+  });
+
+  test("pays no bill of a batch twice when a twin has signed its leader alone", async (t) => {
+    const [key, lines, copy] = [await devnet.customer(), [] as string[], [] as string[]];
+    const { held, leader } = await holdBatch(t, key, lines);
+    const entries = await new JournalWriter<object>(inMemory(lines)).read();
+    const journal = new JournalWriter<object>(inMemory(copy));
+    await journal.read();
+    for (const entry of entries.slice(
+      0,
+      entries.findIndex((it) => "skipped" in it),
+    ))
+      await journal.write(entry);
+    await journal.write({
+      signed: base64.encode(encode(Payment, signPayment(devnet.network, key, leader.terms))),
+    });
+    await paysRentOnce(key, copy, held);
   });
 
   test("pays after a kill just as it became busy with money that its journal does not show", async () => {

@@ -69,6 +69,7 @@ fn from_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
             (1, Refusal::Overlaps),
             (2, Refusal::Early),
             (3, Refusal::Bank(BankRefusal::Suspended)),
+            (4, Refusal::Bank(BankRefusal::OverQuota)),
             (200, Refusal::TooManyHoles(vec![HOLE])),
         ],
     };
@@ -106,7 +107,9 @@ fn from_gateway(bundle: &Bundle) -> Vec<Value> {
         Failure::TooManyHoles(vec![HOLE]),
     ];
     let failed = invalid.chain(others).map(|failure| (id, failure)).collect();
-    cases(&[FromGateway::Receipts(batch), FromGateway::Failed(failed), FromGateway::Alive])
+    let of_banks = [BankRefusal::Suspended, BankRefusal::ForgedAllowance, BankRefusal::OverQuota];
+    let of_banks = FromGateway::Failed(of_banks.map(|refusal| (id, Failure::Bank(refusal))).into());
+    cases(&[FromGateway::Receipts(batch), FromGateway::Failed(failed), FromGateway::Alive, of_banks])
 }
 
 #[test]

@@ -1,21 +1,25 @@
 //! Batches: how many bills are in flight at once, though a process may have a twin with the same memory.
 //!
-//! The wallet fixes each waiting bill's range first. It then signs, in turn, a cancel of one unit that names the end of those
-//! ranges and a hash of the plan. Whoever holds that cancel's receipt may sign those bills on those ranges, and nothing else. Two
-//! holders have one plan, so their payments for a bill are rivals. Every copy that pays higher up knows the cancel, and has
-//! waited until all the ranges were taken.
+//! The wallet fixes each waiting bill's range first. It then signs the first bill, the *leader*, in turn, and salts that signature
+//! with a hash of the plan. An honest validator votes for a payment once, and its vote names one signature. So a receipt that has
+//! no vote for another signature allows those bills on those ranges, and nothing else. Two holders have one plan, so their
+//! payments for a bill are rivals.
+//!
+//! Any other copy that pays higher up has seen a fatal number of votes on the leader's range, and one of them is an honest vote in
+//! that receipt. So it has the same plan, or has adopted the leader, or has signed the same terms and seen that vote name another
+//! signature. In the last two cases it skips to the leader's reach, which no plan passes. In all three it waits until every range
+//! of the plan is taken.
 
 use std::collections::BTreeSet;
 
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
-    Account, Amount, Offset, PayBack, PaymentId, Range, Reference, Terms, Timestamp, wire,
+    Account, Amount, Endorsement, Offset, PayBack, Payment, PaymentId, Range, Reference, Timestamp, wire,
 };
 
-use super::{Declined, Entry, WalletState};
+use super::turn::reach;
+use super::{Entry, WalletState};
 
-/// Begins such a cancel's reference. No UTF-8 text has this byte.
-const TAG: u8 = 0xfc;
 /// Fewer are as quick one after another.
 const FEWEST: usize = 3;
 const MOST: usize = 4096;
@@ -31,19 +35,12 @@ pub struct WaitingBill {
     pub expires_at: Option<Timestamp>,
 }
 
-/// The plan of a cancel that this process has signed. It is never saved: another process sweeps its ranges.
+/// The plan of a leader that this process has signed. It is never saved: another process sweeps its ranges.
 #[derive(Debug)]
 pub(super) struct Batch {
     leader: PaymentId,
-    /// Each bill's ticket, and its range.
+    /// Each other bill's ticket, and its range.
     plan: Vec<(u64, Range)>,
-}
-
-/// Where the ranges end, if this is a batch's cancel.
-pub(super) fn end(terms: &Terms) -> Option<Offset> {
-    let (&[TAG], rest) = terms.reference.as_bytes().split_first_chunk()? else { return None };
-    let end = Offset(u64::from_be_bytes(*rest.first_chunk()?));
-    terms.is_self_payment().then_some(end.min(terms.allowance.limit))
 }
 
 impl WalletState {
@@ -59,17 +56,12 @@ impl WalletState {
         self.waiting.remove(&ticket);
     }
 
-    /// If this bill is among enough that wait, signs the cancel that leads them. Every point below must be taken.
-    pub(super) fn lead_batch(
-        &mut self,
-        now: Timestamp,
-        payee: Account,
-        reference: Reference,
-    ) -> Result<Option<PaymentId>, Declined> {
-        let own = Range { start: self.next, end: Offset(self.next.0.saturating_add(1)) };
-        let (mut end, mut plan, mut seen, mut hash) = (own.end, Vec::new(), BTreeSet::new(), Sha256::new());
+    /// The payment to save for a bill whose turn has come: the same, or if enough others wait, one that leads them.
+    pub(super) fn lead_batch(&mut self, now: Timestamp, payment @ Payment { terms, .. }: Payment) -> Payment {
+        let (mut end, mut plan, mut hash) = (terms.range().end, Vec::new(), Sha256::new());
+        let mut seen = BTreeSet::from([(terms.payee, terms.reference.as_bytes())]);
         for (&ticket, bill) in self.waiting.iter().take(MOST).filter(|(_, bill)| self.is_due(now, bill)) {
-            let fits = bill.amount.0 <= self.limit().0.saturating_sub(end.0);
+            let fits = bill.amount.0 <= reach(&terms).0 - end.0;
             if fits && seen.insert((bill.payee, bill.reference.as_bytes())) {
                 let range = Range { start: end, end: Offset(end.0 + bill.amount.0) };
                 hash.update(wire::encode(&(bill.payee, bill.amount, bill.reference)));
@@ -77,15 +69,29 @@ impl WalletState {
                 end = range.end;
             }
         }
-        if plan.len() < FEWEST || !seen.contains(&(payee, reference.as_bytes())) {
-            return Ok(None);
+        if seen.len() < FEWEST {
+            return payment;
         }
-        let reference = Reference::new(&[&[TAG][..], &end.0.to_be_bytes(), &hash.finalize()[..24]].concat());
-        let cancel = self.sign(now, self.account(), own, reference.expect("33 bytes fit in a reference"))?;
-        let leader = cancel.id(&self.network);
-        self.record(Entry::Added(Box::new(cancel)), None);
-        self.batch = Some(Batch { leader, plan });
-        Ok(Some(leader))
+        self.record(Entry::Skipped(end), None);
+        self.batch = Some(Batch { leader: terms.id(&self.network), plan });
+        terms.sign_salted(&self.network, &self.identity.key, &hash.finalize().into())
+    }
+
+    /// Looks for the key's other signatures among verified votes, before they are counted. Each shows a twin with another plan. Only a
+    /// liar votes for a signature that does not hold, and that shows nothing.
+    pub(super) fn look_for_twin(&mut self, id: PaymentId, votes: &Endorsement) {
+        let Some(own) = self.outgoing(id).map(|it| it.payment).filter(|it| !it.terms.is_self_payment())
+        else {
+            return;
+        };
+        let mut copies = votes.parts.iter().map(|part| Payment { signature: part.place.signature, ..own });
+        if copies.any(|copy| copy != own && copy.verify(&self.network).is_ok()) {
+            self.batch.take_if(|batch| batch.leader == id);
+            if reach(&own.terms) > self.next {
+                self.record(Entry::Skipped(reach(&own.terms)), None);
+                self.handle_restored();
+            }
+        }
     }
 
     /// Signs the bills that this confirmed payment leads. The range of one that nobody waits for any more is swept.

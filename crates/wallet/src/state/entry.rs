@@ -33,7 +33,7 @@ pub enum Entry {
     Busy(Offset),
     /// That has ended, and the wallet has saved all that it signed.
     Quiet,
-    /// No bill is to be signed below this point, since the key may have been used there.
+    /// No bill is to be signed below this point, except by a batch's plan, since the key may have been used there.
     Skipped(Offset),
 }
 

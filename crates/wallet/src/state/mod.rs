@@ -265,6 +265,7 @@ impl WalletState {
     fn confirm(&mut self, now: Timestamp, paid: Paid) {
         let id = paid.confirmation.id();
         if self.is_unsettled(id) {
+            self.look_for_twin(id, &paid.receipt.0);
             let deaths = self.deaths_by(id, &paid.receipt.0);
             self.record(Entry::Confirmed(id, now), Some(Grounds::Fate(Fate::Paid(paid))));
             deaths.into_iter().for_each(|proof| self.mark_dead(now, proof));
@@ -308,6 +309,7 @@ impl WalletState {
 
     fn count_votes(&mut self, now: Timestamp, endorsement: &Endorsement) {
         let (id, range) = (endorsement.payment.id(&self.network), endorsement.payment.terms.range());
+        self.look_for_twin(id, endorsement);
         let voters: ValidatorSet = endorsement.votes().map(|vote| vote.validator).collect();
         let new = voters - self.voters.get(&id).map(|(_, counted)| *counted).unwrap_or_default();
         if self.outgoing.contains_key(&id) && !new.is_empty() && !covers(&self.closed, range) {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use tallyline_protocol::{Allowance, Payment, PaymentId, Range, Terms, Timestamp, ValidatorSet};
 
-use super::{Bill, Entry, OutgoingPayment, PaymentState, WalletState, batch, covers, turn};
+use super::{Bill, Entry, OutgoingPayment, PaymentState, WalletState, covers, turn};
 
 /// An entry that cannot have followed those before it: the log is damaged, or is another account's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +83,6 @@ impl WalletState {
         self.open.insert(id, range);
         self.cancels.extend(terms.is_self_payment().then_some((terms.offset, id)));
         (self.next, self.end) = (self.next.max(range.end), self.end.max(range.end));
-        self.next = batch::end(&terms).map_or(self.next, |end| end.max(self.next));
         self.highest_floor = self.highest_floor.max(terms.floor);
         self.allow(terms.allowance);
         let (state, entry) = (PaymentState::Pending, self.entries);

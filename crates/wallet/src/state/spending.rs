@@ -196,14 +196,12 @@ impl WalletState {
             return Err(Declined::Waiting(wait));
         }
         self.require_money(amount.0)?;
-        if is_named && let Some(leader) = self.lead_batch(now, payee, reference)? {
-            return Err(Declined::Waiting(Wait::Payment(leader)));
-        }
         let range = Range { start: self.next, end: Offset(self.next.0 + amount.0) };
         let payment = self.sign(now, payee, range, reference)?;
         if is_beside_others {
             self.record(Entry::Added(Box::new(payment)), None);
         } else {
+            let payment = if is_named { self.lead_batch(now, payment) } else { payment };
             self.add_in_turn(payment);
         }
         Ok(payment.id(&self.network))

@@ -152,8 +152,8 @@ impl Wallet {
     /// it was not signed. It first waits for the votes of earlier payments, for [`WalletOptions::patience`] at most.
     ///
     /// Give each bill a reference. Paying the same payee and reference again then gives the first payment and
-    /// makes no second, unless the first is dead. Bills that wait together go together, behind a cancel of one
-    /// unit, which the bank gives back.
+    /// makes no second, unless the first is dead. Bills that wait together go together, once the first of them
+    /// has its receipt.
     pub async fn begin(
         &self,
         payee: Account,

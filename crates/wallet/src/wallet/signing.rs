@@ -55,7 +55,7 @@ impl Wallet {
         patiently(|| self.ask_bank(), |error| error.retry() != Retry::No).await?;
         self.catch_up(|_| false).await?;
         self.ask_bank().await?;
-        // Not what is cancelled later, or a wallet that keeps paying batches would wait for ever.
+        // Not what is cancelled later, or a wallet that keeps cancelling would wait for ever.
         let released = self.shared.state.lock().released();
         let is_back = |state: &mut WalletState, _| match state.unreturned(released).0 {
             0 => Ok(()),

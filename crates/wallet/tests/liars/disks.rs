@@ -218,8 +218,7 @@ async fn a_wallet_needs_no_archive_to_pay_many_bills_at_once_or_after_it_is_open
         let bills: Vec<_> = (0..20).map(|number| format!("bill-{round}-{number}")).collect();
         futures_util::future::try_join_all(bills.iter().map(|bill| world.pay(&wallet, bill))).await.unwrap();
     }
-    let is_batch = |it: &&Payment| it.terms.is_self_payment() && it.terms.reference != Reference::EMPTY;
-    assert_eq!(world.paid.lock().iter().filter(|it| !is_batch(it)).count(), 40, "it has swept nothing");
+    assert_eq!(world.paid.lock().len(), 40, "it has swept nothing");
 }
 
 #[tokio::test]
@@ -271,7 +270,7 @@ async fn a_wallet_has_many_bills_in_flight() {
     let (own, mut seen) = (sample.clone(), std::collections::BTreeSet::new());
     let route = gateway(move |payment| {
         seen.insert(payment.terms.offset);
-        let is_answered = payment.terms.offset.0 <= 1 || seen.len() == 22;
+        let is_answered = payment.terms.offset.0 <= 1 || seen.len() == 21;
         if is_answered { receipts(&own, payment, QUORUM) } else { FromGateway::Alive }
     });
     let wallet = wallet(&sample, folder.path(), 0, route.await).await;
@@ -281,14 +280,17 @@ async fn a_wallet_has_many_bills_in_flight() {
     timeout(PATIENCE, futures_util::future::try_join_all(paying)).await.unwrap().unwrap();
 }
 
-/// The bank is always two batches behind, so some unit is always on its way back.
+/// The bank is always two cancels behind, so some unit is always on its way back.
 #[tokio::test]
-async fn a_wallet_that_keeps_paying_batches_still_learns_its_balance() {
+async fn a_wallet_that_keeps_cancelling_still_learns_its_balance() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let cancels = Arc::<Mutex<std::collections::BTreeSet<_>>>::default();
     let (own, stamped) = (sample.clone(), cancels.clone());
     let route = gateway(move |payment| {
-        stamped.lock().extend(payment.terms.is_self_payment().then_some(payment.terms.offset));
+        if !payment.terms.is_self_payment() {
+            return FromGateway::Alive;
+        }
+        stamped.lock().insert(payment.terms.offset);
         receipts(&own, payment, QUORUM)
     });
     let state = account_state(&sample, 0);
@@ -303,19 +305,21 @@ async fn a_wallet_that_keeps_paying_batches_still_learns_its_balance() {
     let wallet = Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
     wallet.refresh().await.unwrap();
 
-    let pay_five = async |round: u32| {
-        let reference = |bill| Reference::new(format!("{round}-{bill}").as_bytes()).unwrap();
-        let paying = (0..5).map(|bill| wallet.pay(sample.account(1), Amount(1), reference(bill)));
-        futures_util::future::try_join_all(paying).await.unwrap();
+    let cancel_one = async || {
+        let id = wallet.begin(sample.account(1), Amount(1), Reference::EMPTY).await.unwrap();
+        wallet.cancel(id).await.unwrap();
+        wallet.fate(id).await.unwrap();
     };
-    pay_five(0).await;
-    let keep_paying = async {
-        for round in 1.. {
-            pay_five(round).await;
+    cancel_one().await;
+    let keep_cancelling = async {
+        loop {
+            cancel_one().await;
+            // The wallet can catch up only between two cancels.
+            tokio::time::sleep(tallyline_wallet::POLL).await;
         }
     };
     tokio::select! {
-        () = keep_paying => unreachable!(),
+        () = keep_cancelling => unreachable!(),
         reclaimed = wallet.reclaim() => reclaimed.unwrap(),
     }
 }

@@ -4,9 +4,11 @@
 // Validators' votes can. It signs a bill only when every point below that is taken (see line.ts). So of two confirmed
 // payments, whoever signed the higher knew the lower, and they are not for one bill.
 //
-// That allows one bill at a time, or one *batch*. The wallet fixes each waiting bill's range, and then signs in turn a cancel of
-// one unit that names their end and a hash of the plan. Whoever holds its receipt may sign those bills on those ranges and nothing
-// else, so a twin with the same memory signs only rivals. Every copy that pays higher up has waited until they were all taken.
+// That allows one bill at a time, or one *batch*. The wallet fixes each waiting bill's range. It then signs the first bill, the
+// *leader*, in turn, and salts that signature with a hash of the plan. An honest validator votes for a payment once, and its vote
+// names one signature. So a receipt that has no vote for another signature allows those bills on those ranges and nothing else,
+// and a twin with the same memory signs only rivals. Any other copy that pays higher up has seen an honest vote of that receipt. So
+// it has the same plan, or has skipped to the leader's reach, which no plan passes, and has waited until all those ranges were taken.
 //
 // Payments with no reference name no bill, and need only be found again. A payment's *reach* is a point above it that anyone
 // can work out from its terms. The process that signed it and holds its receipt may sign many of those at once, up to that
@@ -40,7 +42,8 @@ import {
   verifyPayment,
 } from "../protocol/payment.js";
 import { greatest, least, overlap, type Range, uncovered } from "../protocol/range.js";
-import { isWeak, type SecretKey } from "../protocol/signature.js";
+import type { Endorsement } from "../protocol/receipt.js";
+import { isWeak, type SecretKey, signatureHolds } from "../protocol/signature.js";
 import { covers, cutAtEdges, Line } from "./line.js";
 
 const FLOOR_AGE_MS = 3_600_000;
@@ -48,8 +51,8 @@ const FLOOR_AGE_MS = 3_600_000;
 const MAX_ISSUED_AHEAD_MS = 30_000;
 /** A sweep uses up the points that it covers. This bound lets a line last for millions of sweeps. */
 const MAX_REACH = 1n << 40n;
-/** The first byte of the reference of a batch's cancel, and its sizes. Fewer bills are as quick one after another. */
-const BATCH = { tag: "fc", fewest: 3, most: 4096 };
+/** Fewer bills are as quick one after another. */
+const BATCH = { fewest: 3, most: 4096 };
 
 /** What must happen before a wallet signs another bill. */
 export type Wait =
@@ -87,13 +90,6 @@ const isPostdatedCancel = ({ payment: { terms } }: OutgoingPayment, nowMs: numbe
 function ensureSettled(outgoing: OutgoingPayment): OutgoingPayment {
   if (outgoing.state === "pending") throw new NotSigned({ for: "payment", id: outgoing.id });
   return outgoing;
-}
-
-/** Where the ranges end, if this is a batch's cancel. */
-function batchEnd(terms: Terms): bigint {
-  const reference = hex.encode(terms.reference);
-  const isBatch = isCancel(terms) && reference.startsWith(BATCH.tag) && reference.length >= 18;
-  return isBatch ? least(BigInt(`0x${reference.slice(2, 18)}`), terms.allowance.limit) : 0n;
 }
 
 const claimOf = ({ payment }: OutgoingPayment) => rangeOf(payment.terms);
@@ -156,8 +152,8 @@ export class WalletState {
   leader: Hex | undefined;
   /** The bills with a reference that callers are trying to have signed. While one is here, a batch may sign it. */
   readonly waiting = new Set<Bill>();
-  /** The plan of a cancel that this process has signed. It is never saved: another process sweeps its ranges. */
-  #batch: { leader: Hex; plan: [Bill, Range][] } | undefined;
+  /** The plan of a leader that this process has signed. It is never saved: another process sweeps its ranges. */
+  #batch: { leader: Hex; plan: [Bill, Range][]; end: bigint } | undefined;
   /** How much the bank last said that it has released. It decides only whether to wait, and to go on sending. */
   releasedByBank: bigint | undefined;
   #allowance: Allowance = { limit: 0n, signature: "00".repeat(64) };
@@ -247,7 +243,6 @@ export class WalletState {
     this.#highestFloor = greatest(this.#highestFloor, terms.floor);
     this.allow(terms.allowance);
     this.skip(isAdopted && !isCancel(terms) ? reachOf(terms) : this.#end);
-    this.skip(batchEnd(terms));
     if (isAdopted) this.fallBehind();
     return id;
   }
@@ -324,13 +319,30 @@ export class WalletState {
     return hasReceipt && end <= (this.busy ?? 0n);
   }
 
-  /** The payment for a bill: the one that it already has unless that is dead, or else a new one to `hold`. That may be the cancel which leads its batch. */
+  /** The payment for a bill: the one that it already has unless that is dead, or else a new one to `hold`. See `endOfBatch`. */
   pay(nowMs: number, bill: Bill): Payment {
     const isForged = typeof bill.reference === "object" && payBackOf({ reference: bill.reference });
     ensure(!isForged, "malformed", "that is a pay-back's reference, and only `refund` may use one");
     const payment = this.#pay(nowMs, bill);
     const isInTurn = this.waiting.has(bill) && !this.paymentFor(bill);
-    return (isInTurn && this.#leadBatch(nowMs, bill)) || payment;
+    return isInTurn ? this.#leadBatch(nowMs, payment) : payment;
+  }
+
+  /** Where the ranges end, if this new payment leads a batch. The journal must skip to there before it has the payment. */
+  endOfBatch(id: Hex): bigint | undefined {
+    return this.#batch?.leader === id ? this.#batch.end : undefined;
+  }
+
+  /**
+   * Looks for the key's other signatures among verified votes, before they are counted. Each shows a twin with another plan, and
+   * then this may return a point to skip to. Only a liar votes for a signature that does not hold, and that shows nothing.
+   */
+  lookForTwin(id: Hex, { parts }: Endorsement): bigint | undefined {
+    const [{ terms, signature }, key] = [this.get(id).payment, this.key.publicKey];
+    const isTwins = (other: Hex) => other !== signature && signatureHolds(key, "tl/payment", id, other);
+    if (isCancel(terms) || !parts.some(({ place }) => isTwins(place.signature))) return undefined;
+    if (this.#batch?.leader === id) this.#batch = undefined;
+    return reachOf(terms) > this.#next ? reachOf(terms) : undefined;
   }
 
   /** The payments to `hold` that this confirmed one leads. The range of a bill that nobody waits for any more is swept. */
@@ -343,22 +355,26 @@ export class WalletState {
     );
   }
 
-  #leadBatch(nowMs: number, own: Bill): Payment | undefined {
-    const [plan, names, start] = [[] as [Bill, Range][], new Map<string, bigint>(), this.#next];
-    let end = start + 1n;
+  /** The same payment, or if enough other bills wait, one that leads them. */
+  #leadBatch(nowMs: number, payment: Payment): Payment {
+    const nameOf = ({ payee, reference = "" }: Bill) => `${payee} ${hex.encode(bytesOf(reference))}`;
+    const [{ terms }, plan] = [payment, [] as [Bill, Range][]];
+    const names = new Map([[nameOf(terms), terms.amount]]);
+    let { end } = rangeOf(terms);
     for (const bill of [...this.waiting].slice(0, BATCH.most)) {
-      const name = `${bill.payee} ${hex.encode(bytesOf(bill.reference ?? ""))}`;
-      if (!this.#isDue(nowMs, bill) || names.has(name) || end + bill.amount > this.#allowance.limit) continue;
-      names.set(name, bill.amount);
+      if (!this.#isDue(nowMs, bill) || names.has(nameOf(bill)) || end + bill.amount > reachOf(terms))
+        continue;
+      names.set(nameOf(bill), bill.amount);
       plan.push([bill, { start: end, end: end + bill.amount }]);
       end += bill.amount;
     }
-    if (plan.length < BATCH.fewest || !plan.some(([bill]) => bill === own)) return undefined;
-    const hash = hex.encode(sha256(bytesOf([...names].join("\n"))).subarray(0, 24));
-    const reference = hex.decode(BATCH.tag + end.toString(16).padStart(16, "0") + hash);
-    const cancel = this.#sign(nowMs, this.account, { start, end: start + 1n }, reference);
-    this.#batch = { leader: paymentId(this.network, cancel.terms), plan };
-    return cancel;
+    if (names.size < BATCH.fewest) return payment;
+    const [leader, salt] = [
+      paymentId(this.network, terms),
+      hex.encode(sha256(bytesOf([...names].join("\n")))),
+    ];
+    this.#batch = { leader, plan, end };
+    return { terms, signature: this.key.signSalted("tl/payment", leader, salt) };
   }
 
   #isDue(nowMs: number, bill: Bill): boolean {

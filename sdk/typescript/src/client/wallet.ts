@@ -273,7 +273,7 @@ export class Wallet {
     await this.#askBank(waiting.signal);
     await this.#catchUp(() => false, waiting);
     await this.#askBank(waiting.signal);
-    // Not what is cancelled later, or a wallet that keeps paying batches would wait for ever.
+    // Not what is cancelled later, or a wallet that keeps cancelling would wait for ever.
     const released = this.#state.releasedTotal;
     await this.#whenReady(() => {
       if (this.#state.unreturned(released) > 0n) throw new NotSigned({ for: "release" });
@@ -366,8 +366,12 @@ export class Wallet {
       throw error;
     });
     if (!fate) return this.#savedFate(id);
-    if (fate.verdict === "confirmed") this.#settle(id, fate.verdict, fate.proof);
-    this.#learn(endorsementsIn(this.#network, fate));
+    const endorsements = endorsementsIn(this.#network, fate);
+    if (fate.verdict === "confirmed") {
+      for (const receipt of endorsements) this.#lookForTwin(id, receipt);
+      this.#settle(id, fate.verdict, fate.proof);
+    }
+    this.#learn(endorsements);
     await this.#writer.saved();
     if (!this.#state.awaitsRelease(id) || signal.aborted) return fate;
     await this.#askBank(signal).catch(() => {});
@@ -395,6 +399,7 @@ export class Wallet {
     const [network, { line }] = [this.#network, this.#state];
     const known = endorsements.map((votes) => ({ votes, id: this.#hold(votes.payment, { adopted: true }) }));
     for (const { id, votes } of known) {
+      this.#lookForTwin(id, votes);
       const voters = votersIn(votes);
       if (voters.length >= network.quorum.size && this.#state.get(id).state === "pending") {
         this.#settle(id, "confirmed", proofFile(network, { kind: "receipt", receipt: votes }));
@@ -413,6 +418,13 @@ export class Wallet {
       }
     }
     this.#endWhatIsOver();
+  }
+
+  #lookForTwin(id: Hex, votes: Endorsement): void {
+    const reach = this.#state.lookForTwin(id, votes);
+    if (!reach) return;
+    this.#note({ skipped: String(reach) });
+    this.#note({ behind: true });
   }
 
   #settle(id: Hex, state: Fate["verdict"], proof: Uint8Array): void {
@@ -458,9 +470,7 @@ export class Wallet {
     const [state, own] = [this.#state, { ...bill }];
     const decide = () => {
       try {
-        const payment = state.pay(Date.now(), own);
-        if (!isCancel(payment.terms)) return payment;
-        throw new NotSigned({ for: "payment", id: this.#hold(payment) });
+        return state.pay(Date.now(), own);
       } catch (lack) {
         if (lack instanceof NotSigned && !isHeld && own.reference?.length) state.waiting.add(own);
         throw lack;
@@ -495,6 +505,8 @@ export class Wallet {
         this.#note({ busy: String(reachOf(payment.terms)) });
         this.#state.leader = id;
       }
+      const end = this.#state.endOfBatch(id);
+      if (end) this.#note({ skipped: String(end) });
       return this.#hold(payment, isHeld ? { held: true } : {});
     };
     if (mayBurst) this.#queued++;

@@ -1,7 +1,8 @@
 // Labelled hashes and signatures (protocol §2).
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { sha256, sha512 } from "@noble/hashes/sha2.js";
 import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { type Codec, encode, type Hex, hash } from "./codec.js";
@@ -60,5 +61,21 @@ export class SecretKey {
 
   sign(label: Label, signed: Hex): Hex {
     return hex.encode(ed25519.sign(labelled(label, hex.decode(signed)), this.#seed));
+  }
+
+  /**
+   * Another signature of the same hash for each salt of 32 bytes. It is RFC 8032's signing, with the salt hashed into the nonce
+   * between the secret prefix and the message, which the library does not offer. So the nonce is still secret, and no two
+   * messages share one.
+   */
+  signSalted(label: Label, signed: Hex, salt: Hex): Hex {
+    const { BASE, Fn } = ed25519.Point;
+    const toScalar = (...parts: Uint8Array[]) => Fn.create(bytesToNumberLE(sha512(concatBytes(...parts))));
+    const { prefix, scalar, pointBytes } = ed25519.utils.getExtendedPublicKey(this.#seed);
+    const message = labelled(label, hex.decode(signed));
+    const nonce = toScalar(prefix, encode(hash, salt), message);
+    const commitment = BASE.multiply(nonce).toBytes();
+    const response = Fn.create(nonce + toScalar(commitment, pointBytes, message) * scalar);
+    return hex.encode(concatBytes(commitment, Fn.toBytes(response)));
   }
 }
