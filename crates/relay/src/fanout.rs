@@ -11,6 +11,9 @@
 //! 3. and then finished ones, while they are recent, so that readers get a quorum of honest votes even if every liar hides.
 //!    One that has been down is not sent those: it has a hole anyway.
 //!
+//! The first holds only for two seconds. After that a bundle is stale, and only a few of those go without room, or restarted
+//! validators would work through all that the outage held before they saw a new payment.
+//!
 //! So a frozen validator wakes to a fraction of a second of traffic, and to a probe for each second that it slept.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -215,20 +218,35 @@ impl FanOut {
             return;
         }
         for (id, bundle) in &mut self.unfinished {
+            if !peer.skipped.contains(id) {
+                continue;
+            }
             let is_needed = bundle.voters < self.quorum.size() || now > bundle.due;
-            let may_send = peer.has_room(now, SLACK / 2) || is_needed && peer.forecast(now).is_some();
-            if may_send && peer.skipped.remove(id) {
+            let may_send = match &peer.link {
+                Some(link) if bundle.is_stale(now) => link.has_room_for_stale(now),
+                _ => peer.has_room(now, SLACK / 2) || is_needed && peer.forecast(now).is_some(),
+            };
+            if may_send {
+                peer.skipped.remove(id);
                 self.outputs.extend([peer.send(now, bundle), Output::Measure(Measure::SentLate)]);
             }
         }
         for _ in 0..2 {
             if peer.has_room(now, SLACK / 2)
-                && let Some(id) = peer.skipped.pop_first()
+                && let Some(id) = peer.skipped.iter().copied().find(|id| self.finished.contains_key(id))
             {
-                let bundle = self.finished.get_mut(&id).expect("there was room for all that are unfinished");
+                peer.skipped.remove(&id);
+                let bundle = self.finished.get_mut(&id).expect("it was just found");
                 self.outputs.extend([peer.send(now, bundle), Output::Measure(Measure::SentLate)]);
             }
         }
+    }
+}
+
+impl Outgoing {
+    /// Whether an outage has held it, so that its payments have long lost their second.
+    fn is_stale(&self, now: Timestamp) -> bool {
+        now.since(self.made_at) > MEMORY
     }
 }
 
@@ -249,7 +267,12 @@ impl Peer {
     }
 
     fn send(&mut self, now: Timestamp, bundle: &mut Outgoing) -> Output {
-        self.link.as_mut().expect("only a link has room").handle_sent(now, bundle.root, bundle.cost);
+        self.link.as_mut().expect("only a link has room").handle_sent(
+            now,
+            bundle.root,
+            bundle.cost,
+            bundle.is_stale(now),
+        );
         bundle.voters += 1;
         Output::Send(self.index, bundle.frame.clone())
     }

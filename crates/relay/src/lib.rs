@@ -38,4 +38,4 @@ pub use flight::TIMEOUT;
 pub use intake::Origin;
 pub use job::{Done, Job};
 pub use output::{Measure, Output, Stage};
-pub use shell::{Relay, Replies, Submitter};
+pub use shell::{Relay, Replies, Submitter, URGENT_REDIAL};

@@ -29,6 +29,7 @@ struct Sent {
     bundle: BundleRoot,
     at: Timestamp,
     cost: usize,
+    is_stale: bool,
     /// How many were unanswered when it left, and how long it was expected to take.
     ahead: usize,
     forecast: Duration,
@@ -86,6 +87,12 @@ impl Link {
         self.forecast(now).is_some_and(|forecast| forecast <= self.path + slack || now >= probe_at)
     }
 
+    /// Whether one more stale bundle may leave. A few always may, so that they drain. More need room, of which a new link knows nothing.
+    pub fn has_room_for_stale(&self, now: Timestamp) -> bool {
+        let is_few = self.unanswered.iter().filter(|sent| sent.is_stale).count() <= FEW_AHEAD;
+        is_few && self.load < WIDEST || self.served > 0 && self.has_room(now, SLACK / 2)
+    }
+
     /// Whether it has given no prompt answer for longer than a stutter explains.
     pub fn is_behind(&self, now: Timestamp) -> bool {
         let since = self.unanswered.front().map(|oldest| self.late_since.unwrap_or(oldest.at));
@@ -97,9 +104,9 @@ impl Link {
         self.unanswered.front().is_some_and(|oldest| self.busy_with(oldest, now) > MEMORY)
     }
 
-    pub fn handle_sent(&mut self, now: Timestamp, bundle: BundleRoot, cost: usize) {
+    pub fn handle_sent(&mut self, now: Timestamp, bundle: BundleRoot, cost: usize, is_stale: bool) {
         let (ahead, forecast) = (self.unanswered.len(), self.forecast(now).unwrap_or(LATE));
-        self.unanswered.push_back(Sent { bundle, at: now, cost, ahead, forecast });
+        self.unanswered.push_back(Sent { bundle, at: now, cost, is_stale, ahead, forecast });
         self.load += cost;
         self.quiet_since = now;
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::ValidatorIndex;
+use tallyline_relay::URGENT_REDIAL;
 
 use crate::context::Context;
 use crate::dice::{Dice, ms};
@@ -264,15 +265,27 @@ impl World {
             _ => target,
         };
         let is_clear = |from, to| self.links.clear_at(from, to, self.now) == self.now;
-        if is_clear(me.address, reached) && is_clear(reached, me.address) && self.host(reached).node.is_some()
-        {
+        let is_in_reach = is_clear(me.address, reached) && is_clear(reached, me.address);
+        if is_in_reach && self.host(reached).node.is_some() {
             let ends = [me, self.process(reached)];
             let link = self.links.open(ends);
             self.step(me, Some(Input::Opened(link, target)));
         } else {
-            let again = self.now + ms(10) + self.dice.up_to(REDIAL);
+            let wait = ms(10) + self.dice.up_to(REDIAL);
+            let again =
+                self.now + if is_in_reach && self.lacks_quorum(me.address) { URGENT_REDIAL } else { wait };
             self.schedule(again, Event::Dial(me, target));
         }
+    }
+
+    /// Whether this is a gateway, and has links to too few validators.
+    fn lacks_quorum(&self, address: Address) -> bool {
+        let is_to_validator = |&link: &LinkId| {
+            matches!(self.links.other_end(link, address).address, Address::Validator(_) | Address::Twin(_))
+        };
+        matches!(address, Address::Gateway(_))
+            && self.links.of(address).into_iter().filter(is_to_validator).count()
+                < self.scenario.network.quorum().size()
     }
 
     fn step(&mut self, me: Process, input: Option<Input>) {

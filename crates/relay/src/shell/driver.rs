@@ -59,7 +59,8 @@ impl Driver {
         let network = self.network.borrow().clone();
         for (validator, _) in network.validators() {
             links.spawn(
-                ValidatorLink::new(network.clone(), validator, identity.clone(), report.clone()).run(),
+                ValidatorLink::new(network.clone(), validator, identity.clone(), report.clone())
+                    .run(self.connected.subscribe()),
             );
         }
         let (mut events, mut submissions) = (Vec::new(), Vec::new());

@@ -16,6 +16,8 @@ use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
 use tallyline_protocol::{Network, Payment, Receipt, ReceiptBatch, SecretKey};
 use tokio::sync::{mpsc, watch};
 
+pub use validator_link::URGENT_REDIAL;
+
 use crate::flight::TIMEOUT;
 use crate::{Client, Dispatcher, Measure, Origin};
 

@@ -4,16 +4,22 @@
 //! liars together take only a part of the thread. That never holds back an honest validator: a quorum has over four times as many
 //! links, and at that rate they would be more than the thread can read.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tallyline_link::{Backoff, Error, Outbox, Receiver, SharedRate, connect, outbox};
 use tallyline_protocol::wire::{self, FromValidator, Greeting, LISTED_CREDIT, MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{
     BundleRoot, MAX_BUNDLE_PAYMENTS, MAX_PAYMENT_BYTES, Network, SecretKey, ValidatorIndex, Vote,
 };
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
+
+/// How soon a gateway that has too few links for a quorum dials again where nothing listens. New payments wait at its door from
+/// the moment that validators are back, and not for long. A refused connection costs the validator's machine one packet.
+pub const URGENT_REDIAL: Duration = Duration::from_millis(30);
 
 /// The window keeps the queue to half of this, unless the validator answers without reading.
 const OUTBOX_BYTES: usize = 2 * LISTED_CREDIT * MAX_PAYMENT_BYTES;
@@ -57,15 +63,26 @@ impl ValidatorLink {
         Self { network, validator, identity, events, newest_vote: None, rate }
     }
 
-    pub async fn run(mut self) {
+    /// `connected` is how many links the relay has.
+    pub async fn run(mut self, connected: watch::Receiver<usize>) {
         let mut backoff = Backoff::new();
         loop {
-            if let Err(error) = self.connect_and_serve(&mut backoff).await {
+            let ended = self.connect_and_serve(&mut backoff).await;
+            if let Err(error) = &ended {
                 tracing::debug!(validator = %self.validator, %error, "cannot reach a validator");
             }
-            // Half the usual wait: new payments are waiting at the door when an outage ends, and not for long.
-            sleep(backoff.next_delay() / 2).await;
+            let wait = self.wait_after(&ended, *connected.borrow(), &mut backoff);
+            sleep(wait).await;
         }
+    }
+
+    /// Wallets' own relays are too many to hurry, and a validator that listens and turns us away is not hurried either.
+    fn wait_after(&self, ended: &Result<(), Error>, connected: usize, backoff: &mut Backoff) -> Duration {
+        let is_refused =
+            matches!(ended, Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused);
+        let is_urgent = is_refused && self.identity.is_some() && connected < self.network.quorum().size();
+        // Half the usual wait, since any validator may be needed before the door's patience ends.
+        if is_urgent { URGENT_REDIAL } else { backoff.next_delay() / 2 }
     }
 
     async fn connect_and_serve(&mut self, backoff: &mut Backoff) -> Result<(), Error> {

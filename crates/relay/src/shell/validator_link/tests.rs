@@ -25,7 +25,8 @@ async fn link_to_liar(refusals: Vec<(u16, Refusal)>) -> (mpsc::Receiver<(Validat
     });
     let (events, reported) = mpsc::channel(1);
     tokio::spawn(
-        ValidatorLink::new(Arc::new(Network::new(file).unwrap()), ValidatorIndex(0), None, events).run(),
+        ValidatorLink::new(Arc::new(Network::new(file).unwrap()), ValidatorIndex(0), None, events)
+            .run(watch::channel(0).1),
     );
     (reported, bytes)
 }
@@ -48,5 +49,20 @@ async fn a_liar_is_read_no_faster_than_its_share_however_it_cuts_its_frames() {
             assert!(matches!(events.recv().await, Some((_, Event::Message(_)))));
         }
         assert!(started.elapsed().as_millis() > 700, "a second's share was read in {:?}", started.elapsed());
+    }
+}
+
+#[tokio::test]
+async fn only_a_gateway_with_no_quorum_hurries_to_dial_where_nothing_listens() {
+    let mut file = Sample::new(1, 6).network.file().clone();
+    file.validators[0].address = "127.0.0.1:1".to_owned();
+    let (network, gateway) = (Arc::new(Network::new(file).unwrap()), Some(key(1, "gateway-link", 0)));
+    let mut backoff = Backoff::new();
+    (0..10).for_each(|_| _ = backoff.next_delay());
+    for (identity, links, hurries) in [(gateway.clone(), 4, true), (gateway, 5, false), (None, 4, false)] {
+        let mut link = ValidatorLink::new(network.clone(), ValidatorIndex(0), identity, mpsc::channel(1).0);
+        let refused = link.connect_and_serve(&mut backoff).await;
+        assert_eq!(link.wait_after(&refused, links, &mut backoff) == URGENT_REDIAL, hurries);
+        assert!(link.wait_after(&Err(Error::NoSlot), links, &mut backoff) > URGENT_REDIAL);
     }
 }
