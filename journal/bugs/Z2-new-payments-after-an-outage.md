@@ -51,11 +51,31 @@ The table has the slowest new payment in ms, before and after, in their load wit
 | killed | no | 130 | 75% | 6,123 | 880 |
 | killed | no | 130 | 90% | not run | 1,174 |
 
-**Cost.** The retry rule has one more case. No format changed. Up to 325 ms of the outage's last payments are now sent, not shed, ahead of the new ones.
+**Three more causes,** all when validators were killed, and found in the same way.
 
-**What remains.** The 5,894 ms above: a gateway's last needed link came up 387 ms after the return, and it shed the payments of the first 55 ms or so. A first attempt that is shed while there is no quorum comes back
-as a `Retry`, for which there is no room while the stall's queue drains, and at 1 s it is backlog. The cure to try is a refusal that means "no quorum" and leaves the next copy a first attempt while it is under a second old, as
-a lost link does. That changes the retry rule in every client. A longer wait at the door would do it too, but lengthens the queue at the return.
+- *Restarted validators were sent all that the outage had held, ahead of any new payment.* That was more work than all that waited at the door. Now a bundle that is over 2 s old is *stale*. Four of those may always be
+  under way to a validator, and more only while its link has room.
+- *A gateway could take 250 ms to notice that a validator was back,* and the door holds a payment for only 325. While it has too few links for a quorum, it now dials every 30 ms where nothing listens. The simulator's dialling follows that rule too.
+- *A dead gateway's payments went mostly to its neighbour.* Validators that are short of time give each gateway the same share, so that one fell behind. A courier now spreads them evenly, both those that were lost and new ones.
+
+The table has the slowest new payment in ms for seeds 1 to 4, with three of six killed and a fourth frozen.
+
+| Distance | Load | Before | With the last two fixes | With all three |
+|---|---|---|---|---|
+| 50 | 75% | 756, 772, 787, 821 | 736, 741, 805, 837 | 587, 593, 590, 597 |
+| 50 | 90% | 1,219, 1,069, 872, 904 | 1,002, 1,022, 1,007, 1,076 | 722, 722, 694, 766 |
+| 130 | 75% | 5,692, 4,550, 1,027, 963 | 914, 1,055, 1,050, 1,078 | 689, 691, 689, 713 |
+| 130 | 90% | 9,464, 6,760, 1,096, 8,618 | 8,286, 1,053, 1,193, 1,181 | 835, 897, 813, 811 |
+
+`sim: nor_do_they_wait_behind_it_when_the_validators_are_far_and_nearly_full` is the last row's first two seeds. `wallet: a_dead_gateway_s_payments_are_spread_over_the_others` and
+`relay: only_a_gateway_with_no_quorum_hurries_to_dial_where_nothing_listens` cover the other two rules. Letting first attempts wait 575 ms while links are missing was tried first, and made
+most of these runs slower, since the queue at the return was longer.
+
+**Cost.** The retry rule has one more case. No format changed. Up to 325 ms of the outage's last payments are now sent, not shed, ahead of the new ones. After a restart, the payments of the outage's first 350 ms
+drain in the spare room, like the rest of its backlog. During an outage, each gateway asks each dead validator's machine for a connection 33 times a second.
+
+**What remains.** Validators that were frozen still wake to the held bundles, which are in their sockets already. A machine that was switched off refuses no connection, so its link comes up only when the attempt in progress gets through.
+A first attempt that is shed while there is no quorum comes back as a `Retry`, for which there is no room while the stall's queue drains. The figures below are from before those three fixes.
 
 With 150 simulated validators at 1:16, the slowest new payment in the six seconds after `outage` went from 872 to 706 ms with those two fixes, though the last five of those seconds were about 0.1 s slower. At 1:64, which is
 much harsher for a reason that was not looked into, both `outage` and `outage-rebound` miss by many seconds, before and after. After, 320 and 153,728 payments were unconfirmed when those runs ended, and before, 207,104 and 396,032.

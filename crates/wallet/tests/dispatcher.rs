@@ -225,6 +225,64 @@ fn no_third_copy_leaves_early_while_gateways_are_busy() {
     assert_eq!(copies, [(0, 0), (600, 1), (1200, 2), (2400, 0)]);
 }
 
+/// Pays by route 0 every 10 ms, with signs of life from every route and no receipt. Returns what went by each of the others.
+fn kept_for(bench: &mut Bench, for_ms: u64) -> BTreeMap<usize, Vec<Payment>> {
+    for _ in 0..for_ms / 10 {
+        bench.pay(0);
+        (0..8).for_each(|route| bench.dispatcher.handle_alive(route));
+        bench.pass(10);
+    }
+    bench.sent().split_off(&1)
+}
+
+#[test]
+fn one_scout_goes_to_every_gateway_and_the_rest_follow_it_to_the_one_that_confirms_it() {
+    let mut bench = Bench::new(8);
+    assert!(kept_for(&mut bench, 400).is_empty());
+    let scouts = kept_for(&mut bench, 100);
+    let scout = scouts[&1][0];
+    assert_eq!(scouts, (1..8).map(|route| (route, vec![scout])).collect());
+
+    bench.confirm(7, scout);
+    assert_eq!(Vec::from_iter(bench.sent().into_iter().map(|(route, sent)| (route, sent.len()))), [(7, 49)]);
+    bench.pay(0);
+    assert_eq!(bench.routes_used(), [7]);
+    bench.confirm(0, bench.sample.payment(0, 1, 1, 1));
+    bench.pay(0);
+    assert_eq!(bench.routes_used(), [0], "it has given a receipt again");
+}
+
+#[test]
+fn nobody_follows_a_scout_that_was_slow_or_whose_own_gateway_has_confirmed_meanwhile() {
+    for is_slow in [true, false] {
+        let mut bench = Bench::new(8);
+        let scout = kept_for(&mut bench, 410)[&1][0];
+        match is_slow {
+            true => bench.now = bench.now + Duration::from_millis(300),
+            false => bench.confirm(0, bench.sample.payment(0, 1, 1, 1)),
+        }
+        bench.confirm(7, scout);
+        assert!(bench.sent().is_empty());
+    }
+}
+
+#[test]
+fn a_dead_gateway_s_payments_are_spread_over_the_others() {
+    let mut bench = Bench::new(4);
+    let pay = |bench: &mut Bench| {
+        for _ in 0..150 {
+            bench.pass(1);
+            bench.pay(0);
+        }
+    };
+    let shares = |bench: &mut Bench| Vec::from_iter(bench.sent().into_values().map(|sent| sent.len()));
+    pay(&mut bench);
+    bench.dispatcher.handle_disconnected(bench.now, 0);
+    assert_eq!(shares(&mut bench), [50; 3], "those that were lost");
+    pay(&mut bench);
+    assert_eq!(shares(&mut bench), [50; 3], "new ones");
+}
+
 /// When a payment first goes straight to the validators, if each copy gets this `answer` from the gateways.
 fn last_resort_ms(connected: usize, answer: impl Fn(&mut Bench, usize, Payment)) -> Option<u64> {
     let mut bench = Bench::with(2, CourierOptions { last_resort: true, ..CourierOptions::default() });

@@ -56,7 +56,12 @@ impl Fleet {
             start += phase.lasts;
         }
         due.sort_unstable();
-        let options = CourierOptions { prefer: vec![number], seed: number as u64, ..Default::default() };
+        let options = CourierOptions {
+            prefer: vec![number],
+            seed: number as u64,
+            compares_routes: !load.wallets_are_alone,
+            ..Default::default()
+        };
         Self {
             number,
             courier: Dispatcher::new(scenario.network.clone(), routes, options),

@@ -66,13 +66,21 @@ fn nor_do_two_such_gateways() {
     }
 }
 
-/// A known miss: the fourth copy leaves after 1.55 s.
 #[test]
-#[should_panic(expected = "three liars cost")]
 fn nor_do_three() {
     let liars = Trouble::GatewaysLie(vec![0, 1, 2], Conduct::Withholds);
     let figures =
         Size { gateways: 4, ..SIZE }.steady(2, PEAK / 8).with(ms(1000)..ms(9000), liars).run().unwrap();
+    assert!(figures.latency_ms(100, ..) < 1000, "three liars cost {} ms", figures.latency_ms(100, ..));
+}
+
+/// With no other payments to compare, the fourth copy leaves after 1.55 s.
+#[test]
+#[should_panic(expected = "three liars cost")]
+fn nor_do_three_when_each_wallet_is_alone() {
+    let liars = Trouble::GatewaysLie(vec![0, 1, 2], Conduct::Withholds);
+    let load = Load { wallets_are_alone: true, ..Size { gateways: 4, ..SIZE }.steady(2, PEAK / 8) };
+    let figures = load.with(ms(1000)..ms(9000), liars).run().unwrap();
     assert!(figures.latency_ms(100, ..) < 1000, "three liars cost {} ms", figures.latency_ms(100, ..));
 }
 
@@ -103,14 +111,18 @@ fn a_rebound_within_capacity_costs_no_new_payment_its_second() {
 
 /// The same with validators 50 ms further away, and for longer. Returns how long the slowest new payment took.
 fn distant_rebound_ms(outage: Trouble, payments_per_s: u32) -> u64 {
+    rebound_ms(outage, payments_per_s, 50, 1)
+}
+
+fn rebound_ms(outage: Trouble, payments_per_s: u32, distance_ms: u32, seed: u64) -> u64 {
     let phases = vec![
         Phase::new(ms(1000), payments_per_s),
         Phase { twice_percent: 80, ..Phase::new(ms(4000), payments_per_s) },
         Phase::new(ms(3000), payments_per_s * 3 / 2),
         Phase::new(ms(1000), payments_per_s),
     ];
-    let mut load = Load { phases, ..small(6, 4, 40, 0, 9000) };
-    load.validators.iter_mut().for_each(|validator| validator.round_trip += ms(50));
+    let mut load = Load { seed, phases, ..small(6, 4, 40, 0, 9000) };
+    load.validators.iter_mut().for_each(|validator| validator.round_trip += ms(distance_ms));
     let load = load.with(ms(1000)..ms(4980), outage);
     let figures = load.with(ms(5000)..ms(10_000), Trouble::GatewaysKilled(vec![1])).run().unwrap();
     println!("{figures}");
@@ -126,6 +138,15 @@ fn validators_that_wake_are_preferred_to_one_that_sleeps_on() {
 #[test]
 fn new_payments_are_not_shed_while_restarted_validators_work_through_what_the_outage_held() {
     assert!(distant_rebound_ms(Trouble::Killed(vec![0, 1, 2]), PEAK) < 1000);
+}
+
+/// A quorum is 210 ms away, and the rebound is nine tenths of the capacity.
+#[test]
+fn nor_do_they_wait_behind_it_when_the_validators_are_far_and_nearly_full() {
+    for seed in [1, 2] {
+        let slowest_ms = rebound_ms(Trouble::Killed(vec![0, 1, 2]), PEAK * 6 / 5, 130, seed);
+        assert!(slowest_ms < 1000, "{slowest_ms} ms");
+    }
 }
 
 /// The window is cut to nothing by the stall, and must grow back although no bundle is much quicker than a cut aims for.

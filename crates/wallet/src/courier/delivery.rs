@@ -20,6 +20,8 @@ pub struct CourierOptions {
     /// Whether to go straight to the validators while no route is connected and speaking. That is one more route, numbered after
     /// the others. A gateway that is only busy still speaks, so an overload does not bring it into use.
     pub last_resort: bool,
+    /// Whether what befalls one payment may choose another's route. The simulator turns it off where one courier stands for many wallets.
+    pub compares_routes: bool,
 }
 
 impl Default for CourierOptions {
@@ -30,6 +32,7 @@ impl Default for CourierOptions {
             seed: 0,
             stop_on_overlaps: true,
             last_resort: false,
+            compares_routes: true,
         }
     }
 }

@@ -9,6 +9,7 @@ mod delivery;
 mod dispatcher;
 mod route;
 mod routes;
+mod scout;
 mod timers;
 
 use std::sync::Arc;

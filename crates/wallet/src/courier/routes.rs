@@ -3,9 +3,15 @@
 //! Payments that travel together stay together, for they then share a frame, a bundle and a quorum of votes. If copies
 //! scattered, the courier would have to verify the votes on nearly every bundle of every gateway.
 
+use std::time::Duration;
+
 use tallyline_protocol::Timestamp;
+use tallyline_protocol::wire::LONGEST_BACKOFF;
 
 use crate::retry;
+
+/// Lost payments that are about this near in age have probably shared a bundle, and go on together.
+const TOGETHER: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Link {
@@ -13,6 +19,8 @@ struct Link {
     /// When it counts as silent, unless it is heard from first.
     heard_by: Option<Timestamp>,
     silent: bool,
+    /// Until then, its new payments go by that other route.
+    detour: Option<(Timestamp, usize)>,
 }
 
 #[derive(Debug)]
@@ -54,6 +62,22 @@ impl Routes {
         }
     }
 
+    /// New payments leave a route for a `better` one, for a while or until it gives a receipt.
+    pub fn handle_kept(&mut self, now: Timestamp, route: usize, better: usize) {
+        self.links[route].detour = Some((now + LONGEST_BACKOFF, better));
+    }
+
+    pub fn handle_receipt(&mut self, route: usize) {
+        if let Some(link) = self.links.get_mut(route) {
+            link.detour = None;
+        }
+    }
+
+    /// The usable routes besides this one.
+    pub fn others(&self, route: usize) -> impl Iterator<Item = usize> {
+        (0..self.links.len()).filter(move |&other| other != route && self.is_usable(other))
+    }
+
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         self.links.iter().filter(|link| !link.silent).filter_map(|link| link.heard_by).min()
     }
@@ -71,7 +95,9 @@ impl Routes {
         let turn = self.turn(now);
         let preferred = (0..self.prefer.len()).map(|step| self.prefer[(turn + step) % self.prefer.len()]);
         let usable = named.into_iter().chain(preferred).find(|&route| self.is_usable(route));
-        usable.or_else(|| self.starting_at(turn, None))
+        let route = usable.or_else(|| self.spread(0, turn))?;
+        let detour = self.links[route].detour.filter(|&(until, by)| now < until && self.is_usable(by));
+        Some(detour.map_or(route, |(_, by)| by))
     }
 
     /// The route after `last`, or that one again if there is no other.
@@ -79,9 +105,23 @@ impl Routes {
         self.starting_at(last + 1, Some(last))
     }
 
+    /// The route for a first attempt of this `age` that was lost with the link of `dead`.
+    pub fn instead_of(&self, dead: usize, age: Duration) -> Option<usize> {
+        self.spread(dead + 1, (age.as_micros() / TOGETHER.as_micros()) as usize)
+    }
+
     /// The route for the backlog of those that `first` went by one route.
     pub fn for_backlog(&self, now: Timestamp, first: usize) -> Option<usize> {
         self.starting_at(retry::backlog_gateway(first, now), None)
+    }
+
+    /// The usable routes take equal turns. If a dead one's payments all went to its neighbour, that one would fall behind, since
+    /// validators that are short of time give every gateway the same share.
+    fn spread(&self, start: usize, turn: usize) -> Option<usize> {
+        let in_turn = (0..self.links.len()).map(|step| (start + step) % self.links.len());
+        let mut usable = in_turn.filter(|&route| self.is_usable(route));
+        let place = turn.checked_rem(usable.clone().count());
+        place.and_then(|place| usable.nth(place)).or_else(|| self.starting_at(start + turn, None))
     }
 
     fn starting_at(&self, start: usize, last: Option<usize>) -> Option<usize> {
