@@ -30,3 +30,7 @@ and shows them all its address. So does one that is too slow or too far away to 
 **What remains.** Three gateways in a row that keep a payment cost it 1.6 s or more if its wallet has too few others for a scout (`sim: nor_do_three_when_each_wallet_is_alone`, expected to fail), or if they confirm some of those. On links they must lie, with signs of life. Over
 HTTP it is enough that they hang. Two liars suffice against a courier if one refuses some of its other payments. A wallet cannot tell any of this from a stall, and copies to every gateway would
 then multiply the load. If every gateway lies, `pay` still needs `--direct`, and the SDK always needs one sound gateway.
+
+Sending a lone wallet's third copy to every gateway was tried in the simulator, with 16 gateways, wallets that know nothing of each other's refusals, and half of the capacity in use. It passes the test, but breaks
+the promise in commoner faults. After a stall of 1 s, the slowest new payment took 1,487 ms and not 918. After a second in which every gateway answered 700 ms late, it took 6,138 ms and not 703, and four times as many copies were sent.
+A copy to a fixed number of gateways would only move the fault to one more liar.
