@@ -1,5 +1,6 @@
 //! A payment that the archive knows: every bundle in which it has a vote, and what the votes in all of them come to.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::{
@@ -79,6 +80,20 @@ impl KnownPayment {
     /// The first votes, by validator.
     pub fn counted(&self, quorum: Quorum) -> Vec<StoredVote<'_>> {
         self.first_votes(quorum).by_validator().iter().flatten().copied().collect()
+    }
+
+    /// Takes out the copies that have neither a receipt nor any validator's first vote in its log. Only liars voted in those.
+    pub fn take_repeats(&mut self, quorum: Quorum) -> Vec<PaymentCopy> {
+        let (mut first, mut needed) = (FirstVotes::new(quorum), BTreeSet::new());
+        for stored in self.votes() {
+            if stored.is_imported() {
+                needed.insert(stored.location);
+            } else {
+                first.add(stored);
+            }
+        }
+        needed.extend(first.by_validator().iter().flatten().map(|stored| stored.location));
+        self.copies.extract_if(.., |copy| !needed.contains(&copy.location)).collect()
     }
 
     pub fn voters(&self) -> ValidatorSet {

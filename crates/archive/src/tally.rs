@@ -34,7 +34,7 @@ pub(crate) struct Tally {
     voters: Bitmap,
     /// For each validator that has stamped the bundle again, the payments that it has not voted for. Only in memory.
     left: BTreeMap<ValidatorIndex, Bitmap>,
-    /// Payments that no ballot covers. They decide nothing, so however many there are, they cost no work.
+    /// Payments that no ballot covers, and those that are [set aside](Self::set_aside). They decide nothing, so however many there are, they cost no work.
     unvoted: Bitmap,
     /// Whether any stamp has come, even one that leaves everything out.
     is_stamped: bool,
@@ -85,7 +85,6 @@ impl Tally {
     /// Counts the votes of a stamp that are the validator's first in this bundle. A repeat changes nothing.
     pub fn add(&mut self, mut ballot: Ballot) {
         self.is_stamped = true;
-        self.unvoted.intersect(&ballot.exclusions);
         if self.voters.contains(ballot.validator.as_usize()) {
             let left = self.left.entry(ballot.validator).or_insert_with(|| {
                 let mut left: Bitmap = (0..self.size).collect();
@@ -101,6 +100,7 @@ impl Tally {
             ballot.exclusions.unite(&(0..self.size).filter(|&index| !before.contains(index)).collect());
         }
         if (0..self.size).any(|index| ballot.covers(index)) {
+            self.unvoted.intersect(&ballot.exclusions);
             self.voters.insert(ballot.validator.as_usize());
             self.ballots.push(ballot);
         }
@@ -113,6 +113,12 @@ impl Tally {
         ballots.into_iter().for_each(|ballot| self.add(ballot));
         let voted = before.iter().filter(|&index| !self.unvoted.contains(index)).collect();
         (voted, if was_stamped { Bitmap::default() } else { self.unvoted.clone() })
+    }
+
+    /// Treats a payment as having no vote here, until it gains one. Its votes then all count again, and it is reviewed afresh.
+    pub fn set_aside(&mut self, index: usize) {
+        self.unvoted.insert(index);
+        self.verdicts.invalid = self.verdicts.invalid.iter().filter(|&other| other != index).collect();
     }
 
     /// Whether it can be the tally of a bundle of `size` payments in this network.

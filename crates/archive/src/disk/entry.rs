@@ -63,6 +63,8 @@ pub(crate) struct Outcome {
     pub invalid: Bitmap,
     /// Copies, in any bundle, of payments that this outcome or an earlier one announces.
     pub copies: Vec<Location>,
+    /// Copies, in any bundle, that have only votes which their validators had already cast in others. They are set aside.
+    pub repeats: Vec<(PaymentId, Vec<Location>)>,
 }
 
 impl Outcome {

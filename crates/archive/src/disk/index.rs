@@ -32,6 +32,7 @@ pub(crate) struct Index {
     /// Validator, sequence number → the record.
     logs: Table<2, Address>,
     /// Id, location in a bundle where it has a vote. An honest validator votes once, so a payer can make only n of these.
+    /// A review removes those that only repeat a liar's vote.
     voted: Table<2, ()>,
     /// Id, location in a bundle whose first stamps left it out. A payer can make any number of these.
     unvoted: Table<2, ()>,
@@ -391,6 +392,12 @@ impl Index {
         })?;
         for copy in &outcome.copies {
             self.tallies.update([copy.address().0], |tally| tally.verdicts.confirmed.insert(copy.index()))?;
+        }
+        for (id, repeats) in &outcome.repeats {
+            for copy in repeats {
+                self.voted.remove([id_tag(id), copy.0])?;
+                self.tallies.update([copy.address().0], |tally| tally.set_aside(copy.index()))?;
+            }
         }
         let payees = || outcome.confirmed.iter().map(|index| payments[index].terms.payee);
         let tags: Vec<_> = payees().map(|payee| account_tag(&payee)).collect();

@@ -4,7 +4,7 @@
 //! instead, chosen by the key's first bits, and a lookup reads that whole pile. A pile that grows, as a busy
 //! account's does, is emptied into the tree, so no choice of keys makes a lookup slow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use tallyline_store::Direction;
@@ -19,6 +19,8 @@ pub(super) struct Layer<const N: usize, V> {
     /// All or none.
     piles: Vec<Vec<([u64; N], V)>>,
     rows: usize,
+    /// The keys whose rows in older layers are gone.
+    hidden: BTreeSet<[u64; N]>,
 }
 
 /// So many of these sorted rows, from one end.
@@ -37,7 +39,7 @@ fn pile_of(key: &[u64]) -> usize {
 
 impl<const N: usize, V: Clone> Layer<N, V> {
     pub fn new() -> Self {
-        Self { tree: BTreeMap::new(), piles: Vec::new(), rows: 0 }
+        Self { tree: BTreeMap::new(), piles: Vec::new(), rows: 0, hidden: BTreeSet::new() }
     }
 
     /// How many rows have been added.
@@ -65,6 +67,31 @@ impl<const N: usize, V: Clone> Layer<N, V> {
         self.piles.iter_mut().for_each(|pile| pile.retain(|(_, value)| keep(value)));
     }
 
+    pub fn remove(&mut self, key: &[u64; N]) {
+        self.tree.remove(key);
+        self.piles.get_mut(pile_of(key)).into_iter().for_each(|pile| pile.retain(|(held, _)| held != key));
+    }
+
+    pub fn hide(&mut self, key: [u64; N]) {
+        self.hidden.insert(key);
+    }
+
+    pub fn hidden(&self, range: &RangeInclusive<[u64; N]>) -> impl Iterator<Item = [u64; N]> {
+        self.hidden.range(range.clone()).copied()
+    }
+
+    /// Every row and every hidden key once, in order.
+    pub fn changes(&self) -> impl Iterator<Item = (&[u64; N], Option<&V>)> {
+        let (mut rows, mut hidden) = (self.sorted().peekable(), self.hidden.iter().peekable());
+        std::iter::from_fn(move || {
+            let next_row = rows.peek().map(|&(key, _)| key);
+            match hidden.next_if(|&key| next_row.is_none_or(|row| key <= row)) {
+                Some(key) if Some(key) != next_row => Some((key, None)),
+                _ => rows.next().map(|(key, value)| (key, Some(value))),
+            }
+        })
+    }
+
     pub fn get(&self, key: &[u64; N]) -> Option<&V> {
         self.tree.get(key)
     }
@@ -88,7 +115,7 @@ impl<const N: usize, V: Clone> Layer<N, V> {
     }
 
     /// Every row once, in order.
-    pub fn sorted(&self) -> impl Iterator<Item = (&[u64; N], &V)> {
+    fn sorted(&self) -> impl Iterator<Item = (&[u64; N], &V)> {
         let mut tree = self.tree.iter().peekable();
         (0..1 << PILE_BITS).flat_map(move |pile| {
             let mut rows: Vec<_> =

@@ -3,7 +3,7 @@
 //! A checkpoint moves a row from `open` to `frozen`, and drops it from there only once the disk has it. A reader looks
 //! in that order, so it never misses one. Nobody holds the lock while waiting for the disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -74,6 +74,16 @@ impl<const N: usize, V: Value> Table<N, V> {
         Arc::make_mut(&mut self.layers.write().frozen).retain(keep);
     }
 
+    /// Removes a row that only [`Self::scan`] looks for. Only the one writer may call it.
+    pub fn remove(&self, key: [u64; N]) -> Result<()> {
+        self.layers.write().open.remove(&key);
+        // Most rows are removed before a checkpoint has seen them, and leave nothing behind.
+        if !self.scan(key..=key, Direction::Ascending, 1)?.is_empty() {
+            self.layers.write().open.hide(key);
+        }
+        Ok(())
+    }
+
     pub fn get(&self, key: [u64; N]) -> Result<Option<V>> {
         self.inspect(key, V::clone)
     }
@@ -128,14 +138,21 @@ impl<const N: usize, V: Value> Table<N, V> {
         }
         let mut found = BTreeMap::new();
         let layers = self.layers.read();
-        found.extend(
-            [&*layers.frozen, &layers.open].into_iter().flat_map(|it| it.range(&range, direction, limit)),
-        );
+        let mut hidden = BTreeSet::from_iter(layers.open.hidden(&range));
+        let frozen = layers.frozen.range(&range, direction, limit.saturating_add(hidden.len()));
+        found.extend(frozen.filter(|(key, _)| !hidden.contains(key)));
+        found.extend(layers.open.range(&range, direction, limit));
+        hidden.extend(layers.frozen.hidden(&range));
         drop(layers);
         let [start, end] = [*range.start(), *range.end()].map(encode_key);
-        for row in self.disk.view().scan(self.number, &start[..]..=&end[..], direction).take(limit) {
+        let view = self.disk.view();
+        let stored = view.scan(self.number, &start[..]..=&end[..], direction);
+        for row in stored.take(limit.saturating_add(hidden.len())) {
             let (key, value) = row?;
-            found.entry(decode_key(&key)?).or_insert(decode_value(&value)?);
+            let key = decode_key(&key)?;
+            if !hidden.contains(&key) {
+                found.entry(key).or_insert(decode_value(&value)?);
+            }
         }
         Ok(first(found.into_iter(), direction, limit).collect())
     }
@@ -152,7 +169,7 @@ impl<const N: usize, V: Value> Layered for Table<N, V> {
         let frozen = self.layers.read().frozen.clone();
         load.add(
             self.number,
-            frozen.sorted().map(|(key, value)| Ok((encode_key(*key), Some(encode_value(value))))),
+            frozen.changes().map(|(key, value)| Ok((encode_key(*key), value.map(encode_value)))),
         )
     }
 

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tallyline_protocol::NetworkId;
 use tallyline_store::{Disk, FaultyDisk, Index, Snapshot};
 
@@ -111,6 +113,32 @@ fn scattered_rows_are_found_in_order_however_many_share_a_pile() {
         assert!(scan([0, 0]..=[u64::MAX; 2], Direction::Ascending, usize::MAX).eq(truth.iter().copied()));
         let some = [busy + 1, 100]..=[busy + 1, 9000];
         assert!(scan(some.clone(), Direction::Descending, 9).eq(truth.range(some).rev().take(9).copied()));
+    }
+}
+
+#[test]
+fn a_removed_row_is_gone_from_every_layer_until_it_is_added_again() {
+    let disk = Arc::new(Index::create(Arc::new(FaultyDisk::new()), 1).unwrap());
+    let table: Table<2, ()> = Table::new(&disk, 0);
+    let (mut truth, rng) = (BTreeSet::new(), &mut StdRng::seed_from_u64(0));
+    for step in 1..=3000 {
+        let key = [rng.random_range(0..3) << 62, rng.random_range(0..20)];
+        if rng.random() {
+            table.scatter([(key, ())]);
+            truth.insert(key);
+        } else {
+            table.remove(key).unwrap();
+            truth.remove(&key);
+        }
+        match step % 100 {
+            50 => table.freeze(),
+            0 => save(&table, &disk),
+            _ => {}
+        }
+        let (all, limit) = ([0, 0]..=[u64::MAX; 2], rng.random_range(1..40));
+        let scan = |direction| table.scan(all.clone(), direction, limit).unwrap().into_iter().map(|it| it.0);
+        assert!(scan(Direction::Ascending).eq(truth.iter().take(limit).copied()), "step {step}");
+        assert!(scan(Direction::Descending).eq(truth.iter().rev().take(limit).copied()), "step {step}");
     }
 }
 

@@ -154,16 +154,19 @@ impl<'a> QueryContext<'a> {
         let copies = self.copies(id)?;
         let voted: Vec<_> = copies.iter().map(|copy| Ok(copy.location)).collect();
         for location in voted.into_iter().chain(self.store.index.unvoted(&id)) {
-            let (location, network) = (location?, &self.store.network);
-            let (payment, tally) = (self.payment(location)?, self.tally(location.address())?);
-            if payment.id(network) == id
-                && !tally.verdicts.invalid.contains(location.index())
-                && (tally.is_vouched_for(self.quorum) || payment.verify(network).is_ok())
-            {
+            let location = location?;
+            let payment = self.payment(location)?;
+            if payment.id(&self.store.network) == id && self.is_valid(location)? {
                 return Ok(Some(KnownPayment { id, payment, copies }));
             }
         }
         Ok(None)
+    }
+
+    pub fn is_valid(&mut self, copy: Location) -> Result<bool> {
+        let (payment, tally) = (self.payment(copy)?, self.tally(copy.address())?);
+        Ok(!tally.verdicts.invalid.contains(copy.index())
+            && (tally.is_vouched_for(self.quorum) || payment.verify(&self.store.network).is_ok()))
     }
 
     /// Gathers the votes of a valid payment, whether or not it has been seen.

@@ -68,7 +68,7 @@ impl QueryContext<'_> {
             let Entry::Void(report) = self.store.journal.read(address?)? else {
                 return Err(Error::DamagedIndex);
             };
-            if known.copies.iter().any(|copy| copy.location == report.copy) {
+            if self.payment(report.copy)?.id(&self.store.network) == known.id {
                 return Ok(Some(Judgement {
                     is_recorded: true,
                     ..Judgement::against(self, known, &report.rivals)?

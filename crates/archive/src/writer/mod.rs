@@ -211,7 +211,9 @@ impl Indexer {
                     self.store.index.await_logs(outcome.bundle, &outcome.confirmed)?;
                 }
                 self.store.summary.write().add_outcome(outcome, contents.payments());
-                self.touched.extend(outcome.copies.iter().map(|copy| copy.address()).chain([outcome.bundle]));
+                let copies =
+                    outcome.copies.iter().chain(outcome.repeats.iter().flat_map(|(_, copies)| copies));
+                self.touched.extend(copies.map(|copy| copy.address()).chain([outcome.bundle]));
             }
             Entry::Evidence(evidence) => self.store.summary.write().add_evidence(address, evidence),
             Entry::Void(report) => {

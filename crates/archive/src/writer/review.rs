@@ -15,7 +15,7 @@ use tallyline_protocol::{
 
 use super::searches::Searches;
 use crate::address::{Address, Bitmap, Location};
-use crate::disk::{Outcome, VoidReport, account_tag, id_tag};
+use crate::disk::{Outcome, VoidReport, account_tag};
 use crate::error::{Error, Result};
 use crate::known_payment::{KnownPayment, PaymentCopy, StoredVote};
 use crate::query::{Contents, Judgement, QueryContext};
@@ -28,6 +28,8 @@ const SHORT_SEARCH_ROWS: usize = 64;
 const MAX_WORK: usize = 4096;
 /// A payment with votes in more bundles than retries would put them in reaches its bank as an exception.
 const MAX_PLAIN_COPIES: usize = 8;
+/// So many copies of one payment are set aside at once, which fits in an entry of the journal. The rest are still open.
+const MAX_REPEATS: usize = 1 << 16;
 
 pub(super) struct Review<'a> {
     context: QueryContext<'a>,
@@ -83,30 +85,32 @@ impl<'a> Review<'a> {
         let (contents, tally) = (self.context.contents(bundle)?, self.context.tally(bundle)?);
         let is_asked = |&index: &usize| only.is_none_or(|only| only.contains(index));
         let open: Bitmap = tally.open().filter(is_asked).collect();
-        if !tally.is_vouched_for(self.context.quorum) {
-            self.findings.outcome.invalid = self.find_invalid(&open, contents.payments());
-        }
+        let is_vouched_for = tally.is_vouched_for(self.context.quorum);
+        let invalid =
+            if is_vouched_for { Bitmap::default() } else { self.find_invalid(&open, contents.payments()) };
         let mut seen = BTreeSet::new();
         for index in open.iter() {
-            if self.findings.outcome.invalid.contains(index) {
-                for ballot in tally.votes(index) {
-                    self.accuse_invalid(StoredVote { location: bundle.location(index), ballot })?;
-                }
-                continue;
-            }
+            let (location, is_valid) = (bundle.location(index), !invalid.contains(index));
             if self.context.work >= MAX_WORK {
                 self.findings.unfinished.insert(index);
                 continue;
             }
-            if self.decide_split(bundle.location(index))? {
+            if !is_valid {
+                self.findings.outcome.invalid.insert(index);
+                for ballot in tally.votes(index) {
+                    self.accuse_invalid(StoredVote { location, ballot })?;
+                }
+            } else if self.decide_split(location)? {
                 continue;
             }
-            if self.is_liars_copy(tally.voters(index), &contents.id(index, &self.context.store.network))? {
-                continue;
-            }
-            let known = self.context.with_votes(contents.payments()[index])?;
             // Liars can stamp a bundle that has one payment twice.
-            if seen.insert(known.id) {
+            if !seen.insert(contents.id(index, &self.context.store.network)) {
+                continue;
+            }
+            let mut known = self.context.with_votes(contents.payments()[index])?;
+            self.accuse_pairs(&known, &known, "double_vote", Evidence::DoubleVote)?;
+            self.set_aside_repeats(&mut known)?;
+            if is_valid && known.copies.iter().any(|copy| copy.location.address() == bundle) {
                 self.decide(index, &known)?;
             }
         }
@@ -146,12 +150,30 @@ impl<'a> Review<'a> {
         Ok(opposition.undecided(quorum, known.voters()) - forkers)
     }
 
-    /// Whether this is one of very many copies, and only proven double voters have voted in it. Reading all the others for
-    /// each would take time without limit. Its votes are still counted, whenever a copy with any other vote is reviewed.
-    fn is_liars_copy(&self, voters: ValidatorSet, id: &PaymentId) -> Result<bool> {
-        let store = self.context.store;
-        Ok(voters.iter().all(|voter| store.summary.read().has_evidence(voter, "double_vote"))
-            && store.index.voted(id_tag(id)).nth(MAX_PLAIN_COPIES).transpose()?.is_some())
+    /// A liar can vote in any number of copies, and every question about the payment would read them all. Only a validator's
+    /// first vote counts, and the evidence has been taken, so the other copies change no answer. A valid one is always kept.
+    fn set_aside_repeats(&mut self, known: &mut KnownPayment) -> Result<()> {
+        let mut repeats = known.take_repeats(self.context.quorum);
+        if repeats.is_empty() {
+            return Ok(());
+        }
+        if self.first_valid(&known.copies)?.is_none()
+            && let Some(valid) = self.first_valid(&repeats)?
+        {
+            known.copies.push(repeats.remove(valid));
+        }
+        let repeats: Vec<_> = repeats.iter().take(MAX_REPEATS).map(|copy| copy.location).collect();
+        self.findings.outcome.repeats.extend((!repeats.is_empty()).then_some((known.id, repeats)));
+        Ok(())
+    }
+
+    fn first_valid(&mut self, copies: &[PaymentCopy]) -> Result<Option<usize>> {
+        for (position, copy) in copies.iter().enumerate() {
+            if self.context.is_valid(copy.location)? {
+                return Ok(Some(position));
+            }
+        }
+        Ok(None)
     }
 
     /// Says whether the payment's recent copies were enough to decide it.
@@ -179,7 +201,6 @@ impl<'a> Review<'a> {
     }
 
     fn decide(&mut self, index: usize, known: &KnownPayment) -> Result<()> {
-        self.accuse_pairs(known, known, "double_vote", Evidence::DoubleVote)?;
         if !known.is_announced() {
             let judged = self.judge(index, known)?;
             for rival in &judged.rivals {

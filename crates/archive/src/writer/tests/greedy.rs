@@ -164,12 +164,50 @@ fn a_double_voters_copies_are_not_gathered_for_each_other_and_its_vote_still_cou
     for filler in 0..100 {
         stage.stamp_but([5], &[stage.sample.payment(2, 1, filler, 1), payment], 0..1);
     }
-    // Only a review that has gathered a copy's votes sends it again.
-    stage.wait();
-    assert!(stage.wait().is_empty());
+    // One review sets aside every copy but that with the first vote, which goes on being sent.
+    assert!(stage.writer.review_next(Duration::from_secs(1)).unwrap());
+    assert_eq!(stage.writer.indexer.review_queue.len(), 1);
+    assert_eq!(stage.wait()[0].0.payments(), [payment]);
     stage.stamp(0..4, &[payment]);
     stage.wait();
     assert_eq!(stage.confirmed(), 1);
+}
+
+fn copies_read(stage: &Stage, payment: Payment) -> usize {
+    let found = QueryContext::new(&stage.writer.store).find(payment.id(&stage.sample.network));
+    found.unwrap().expect("the payment is forgotten").copies.len()
+}
+
+#[test]
+fn a_copy_that_was_set_aside_counts_again_with_a_new_vote_and_not_with_a_repeated_stamp() {
+    let mut stage = Stage::new();
+    let payment = stage.sample.payment(1, 0, 0, 1);
+    let copies = [0, 1, 2].map(|filler| [stage.sample.payment(2, 1, filler, 1), payment]);
+    copies.iter().for_each(|copy| stage.stamp_but([5], copy, 0..1));
+    stage = stage.restart();
+    stage.wait();
+    stage = stage.restart();
+    stage.stamp_but([5], &copies[1], 0..1);
+    assert_eq!(copies_read(&stage, payment), 1);
+    stage.stamp_but(0..4, &copies[2], 0..1);
+    stage.stamp_but([4], &copies[1], 0..1);
+    stage.wait();
+    let mut bank = Bank::default();
+    bank.read(&stage.writer);
+    assert_eq!((bank.confirmed, copies_read(&stage, payment)), (vec![payment.id(&stage.sample.network)], 3));
+}
+
+#[test]
+fn forged_copies_are_set_aside_too_but_never_the_only_valid_one() {
+    let mut stage = Stage::new();
+    let payment = stage.sample.payment(0, 1, 0, 1);
+    let forged = |byte| Payment { signature: Signature([byte; 64]), ..payment };
+    (1..10).for_each(|byte| stage.stamp([5], &[forged(byte)]));
+    stage.stamp([5], &[forged(10), payment, payment]);
+    stage.wait();
+    (11..20).for_each(|byte| stage.stamp([5], &[forged(byte)]));
+    assert_eq!(stage.wait()[0].0.payments(), [payment]);
+    assert_eq!(copies_read(&stage, payment), 2);
 }
 
 /// The work of listing an account's ten payments, when a liar has voted for each in so many copies.
@@ -188,7 +226,6 @@ fn work_of_a_history(copies: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "every copy is read")]
 fn the_work_of_a_history_does_not_grow_with_a_liars_copies() {
     let (few, many) = (work_of_a_history(20), work_of_a_history(200));
     assert!(many <= 2 * few, "every copy is read: {many} rows for 200 copies, and {few} for 20");

@@ -39,7 +39,7 @@ impl Stage {
         Self { sample, writer, logs: vec![None; validators], now: Duration::ZERO, disk, folder }
     }
 
-    fn restart(self) -> Self {
+    pub fn restart(self) -> Self {
         self.writer.close().unwrap();
         let (network, disk) = (Arc::new(self.sample.network.clone()), Arc::new(self.disk.clone()));
         Self {
