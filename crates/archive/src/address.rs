@@ -6,6 +6,10 @@ use tallyline_protocol::{Exclusions, MAX_BUNDLE_PAYMENTS};
 /// A set of positions in a bundle.
 pub(crate) type Bitmap = Exclusions;
 
+pub(crate) fn without(positions: &Bitmap, others: &Bitmap) -> Bitmap {
+    positions.iter().filter(|&index| !others.contains(index)).collect()
+}
+
 /// An entry's offset in the journal. Later entries have higher addresses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Address(pub u64);

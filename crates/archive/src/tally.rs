@@ -9,7 +9,7 @@ use tallyline_protocol::{
     MAX_BUNDLE_PAYMENTS, Quorum, Record, Stamp, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
-use crate::address::{Address, Bitmap};
+use crate::address::{Address, Bitmap, without};
 
 /// One stamp.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,8 +36,7 @@ pub(crate) struct Tally {
     left: BTreeMap<ValidatorIndex, Bitmap>,
     /// Payments that no ballot covers, and those that are [set aside](Self::set_aside). They decide nothing, so however many there are, they cost no work.
     unvoted: Bitmap,
-    /// Whether any stamp has come, even one that leaves everything out.
-    is_stamped: bool,
+    validity: Validity,
     pub verdicts: Verdicts,
 }
 
@@ -52,6 +51,41 @@ pub(crate) struct Verdicts {
     pub reported: BTreeMap<usize, usize>,
     /// Payments that are confirmed, but perhaps not in a cut: by an imported receipt, or with the vote of a forker.
     pub awaits_logs: Bitmap,
+}
+
+/// Liars can forge payments in anyone's name. So a payment is listed under its payer when it is known to be valid, or before
+/// that if it has the vote of a validator that is not known to vote for forgeries. Each liar can abuse that only until it is caught.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Validity {
+    Unstamped,
+    /// Only liars may have stamped the bundle, so a review must check it.
+    Unchecked {
+        unlisted: Bitmap,
+    },
+    /// By an honest validator, or by a review.
+    Checked {
+        forged: Bitmap,
+    },
+}
+
+/// Whose stamps list a payment before it has been checked.
+#[derive(Clone, Copy)]
+pub(crate) struct Trust {
+    pub quorum: Quorum,
+    pub forgers: ValidatorSet,
+    /// Then any stamp does, since the archive may once have answered from it.
+    pub is_catching_up: bool,
+}
+
+/// What new stamps on a bundle mean for the index.
+#[derive(Default)]
+pub(crate) struct News {
+    /// The payments that had no vote, and have one.
+    pub voted: Bitmap,
+    /// The payments that are now to be listed under their payers.
+    pub listed: Bitmap,
+    /// Those of the listed that have no vote.
+    pub unvoted: Bitmap,
 }
 
 impl Ballot {
@@ -77,14 +111,13 @@ impl Tally {
             voters: Bitmap::default(),
             left: BTreeMap::new(),
             unvoted: (0..size).collect(),
-            is_stamped: false,
+            validity: Validity::Unstamped,
             verdicts: Verdicts::default(),
         }
     }
 
     /// Counts the votes of a stamp that are the validator's first in this bundle. A repeat changes nothing.
     pub fn add(&mut self, mut ballot: Ballot) {
-        self.is_stamped = true;
         if self.voters.contains(ballot.validator.as_usize()) {
             let left = self.left.entry(ballot.validator).or_insert_with(|| {
                 let mut left: Bitmap = (0..self.size).collect();
@@ -106,13 +139,58 @@ impl Tally {
         }
     }
 
-    /// Adds ballots, and returns the payments that got their first vote. If these are the bundle's first stamps, it
-    /// also returns the payments that got none.
-    pub fn add_all(&mut self, ballots: Vec<Ballot>) -> (Bitmap, Bitmap) {
-        let (before, was_stamped) = (self.unvoted.clone(), self.is_stamped);
-        ballots.into_iter().for_each(|ballot| self.add(ballot));
-        let voted = before.iter().filter(|&index| !self.unvoted.contains(index)).collect();
-        (voted, if was_stamped { Bitmap::default() } else { self.unvoted.clone() })
+    /// Adds ballots, and says what they mean for the index.
+    pub fn add_all(&mut self, ballots: Vec<Ballot>, trust: Trust) -> News {
+        let (unvoted, mut left) = (self.unvoted.clone(), self.unlisted());
+        for ballot in ballots {
+            if !trust.forgers.contains(ballot.validator) {
+                left.intersect(&ballot.exclusions);
+            }
+            self.add(ballot);
+        }
+        let voted = without(&unvoted, &self.unvoted);
+        if self.is_vouched_for(trust.quorum) {
+            return News { voted, ..self.mark_checked(&Bitmap::default()) };
+        }
+        if matches!(self.validity, Validity::Checked { .. }) {
+            return News { voted, ..News::default() };
+        }
+        let unlisted = if trust.is_catching_up { Bitmap::default() } else { left };
+        News { voted, ..self.list(unlisted.clone(), Validity::Unchecked { unlisted }) }
+    }
+
+    /// All the payments are known to be valid, except the `forged`.
+    pub fn mark_checked(&mut self, forged: &Bitmap) -> News {
+        if self.forged().is_some() {
+            return News::default();
+        }
+        self.list(forged.clone(), Validity::Checked { forged: forged.clone() })
+    }
+
+    /// The invalid payments, once those are known.
+    pub fn forged(&self) -> Option<&Bitmap> {
+        if let Validity::Checked { forged } = &self.validity { Some(forged) } else { None }
+    }
+
+    /// Whether it has stamps, and may have a forgery that has not been found.
+    pub fn needs_check(&self) -> bool {
+        matches!(self.validity, Validity::Unchecked { .. })
+    }
+
+    fn unlisted(&self) -> Bitmap {
+        match &self.validity {
+            Validity::Unstamped => (0..self.size).collect(),
+            Validity::Unchecked { unlisted } => unlisted.clone(),
+            Validity::Checked { .. } => Bitmap::default(),
+        }
+    }
+
+    fn list(&mut self, except: Bitmap, validity: Validity) -> News {
+        let listed = without(&self.unlisted(), &except);
+        self.validity = validity;
+        let mut unvoted = listed.clone();
+        unvoted.intersect(&self.unvoted);
+        News { listed, unvoted, ..News::default() }
     }
 
     /// Treats a payment as having no vote here, until it gains one. Its votes then all count again, and it is reviewed afresh.
@@ -156,7 +234,7 @@ impl Tally {
     }
 
     pub fn needs_review(&self) -> bool {
-        !self.verdicts.awaits_logs.is_empty() || self.open().next().is_some()
+        self.needs_check() || !self.verdicts.awaits_logs.is_empty() || self.open().next().is_some()
     }
 
     pub fn is_open(&self, index: usize) -> bool {
@@ -189,12 +267,12 @@ struct Packed {
     size: usize,
     ballots: Vec<(ValidatorIndex, i64, i64, u8, Bitmap)>,
     unvoted: Bitmap,
-    is_stamped: bool,
+    validity: Validity,
     verdicts: Verdicts,
 }
 
 impl From<Tally> for Packed {
-    fn from(Tally { size, ballots, unvoted, is_stamped, verdicts, .. }: Tally) -> Self {
+    fn from(Tally { size, ballots, unvoted, validity, verdicts, .. }: Tally) -> Self {
         let step =
             |last: &mut u64, value: u64| value.wrapping_sub(std::mem::replace(last, value)).cast_signed();
         let (mut source, mut time) = (0, 0);
@@ -207,15 +285,13 @@ impl From<Tally> for Packed {
                 ballot.exclusions,
             )
         };
-        Self { size, ballots: ballots.into_iter().map(pack).collect(), unvoted, is_stamped, verdicts }
+        Self { size, ballots: ballots.into_iter().map(pack).collect(), unvoted, validity, verdicts }
     }
 }
 
 impl TryFrom<Packed> for Tally {
     type Error = &'static str;
-    fn try_from(
-        Packed { size, ballots, unvoted, is_stamped, verdicts }: Packed,
-    ) -> Result<Self, Self::Error> {
+    fn try_from(Packed { size, ballots, unvoted, validity, verdicts }: Packed) -> Result<Self, Self::Error> {
         if size > MAX_BUNDLE_PAYMENTS
             || ballots.iter().any(|ballot| ballot.0.as_usize() >= MAX_BUNDLE_PAYMENTS)
         {
@@ -228,6 +304,6 @@ impl TryFrom<Packed> for Tally {
         };
         let ballots: Vec<_> = ballots.into_iter().map(unpack).collect();
         let voters = ballots.iter().map(|ballot| ballot.validator.as_usize()).collect();
-        Ok(Self { size, ballots, voters, left: BTreeMap::new(), unvoted, is_stamped, verdicts })
+        Ok(Self { size, ballots, voters, left: BTreeMap::new(), unvoted, validity, verdicts })
     }
 }

@@ -61,6 +61,8 @@ pub(crate) struct Outcome {
     /// Those of the confirmed whose votes are in so many bundles that they go to their banks as exceptions.
     pub scattered: Bitmap,
     pub invalid: Bitmap,
+    /// If every signature in the bundle has just been checked, the payments that failed, with or without a vote.
+    pub forged: Option<Bitmap>,
     /// Copies, in any bundle, of payments that this outcome or an earlier one announces.
     pub copies: Vec<Location>,
     /// Copies, in any bundle, that have only votes which their validators had already cast in others. They are set aside.
@@ -83,6 +85,7 @@ impl Outcome {
             .iter()
             .chain(self.scattered.iter())
             .all(|index| payments.get(index).is_some_and(is_known))
+            && self.forged.iter().flat_map(Bitmap::iter).all(|index| index < payments.len())
     }
 
     pub fn is_empty(&self) -> bool {

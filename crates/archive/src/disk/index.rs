@@ -17,9 +17,9 @@ use tallyline_store::{Disk, RealDisk};
 use super::losses::Losses;
 use super::table::{Layered, Table};
 use super::{Checkpoint, Direction, Outcome, VoidReport};
-use crate::address::{Address, Bitmap, Location};
+use crate::address::{Address, Bitmap, Location, without};
 use crate::error::{Error, Result};
-use crate::tally::{Ballot, Tally};
+use crate::tally::{Ballot, News, Tally, Trust};
 
 pub(crate) const TABLES: u8 = 20;
 
@@ -34,7 +34,7 @@ pub(crate) struct Index {
     /// Id, location in a bundle where it has a vote. An honest validator votes once, so a payer can make only n of these.
     /// A review removes those that only repeat a liar's vote.
     voted: Table<2, ()>,
-    /// Id, location in a bundle whose first stamps left it out. A payer can make any number of these.
+    /// Id, location in a bundle where it was listed before it had a vote. A payer can make any number of these.
     unvoted: Table<2, ()>,
     /// Id, the first report of its death.
     deaths: Table<2, ()>,
@@ -46,6 +46,7 @@ pub(crate) struct Index {
     pub exceptions: Table<2, ()>,
     /// Payer, end of the range, id → the range's length, the payment's floor, and any location that holds it. Anyone can make
     /// copies of a payment, so they share a row. A payer who finds two ids with one tag hides only a payment of its own.
+    /// A payment that may be forged waits for its check: see [`Tally::add_all`].
     pub outgoing: Table<3, (Amount, Offset, Location)>,
     /// Payee, location in the outcome that confirms the payment.
     pub incoming: Table<2, ()>,
@@ -63,11 +64,7 @@ pub(crate) struct Index {
 }
 
 /// A bundle that has got stamps, with what [`Tally::add_all`] said.
-pub(crate) struct Stamped {
-    pub bundle: Address,
-    pub voted: Bitmap,
-    pub unvoted: Bitmap,
-}
+pub(crate) type Stamped = (Address, News);
 
 /// What another archive can be asked for.
 #[derive(Clone, Copy)]
@@ -92,6 +89,10 @@ pub(crate) fn id_tag(id: &PaymentId) -> u64 {
 fn awaited_keys(stored @ (_, vote): &(BundleRoot, Vote)) -> [[u64; 3]; 2] {
     let tag = words(&Domain::Vote.hash(stored).0)[0];
     [vote.sequence.0, vote.timestamp.0].map(|due| [vote.validator.0.into(), due, tag])
+}
+
+fn outgoing_key(terms: &Terms, id: &PaymentId) -> [u64; 3] {
+    [account_tag(&terms.payer), terms.range().end.0, id_tag(id)]
 }
 
 fn locations(table: &Table<2, ()>, tag: u64) -> impl Iterator<Item = Result<Location>> {
@@ -251,8 +252,7 @@ impl Index {
 
     pub fn mark_logged(&self, bundle: Address, logged: &Bitmap) -> Result<()> {
         self.tallies.update([bundle.0], |Tally { verdicts, .. }| {
-            verdicts.awaits_logs =
-                verdicts.awaits_logs.iter().filter(|&index| !logged.contains(index)).collect();
+            verdicts.awaits_logs = without(&verdicts.awaits_logs, logged);
         })
     }
 
@@ -278,23 +278,48 @@ impl Index {
         Ok(())
     }
 
-    /// The tally goes in first, so that whoever finds a payment finds its tally.
-    pub fn add_payments(&self, bundle: Address, payments: &[Payment], ids: &[PaymentId], tally: Tally) {
+    pub fn add_tally(&self, bundle: Address, tally: Tally) {
         self.tallies.insert([([bundle.0], tally)]);
-        let row = |(index, (Payment { terms, .. }, id)): (_, (&Payment, _))| {
-            let key = [account_tag(&terms.payer), terms.range().end.0, id_tag(id)];
-            (key, (terms.amount, terms.floor, bundle.location(index)))
-        };
-        // The hashing is done before the table is locked.
-        self.outgoing.scatter(payments.iter().zip(ids).enumerate().map(row).collect::<Vec<_>>());
     }
 
-    /// Lets the payments be found by id.
-    pub fn add_ids(&self, stamped: &Stamped, id: impl Fn(usize) -> PaymentId) {
-        for (table, positions) in [(&self.voted, &stamped.voted), (&self.unvoted, &stamped.unvoted)] {
-            let row = |index| ([id_tag(&id(index)), stamped.bundle.location(index).0], ());
+    /// Lets payments be found by id, and then by payer, so that whoever finds one by its payer finds its votes.
+    pub fn add_payments(
+        &self,
+        (bundle, news): &Stamped,
+        payments: &[Payment],
+        id: impl Fn(usize) -> PaymentId,
+    ) {
+        // The hashing is done before a table is locked.
+        for (table, positions) in [(&self.voted, &news.voted), (&self.unvoted, &news.unvoted)] {
+            let row = |index| ([id_tag(&id(index)), bundle.location(index).0], ());
             table.scatter(positions.iter().map(row).collect::<Vec<_>>());
         }
+        let row = |index: usize| {
+            let terms = &payments[index].terms;
+            (outgoing_key(terms, &id(index)), (terms.amount, terms.floor, bundle.location(index)))
+        };
+        self.outgoing.scatter(news.listed.iter().map(row).collect::<Vec<_>>());
+    }
+
+    pub fn mark_checked(&self, bundle: Address, forged: &Bitmap) -> Result<Stamped> {
+        Ok((bundle, self.tallies.update([bundle.0], |tally| tally.mark_checked(forged))?))
+    }
+
+    /// Unlists a forged copy. Its row by payer stays for as long as any other copy may be valid.
+    pub fn remove_forgery(&self, copy: Location, terms: &Terms, id: &PaymentId) -> Result<()> {
+        let key = outgoing_key(terms, id);
+        if self.outgoing.scan(key..=key, Direction::Ascending, 1)?.is_empty() {
+            return Ok(());
+        }
+        self.unvoted.remove([id_tag(id), copy.0])?;
+        for other in self.voted(id_tag(id)).chain(self.unvoted(id)) {
+            let other = other?;
+            let is_forged = |tally: &Tally| tally.forged().is_some_and(|it| it.contains(other.index()));
+            if !self.tally(other.address(), is_forged)? {
+                return Ok(());
+            }
+        }
+        self.outgoing.remove(key)
     }
 
     pub fn add_awaited(&self, address: Address, id: &PaymentId, votes: &[(BundleRoot, Vote)]) {
@@ -324,7 +349,7 @@ impl Index {
     }
 
     /// A bundle gets many stamps at a time, so they are gathered by bundle first. Returns those bundles.
-    pub fn add_records(&self, records: &[(Address, &Record)]) -> Result<Vec<Stamped>> {
+    pub fn add_records(&self, records: &[(Address, &Record)], trust: Trust) -> Result<Vec<Stamped>> {
         let mut gathered = HashMap::<&BundleRoot, Vec<Ballot>>::default();
         for &(source, record @ Record { seal, stamps }) in records {
             let weight = Ballot::weight_of(record);
@@ -349,7 +374,7 @@ impl Index {
                 }
             }
             if let Some(bundle) = bundle.filter(|_| !ballots.is_empty()) {
-                bundles.push(self.add_ballots(bundle, ballots)?);
+                bundles.push(self.add_ballots(bundle, ballots, trust)?);
             }
         }
         let key = |seal: &SealHeader| [u64::from(seal.validator.0), seal.sequence.0];
@@ -363,6 +388,7 @@ impl Index {
         (bundle, root): (Address, &BundleRoot),
         source: Address,
         record: &Record,
+        trust: Trust,
     ) -> Result<Stamped> {
         let SealHeader { validator, timestamp, .. } = record.seal.header;
         let weight = Ballot::weight_of(record);
@@ -376,12 +402,12 @@ impl Index {
         self.add_ballots(
             bundle,
             record.stamps.iter().filter(|stamp| stamp.bundle == *root).map(ballot).collect(),
+            trust,
         )
     }
 
-    fn add_ballots(&self, bundle: Address, ballots: Vec<Ballot>) -> Result<Stamped> {
-        let (voted, unvoted) = self.tallies.update([bundle.0], |tally| tally.add_all(ballots))?;
-        Ok(Stamped { bundle, voted, unvoted })
+    fn add_ballots(&self, bundle: Address, ballots: Vec<Ballot>, trust: Trust) -> Result<Stamped> {
+        Ok((bundle, self.tallies.update([bundle.0], |tally| tally.add_all(ballots, trust))?))
     }
 
     /// `payments` are those of the outcome's bundle. Returns the tags of the accounts that were paid.

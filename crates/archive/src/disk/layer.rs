@@ -13,7 +13,6 @@ use tallyline_store::Direction;
 const PILE_BITS: u32 = 12;
 const MAX_PILE_ROWS: usize = 512;
 
-#[derive(Clone)]
 pub(super) struct Layer<const N: usize, V> {
     tree: BTreeMap<[u64; N], V>,
     /// All or none.
@@ -60,11 +59,6 @@ impl<const N: usize, V: Clone> Layer<N, V> {
         if pile.len() == MAX_PILE_ROWS {
             self.tree.extend(pile.drain(..));
         }
-    }
-
-    pub fn retain(&mut self, keep: impl Fn(&V) -> bool) {
-        self.tree.retain(|_, value| keep(value));
-        self.piles.iter_mut().for_each(|pile| pile.retain(|(_, value)| keep(value)));
     }
 
     pub fn remove(&mut self, key: &[u64; N]) {

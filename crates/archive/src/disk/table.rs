@@ -69,11 +69,6 @@ impl<const N: usize, V: Value> Table<N, V> {
         rows.into_iter().for_each(|(key, value)| layers.open.pile(key, value));
     }
 
-    /// Drops some of the rows that are set aside for a checkpoint.
-    pub fn retain_frozen(&self, keep: impl Fn(&V) -> bool) {
-        Arc::make_mut(&mut self.layers.write().frozen).retain(keep);
-    }
-
     /// Removes a row that only [`Self::scan`] looks for. Only the one writer may call it.
     pub fn remove(&self, key: [u64; N]) -> Result<()> {
         self.layers.write().open.remove(&key);

@@ -165,8 +165,10 @@ impl<'a> QueryContext<'a> {
 
     pub fn is_valid(&mut self, copy: Location) -> Result<bool> {
         let (payment, tally) = (self.payment(copy)?, self.tally(copy.address())?);
-        Ok(!tally.verdicts.invalid.contains(copy.index())
-            && (tally.is_vouched_for(self.quorum) || payment.verify(&self.store.network).is_ok()))
+        Ok(match tally.forged() {
+            Some(forged) => !forged.contains(copy.index()),
+            None => tally.is_vouched_for(self.quorum) || payment.verify(&self.store.network).is_ok(),
+        })
     }
 
     /// Gathers the votes of a valid payment, whether or not it has been seen.

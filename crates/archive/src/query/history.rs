@@ -1,6 +1,5 @@
 //! Lists of payments: an account's history, those with one reference, and the stream of what an account is paid.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -8,11 +7,10 @@ use tallyline_protocol::{Account, Fate, Payment, Reference, Terms};
 use tallyline_service::api::archive::{History, Incoming};
 
 use super::QueryContext;
-use crate::address::{Address, Location};
+use crate::address::Location;
 use crate::cursor::{BadCursor, Cursor, parse_pair};
 use crate::disk::{Direction, Table, account_tag, reference_tag};
 use crate::error::Result;
-use crate::store::Store;
 
 /// Each has a receipt of its own, which bounds what a slow stream holds to about a megabyte.
 const STREAM_PAYMENTS: usize = 32;
@@ -23,30 +21,6 @@ const PAGE_WORK: usize = 1 << 16;
 /// The last two words of the highest key that a page of history may have.
 #[derive(Clone, Copy)]
 pub(crate) struct HistoryCursor(u64, u64);
-
-impl Store {
-    /// Keeps these bundles' invalid payments out of the checkpoint's rows by payer. A liar can name any payer in them, and would
-    /// otherwise lengthen that history for good. A row is kept if a valid copy shares it, or if anything cannot be read.
-    pub fn drop_forgeries(&self, bundles: BTreeSet<Address>) {
-        let (mut context, mut valid, mut forged) =
-            (QueryContext::new(self), BTreeSet::new(), BTreeMap::new());
-        for bundle in bundles {
-            let Ok(contents) = context.contents(bundle) else { continue };
-            for (index, verdict) in
-                Payment::verify_each(&self.network, contents.payments()).into_iter().enumerate()
-            {
-                match verdict {
-                    Ok(id) => _ = valid.insert(id),
-                    Err(_) => _ = forged.insert(bundle.location(index), contents.id(index, &self.network)),
-                }
-            }
-        }
-        forged.retain(|_, id| !valid.contains(id) && matches!(context.find(*id), Ok(None)));
-        if !forged.is_empty() {
-            self.index.outgoing.retain_frozen(|(.., location)| !forged.contains_key(location));
-        }
-    }
-}
 
 impl QueryContext<'_> {
     /// The valid payments seen from an account, highest range first.

@@ -25,7 +25,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 pub(crate) use salvage::Stall;
-use tallyline_protocol::{Bundle, BundleRoot, Evidence, PROMISED, Part, Receipt, Record};
+use tallyline_protocol::{Bundle, BundleRoot, Evidence, Part, Receipt, Record};
 use tallyline_reader::{Followed, Resender};
 pub(crate) use thread::Input;
 
@@ -35,16 +35,14 @@ use crate::address::{Address, Bitmap, Location};
 use crate::background;
 use crate::disk::{Appender, Checkpoint, Entry, Outcome, Stamped};
 use crate::error::{Error, Result};
+use crate::query::Contents;
 use crate::review_queue::ReviewQueue;
 use crate::splits::Splits;
 use crate::store::Store;
-use crate::tally::{Ballot, Tally};
+use crate::tally::{Ballot, News, Tally, Trust};
 
 /// The most ballots that wait in memory for a checkpoint, at 48 bytes each.
 const MAX_CHANGED_BALLOTS: usize = 4 << 20;
-
-/// The most payments that may stay listed under their payers, unchecked, in bundles that only liars may have stamped.
-const MAX_UNVOUCHED_PAYMENTS: usize = 4096;
 
 pub(crate) struct Writer {
     pub store: Arc<Store>,
@@ -64,10 +62,6 @@ struct Indexer {
     doubts: Doubts,
     /// Bundles whose tally has changed, or that have gained a copy, since the review queue was last told.
     touched: BTreeSet<Address>,
-    /// The bundles since the last checkpoint that no honest validator is known to have stamped, with their sizes.
-    unvouched: BTreeMap<Address, usize>,
-    /// When those were last counted, and where the journal ended then.
-    counted: (Duration, Address),
     checkpoint_bytes: u64,
     checkpointed: Address,
     checkpointing: Option<JoinHandle<Result<()>>>,
@@ -119,20 +113,6 @@ impl Writer {
     /// Starts a checkpoint if one is due. If the last is still running, it waits, and so the follower does.
     pub fn checkpoint_if_due(&mut self) -> Result<()> {
         self.indexer.checkpoint_if_due()
-    }
-
-    /// A checkpoint takes forgeries out of accounts' histories. One is started early if many payments have had the
-    /// promised time to get an honest stamp, and have none.
-    pub fn checkpoint_if_padded(&mut self, now: Duration) -> Result<()> {
-        let indexer = &mut self.indexer;
-        if now < indexer.counted.0 + PROMISED || indexer.checkpointing.is_some() {
-            return Ok(());
-        }
-        let (_, end) = std::mem::replace(&mut indexer.counted, (now, self.appender.end()));
-        if indexer.unvouched.range(..end).map(|(_, size)| size).sum::<usize>() > MAX_UNVOUCHED_PAYMENTS {
-            indexer.start_checkpoint()?;
-        }
-        Ok(())
     }
 
     /// Makes everything durable, so that the next start has nothing to replay.
@@ -207,6 +187,9 @@ impl Indexer {
                     return Err(Error::DamagedJournal(address.0));
                 }
                 paid = self.store.index.add_outcome(address, outcome, contents.payments())?;
+                if let Some(forged) = &outcome.forged {
+                    self.apply_check(outcome.bundle, &contents, forged)?;
+                }
                 if !self.store.summary.read().forkers().is_empty() {
                     self.store.index.await_logs(outcome.bundle, &outcome.confirmed)?;
                 }
@@ -251,10 +234,9 @@ impl Indexer {
 
     fn apply_bundle(&mut self, address: Address, bundle: Arc<Bundle>) -> Result<()> {
         let (index, tally) = (&self.store.index, Tally::new(bundle.ids().len(), self.store.network.quorum()));
-        index.add_payments(address, bundle.payments(), bundle.ids(), tally);
+        index.add_tally(address, tally);
         index.add_root(&bundle.root(), address);
         index.mark_announced(&bundle.root(), address)?;
-        self.unvouched.insert(address, bundle.ids().len());
         self.touched.extend(self.splits.handle_bundle(address, bundle.ids()));
         self.store.recent.write().push(address, bundle);
         Ok(())
@@ -267,24 +249,46 @@ impl Indexer {
                 self.store.index.log(validator, sequence, 1)?.pop().filter(|&it| it < bundle)
             {
                 let record = self.store.record(source)?;
-                self.apply_stamped(&self.store.index.add_late_stamps((bundle, root), source, &record)?)?;
+                let stamped =
+                    self.store.index.add_late_stamps((bundle, root), source, &record, self.trust())?;
+                self.apply_stamped(&stamped)?;
             }
         }
         Ok(())
     }
 
-    fn apply_stamped(&mut self, stamped: &Stamped) -> Result<()> {
-        self.touched.insert(stamped.bundle);
-        if let Some(last) = stamped.voted.iter().chain(stamped.unvoted.iter()).max() {
-            let contents = self.store.contents(stamped.bundle)?;
+    fn apply_stamped(&mut self, stamped @ (bundle, news): &Stamped) -> Result<()> {
+        self.touched.insert(*bundle);
+        if let Some(last) =
+            [&news.voted, &news.unvoted, &news.listed].into_iter().flat_map(Bitmap::iter).max()
+        {
+            let contents = self.store.contents(*bundle)?;
             contents.payments().get(last).ok_or(Error::DamagedIndex)?;
-            self.store.index.add_ids(stamped, |index| contents.id(index, &self.store.network));
+            self.store
+                .index
+                .add_payments(stamped, contents.payments(), |index| contents.id(index, &self.store.network));
         }
         Ok(())
     }
 
+    fn trust(&self) -> Trust {
+        let is_catching_up = !self.store.recall.read().may_answer;
+        let forgers = self.store.summary.read().forgers();
+        Trust { quorum: self.store.network.quorum(), forgers, is_catching_up }
+    }
+
+    /// Lists a bundle's valid payments, and unlists the `forged`.
+    fn apply_check(&mut self, bundle: Address, contents: &Contents, forged: &Bitmap) -> Result<()> {
+        self.apply_stamped(&self.store.index.mark_checked(bundle, forged)?)?;
+        forged.iter().try_for_each(|index| {
+            let (terms, id) = (&contents.payments()[index].terms, contents.id(index, &self.store.network));
+            self.store.index.remove_forgery(bundle.location(index), terms, &id)
+        })
+    }
+
     fn apply_records(&mut self, records: &[(Address, &Record)]) -> Result<()> {
-        self.store.index.add_records(records)?.iter().try_for_each(|stamped| self.apply_stamped(stamped))?;
+        let stamped = self.store.index.add_records(records, self.trust())?;
+        stamped.iter().try_for_each(|stamped| self.apply_stamped(stamped))?;
         let mut summary = self.store.summary.write();
         for (_, Record { seal, .. }) in records {
             assert!(summary.lacks(seal), "the follower never goes back in a log");
@@ -308,10 +312,10 @@ impl Indexer {
             });
         }
         let id = receipt.payment().id(&self.store.network);
-        self.store.index.add_payments(source, &[*receipt.payment()], &[id], tally);
-        let stamped =
-            Stamped { bundle: source, voted: [0].into_iter().collect(), unvoted: Bitmap::default() };
-        self.store.index.add_ids(&stamped, |_| id);
+        self.store.index.add_tally(source, tally);
+        let only: Bitmap = [0].into_iter().collect();
+        let news = News { voted: only.clone(), listed: only, ..News::default() };
+        self.store.index.add_payments(&(source, news), &[*receipt.payment()], |_| id);
         let place = |part: &Part| Some((part.place.bundle(&id).ok()?, part.place.index()));
         self.store.index.add_imported(source, receipt.0.parts.iter().filter_map(place));
         self.review_queue.handle_stamp(source, Duration::ZERO);
@@ -325,9 +329,6 @@ impl Indexer {
             }
             self.store.index.tally(bundle, |tally| {
                 self.splits.handle_ballots(bundle, tally.ballots(), self.store.network.quorum());
-                if tally.is_vouched_for(self.store.network.quorum()) {
-                    self.unvouched.remove(&bundle);
-                }
                 if tally.needs_review() {
                     self.review_queue.handle_stamp(bundle, now);
                 } else {
@@ -357,14 +358,12 @@ impl Indexer {
         let store = self.store.clone();
         let summary = store.summary.read().clone();
         self.checkpointed = summary.end;
-        let unvouched = std::mem::take(&mut self.unvouched);
         let open = self.review_queue.bundles();
         store.index.freeze();
         let save = move || {
             background::lower_priority();
             // First the journal, so that no row on disk ever points at an entry that a crash could take away.
             store.journal.sync()?;
-            store.drop_forgeries(unvouched.into_keys().collect());
             store.index.save(&Checkpoint { network: store.network.id(), summary, open })
         };
         self.checkpointing = Some(std::thread::Builder::new().name("checkpoint".into()).spawn(save)?);

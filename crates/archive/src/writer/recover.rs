@@ -54,8 +54,6 @@ impl Writer {
             splits: Splits::default(),
             doubts: Default::default(),
             touched: BTreeSet::new(),
-            unvouched: Default::default(),
-            counted: Default::default(),
             checkpoint_bytes: checkpoint_kib.max(1) << 10,
             checkpointed: end,
             checkpointing: None,

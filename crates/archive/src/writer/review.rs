@@ -85,9 +85,16 @@ impl<'a> Review<'a> {
         let (contents, tally) = (self.context.contents(bundle)?, self.context.tally(bundle)?);
         let is_asked = |&index: &usize| only.is_none_or(|only| only.contains(index));
         let open: Bitmap = tally.open().filter(is_asked).collect();
-        let is_vouched_for = tally.is_vouched_for(self.context.quorum);
-        let invalid =
-            if is_vouched_for { Bitmap::default() } else { self.find_invalid(&open, contents.payments()) };
+        let invalid = match tally.forged() {
+            Some(forged) => forged.clone(),
+            None if tally.is_vouched_for(self.context.quorum) => Bitmap::default(),
+            None if only.is_some() || !tally.needs_check() => self.find_invalid(&open, contents.payments()),
+            None => {
+                let forged =
+                    self.find_invalid(&(0..contents.payments().len()).collect(), contents.payments());
+                self.findings.outcome.forged.insert(forged).clone()
+            }
+        };
         let mut seen = BTreeSet::new();
         for index in open.iter() {
             let (location, is_valid) = (bundle.location(index), !invalid.contains(index));

@@ -105,7 +105,6 @@ impl Writer {
             metrics.bundles_in_doubt.set(self.indexer.doubts.len() as i64);
             metrics.review_lag_ms.set(self.indexer.review_queue.lag(started.elapsed()).as_millis() as i64);
             self.checkpoint_if_due()?;
-            self.checkpoint_if_padded(started.elapsed())?;
         }
         Ok(())
     }

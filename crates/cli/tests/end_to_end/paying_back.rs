@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator};
 use tallyline_devnet::{OPENING_DEPOSIT, Plan};
 use tallyline_protocol::{Account, Allowance, Amount, Bundle, Offset, SecretKey, Terms};
-use tallyline_service::api::archive::History;
+use tallyline_service::api::archive::{Accusation, History};
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::client::{self, call};
 
@@ -121,7 +121,6 @@ fn history(rig: &Rig, archive: usize, account: Account, direction: &str) -> Opti
     rig.runtime.block_on(async { call(client::new().unwrap().get(url), PATIENCE).await }).ok()
 }
 
-/// An archive's page of history can be empty without being the last.
 #[test]
 fn forgeries_in_the_name_of_a_pay_back_do_not_stop_a_bank_that_has_lost_its_journal() {
     let mut rig = Rig::exactly(&Plan::default());
@@ -135,7 +134,16 @@ fn forgeries_in_the_name_of_a_pay_back_do_not_stop_a_bank_that_has_lost_its_jour
     let log = [Bundle::new(&network, (0..1000).map(forge).collect())];
     let _liar = Liar::start(&mut rig, &log, &[]);
     for archive in 0..2 {
-        eventually("the forgeries fill a page", || history(&rig, archive, pay_back.payer, "outgoing")?.next);
+        let url = format!("{}/v1/evidence", rig.node(Archive.node(archive)).http);
+        eventually("the archive has the forgeries", || {
+            let found =
+                rig.runtime.block_on(async { call(client::new().unwrap().get(&url), PATIENCE).await });
+            let found: Vec<Accusation> = found.ok()?;
+            found.iter().any(|it| it.kind == "invalid_vote").then_some(())
+        });
+        eventually("they are not in the history", || {
+            history(&rig, archive, pay_back.payer, "outgoing").filter(|page| page.next.is_none())
+        });
     }
     rig.kill(Bank, 1..2);
     rig.run("pay --dir . --from alice --to bob --amount 3").expect(0);

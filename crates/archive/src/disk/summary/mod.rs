@@ -116,6 +116,11 @@ impl Summary {
         self.convicted_of(&["fork", "broken_link"])
     }
 
+    /// The validators that are known to have voted for an invalid payment.
+    pub fn forgers(&self) -> ValidatorSet {
+        self.convicted_of(&["invalid_vote"])
+    }
+
     fn convicted_of(&self, kinds: &[&str]) -> ValidatorSet {
         let is_convicted =
             |log: &LogSummary| log.evidence.iter().any(|(kind, _)| kinds.contains(&kind.as_str()));

@@ -109,12 +109,16 @@ impl History {
         known.map(|(id, it)| (id, (it.fate, it.votes, it.timestamp))).collect()
     }
 
-    fn archive(&self) -> Verdicts {
+    fn archive(&self, is_ready: bool) -> Verdicts {
         let (disk, folder) = (FaultyDisk::new(), tempfile::tempdir().unwrap());
         let mut writer = open(&self.sample, &disk, folder.path()).unwrap();
+        writer.store.recall.write().may_answer = is_ready;
         for (second, batch) in (0..).map(Duration::from_secs).zip(self.followed()) {
             writer.take(&batch, second).unwrap();
             review(&mut writer, second, usize::MAX).unwrap();
+        }
+        if is_ready {
+            review(&mut writer, Duration::from_secs(3600), usize::MAX).unwrap();
         }
         let mut context = QueryContext::new(&writer.store);
         let verdict = |id| {
@@ -165,7 +169,8 @@ fn readers_archives_audits_and_statements_reach_the_same_verdicts_whatever_liars
     for seed in 0..60 {
         let history = History::generate(seed, [6, 11][seed as usize % 2]);
         let verdicts = history.reader();
-        assert_eq!(history.archive(), verdicts, "the archive, at seed {seed}");
+        assert_eq!(history.archive(false), verdicts, "the archive, at seed {seed}");
+        assert_eq!(history.archive(true), verdicts, "a ready archive, at seed {seed}");
         assert_eq!(history.audit(), verdicts, "the audit, at seed {seed}");
         let confirmed = verdicts.iter().filter(|(_, (fate, ..))| *fate == Fate::Confirmed);
         assert_eq!(history.settled(), Vec::from_iter(confirmed.map(|(&id, _)| id)), "at seed {seed}");

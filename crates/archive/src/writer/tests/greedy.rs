@@ -6,6 +6,7 @@ use std::time::Duration;
 use tallyline_protocol::{
     BankIndex, Bundle, MAX_SEAL_STAMPS, Offset, Payment, Receipt, Signature, Stamp, Terms,
 };
+use tallyline_service::api::archive::State;
 
 use super::Bank;
 use super::incomplete::Stage;
@@ -100,7 +101,7 @@ fn anyones_copies_of_an_accounts_payments_do_not_lengthen_its_history() {
 }
 
 #[test]
-fn a_liars_forgeries_leave_a_history_at_the_next_checkpoint_and_take_no_true_payment_with_them() {
+fn a_liars_forgeries_leave_a_history_at_their_review_and_take_no_true_payment_with_them() {
     let mut stage = Stage::new();
     let [confirmed, lone] = [0, 1].map(|offset| stage.sample.payment(0, 1, offset, 1));
     let forge = |offset| Payment { signature: Signature([9; 64]), ..stage.sample.payment(0, 1, offset, 1) };
@@ -109,7 +110,7 @@ fn a_liars_forgeries_leave_a_history_at_the_next_checkpoint_and_take_no_true_pay
     stage.stamp([4], &[lone]);
     stage.stamp([5], &voted);
     stage.stamp_but([5], &unvoted, 0..100);
-    stage.writer.indexer.start_checkpoint().and_then(|()| stage.writer.indexer.finish_checkpoint()).unwrap();
+    stage.wait();
     let page =
         QueryContext::new(&stage.writer.store).outgoing(&lone.terms.payer, Default::default(), 2).unwrap();
     assert_eq!((page.payments.len(), page.next), (2, None));
@@ -142,7 +143,7 @@ fn padded_records_are_left_out_of_a_feed_or_else_spread_over_small_pages() {
 }
 
 #[test]
-fn many_forgeries_leave_a_history_within_seconds() {
+fn forgeries_without_a_vote_never_enter_a_history() {
     let mut stage = Stage::new();
     let own = stage.sample.payment(0, 1, 0, 1);
     stage.stamp(0..5, &[own]);
@@ -150,8 +151,6 @@ fn many_forgeries_leave_a_history_within_seconds() {
     Vec::from_iter((1..=5000).map(forge))
         .chunks(1000)
         .for_each(|forged| stage.stamp_but([5], forged, 0..1000));
-    (1..=2).for_each(|second| stage.writer.checkpoint_if_padded(Duration::from_secs(second)).unwrap());
-    stage.writer.indexer.finish_checkpoint().unwrap();
     let page =
         QueryContext::new(&stage.writer.store).outgoing(&own.terms.payer, Default::default(), 1).unwrap();
     assert_eq!((page.payments.len(), page.next), (1, None));
@@ -166,8 +165,9 @@ fn a_double_voters_copies_are_not_gathered_for_each_other_and_its_vote_still_cou
     }
     // One review sets aside every copy but that with the first vote, which goes on being sent.
     assert!(stage.writer.review_next(Duration::from_secs(1)).unwrap());
-    assert_eq!(stage.writer.indexer.review_queue.len(), 1);
+    assert_eq!(copies_read(&stage, payment), 1);
     assert_eq!(stage.wait()[0].0.payments(), [payment]);
+    assert_eq!(stage.writer.indexer.review_queue.len(), 1);
     stage.stamp(0..4, &[payment]);
     stage.wait();
     assert_eq!(stage.confirmed(), 1);
@@ -233,7 +233,6 @@ fn the_work_of_a_history_does_not_grow_with_a_liars_copies() {
 
 /// Two of eleven validators lie, and each stays well within what its budget lets it send at once.
 #[test]
-#[should_panic(expected = "pages of forgeries come first")]
 fn liars_fresh_forgeries_do_not_lengthen_a_history() {
     let mut stage = Stage::of(11);
     let own = stage.sample.payment(0, 1, 0, 1);
@@ -242,8 +241,6 @@ fn liars_fresh_forgeries_do_not_lengthen_a_history() {
     for (forged, liar) in Vec::from_iter((1..=6000).map(forge)).chunks(1000).zip([9, 10].repeat(3)) {
         stage.stamp_but([liar], forged, 0..1000);
     }
-    stage.writer.checkpoint_if_padded(Duration::from_secs(1)).unwrap();
-    stage.writer.indexer.finish_checkpoint().unwrap();
     let (mut cursor, mut empty) = (Default::default(), 0);
     loop {
         let page = QueryContext::new(&stage.writer.store).outgoing(&own.terms.payer, cursor, 500).unwrap();
@@ -253,4 +250,57 @@ fn liars_fresh_forgeries_do_not_lengthen_a_history() {
         (cursor, empty) = (page.next.unwrap().parse().unwrap(), empty + 1);
     }
     assert!(empty == 0, "{empty} pages of forgeries come first");
+}
+
+#[test]
+fn a_known_forgers_vote_lists_a_payment_only_once_it_is_checked_and_still_counts() {
+    let mut stage = Stage::new();
+    let [own, rival] = [1, 2].map(|amount| stage.sample.payment(0, 1, 0, amount));
+    let forge = |offset| Payment { terms: Terms { offset: Offset(offset), ..own.terms }, ..own };
+    let history = |stage: &Stage, limit| {
+        let mut context = QueryContext::new(&stage.writer.store);
+        let page = context.outgoing(&own.terms.payer, Default::default(), limit).unwrap();
+        assert_eq!(page.next, None, "forgeries are listed");
+        Vec::from_iter(page.payments.iter().map(|listed| (listed.amount, listed.state)))
+    };
+    stage.stamp([0], &[own]);
+    // Its first forgeries are listed, and even saved, until their review convicts it.
+    stage.stamp([5], &Vec::from_iter((1..100).map(forge)));
+    stage = stage.restart();
+    stage.wait();
+    stage.stamp([5], &Vec::from_iter((100..200).map(forge).chain([rival])));
+    assert_eq!(history(&stage, 1), [(1, State::Pending)]);
+    stage.stamp(1..3, &[own]);
+    stage.stamp([3], &[stage.sample.payment(0, 1, 0, 3)]);
+    stage.wait();
+    for _ in 0..2 {
+        assert_eq!(history(&stage, 3).len(), 3);
+        assert!(history(&stage, 3).contains(&(1, State::Contested)));
+        stage = stage.restart();
+    }
+}
+
+#[test]
+fn while_an_archive_catches_up_any_stamp_lists_a_payment_until_it_is_found_to_be_forged() {
+    let mut stage = Stage::new();
+    stage.writer.store.recall.write().may_answer = false;
+    let own = stage.sample.payment(0, 1, 0, 1);
+    let forge = |offset| Payment {
+        terms: Terms { offset: Offset(offset), ..own.terms },
+        signature: Signature([9; 64]),
+    };
+    for count in [10, 11] {
+        stage.stamp_but([5], &Vec::from_iter((0..count).map(forge)), 0..11);
+    }
+    stage.stamp_but([5], &[own], 0..1);
+    let history = |stage: &Stage, limit| {
+        let page =
+            QueryContext::new(&stage.writer.store).outgoing(&own.terms.payer, Default::default(), limit);
+        page.map(|page| (page.payments.len(), page.next)).unwrap()
+    };
+    while stage.writer.indexer.review_queue.len() > 0 {
+        assert_eq!(history(&stage, 11), (1, None));
+        assert!(stage.writer.review_next(Duration::from_secs(1)).unwrap());
+    }
+    assert_eq!(history(&stage, 1), (1, None));
 }

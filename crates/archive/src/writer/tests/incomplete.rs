@@ -36,16 +36,16 @@ impl Stage {
         let (network, disk) = (Arc::new(sample.network.clone()), FaultyDisk::new());
         let writer =
             Writer::open(network, Arc::new(disk.clone()), folder.path(), DEFAULT_CHECKPOINT_KIB).unwrap();
+        writer.store.recall.write().may_answer = true;
         Self { sample, writer, logs: vec![None; validators], now: Duration::ZERO, disk, folder }
     }
 
     pub fn restart(self) -> Self {
         self.writer.close().unwrap();
         let (network, disk) = (Arc::new(self.sample.network.clone()), Arc::new(self.disk.clone()));
-        Self {
-            writer: Writer::open(network, disk, self.folder.path(), DEFAULT_CHECKPOINT_KIB).unwrap(),
-            ..self
-        }
+        let writer = Writer::open(network, disk, self.folder.path(), DEFAULT_CHECKPOINT_KIB).unwrap();
+        writer.store.recall.write().may_answer = true;
+        Self { writer, ..self }
     }
 
     /// The first four validators stamp the payment, and a receipt is posted that also has the last one's hidden vote.
