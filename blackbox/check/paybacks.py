@@ -31,8 +31,8 @@ def _changed_outcomes(h: History):
         ended = None
         for line in lines:
             is_ended = line["state"] in ("paid", "expired")
-            if line["state"] == "undecided" and not any(at < line["at"] for at in restored):
-                yield f"{reference.decode()} is undecided, though its till has forgotten nothing"
+            if not is_ended and line["state"] != "open":
+                yield f"{reference.decode()} is {line['state']}, which is neither open nor an end"
             if ended and (line["state"], line["id"]) != (ended["state"], ended["id"]):
                 # A backup with no mirror may say that it does not know, but may give no other answer.
                 if is_ended or not any(ended["at"] < at < line["at"] for at in restored):

@@ -95,7 +95,8 @@ class Payment:
         return (
             self.prefix == network.id[:4]
             and all(bank < 16_384 and not is_weak(key) for bank, key in (self.payer, self.payee))
-            and self.floor <= self.offset < self.end <= self.limit < 2**64
+            and self.floor <= self.offset < self.end <= self.limit + (self.payer == self.payee)
+            and max(self.end, self.limit) < 2**64
             and holds(self.payer.key, b"tl/payment", bytes.fromhex(self.id), self.signature)
             and (
                 self.payer.bank >= network.founders or allowance_holds(network, self.payer, self.limit, self.allowance)

@@ -1,6 +1,6 @@
 """Shops that ask for payments and refund them, while their tills are killed at random and go back to a backup.
 
-Half of them mirror their requests. A shop settles what its till leaves undecided, by what that had said before.
+Half of them mirror their requests.
 """
 
 import asyncio
@@ -35,7 +35,7 @@ class Shop:
         self.purse, self.payer = (Purse(session, f"{role}-{number}", sdk=False) for role in ("checkout", "shopper"))
         self.customer, self.sent, self.requests = Customer(session), [], {}
         self.refund_codes: set[int] = set()
-        self.outcomes, self.mirror = {}, session.folder / f"{self.purse.name}-mirror" if number % 2 else None
+        self.mirror = session.folder / f"{self.purse.name}-mirror" if number % 2 else None
 
     async def run(self) -> None:
         await self.purse.create_unused()
@@ -71,17 +71,6 @@ class Shop:
         terms += ["--mirror", self.mirror.absolute()] if self.mirror else []
         for line in (await self.purse.command("request", *terms))["lines"]:
             self.requests[order] = line
-            if line["state"] in ENDED:
-                self.outcomes.setdefault(order, line["id"])
-
-    async def _settle(self, order: str) -> None:
-        request = self.requests[order]
-        waits = request["state"] == "undecided" or (request["state"] == "expired" and request["undecided"])
-        if now() > request["expires_at"] and waits:
-            sale = self.outcomes.get(order, next(iter(request["undecided"]), None))
-            outcome = ["--paid-by", sale] if sale else ["--expired"]
-            await self.purse.command("request", "settle", "--reference", request["label"], *outcome)
-            await self._ask(order)
 
     async def _pay(self, order: str, at_s: float, amount: int) -> None:
         request, customer = self.requests[order], self.customer
@@ -121,7 +110,6 @@ class Shop:
     async def _ask_all(self) -> None:
         for order in ORDERS:
             await self._ask(order)
-            await self._settle(order)
 
     async def _has_gone_back(self, payment: Payment) -> bool:
         url = f"{self.session.network.archives[-1]}/v1/payments?reference={pay_back_reference(payment.id, 0).hex()}"

@@ -1,17 +1,17 @@
 # A paid request is undecided after a backup, though nobody lies
 
-Status: open
+Status: fixed
 
 **How it showed.** In `till-snapshots-unmirrored` of [the check](../testing/check-after-second-fixes.md), three requests that had been `paid` were `undecided` after the till's disk went
 back. In the one that was traced, the snapshot had the request, the payment was in time, and every archive was honest and up. [The first check](../testing/check-after-first-fixes.md) saw the same.
 
-**Cause.** It is [the rule for a known backup](M8-restored-till-changes-outcome.md). A sale that the till watched has no keep. A backup that first hears of its payment after the
+**Cause.** It was [the rule for a known backup](M8-restored-till-changes-outcome.md). A sale that the till watched has no keep. A backup that first hears of its payment after the
 expiry cannot tell whether the lost run kept it or paid it back.
 
-**Fix.** None yet. A mirror prevents it, and so would a keep for every sale.
+**Fix.** [Every request ends by a keep](../wallets/keeps.md), which the backup's wallet meets. No request is `undecided` any more.
 
-**Tests.** `promises/paid-becomes-undecided`.
+**Tests.** `promises/paid-becomes-undecided` said BUG, and says ok. `cli: a_backup_gives_the_answers_that_the_lost_run_gave` and `a_restored_till_ends_no_request_on_the_silence_of_one_archive`.
 
-**Cost.** None.
+**Cost.** That of [the fix for restored tills](M8-restored-till-changes-outcome.md).
 
-**What remains.** The money is kept, and the request is paid again once the merchant settles it. Until then the till says less than it once did.
+**What remains.** Nothing of its own.

@@ -13,3 +13,5 @@ counts as before, for it may have a receipt elsewhere.
 **Tests.** `a_released_keep_of_a_payment_that_has_gone_back_gives_way_to_anothers`, and its twin in the SDK's `state.test.ts`. Both fail without the fix. Both test the wallet's state, with no till.
 
 **Cost.** One more clause in [the protocol](../../docs/protocol.md#requests-and-pay-backs).
+
+**Since replaced.** Now that [every request ends by a keep](../wallets/keeps.md), no till pays a payment back before a keep is confirmed, and a confirmed keep outranks a released one. The clause and its tests are gone.

@@ -120,7 +120,7 @@ def markers(town: Town, net: Net, earlier: Log) -> Log:
 def story(names: list[str]) -> str:
     net = Net().shorten_retention(15).start()
     town, log = Town(net, random.randrange(10**6)), None
-    town.cancels, town.has_lost_history = 0, True
+    town.cancels = 0
     town.add_crowd(per_second=25)
     town.open(pace=0.25)
     # So that some of what is lost is a release.

@@ -56,7 +56,7 @@ class Faults:
             elif fault != "killed":
                 snapshot.put_back(silently=fault == "snapshot")
             if fault != "killed":
-                wallet.has_gone_back, self.last_lost[wallet] = True, folder
+                self.last_lost[wallet] = folder
             self.rest(rng.choice([0, 0, 1, 4]))
             if is_alone := rng.random() < 0.4:
                 self.do(wallet.name, "alone")

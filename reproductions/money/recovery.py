@@ -77,7 +77,6 @@ def a_tills_requests(town: Town, net: Net):
                     snapshot.put_back(silently=False) if is_put_back else shop.lose_all_but_the_key() if folder == shop.folder else empty(
                         folder
                     )
-                    shop.has_gone_back = True
                 if folder == shop.folder:
                     expect(lambda: "error" not in shop.ask("restore", 30), f"{shop.name} is restored")
                 expect(lambda: shop.wake() or shop.has_run_till, "the till has started")

@@ -87,7 +87,7 @@ def bills_and_requests(seen: Verdict) -> None:
             "D33",
             "a request's outcome changed",
             [f"{key}: {outcomes.get(key)}, {outcome}"]
-            * (outcomes.get(key, ("open", None)) not in (outcome, ("open", None), ("undecided", None))),
+            * (outcomes.get(key, ("open", None)) not in (outcome, ("open", None))),
         )
         outcomes[key] = outcome
     seen.fail(

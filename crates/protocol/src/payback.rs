@@ -37,18 +37,25 @@ impl PayBack {
     }
 }
 
-/// What the reference of a *keep* says. That is a cancel of one unit, by which a till has the validators record which payment
-/// pays a request. It holds the request's nonce, and as much of the payment's id as fits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What the reference of a *keep* says. That is a cancel of one unit, by which a till has the validators record how a request
+/// ends. It holds the request's nonce, and as much of the sale's id as fits, or zeros if there was no sale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Keep {
     request: [u8; NONCE],
     sale: [u8; Reference::MAX_BYTES - NONCE - 1],
 }
 
 impl Keep {
-    /// The keep of the payment `id`, which has this reference. There is none if that is too short to be a request's.
-    pub fn of(id: PaymentId, reference: &Reference) -> Option<Self> {
-        Some(Self { request: *reference.as_bytes().last_chunk()?, sale: *id.0.first_chunk()? })
+    /// The keep which says that the request with this reference is paid by `sale`, or has expired. There is none if the
+    /// reference is too short to be a request's.
+    pub fn of(sale: Option<PaymentId>, reference: &Reference) -> Option<Self> {
+        let sale = sale.map_or([0; _], |id| id.0);
+        Some(Self { request: *reference.as_bytes().last_chunk()?, sale: *sale.first_chunk()? })
+    }
+
+    /// Whether it says that its request is paid by `sale`, or, given none, that it has expired.
+    pub fn names(self, sale: Option<PaymentId>) -> bool {
+        sale.map_or([0; _], |id| id.0).starts_with(&self.sale)
     }
 
     /// The keep that a payment on these terms is, if any.

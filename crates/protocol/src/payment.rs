@@ -165,7 +165,13 @@ impl Terms {
         require(self.amount.0 > 0, Invalid::ZeroAmount)?;
         let end = self.offset.0.checked_add(self.amount.0).ok_or(Invalid::Overflow)?;
         require(self.floor <= self.offset, Invalid::FloorAboveOffset)?;
-        require(end <= self.allowance.limit.0, Invalid::Unfunded)
+        require(end <= self.ceiling().0, Invalid::Unfunded)
+    }
+
+    /// How far its range may reach. A cancel moves no money, and may take the first point above the limit, so that an account
+    /// with nothing can sign a keep. Once that point is released it lies below the limit, so nobody gains by it.
+    pub fn ceiling(&self) -> Offset {
+        Offset(self.allowance.limit.0.saturating_add(self.is_self_payment().into()))
     }
 }
 

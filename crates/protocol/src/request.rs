@@ -2,6 +2,7 @@
 
 use sha2::{Digest as _, Sha256};
 
+use crate::SecretKey;
 use crate::account::{Account, AddressError};
 use crate::bounds::Quorum;
 use crate::network::Network;
@@ -11,7 +12,7 @@ use crate::units::{Amount, Timestamp};
 
 const SCHEME: &str = "tallyline:";
 const BASE32: &[u8; 32] = b"abcdefghijklmnopqrstuvwxyz234567";
-/// How many random characters end a request's reference. They are 65 bits.
+/// How many unguessable characters end a request's reference. They are 65 bits.
 pub(crate) const NONCE: usize = 13;
 /// What a reference has left for the label, beside those and a dot.
 const STEM: usize = Reference::MAX_BYTES - NONCE - 1;
@@ -74,15 +75,27 @@ impl Receipt {
 }
 
 impl PaymentRequest {
+    /// What an account's nonces are made from. It cannot spend.
+    pub fn secret(key: &SecretKey) -> [u8; 32] {
+        Sha256::new().chain_update(b"\x0atl/request").chain_update(key.seed()).finalize().into()
+    }
+
+    /// No payer can guess it, and a till that has lost a request makes the same one again.
+    pub fn nonce(secret: &[u8; 32], amount: Amount, label: &str) -> [u8; NONCE] {
+        let hash =
+            Sha256::new().chain_update(secret).chain_update(amount.0.to_be_bytes()).chain_update(label);
+        *hash.finalize().first_chunk().expect("a hash is longer")
+    }
+
     /// The reference of a new request: the merchant's label, or its hash if it is long, then a dot and a nonce.
-    pub fn reference_for(label: &str, random: [u8; NONCE]) -> Result<Reference, RequestError> {
+    pub fn reference_for(label: &str, nonce: [u8; NONCE]) -> Result<Reference, RequestError> {
         if label.is_empty() || label.contains(char::REPLACEMENT_CHARACTER) {
             return Err(RequestError::Malformed("reference"));
         }
         let letters =
             |bytes: &[u8]| bytes.iter().map(|byte| BASE32[usize::from(byte % 32)]).collect::<Vec<_>>();
         let stem = if label.len() <= STEM { label.into() } else { letters(&Sha256::digest(label)[..STEM]) };
-        Ok(Reference::new(&[stem, vec![b'.'], letters(&random)].concat()).expect("it fits"))
+        Ok(Reference::new(&[stem, vec![b'.'], letters(&nonce)].concat()).expect("it fits"))
     }
 
     /// What comes before the dot, if [`Self::reference_for`] could have made the reference.

@@ -27,7 +27,7 @@ pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::er
     let (wallet, folder) = (devnet.join("wallets/bob"), devnet.join("wallets/bob/till"));
     let bob = Wallet::account_in(&wallet)?;
 
-    // Bob's key pays back what comes late, twice or in the wrong amount, and records a sale that could be in doubt.
+    // Bob's key pays back what comes late, twice or in the wrong amount, and has the validators record how each request ends.
     let mut till = Till::open(&folder, network.clone(), bob, Mark::START)?;
     let own = network.clone();
     till.pay_back_with(move || Wallet::open(wallet.clone(), own.clone(), WalletOptions::default()));
@@ -37,7 +37,7 @@ pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::er
     let request = requests.open(PRICE, bill, Duration::from_secs(300)).await?;
     println!("{}\nThe bill to pay is {:?}.", request.to_uri(&network), request.reference);
     let RequestState::Paid(id) = requests.outcome(request.reference).await? else {
-        return Err(format!("{bill} has expired, or is undecided").into());
+        return Err(format!("{bill} has expired").into());
     };
     println!("{bill} is paid by {id}, and that is final");
     Ok(())

@@ -36,14 +36,10 @@ pub enum Error {
     NotOpened,
     #[error("a till opens no request until its bank has once said that the account is open: {0}")]
     NotKnownOpen(#[source] CallError),
-    #[error(
-        "the request of payment {0} is undecided, so its money stays where it is until the merchant settles it"
-    )]
+    #[error("the request of payment {0} has not ended, so its money stays where it is; retry later")]
     Undecided(PaymentId),
-    #[error(
-        "the request has yet to reach its expiry, or has ended otherwise, or that payment is late, has gone back, or is not one of its own"
-    )]
-    CannotSettle,
+    #[error("a till needs its account's wallet to open and end requests, and has not been given it")]
+    NoWallet,
     #[error("the till has no request with this reference")]
     UnknownRequest,
     #[error("the bank gave no allowance: {0}")]
@@ -106,7 +102,9 @@ impl Error {
             Self::Declined(declined) => declined.retry(),
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
-            Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => Retry::Later,
+            Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) | Self::Undecided(_) => {
+                Retry::Later
+            }
             _ => Retry::No,
         }
     }

@@ -8,18 +8,18 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Account, Allowance, Amount, Bundle, DeathProof, Endorsement, Invalid, Offset, Payment, PaymentId,
+    Account, Allowance, Amount, Bundle, DeathProof, Endorsement, Invalid, Keep, Offset, Payment, PaymentId,
     ProofFile, PublicKey, Receipt, Reference, Stamped, Terms, Timestamp, ValidatorIndex, VoidVotes,
     releasable,
 };
 use tallyline_wallet::{
-    Declined, Entry, Fate, Grounds, Identity, PaymentState, Refund, Wait, WaitingBill, WalletState,
+    Declined, Entry, Fate, Grounds, Identity, OutgoingPayment, PaymentState, Refund, Wait, WaitingBill,
+    WalletState,
 };
 
 /// Of six validators, five confirm and three kill.
 const ALL: Range<u16> = 0..6;
 const FUNDS: u64 = 1000;
-const UNASKED: Refund = Refund { amount: None, number: Some(0), unless_returned: None };
 
 /// The validators' logs, and the bank.
 struct World {
@@ -235,6 +235,44 @@ impl World {
     /// A payment to the wallet, for a request.
     fn sale(&self) -> Terms {
         Terms { reference: Reference::new(b"tea.aaaaaaaaaaaaa").unwrap(), ..self.sample.terms(1, 0, 0, 10) }
+    }
+
+    /// The keep that names the sale at this point of its payer's line, or an expiry.
+    fn verdict(&self, sale: Option<u64>) -> Keep {
+        let id = |offset| Terms { offset: Offset(offset), ..self.sale() }.id(&self.sample.network);
+        Keep::of(sale.map(id), &self.sale().reference).unwrap()
+    }
+
+    /// Asks once, and sends nothing. It knows that a keep is dead only if an archive `proves` it.
+    fn propose(&mut self, copy: &mut Copy, proposal: Keep, proves: bool) -> Result<Payment, Declined> {
+        self.now.0 += 1;
+        self.ask_bank(copy);
+        let is_dead = |it: &&OutgoingPayment| {
+            let rivals = self
+                .stamped
+                .iter()
+                .filter(|(id, (rival, _))| **id != it.id && rival.terms.overlaps(&it.payment.terms));
+            proves && rivals.flat_map(|(_, (_, voters))| voters).count() >= 3
+        };
+        let dead: Vec<_> = copy.state.payments().iter().filter(is_dead).map(|it| it.id).collect();
+        let id = copy.state.keep(self.now, proposal, &dead)?;
+        Ok(copy.state.outgoing(id).unwrap().payment)
+    }
+
+    /// Asks until the request has a confirmed keep, or the wallet gets nowhere.
+    fn keep(&mut self, copy: &mut Copy, proposal: Keep, proves: bool) -> Result<Keep, Declined> {
+        for _ in 0..60 {
+            match self.propose(copy, proposal, proves) {
+                Err(Declined::Waiting(wait)) => self.work(copy, wait, |_| true),
+                keep => {
+                    let id = keep?.id(&self.sample.network);
+                    if copy.state.outgoing(id).unwrap().state == PaymentState::Confirmed {
+                        return Ok(Keep::from_terms(&keep?.terms).unwrap());
+                    }
+                }
+            }
+        }
+        Err(self.propose(copy, proposal, proves).unwrap_err())
     }
 
     fn times_paid(&self, bill: &str) -> usize {
@@ -808,95 +846,97 @@ fn no_run_of_copies_and_late_payments_pays_a_bill_twice() {
     assert!(paid > 180, "only {paid} bills were paid");
 }
 
-/// The lost run's pay-back is held. A keep above a point that is not taken could be confirmed beside it.
+/// The lost run's keep is held. Another above a point that is not taken could be confirmed beside it.
 #[test]
-fn a_keep_waits_for_its_turn_and_so_meets_a_held_pay_back() {
+fn a_keep_waits_for_its_turn_and_so_meets_a_held_one() {
     let mut world = World::new();
-    let (mut lost, mut old, sale) = (world.create(), world.create(), world.sale());
-    let id = lost.state.pay_back(world.now, &sale, UNASKED).unwrap();
-    let pay_back = lost.state.outgoing(id).unwrap().payment;
+    let (mut lost, mut old, [paid, expired]) =
+        (world.create(), world.create(), [Some(0), None].map(|it| world.verdict(it)));
+    let held = world.propose(&mut lost, expired, false).unwrap();
     let rent = world.sign(&mut old, "rent", 10).unwrap().id(&world.sample.network);
-    assert_eq!(old.state.keep(world.now, &sale), Err(Declined::Waiting(Wait::Payment(rent))));
-    world.send(pay_back, ALL);
-    world.deliver(&mut old, rent);
-    assert!(old.state.keep(world.now, &sale).is_err());
+    assert_eq!(world.propose(&mut old, paid, false), Err(Declined::Waiting(Wait::Payment(rent))));
+    world.send(held, ALL);
+    assert_eq!(world.keep(&mut old, paid, false), Ok(expired));
 }
 
+/// A liar may have given a lost run the fifth vote.
 #[test]
-fn a_keep_that_is_released_with_no_receipt_is_signed_again_and_costs_nothing() {
+fn a_keep_that_is_released_with_no_receipt_is_repeated_and_costs_nothing() {
     let mut world = World::new();
-    let (mut wallet, sale) = (world.create(), world.sale());
-    let mut keeps = Vec::new();
-    for (up, state) in [(0..4, PaymentState::Released), (ALL, PaymentState::Confirmed)] {
+    let (mut wallet, [paid, expired]) = (world.create(), [Some(0), None].map(|it| world.verdict(it)));
+    for (up, proposal, state) in
+        [(0..4, paid, PaymentState::Released), (ALL, expired, PaymentState::Confirmed)]
+    {
         world.up = up;
-        let id = wallet.state.keep(world.now, &sale).unwrap();
+        let id = world.propose(&mut wallet, proposal, false).unwrap().id(&world.sample.network);
         world.deliver(&mut wallet, id);
         assert_eq!((world.spendable(&mut wallet), wallet.state.outgoing(id).unwrap().state), (FUNDS, state));
-        keeps.push(id);
     }
-    assert_eq!(wallet.state.keep(world.now, &sale), Ok(keeps[1]));
-    assert!(matches!(wallet.state.pay_back(world.now, &sale, UNASKED), Err(Declined::Kept(_))));
-    assert!(wallet.state.pay_back(world.now, &sale, Refund::default()).is_ok());
+    assert_eq!(world.keep(&mut wallet, expired, false), Ok(paid));
+    assert!(wallet.state.pay_back(world.now, &world.sale(), Refund::default()).is_ok());
 }
 
-/// The keep splits the vote with another copy's cancel. That copy never hears of it, and pays the payment back.
+/// Two copies propose different ends at one point. A third sees that the point is released, and not which of them has won.
 #[test]
-fn a_released_keep_of_a_payment_that_has_gone_back_gives_way_to_anothers() {
-    let mut world = World::new();
-    let (mut wallet, mut other, returned) = (world.create(), world.create(), world.sale());
-    let sale = Terms { offset: Offset(10), ..returned };
-    let stale = wallet.state.keep(world.now, &returned).unwrap();
-    let rent = world.sign(&mut other, "rent", 1).unwrap().id(&world.sample.network);
-    let cancel = other.state.cancel(world.now, rent).unwrap()[0];
-    for (copy, id, voters) in [(&mut wallet, stale, 0..3), (&mut other, cancel, 3..6)] {
-        world.send(copy.state.outgoing(id).unwrap().payment, voters);
-        copy.state.handle_votes(world.now, &world.votes(&world.stamped[&id]));
-        world.ask_bank(copy);
+fn of_two_released_keeps_at_one_point_neither_is_repeated_until_the_other_is_proved_dead() {
+    for winner in [0, 1] {
+        let mut world = World::new();
+        let verdicts = [Some(0), None].map(|it| world.verdict(it));
+        let rivals = verdicts.map(|it| {
+            let mut lost = world.create();
+            world.propose(&mut lost, it, false).unwrap()
+        });
+        world.send(rivals[winner], 0..2);
+        world.send(rivals[1 - winner], 2..4);
+        let mut wallet = world.open(Vec::new());
+        world.work(&mut wallet, Wait::History, |_| true);
+        world.work(&mut wallet, Wait::History, |_| true);
+        rivals.iter().for_each(|it| world.inquire(&mut wallet, it.id(&world.sample.network)));
+        world.work(&mut wallet, Wait::Sweep, |_| true);
+        let sweep = *wallet.state.open().last().unwrap();
+        world.deliver(&mut wallet, sweep);
+        world.ask_bank(&mut wallet);
+        world.send(rivals[winner], 4..6);
+        assert!(matches!(world.keep(&mut wallet, verdicts[1 - winner], false), Err(Declined::Tied(..))));
+        assert_eq!(world.keep(&mut wallet, verdicts[1 - winner], true), Ok(verdicts[winner]));
     }
-    assert_eq!(wallet.state.keep(world.now, &sale), Ok(stale), "for all it knows, that is the sale");
+}
 
-    let pay_back = other.state.pay_back(world.now, &returned, UNASKED).unwrap();
-    world.deliver(&mut other, pay_back);
-    let mut keep = |original| {
-        let attempt = |_| {
-            world.ask_bank(&mut wallet);
-            match wallet.state.keep(world.now, original) {
-                Err(Declined::Waiting(wait)) => world.work(&mut wallet, wait, |_| true),
-                Ok(id) if wallet.state.open().contains(&id) => world.deliver(&mut wallet, id),
-                answer => return Some(answer.map(|id| wallet.state.outgoing(id).unwrap().state)),
-            }
-            None
-        };
-        (0..40).find_map(attempt).unwrap()
-    };
-    assert_eq!(keep(&returned), Err(Declined::Returned(pay_back)));
-    assert_eq!(keep(&sale), Ok(PaymentState::Confirmed));
+#[test]
+fn a_payment_that_another_copy_has_refunded_is_not_kept() {
+    let mut world = World::new();
+    let (mut lost, mut old) = (world.create(), world.create());
+    let refund = lost.state.pay_back(world.now, &world.sale(), Refund::default()).unwrap();
+    world.deliver(&mut lost, refund);
+    let [returned, other] = [Some(0), Some(10)].map(|it| world.verdict(it));
+    assert_eq!(world.keep(&mut old, returned, false), Err(Declined::Returned(refund)));
+    assert_eq!(world.keep(&mut old, other, false), Ok(other));
 }
 
 /// The funds include the sale's own money.
 #[test]
-#[should_panic(expected = "the request waits for money")]
 fn a_shop_that_has_spent_everything_can_still_keep_a_sale() {
     let mut world = World::new();
-    let (mut wallet, sale) = (world.create(), world.sale());
+    let (mut wallet, sale) = (world.create(), world.verdict(Some(0)));
     world.pay(&mut wallet, ("takings", FUNDS), nothing).unwrap();
-    let keep = wallet.state.keep(world.now, &sale);
-    assert!(keep != Err(Declined::Insufficient { spendable: Amount(0) }), "the request waits for money");
+    assert_eq!(world.keep(&mut wallet, sale, false), Ok(sale));
+    let (mut wallet, next) =
+        (world.open(wallet.snapshot()), Keep::of(None, &Reference::new(&[b'b'; 20]).unwrap()).unwrap());
+    assert_eq!(world.keep(&mut wallet, next, false), Ok(next));
+    assert_eq!(world.spendable(&mut wallet), 0);
 }
 
-/// Old copies sign keeps and pay-backs of one payment, and any of these may be held, or reach only some validators, at any time.
+/// Old copies propose three different ends, and any keep may be held, or reach only some validators, at any time.
 #[test]
-fn a_payment_is_never_both_kept_and_paid_back() {
-    let (mut kept, mut returned) = (0, 0);
-    for seed in 0..60 {
+fn all_confirmed_keeps_of_a_request_say_the_same() {
+    let (mut ends, mut repeated) = ([0; 3], 0);
+    for seed in 0..150 {
         let (mut world, mut rng) = (World::new(), StdRng::seed_from_u64(seed));
-        let sale = world.sale();
+        let verdicts = [Some(0), Some(10), None].map(|it| world.verdict(it));
         let (mut copy, mut held) = (world.create(), Vec::<Payment>::new());
         let mut snapshots = vec![copy.snapshot()];
         for _ in 0..30 {
-            world.now.0 += 1;
-            world.ask_bank(&mut copy);
-            let signed = match rng.random_range(0..8) {
+            let signed = match rng.random_range(0..9) {
                 0 => {
                     snapshots.push(copy.snapshot());
                     copy = world.open(snapshots[rng.random_range(0..snapshots.len())].clone());
@@ -906,23 +946,29 @@ fn a_payment_is_never_both_kept_and_paid_back() {
                     world.send(held[rng.random_range(0..held.len())], 0..rng.random_range(1..7));
                     continue;
                 }
-                1..4 => copy.state.keep(world.now, &sale),
-                4..7 => copy.state.pay_back(world.now, &sale, UNASKED),
-                _ => copy.state.pay(world.now, world.sample.account(1), Amount(3), Reference::EMPTY),
+                2 => {
+                    world.up = [ALL, 0..4, 2..6][rng.random_range(0..3)].clone();
+                    continue;
+                }
+                1..8 => world.propose(&mut copy, verdicts[rng.random_range(0..3)], rng.random()),
+                _ => world.sign(&mut copy, "", 3),
             };
             match signed {
-                Ok(id) => held.push(copy.state.outgoing(id).unwrap().payment),
+                Ok(payment) => held.push(payment),
                 Err(Declined::Waiting(wait)) => world.work(&mut copy, wait, |_| seed % 2 == 0),
                 Err(_) => {}
             }
         }
+        world.up = ALL;
         held.into_iter().for_each(|payment| world.send(payment, ALL));
-        let has = |tag: u8| {
-            let mut confirmed = world.stamped.values().filter(|(_, voters)| voters.len() >= 5);
-            confirmed.any(|(payment, _)| payment.terms.reference.as_bytes().first() == Some(&tag))
-        };
-        assert!(!(has(0xfd) && has(0xff)), "seed {seed}");
-        (kept, returned) = (kept + u32::from(has(0xfd)), returned + u32::from(has(0xff)));
+        let mut last = world.open(Vec::new());
+        let end =
+            world.keep(&mut last, verdicts[0], true).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        let confirmed = world.stamped.values().filter(|(_, voters)| voters.len() >= 5);
+        let keeps: Vec<_> = confirmed.filter_map(|(payment, _)| Keep::from_terms(&payment.terms)).collect();
+        assert!(keeps.iter().all(|it| *it == end), "seed {seed}");
+        ends[verdicts.iter().position(|it| *it == end).unwrap()] += 1;
+        repeated += u32::from(keeps.len() > 1);
     }
-    assert!(kept > 10 && returned > 10, "{kept} were kept, and {returned} paid back");
+    assert!(ends.iter().all(|&it| it > 10) && repeated > 3, "{ends:?}, and {repeated} had several keeps");
 }

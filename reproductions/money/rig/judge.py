@@ -82,18 +82,16 @@ def sales(log: Log, town: Town):
         shop, outcomes = sale.shop, list(dict.fromkeys(sale.outcomes))
         payments, what = naming[shop.account, sale.reference.encode()], f"{sale.reference} at {shop.name}"
         right = [it.id for it in payments if it.amount == sale.amount]
-        is_money_kept = any(not log.is_sent_back(id) for id in right)
-        may_forget = shop.has_gone_back and not shop.mirror
         for id in set(outcomes) - {"expired"}:
             if id not in right:
                 yield f"a request was paid by no right payment: {what}, by {id}"
-            elif log.is_sent_back(id) and not (may_forget and is_money_kept):
+            elif log.is_sent_back(id):
                 yield f"a request was paid by money that went back: {what}, by {id}"
         if len(outcomes) > 1 or sale.state == "forgotten":
             change = "was forgotten" if sale.state == "forgotten" else f"ended as {' and '.join(it[:8] for it in outcomes)}"
-            yield KNOWN * may_forget + f"a till changed its answer: {what} {change}"
+            yield f"a till changed its answer: {what} {change}"
         if sale.state in ("open", "undecided"):
-            yield f"a request never ends: {what} is {sale.state}, and its merchant says {sale.ruling}"
+            yield f"a request never ends: {what} is {sale.state}"
         elif sale.state != "forgotten":
             for payment in payments:
                 if payment.id not in outcomes and log.returned(payment.id) < payment.amount:

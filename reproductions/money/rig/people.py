@@ -87,8 +87,6 @@ class Sale:
     amount: int
     reference: str
     outcomes: list[str] = field(default_factory=list)
-    # The merchant's own word on it, if it was ever undecided.
-    ruling: str | None = None
     # What the till said when it was last asked. It is "forgotten" if the label then opened another request.
     state: str = "open"
 
@@ -135,7 +133,7 @@ class Town:
         # What any wallet has said of a payment.
         self.claims: set[tuple[str, str, str]] = set()
         # The share of payments that are cancelled if they time out, and whether the archives have a horizon.
-        self.cancels, self.has_lost_history = 0.3, False
+        self.cancels = 0.3
         self.numbers, self.threads, self.crowd = itertools.count(), [], []
         for wallet in self.wallets:
             operator = self.operators[wallet.bank]
@@ -241,7 +239,7 @@ class Town:
     def review(self, rng: random.Random, shop: Wallet) -> None:
         if sales := [it for it in list(self.sales.values()) if it.shop is shop and it.state != "forgotten"]:
             sale = rng.choice(sales[-8:])
-            self.follow_up(sale, rng, settles=rng.random() < 0.4)
+            self.follow_up(sale)
             if sale.state == "paid" and rng.random() < 0.15:
                 # Any three of them would be too much.
                 shop.ask(
@@ -252,16 +250,11 @@ class Town:
                     number=rng.randrange(1, 5),
                 )
 
-    def follow_up(self, sale: Sale, rng: random.Random, settles: bool) -> None:
-        """Asks how a request has ended. The merchant settles it by what the till said first, if it ever did."""
+    def follow_up(self, sale: Sale) -> None:
+        """Asks how a request has ended."""
         found, answer = self.ask_till(sale.shop, sale.label, sale.amount, 1, 15 if self.is_closed.is_set() else 1)
-        # The SDK does not say here that it keeps a payment for a request that has expired.
-        waiting = ["undecided", *["expired", *["open"] * self.has_lost_history] * self.is_closed.is_set()]
         if found and found is not sale:
             sale.state = "forgotten"
-        elif found and settles and (sale.state in waiting or answer.get("undecided")):
-            sale.ruling = [*sale.outcomes, sale.ruling or rng.choice(["expired", *(answer.get("undecided") or [])])][0]
-            answer = sale.shop.ask("settle", reference=sale.reference, paid_by=None if sale.ruling == "expired" else sale.ruling)
         if self.is_closed.is_set() and (sale.state == "forgotten" or sale.state in ("paid", "expired") and "error" not in answer):
             self.finished.add(sale.reference)
 
@@ -304,7 +297,7 @@ class Town:
 
         def tidy(wallet: Wallet) -> None:
             together(
-                lambda sale: self.follow_up(sale, rng, True),
+                self.follow_up,
                 [it for it in list(self.sales.values()) if it.shop is wallet and it.reference not in self.finished],
             )
             wallet.ask("resume")

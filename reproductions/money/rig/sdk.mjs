@@ -41,10 +41,8 @@ const orders = {
     const order = { reference: label, amount: BigInt(amount), expiresInMs: 1000 * expires_s };
     const { uri, reference } = await till.request(order);
     const outcome = await till.outcome(label, waiting).catch(() => ({}));
-    return { uri, reference, state: outcome.state ?? "open", id: outcome.id, undecided: outcome.payments };
+    return { uri, reference, state: outcome.state ?? "open", id: outcome.id };
   },
-  settle: ({ reference, paid_by }) =>
-    till.settle(reference, paid_by ? { state: "paid", id: paid_by } : { state: "expired" }),
 };
 
 createInterface({ input: process.stdin }).on("line", async (line) => {

@@ -42,7 +42,7 @@ class Wallet:
         # While the lock is held, no process starts.
         self.lock, self.processes, self.resident = threading.RLock(), [], None
         self.on_taking, self.on_answer = lambda taking: None, lambda answer: None
-        self.has_gone_back, self.has_run_till, self.crashes = False, False, []
+        self.has_run_till, self.crashes = False, []
 
     def place(self) -> list:
         return ["--network", self.network, "--wallet", self.folder, "--json"]
@@ -116,7 +116,6 @@ class Rust(Wallet):
             "cancel": "wallet cancel {id}" + patience,
             "request": "request --reference {label} --amount {amount} --expires-in-s {expires_s}"
             + f" --mirror {self.mirror}" * bool(self.mirror),
-            "settle": "request settle --reference {reference} " + ("--paid-by {paid_by}" if given.get("paid_by") else "--expired"),
             "balance": "wallet balance",
         }.get(order, f"wallet {order}" + patience)
         process = self.spawn([TALLYLINE, *words.format(**given).split(), *self.place()], stderr=PIPE)

@@ -1,21 +1,20 @@
-import { deepEqual, equal, match, rejects } from "node:assert/strict";
+import { deepEqual, equal, match, notEqual, rejects } from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { copyFileSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { after, before, describe, type TestContext, test } from "node:test";
-import { isDeepStrictEqual } from "node:util";
 import {
   BankOperator,
   call,
-  type Journal,
   Network,
   type PaymentRequest,
   payBackOf,
   qrCode,
+  SecretKey,
   Till,
   type TillOptions,
   type Wallet,
 } from "@tallyline/sdk";
-import { Devnet, eventually, PATIENCE_MS, stranger, TALLYLINE } from "./devnet.js";
+import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
 const NOWHERE = "http://127.0.0.1:1";
@@ -35,11 +34,6 @@ async function beforeTheExpiry<T extends { request: PaymentRequest }>(
 }
 /** The request as a bill, which a wallet pays at any time. */
 const billOf = (request: PaymentRequest) => ({ ...request, expiresAt: undefined });
-const withoutIdentity = (journal: Journal): Journal => ({
-  read: () => journal.read(),
-  append: (line) => journal.append(line),
-  close: () => journal.close(),
-});
 
 describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
   let devnet: Devnet;
@@ -59,18 +53,11 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     }
   };
 
-  /** A request is undecided for as long as an archive lags. */
-  const ended = async (till: Till, label: string) => {
-    await eventually("it has ended", async () => (await till.outcome(label)).state !== "undecided");
-    return till.outcome(label);
-  };
-  const paidBack = ({ payments }: Wallet) =>
-    payments
-      .filter(({ state }) => state !== "dead")
-      .flatMap(({ payment }) => payBackOf(payment.terms)?.original ?? []);
-  /** A wallet from a backup also sweeps its line. */
+  /** A shop's wallet also signs keeps, and one from a backup sweeps its line. */
   const toOthers = ({ payments, account }: Wallet) =>
-    payments.filter(({ payment }) => payment.terms.payee !== account);
+    payments.filter(({ state, payment }) => state !== "dead" && payment.terms.payee !== account);
+  const paidBack = (wallet: Wallet) =>
+    toOthers(wallet).map(({ payment }) => payBackOf(payment.terms)?.original);
   const withBankAt = (url: string) =>
     Network.fromToml(
       readFileSync(`${devnet.dir}/network.toml`, "utf8").replace(
@@ -84,12 +71,15 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const key = await devnet.customer();
     const files = [key.publicKey, `${key.publicKey}-till`].map((name) => `${devnet.dir}/${name}.journal`);
     const open = async (options: Partial<TillOptions> = {}) => {
-      const [wallet, journal] = [await devnet.wallet(key), await devnet.journal(`${key.publicKey}-till`)];
+      const own = await devnet.journal(key.publicKey);
+      // As after a snapshot of the whole disk, nothing tells this journal from a copy.
+      const wallet = await devnet.wallet(key, {
+        journal: isSilent ? Object.assign(own, { identity: undefined }) : own,
+      });
       const till = await Till.open({
         network: devnet.network,
         account: wallet.account,
-        // As after a snapshot of the whole disk, nothing tells this journal from a copy.
-        journal: isSilent ? withoutIdentity(journal) : journal,
+        journal: await devnet.journal(`${key.publicKey}-till`),
         mirror: hasMirror ? await devnet.journal(`${key.publicKey}-mirror`) : undefined,
         wallet,
         ...options,
@@ -144,7 +134,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await second.payRequest(request.uri);
     deepEqual([(await till.next()).disposition, (await till.next()).disposition], ["paid", "duplicate"]);
     await Promise.all([has(wrong, 1000n), has(second, 1000n), has(right, 750n), has(wallet, 1250n)]);
-    deepEqual(payBackOf(wallet.payments[0]?.payment.terms ?? mistake.payment.terms), {
+    deepEqual(payBackOf(toOthers(wallet)[0]?.payment.terms ?? mistake.payment.terms), {
       original: mistake.id,
       number: 0,
     });
@@ -174,13 +164,13 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
       [{ state: "expired" }, "late"],
     );
     await has(payer, 1000n);
-    await archived(second.wallet.payments[0]?.id ?? "");
+    await archived(toOthers(second.wallet)[0]?.id ?? "");
     await second.close();
 
     shop.restore(false);
     const { till, wallet } = await shop.open();
-    deepEqual([await ended(till, "tea"), (await till.next()).disposition], [{ state: "expired" }, "late"]);
-    await eventually("it has found its pay-back", () => wallet.payments[0]?.state === "confirmed");
+    deepEqual([await till.outcome("tea"), (await till.next()).disposition], [{ state: "expired" }, "late"]);
+    await eventually("it has found its pay-back", () => toOthers(wallet)[0]?.state === "confirmed");
     deepEqual([await wallet.balance(), toOthers(wallet).length], [1000n, 1]);
   });
 
@@ -193,14 +183,14 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
       const cake = await first.till.request({ amount: 1n, reference: "cake" });
       await second.pay(billOf(request));
       await has(second, 1000n);
-      await archived(first.wallet.payments[0]?.id ?? "");
+      await archived(toOthers(first.wallet)[0]?.id ?? "");
       await first.close();
 
       shop.restore(inPlace);
       const { till, wallet } = await shop.open();
       deepEqual(await till.outcome("tea"), { state: "paid", id });
       deepEqual(await till.request({ amount: 1n, reference: "cake" }), cake);
-      await eventually("it has found its pay-back", () => wallet.payments[0]?.state === "confirmed");
+      await eventually("it has found its pay-back", () => toOthers(wallet)[0]?.state === "confirmed");
       deepEqual([await wallet.balance(), toOthers(wallet).length], [1100n, 1]);
     });
   }
@@ -275,21 +265,22 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     shop.restore(false);
     const empty = await liar(t, says(200, { payments: [], next: null, caught_up_to: 2 ** 52 }));
     const misled = await shop.open({ archives: [empty, "http://127.0.0.1:1"] });
-    deepEqual(await misled.till.outcome("tea"), { state: "undecided", payments: [] });
+    await rejects(misled.till.outcome("tea", { signal: AbortSignal.timeout(1500) }), {
+      name: "TimeoutError",
+    });
     await misled.close();
     await archived(id);
     const { till } = await shop.open();
-    equal((await till.next()).disposition, "undecided");
-    deepEqual(await till.outcome("tea"), { state: "undecided", payments: [id] });
+    deepEqual(await till.outcome("tea"), { state: "paid", id });
   });
 
   test("opens no request for an account that its bank has not opened", async (t) => {
-    const till = await Till.open({
-      network: devnet.network,
-      account: stranger(),
-      journal: await devnet.journal("stranger"),
-    });
-    t.after(() => till.close());
+    const wallet = await devnet.wallet(SecretKey.generate());
+    const options = { network: devnet.network, account: wallet.account };
+    const keyless = await Till.open({ ...options, journal: await devnet.journal("keyless") });
+    const till = await Till.open({ ...options, wallet, journal: await devnet.journal("stranger") });
+    t.after(() => Promise.all([till.close(), keyless.close()]));
+    await rejects(keyless.request({ amount: 1n, reference: "tea" }), { code: "no_wallet" });
     await rejects(till.request({ amount: 1n, reference: "tea" }), { code: "unknown_account" });
   });
 
@@ -328,7 +319,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const { till, wallet } = await shop.open();
     for (const _ of early) equal((await till.next()).disposition, "unrequested");
     const { id } = await payer.payRequest(request.uri);
-    deepEqual([await till.outcome("order-1"), wallet.payments], [{ state: "paid", id }, []]);
+    deepEqual([await till.outcome("order-1"), toOthers(wallet)], [{ state: "paid", id }, []]);
   });
 
   test("is not paid by what went back, when a backup lacks it and it is opened again", async (t) => {
@@ -341,12 +332,30 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await first.close();
     shop.restore(false);
     const { till } = await shop.open();
-    await till.request({ amount: 100n, reference: "tea", expiresInMs: 1000 });
+    equal((await till.request({ amount: 100n, reference: "tea" })).reference, request.reference);
     await till.accept(proof);
-    deepEqual(
-      [await till.outcome("tea"), (await till.next()).disposition],
-      [{ state: "expired" }, "unrequested"],
-    );
+    deepEqual([await till.outcome("tea"), (await till.next()).disposition], [{ state: "expired" }, "late"]);
+  });
+
+  test("is paid still, when a backup lacks it and it is opened again", async (t) => {
+    const [shop, payer] = await Promise.all([merchant(t), customer()]);
+    const [first, order] = [await shop.open(), { amount: 100n, reference: "tea" }];
+    shop.backUp();
+    const { id } = await payer.payRequest((await first.till.request(order)).uri);
+    deepEqual(await first.till.outcome("tea"), { state: "paid", id });
+    await first.close();
+    shop.restore(false);
+    const { till } = await shop.open();
+    await till.request({ ...order, expiresInMs: 0 });
+    deepEqual(await till.outcome("tea"), { state: "paid", id });
+  });
+
+  test("expires at a shop that has no money", async (t) => {
+    const [{ till, wallet }, { account }] = await Promise.all([(await merchant(t)).open(), customer()]);
+    await wallet.pay({ payee: account, amount: 1000n });
+    for (const reference of ["tea", "cake"]) await till.request({ amount: 1n, reference, expiresInMs: 0 });
+    for (const reference of ["tea", "cake"]) deepEqual(await till.outcome(reference), { state: "expired" });
+    equal(await wallet.balance(), 0n);
   });
 
   /** A request that was paid in time while its till was off, and has since expired. */
@@ -363,18 +372,15 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
   test("is paid by a timely payment that the till was off for, and says so from a backup too", async (t) => {
     const { shop, paid } = await paidWhileOff(t);
     const keyless = await shop.open({ wallet: undefined });
-    deepEqual(await keyless.till.outcome("tea"), { state: "undecided", payments: [paid.id] });
+    equal((await keyless.till.next()).disposition, "undecided");
     await keyless.close();
     const second = await shop.open({ archives: [devnet.node("archive", 0).http, NOWHERE] });
-    deepEqual(await ended(second.till, "tea"), { state: "paid", id: paid.id });
-    await rejects(second.wallet.refund(paid, { number: 0 }), { code: "kept" });
-    await archived(second.wallet.payments.find(({ state }) => state === "confirmed")?.id ?? "");
+    deepEqual(await second.till.outcome("tea"), { state: "paid", id: paid.id });
     await second.close();
 
     shop.restore(false);
     const { till, wallet } = await shop.open();
-    await rejects(till.settle("tea", { state: "expired" }), { code: "cannot_settle" });
-    deepEqual(await ended(till, "tea"), { state: "paid", id: paid.id });
+    deepEqual(await till.outcome("tea"), { state: "paid", id: paid.id });
     await has(wallet, 1100n);
   });
 
@@ -407,8 +413,8 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
   });
 
   test("is paid by a payment that was saved in time, though a crash follows at once", async (t) => {
-    const { account } = await customer();
-    const options = { network: devnet.network, account, archives: [NOWHERE] };
+    const wallet = await customer();
+    const options = { network: devnet.network, account: wallet.account, wallet, archives: [NOWHERE] };
     const { journal, id } = await beforeTheExpiry(async (expiresInMs) => {
       const [payer, lines] = [await customer(), [] as string[]];
       const append = async (line: string) => {
@@ -428,30 +434,18 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     deepEqual(await till.outcome("tea"), { state: "paid", id });
   });
 
-  test("keeps the money until it is settled, if a backup cannot tell how it ended", async (t) => {
-    const { shop, payer, cake, sale, unwanted } = await beforeTheExpiry(async (expiresInMs) => {
-      const [shop, payer] = await Promise.all([merchant(t), customer()]);
-      const first = await shop.open();
-      const order = (reference: string) => first.till.request({ amount: 100n, reference, expiresInMs });
-      const [request, cake] = [await order("tea"), await order("cake")];
-      await first.close();
-      const [sale, unwanted] = [await payer.pay(billOf(request)), await payer.pay(billOf(cake))];
-      return { shop, payer, request, cake, sale, unwanted };
-    });
-    await Promise.all([archived(sale.id), archived(unwanted.id)]);
-    await archived((await payer.pay({ payee: cake.payee, amount: 7n })).id);
-    await untilExpiry(cake);
-
-    const { till, wallet } = await shop.open({ restored: true });
-    for (const disposition of ["undecided", "undecided", "unrequested"])
-      equal((await till.next()).disposition, disposition);
-    deepEqual(await till.outcome("tea"), { state: "undecided", payments: [sale.id] });
-    await rejects(till.settle("tea", { state: "paid", id: unwanted.id }), { code: "cannot_settle" });
-    await till.settle("tea", { state: "paid", id: sale.id });
-    await rejects(till.settle("tea", { state: "expired" }), { code: "cannot_settle" });
-    await till.settle(cake.reference, { state: "expired" });
-    await has(payer, 893n);
-    deepEqual(paidBack(wallet), [unwanted.id]);
+  test("stays expired in a backup, though its payment was timely and the archives now show it", async (t) => {
+    const { shop, payer, paid } = await paidWhileOff(t);
+    const empty = await liar(t, says(200, { payments: [], next: null, caught_up_to: 2 ** 52 }));
+    const misled = await shop.open({ archives: [empty] });
+    deepEqual(await misled.till.outcome("tea"), { state: "expired" });
+    await misled.close();
+    shop.restore(false);
+    await archived(paid.id);
+    const { till, wallet } = await shop.open();
+    deepEqual(await till.outcome("tea"), { state: "expired" });
+    await has(payer, 1000n);
+    deepEqual(paidBack(wallet), [paid.id]);
   });
 
   test("does not pay back a sale that a snapshot and the archives hide", async (t) => {
@@ -463,15 +457,16 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     shop.restore(true);
     const empty = await liar(t, says(200, { payments: [], next: null, caught_up_to: 2 ** 52 }));
     const misled = await shop.open({ archives: [empty, NOWHERE] });
-    await misled.till.outcome("tea");
+    await rejects(misled.till.outcome("tea", { signal: AbortSignal.timeout(1500) }), {
+      name: "TimeoutError",
+    });
     await misled.close();
 
     const { till, wallet } = await shop.open();
-    equal((await till.next()).disposition, "undecided");
+    deepEqual(await till.outcome("tea"), { state: "paid", id });
     const wrong = await other.pay({ ...billOf(request), amount: 99n });
     await has(other, 1000n);
     deepEqual(paidBack(wallet), [wrong.id]);
-    await till.settle("tea", { state: "paid", id });
   });
 
   test("keeps one of two right payments, though a snapshot hears them in the other order", async (t) => {
@@ -486,15 +481,13 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await first.close();
     shop.restore(true);
 
-    // With no archive to tell it, the till takes the second for the sale. Its wallet then refuses to return the first.
-    const misled = await shop.open({ archives: [NOWHERE], wallet: undefined });
+    const misled = await shop.open({ archives: [NOWHERE] });
     await misled.till.accept(second.proof);
-    deepEqual(await misled.till.outcome("tea"), { state: "paid", id: second.id });
+    notEqual((await misled.till.next()).disposition, "paid");
     await misled.close();
     const { till, wallet } = await shop.open();
-    await eventually("the first is the sale again", async () =>
-      isDeepStrictEqual(await till.outcome("tea"), { state: "paid", id }),
-    );
+    deepEqual(await till.outcome("tea"), { state: "paid", id });
+    await eventually("it has found its pay-back", () => toOthers(wallet)[0]?.state === "confirmed");
     deepEqual(paidBack(wallet), [second.id]);
   });
 
@@ -508,11 +501,11 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     );
     await first.close();
     const { till } = await shop.open({ archives: [devnet.node("archive", 0).http, NOWHERE] });
-    deepEqual([(await till.next()).disposition, (await till.next()).disposition], ["unrequested", "paid"]);
     deepEqual(
       [await till.outcome("tea"), await till.outcome("cake")],
       [{ state: "expired" }, { state: "paid", id }],
     );
+    deepEqual([(await till.next()).disposition, (await till.next()).disposition], ["unrequested", "paid"]);
   });
 
   test("drops no pay-back for a server's error, which cannot pass for the SDK's own", async (t) => {

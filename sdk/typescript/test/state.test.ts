@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { accountOf, type Payment, paymentId, SecretKey } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
 import { type Bill, reachOf, WalletState } from "../src/client/state.js";
+import { keepReference } from "../src/protocol/payback.js";
 import { rangeOf, verifyPayment } from "../src/protocol/payment.js";
 import { signatureHolds } from "../src/protocol/signature.js";
 import { cases, network } from "./vectors.js";
@@ -75,41 +76,45 @@ test("a bill waits for the votes of the one before, and after a split only that 
   deepEqual([pay(0).terms.offset, wallet.get(id).state], [10n, "pending"]);
 });
 
-test("a keep waits for its turn, counts only with a receipt, and never stands beside a pay-back", () => {
-  const reference = new TextEncoder().encode("tea.aaaaaaaaaaaaa");
-  const { wallet, hold, vote, pay } = funded();
-  const sale = { ...pay(0).terms, payer: terms.payee, payee: terms.payer, reference };
-  const id = paymentId(network, sale);
-  const rent = hold(pay(0));
-  throws(() => wallet.keep(0, id, sale), { code: "not_signed", wait: { for: "payment", id: rent } });
-  vote(rent);
-  const first = vote(hold(wallet.keep(0, id, sale)), SURE);
-  throws(() => wallet.payBack(0, id, sale, { number: 0 }), { code: "not_signed" });
-  wallet.settle(first, "released", 0);
-  const second = hold(wallet.keep(0, id, sale));
-  wallet.settle(second, "confirmed", 0);
-  deepEqual([second === first, paymentId(network, wallet.keep(0, id, sale).terms)], [false, second]);
-  throws(() => wallet.payBack(0, id, sale, { number: 0 }), { code: "kept" });
-  equal(wallet.payBack(0, id, sale, {}).terms.amount, sale.amount);
+const TEA = new TextEncoder().encode("tea.aaaaaaaaaaaaa");
+const [PAID, EXPIRED] = [keepReference("ab".repeat(32), TEA), keepReference(undefined, TEA)];
+const said = ({ terms }: Payment) => Buffer.from(terms.reference).toString("hex");
 
-  const other = funded();
-  other.wallet.settle(other.hold(other.wallet.payBack(0, id, sale, { number: 0 })), "confirmed", 0);
-  throws(() => other.wallet.keep(0, id, sale), { code: "returned" });
+test("a keep waits for its turn, counts only with a receipt, and repeats one that was released", () => {
+  const { wallet, hold, vote, pay } = funded();
+  const rent = hold(pay(0));
+  throws(() => wallet.keep(0, PAID), { code: "not_signed", wait: { for: "payment", id: rent } });
+  vote(rent);
+  const first = vote(hold(wallet.keep(0, PAID)), SURE);
+  throws(() => wallet.keep(0, EXPIRED), { code: "not_signed", wait: { for: "payment", id: first } });
+  wallet.settle(first, "released", 0);
+  const second = hold(wallet.keep(0, EXPIRED));
+  wallet.settle(second, "confirmed", 0);
+  const last = wallet.keep(0, EXPIRED);
+  deepEqual([second === first, paymentId(network, last.terms), said(last)], [false, second, PAID]);
 });
 
-test("a released keep of a payment that has gone back gives way to another's", () => {
-  const reference = new TextEncoder().encode("tea.aaaaaaaaaaaaa");
-  const [{ wallet, hold, vote, pay }, other] = [funded(), funded()];
-  const returned = { ...pay(0).terms, payer: terms.payee, payee: terms.payer, reference };
-  const sale = { ...returned, offset: 10n };
-  const keep = (of: typeof sale) => wallet.keep(0, paymentId(network, of), of);
-  const stale = vote(hold(keep(returned)), SURE);
-  wallet.settle(stale, "released", 0);
-  other.wallet.settle(other.hold(other.pay(0, 1n)), "confirmed", 0);
-  const payBack = hold(other.wallet.payBack(0, paymentId(network, returned), returned, { number: 0 }));
-  equal(paymentId(network, keep(sale).terms), stale);
-  wallet.settle(payBack, "confirmed", 0);
-  equal(keep(sale).terms.offset, 11n);
+test("of two released keeps at one point, neither is repeated until the other is proved dead", () => {
+  const { wallet, hold } = funded();
+  const [paid = "", expired = ""] = [PAID, EXPIRED].map((it) => hold(funded().wallet.keep(0, it)));
+  for (const id of [paid, expired]) wallet.settle(id, "released", 0);
+  throws(() => wallet.keep(0, PAID), { code: "tied" });
+  deepEqual([said(wallet.keep(0, PAID, [paid])), said(wallet.keep(0, EXPIRED, [expired]))], [EXPIRED, PAID]);
+});
+
+test("a payment that has been refunded is not kept", () => {
+  const { wallet, hold, pay } = funded();
+  const sale = { ...pay(0).terms, payer: terms.payee, payee: terms.payer, reference: TEA };
+  const id = paymentId(network, sale);
+  wallet.settle(hold(wallet.payBack(0, id, sale, {})), "confirmed", 0);
+  throws(() => wallet.keep(0, keepReference(id, TEA)), { code: "returned" });
+  equal(said(wallet.keep(0, EXPIRED)), EXPIRED);
+});
+
+test("a shop that has spent everything can still keep a sale", () => {
+  const { wallet, hold, pay } = funded();
+  wallet.settle(hold(pay(0, wallet.spendable)), "confirmed", 0);
+  equal(said(wallet.keep(0, PAID)), PAID);
 });
 
 test("a limit that rises during a burst does not lengthen its reach", () => {

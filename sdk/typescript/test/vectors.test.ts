@@ -24,6 +24,7 @@ import {
 } from "@tallyline/sdk";
 import { Path, pathRoot, treeRoot } from "../src/protocol/merkle.js";
 import { keepReference } from "../src/protocol/payback.js";
+import { nonceFor } from "../src/protocol/request.js";
 import { signatureHolds } from "../src/protocol/signature.js";
 import { cases, network, outcome, read } from "./vectors.js";
 
@@ -54,7 +55,12 @@ test("requests' references", () => {
 
 test("keeps", () => {
   for (const { id, reference, expect } of cases("keeps.jsonl"))
-    equal(keepReference(id, Buffer.from(reference)), expect);
+    equal(keepReference(id ?? undefined, Buffer.from(reference)), expect);
+});
+
+test("requests' nonces", () => {
+  for (const { seed, amount, label, expect } of cases("nonces.jsonl"))
+    equal(Buffer.from(nonceFor(new SecretKey(seed), BigInt(amount), label)).toString("hex"), expect);
 });
 
 test("timely and late receipts", () => {

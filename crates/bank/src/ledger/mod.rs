@@ -395,7 +395,7 @@ impl<'a, B: Books> Ledger<'a, B> {
         }
         let Some(end) = releasable.iter().map(|points| points.end).max() else { return Ok(has_new_voters) };
         self.raise_limit(&account, |totals| {
-            let within = Range::below(totals.limit());
+            let within = Range::below(totals.ceiling());
             let points = releasable.iter().filter_map(|points| points.intersection(&within));
             totals.released += points.map(|points| u128::from(points.amount().0)).sum::<u128>();
             totals.releasable_end = totals.releasable_end.max(end);
@@ -427,16 +427,16 @@ impl<'a, B: Books> Ledger<'a, B> {
         change: impl FnOnce(&mut Totals) -> T,
     ) -> Result<T, B::Error> {
         let totals = self.totals_mut(account)?;
-        let (mut point, outcome) = (totals.limit(), change(totals));
-        let (mut limit, end) = (totals.limit(), totals.releasable_end);
-        while point < limit.min(end)
+        let (mut point, outcome) = (totals.ceiling(), change(totals));
+        let (mut ceiling, end) = (totals.ceiling(), totals.releasable_end);
+        while point < ceiling.min(end)
             && let Some(Stretch { range, voters }) = self.stretch((*account, None), point)?
-            && range.start < limit
+            && range.start < ceiling
         {
             if voters == self.network.quorum().fatal() {
                 let totals = self.totals_mut(account)?;
                 totals.released += u128::from(range.end.0 - range.start.max(point).0);
-                limit = totals.limit();
+                ceiling = totals.ceiling();
             }
             point = range.end;
         }

@@ -56,6 +56,11 @@ pub enum Posting {
 }
 
 impl Totals {
+    /// Points below this can be released. That includes the first above the limit, which its own release brings below it.
+    pub(super) fn ceiling(&self) -> Offset {
+        Offset(self.limit().0.saturating_add(1))
+    }
+
     /// The limit of its allowance. Only the account's own cancels can take it to the end of the line.
     pub fn limit(&self) -> Offset {
         Offset(u64::try_from(self.sum()).unwrap_or(u64::MAX))

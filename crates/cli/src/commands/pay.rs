@@ -179,7 +179,6 @@ pub fn explain(network: &Network, error: Error) -> anyhow::Error {
         Error::Declined(Declined::TooMuch { left }) => {
             anyhow!("only {} of the payment is left to pay back", money(left))
         }
-        Error::Undecided(_) => anyhow!("{error}: see `tallyline request settle --help`"),
         Error::RequestTaken(amount) => {
             anyhow!("the till already has a request with this reference, for {}", money(amount))
         }

@@ -38,7 +38,7 @@ pub async fn run(args: Args) -> Result<()> {
     let began = (SystemClock.now(), Instant::now());
     let original = wallet.fetch_receipt(args.payment).await?;
     let (terms, amount) = (original.receipt.payment().terms, args.amount.map(Amount));
-    // Returning all of what a request has turned down is the till's own pay-back. Its number tells a restored till so.
+    // Returning all of what a request has turned down is the till's own pay-back.
     let (requests, shared) =
         (Requests::new(args.paying.location.till(), network.clone(), wallet.account()), wallet.clone());
     requests.use_wallet(move || std::future::ready(Ok(shared.clone())));
@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
     let is_all = amount.is_none_or(|amount| amount == terms.amount);
     let refund = match requests.pay_back(&original).await.map_err(|error| explain(&network, error))? {
         Some(pay_back) if is_all => Refund { amount, ..pay_back },
-        _ => Refund { amount, number: args.number, ..Refund::default() },
+        _ => Refund { amount, number: args.number },
     };
     let id = wallet
         .begin_refund(&original, refund)

@@ -35,15 +35,6 @@ impl Rig {
         Background::start(self.devnet.dir(), "wallet watch --dir . --name bob --json")
     }
 
-    /// A till that watches every request which is opened from now on.
-    fn running_till(&self) -> Background {
-        let before = self.in_till("running").and_then(|path| fs::read(path).ok());
-        let till = self.till();
-        let run = || self.in_till("running").and_then(|path| fs::read(path).ok());
-        eventually("the till runs", || run().filter(|run| Some(run) != before.as_ref()));
-        till
-    }
-
     fn in_till(&self, name: &str) -> Option<PathBuf> {
         Some(fs::read_dir(self.devnet.wallet("bob").join("till")).ok()?.next()?.ok()?.path().join(name))
     }
@@ -52,15 +43,6 @@ impl Rig {
     fn answer(&self, label: &str) -> Value {
         let ask = || self.request(&format!("--reference {label}")).json();
         eventually("the request is not open", || Some(ask()).filter(|it| it["state"] != "open"))
-    }
-
-    /// Also waits while it is undecided, as it is for as long as an archive lags.
-    fn outcome(&self, label: &str) -> Value {
-        eventually("the request ends", || Some(self.answer(label)).filter(|it| it["state"] != "undecided"))
-    }
-
-    fn settle(&self, more: &str) -> Ran {
-        self.run(&format!("request settle --dir . --name bob --json {more}"))
     }
 
     /// As a snapshot of the whole disk, it keeps the very files in which the till wrote its requests.
@@ -206,7 +188,6 @@ fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_
     let mut rig = Rig::whole();
     rig.wallet("alice", "balance");
     rig.kill(Role::Validator, 0..2);
-    let mut till = rig.running_till();
     let request = rig.request("--reference tea --expires-in-s 0").json();
     // The payer is shown a later expiry, so that it signs however long it takes to start.
     let shown = text(&request["uri"]).replace("expires_at=", "expires_at=1");
@@ -226,8 +207,9 @@ fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_
     rig.kill(Role::Bank, 1..2);
     rig.restart(Role::Validator, 0..2);
     assert_eq!(rig.pay_request(&request, "--timeout-s 100").json()["id"], timed_out["id"]);
-    assert_eq!(till.events().next().unwrap()["disposition"], "late");
     assert!(rig.request("--reference tea --wait").expect(1).stdout.contains("\"expired\""));
+    let mut till = rig.till();
+    assert_eq!(till.events().next().unwrap()["disposition"], "late");
     std::thread::sleep(Duration::from_secs(2));
     rig.assert_paid_back(&[]);
     rig.restart(Role::Bank, 1..2);
@@ -235,7 +217,7 @@ fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_
 
     drop(till);
     rig.restore_bob();
-    assert_eq!(rig.outcome("tea")["state"], "expired");
+    assert_eq!(rig.answer("tea")["state"], "expired");
     let mut till = rig.till();
     assert_eq!(till.events().next().unwrap()["disposition"], "late");
     rig.assert_paid_back(&[(text(&timed_out["id"]), 100)]);
@@ -259,7 +241,7 @@ fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
         reference(&cake)
     );
     rig.run(&late).expect(0);
-    assert_eq!(rig.wallet("bob", "accept late --timeout-s 0")[0]["pays_request"], false);
+    assert_eq!(rig.wallet("bob", "accept late --timeout-s 0")[0]["disposition"], "undecided");
     assert_eq!(rig.request("--reference tea").json()["state"], "paid");
 
     // Only an archive can show that the other was not paid in time.
@@ -373,9 +355,7 @@ fn a_restored_till_ends_no_request_on_the_silence_of_one_archive() {
     assert!(!unsure.stdout.contains("expired"), "{}", unsure.stdout);
     drop(liar);
     rig.restart(Role::Archive, 0..2);
-    let found =
-        eventually("it finds the sale", || Some(rig.answer("tea")).filter(|it| it["undecided"] != json!([])));
-    assert_eq!((&found["state"], &found["undecided"]), (&json!("undecided"), &json!([sale])));
+    assert_eq!(rig.answer("tea")["id"], sale);
 }
 
 #[test]
@@ -465,7 +445,7 @@ fn a_payment_from_before_a_request_neither_pays_it_nor_goes_back() {
     }
     let sale = rig.pay_bob(400, 100, reference(&requests[0]));
     rig.wait_archived(&sale);
-    assert_eq!(rig.outcome("order-1")["id"], sale);
+    assert_eq!(rig.answer("order-1")["id"], sale);
 }
 
 #[test]
@@ -478,15 +458,14 @@ fn a_request_that_a_backup_lacks_is_not_paid_by_what_went_back_when_it_is_opened
     rig.assert_paid_back(&[(&id, 100)]);
     drop(till);
     rig.restore_bob();
-    assert_ne!(reference(&rig.request("--reference tea --expires-in-s 3").json()), reference(&first));
+    assert_eq!(reference(&rig.request("--reference tea").json()), reference(&first));
     assert!(rig.request("--reference tea --wait").expect(1).stdout.contains("\"expired\""));
 }
 
-/// The merchant's refund takes the number of the till's own pay-back, which is all that a restored till looks for.
 #[test]
 fn a_refunded_payment_that_the_till_had_turned_down_pays_no_request_after_a_restore() {
     let (mut rig, _, (till, liar, unheard)) = before_the_expiry(|rig, life| {
-        let (liar, till) = (rig.leave_only_an_archive_that_lists_nothing(), rig.running_till());
+        let (liar, till) = (rig.leave_only_an_archive_that_lists_nothing(), rig.till());
         let request = rig.request(&format!("--reference cake {life}")).json();
         rig.back_up_bob();
         let unheard = rig.pay_bob(0, 100, reference(&request));
@@ -500,7 +479,7 @@ fn a_refunded_payment_that_the_till_had_turned_down_pays_no_request_after_a_rest
     eventually("the bank has credited it", || (refund().code == Some(0)).then_some(()));
     rig.assert_paid_back(&[(&unheard, 100)]);
     rig.restore_bob();
-    assert_eq!(rig.outcome("cake")["state"], "expired");
+    assert_eq!(rig.answer("cake")["state"], "expired");
 }
 
 #[test]
@@ -514,16 +493,9 @@ fn a_timely_payment_pays_though_the_till_was_off_and_a_late_one_goes_back() {
     });
     assert_eq!(rig.answer("tea")["id"], timely);
     assert_eq!(rig.answer("cake")["state"], "expired");
-    // A keep whose unit is released before its last votes come is signed again.
-    let keeps: Vec<_> =
-        rig.wallet("bob", "list").into_iter().filter(|it| it["state"] != "released").collect();
-    assert_eq!((keeps.len(), &keeps[0]["payer"]), (1, &keeps[0]["payee"]));
-
-    // The keep is a second record, so even a backup gives the same answer.
-    rig.wait_archived(text(&keeps[0]["id"]));
     rig.restore_bob();
-    rig.settle("--reference tea --expired").expect(1);
-    assert_eq!(rig.outcome("tea")["id"], timely);
+    assert_eq!(rig.answer("tea")["id"], timely);
+    assert_eq!(rig.answer("cake")["state"], "expired");
     let _till = rig.till();
     rig.assert_paid_back(&[(&late, 100)]);
     rig.assert_spendable("bob", START + 100);
@@ -551,7 +523,7 @@ fn a_till_that_needs_a_keep_and_has_no_quorum_says_open_and_is_paid_once_there_i
 fn a_till_whose_archives_are_away_at_the_expiry_gives_one_answer_when_they_are_back() {
     let (mut rig, _, (till, sale)) = before_the_expiry(|rig, life| {
         rig.kill(Role::Archive, 0..2);
-        let till = rig.running_till();
+        let till = rig.till();
         let request = rig.request(&format!("--reference tea {life}")).json();
         rig.snapshot_bob();
         let sale = rig.pay_bob(0, 100, reference(&request));
@@ -567,37 +539,40 @@ fn a_till_whose_archives_are_away_at_the_expiry_gives_one_answer_when_they_are_b
 
 /// The two requests leave the same backup and the same kind of payments, and were given opposite answers.
 #[test]
-fn a_backup_that_cannot_tell_how_a_request_ended_keeps_the_money_until_it_is_settled() {
-    for is_declared in [false, true] {
-        let (rig, _, (cake, [sale, unwanted])) = before_the_expiry(|rig, life| {
-            let [tea, cake] =
-                ["tea", "cake"].map(|it| rig.request(&format!("--reference {it} {life}")).json());
-            if is_declared {
-                rig.snapshot_bob()
-            } else {
-                rig.back_up_bob()
-            }
-            let ids = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
-            ids.iter().for_each(|id| rig.wait_archived(id));
-            (tea, (cake, ids))
-        });
-        rig.wait_archived(&rig.pay_bob(200, 7, "a tip"));
-        eventually("both have expired", || time_left(&cake).is_zero().then_some(()));
-        rig.restore_bob();
-        is_declared.then(|| rig.wallet("bob", "restore"));
+fn a_backup_gives_the_answers_that_the_lost_run_gave() {
+    let (mut rig, _, (liar, cake, [sale, unwanted])) = before_the_expiry(|rig, life| {
+        let [tea, cake] = ["tea", "cake"].map(|it| rig.request(&format!("--reference {it} {life}")).json());
+        rig.back_up_bob();
+        let sale = rig.pay_bob(0, 100, reference(&tea));
+        assert_eq!(rig.answer("tea")["id"], sale);
+        let liar = rig.leave_only_an_archive_that_lists_nothing();
+        let unwanted = rig.pay_bob(100, 100, reference(&cake));
+        (tea, (liar, cake, [sale, unwanted]))
+    });
+    eventually("both have expired", || time_left(&cake).is_zero().then_some(()));
+    assert_eq!(rig.answer("cake")["state"], "expired");
+    drop(liar);
+    rig.restart(Role::Archive, 0..2);
+    rig.wait_archived(&unwanted);
+    rig.restore_bob();
 
-        let mut till = rig.till();
-        let seen: Vec<_> = till.events().take(3).map(|it| it["disposition"].clone()).collect();
-        assert_eq!(seen, ["undecided", "undecided", "unrequested"]);
-        assert_eq!(rig.answer("tea")["undecided"], json!([sale]));
-        assert!(rig.request("--reference tea --wait").expect(1).stdout.contains("\"undecided\""));
-        rig.run(&format!("refund --dir . --name bob --payment {sale}")).expect(1);
-        rig.settle(&format!("--reference tea --paid-by {unwanted}")).expect(1);
-        assert_eq!(rig.settle(&format!("--reference tea --paid-by {sale}")).json()["id"], sale);
-        rig.settle("--reference tea --expired").expect(1);
-        assert_eq!(rig.settle("--reference cake --expired").json()["state"], "expired");
-        rig.assert_paid_back(&[(&unwanted, 100)]);
+    assert_eq!((&rig.answer("tea")["id"], &rig.answer("cake")["state"]), (&json!(sale), &json!("expired")));
+    let _till = rig.till();
+    rig.assert_paid_back(&[(&unwanted, 100)]);
+}
+
+/// Each keep takes the point above the limit, which the bank then releases.
+#[test]
+fn a_shop_with_no_money_ends_its_requests_and_gains_nothing_by_it() {
+    let rig = Rig::whole();
+    rig.run(&format!("pay --dir . --from bob --to alice --amount {START}")).expect(0);
+    for label in ["tea", "cake", "milk"] {
+        rig.request(&format!("--reference {label} --expires-in-s 0")).expect(0);
+        assert_eq!(rig.answer(label)["state"], "expired");
     }
+    rig.pay_bob(0, 7, "a tip");
+    rig.assert_spendable("bob", 7);
+    rig.assert_audit(2 + rig.sweeps("bob"));
 }
 
 #[test]
@@ -608,7 +583,7 @@ fn with_a_mirror_no_outcome_changes_when_a_backup_is_put_back() {
         rig.back_up_bob();
         let (_till, cake) = (rig.till(), rig.request("--reference cake").json());
         let sales = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
-        (tea, (cake, sales, ["tea", "cake"].map(|it| rig.outcome(it))))
+        (tea, (cake, sales, ["tea", "cake"].map(|it| rig.answer(it))))
     });
     assert_eq!([text(&outcomes[0]["id"]), text(&outcomes[1]["id"])], sales);
     let second = rig.pay_bob(200, 100, reference(&cake));
@@ -632,15 +607,14 @@ fn a_sale_is_not_paid_back_when_a_snapshot_and_the_archives_hide_it() {
     assert_eq!(answer["id"], sale);
     rig.restore_bob();
     let liar = rig.leave_only_an_archive_that_lists_nothing();
-    rig.answer("tea");
+    assert_ne!(rig.request("--reference tea").json()["state"], "expired");
     drop(liar);
     rig.restart(Role::Archive, 0..2);
     let wrong = rig.pay_bob(100, 99, reference(&request));
 
-    let mut till = rig.till();
-    assert_eq!(till.events().find(|it| it["id"] == sale).unwrap()["disposition"], "undecided");
+    let _till = rig.till();
     rig.assert_paid_back(&[(&wrong, 99)]);
-    assert_eq!(rig.settle(&format!("--reference tea --paid-by {sale}")).json()["id"], sale);
+    assert_eq!(rig.answer("tea")["id"], sale);
 }
 
 #[test]
@@ -655,15 +629,15 @@ fn of_two_right_payments_one_is_kept_though_a_snapshot_hears_them_in_the_other_o
     drop(till);
     rig.restore_bob();
     rig.snapshot_bob();
-    assert_eq!(rig.wallet("bob", "accept second")[0]["pays_request"], false);
+    assert_ne!(rig.wallet("bob", "accept second")[0]["pays_request"], true);
 
-    // With no archive to tell it, the till takes the second for the sale. Its wallet then refuses to return the first.
+    // Nor is it taken for the sale when there is no archive to ask.
     rig.restore_bob();
     rig.kill(Role::Archive, 0..2);
-    assert_eq!(rig.wallet("bob", "accept second --timeout-s 0")[0]["pays_request"], true);
+    assert_ne!(rig.wallet("bob", "accept second --timeout-s 0")[0]["pays_request"], true);
     rig.restart(Role::Archive, 0..2);
     let _till = rig.till();
-    eventually("the first is the sale again", || (rig.answer("tea")["id"] == first).then_some(()));
+    assert_eq!(rig.answer("tea")["id"], first);
     rig.assert_paid_back(&[(text(&second["id"]), 100)]);
 }
 
@@ -675,6 +649,7 @@ fn with_one_archive_down_a_till_goes_on_and_its_requests_end() {
     let [_tea, cake] =
         ["tea --expires-in-s 1", "cake"].map(|it| rig.request(&format!("--reference {it}")).json());
     let sale = rig.pay_bob(100, 100, reference(&cake));
+    rig.answer("cake");
     let seen: Vec<_> = rig.till().events().take(2).map(|it| it["disposition"].clone()).collect();
     assert_eq!(seen, ["unrequested", "paid"]);
     assert_eq!(

@@ -31,5 +31,5 @@ fn the_wallet_pays_a_bill_once_and_the_till_sees_it() {
         tokio::time::timeout(PATIENCE, async { tokio::try_join!(till::run(dir, "coffee"), pay_twice) }).await
     };
     rig.runtime.block_on(both).unwrap().unwrap();
-    rig.assert_audit(1);
+    rig.assert_audit(1 + rig.sweeps("bob"));
 }

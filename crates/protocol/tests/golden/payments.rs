@@ -70,6 +70,12 @@ fn payments() {
         signed("one past the end of the line", "overflow", |terms| terms.offset = Offset(u64::MAX - 249)),
         signed("the floor too high", "floor_above_offset", |terms| terms.floor = Offset(501)),
         signed("one past the allowance", "unfunded", |terms| terms.offset = Offset(Sample::LIMIT.0 - 249)),
+        signed("a cancel one past the allowance", "valid", |terms| {
+            (terms.payee, terms.offset) = (terms.payer, Offset(Sample::LIMIT.0 - 249))
+        }),
+        signed("a cancel two past the allowance", "unfunded", |terms| {
+            (terms.payee, terms.offset) = (terms.payer, Offset(Sample::LIMIT.0 - 248))
+        }),
         signed("a raised limit", "forged_allowance", |terms| terms.allowance.limit.0 += 1),
         signed("another's allowance", "forged_allowance", |terms| {
             terms.allowance = SAMPLE.terms(3, 1, 0, 1).allowance;

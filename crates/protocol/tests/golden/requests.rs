@@ -104,9 +104,21 @@ fn timeliness() {
 #[test]
 fn keeps() {
     let (id, reference) = (PaymentId(std::array::from_fn(|index| index as u8)), "tea.k3vq7zj2m5xwd");
-    let keep = tallyline_protocol::Keep::of(id, &Reference::new(reference.as_bytes()).unwrap()).unwrap();
-    let expect = hex::encode(keep.reference().as_bytes());
-    pin("keeps.jsonl", &[json!({"id": id, "reference": reference, "expect": expect})]);
+    let case = |id| {
+        let keep = tallyline_protocol::Keep::of(id, &Reference::new(reference.as_bytes()).unwrap()).unwrap();
+        json!({"id": id, "reference": reference, "expect": hex::encode(keep.reference().as_bytes())})
+    };
+    pin("keeps.jsonl", &[Some(id), None].map(case));
+}
+
+#[test]
+fn nonces() {
+    let key = tallyline_protocol::SecretKey::from_seed([7; 32]);
+    let case = |(amount, label): (u64, &str)| {
+        let nonce = PaymentRequest::nonce(&PaymentRequest::secret(&key), Amount(amount), label);
+        json!({"seed": hex::encode(key.seed()), "amount": amount.to_string(), "label": label, "expect": hex::encode(nonce)})
+    };
+    pin("nonces.jsonl", &[(1250, "order-17"), (1251, "order-17"), (1250, "thé")].map(case));
 }
 
 #[test]

@@ -1,67 +1,74 @@
-//! Keeps: how a till that may be on an old disk makes sure that a payment has not gone back, and never will.
+//! Keeps: how a request comes to one end, whatever disks are put back and whatever archives say.
 //!
-//! A keep is signed in its turn, as a pay-back is. So of a confirmed keep and a confirmed pay-back, whoever signed the higher
-//! knew the lower. A wallet signs neither if it knows the other, so at most one is confirmed, whatever is held on its way.
+//! A keep is signed in its turn, so its signer knows every keep below it that could be confirmed. If it knows any, the new keep
+//! repeats the highest. So once a keep is confirmed, every keep of that request above it says the same, and by the same
+//! argument no confirmed one below it differs.
 
-use tallyline_protocol::{Keep, Offset, PayBack, PaymentId, Range, Reference, Terms, Timestamp};
+use tallyline_protocol::{Keep, Offset, PayBack, PaymentId, Range, Timestamp};
 
 use super::{Declined, Entry, OutgoingPayment, PaymentState, Wait, WalletState};
 
 impl WalletState {
-    /// The keep for the request that `original` names: the one that the wallet has, perhaps of another payment, or else a new
-    /// one. It shows that `original` stays only if it is that payment's, and has a receipt.
-    pub fn keep(&mut self, now: Timestamp, original: &Terms) -> Result<PaymentId, Declined> {
-        let is_ours = original.payee == self.account() && original.can_be_paid_back();
-        let keep = Keep::of(original.id(&self.network), &original.reference);
-        let keep = keep.filter(|_| is_ours).ok_or(Declined::NotRefundable)?;
-        if let Some(&(PayBack::AUTOMATIC, pay_back)) = self.pay_backs(original).first() {
-            return Err(once_settled(pay_back, Declined::Returned));
+    /// The confirmed keep of the request that `proposal` is for, or else a new one, which is `proposal` only if no earlier one
+    /// could have a receipt. `dead` are released keeps whose proofs of death the caller has verified.
+    pub fn keep(
+        &mut self,
+        now: Timestamp,
+        proposal: Keep,
+        dead: &[PaymentId],
+    ) -> Result<PaymentId, Declined> {
+        let alive =
+            self.outgoing.values().filter(|it| it.state != PaymentState::Dead && !dead.contains(&it.id));
+        let mut keeps: Vec<(Keep, &OutgoingPayment)> = alive
+            .filter_map(|it| Some((Keep::from_terms(&it.payment.terms)?, it)))
+            .filter(|(keep, _)| keep.shares_request(proposal))
+            .collect();
+        if let Some((_, confirmed)) = keeps.iter().find(|(_, it)| it.state == PaymentState::Confirmed) {
+            return Ok(confirmed.id);
         }
-        // One that was released with no receipt proves nothing, so it is signed again. Another payment's may yet get a
-        // receipt, unless that payment has gone back.
-        let is_void = |it: Keep| it == keep || self.has_returned(it, &original.reference);
-        let is_it = |(it, outgoing): &(Keep, OutgoingPayment)| {
-            it.shares_request(keep) && !(outgoing.state == PaymentState::Released && is_void(*it))
-        };
-        if let Some((_, outgoing)) = self.keeps().find(is_it) {
-            return if outgoing.state.is_open() { Err(waiting_for(outgoing)) } else { Ok(outgoing.id) };
-        }
-        if let Some(wait) = self.wait(now) {
+        let open = keeps.iter().find(|(_, it)| it.state.is_open()).map(|(_, it)| Wait::Payment(it.id));
+        if let Some(wait) = open.or_else(|| self.wait(now)) {
+            // Or a burst could go on being signed, and its turn never come.
+            self.leader = None;
             return Err(Declined::Waiting(wait));
         }
-        self.require_money(1)?;
-        let range = Range { start: self.next, end: Offset(self.next.0 + 1) };
+        // The rest were released with no receipt here, but a lost copy of the wallet may have had one.
+        keeps.sort_by_key(|(_, it)| it.payment.terms.offset);
+        let keep = match keeps.pop() {
+            Some((keep, highest)) => {
+                let is_rival = |it: &OutgoingPayment| it.payment.terms.overlaps(&highest.payment.terms);
+                if let Some((_, rival)) = keeps.iter().find(|(other, it)| *other != keep && is_rival(it)) {
+                    return Err(Declined::Tied(highest.id, rival.id));
+                }
+                keep
+            }
+            None => self.require_not_returned(proposal).map(|()| proposal)?,
+        };
+        // It needs no money, since a cancel may take the first point above the limit.
+        if self.allowance.is_none() || self.next > self.limit() {
+            self.require_money(1)?;
+        }
+        let range = Range { start: self.next, end: Offset(self.next.0.saturating_add(1)) };
         let payment = self.sign(now, self.account(), range, keep.reference())?;
         self.record(Entry::Added(Box::new(payment)), None);
         Ok(payment.id(&self.network))
     }
 
-    /// Fails if `original` has a keep that is not dead.
-    pub(super) fn require_no_keep(&self, original: &Terms) -> Result<(), Declined> {
-        let keep = Keep::of(original.id(&self.network), &original.reference);
-        let found = self.keeps().find(|(it, _)| Some(*it) == keep);
-        found.map_or(Ok(()), |(_, outgoing)| Err(once_settled(outgoing, Declined::Kept)))
+    /// Money that the merchant has refunded before its request ended pays nothing.
+    fn require_not_returned(&self, proposal: Keep) -> Result<(), Declined> {
+        let returns = |it: &&OutgoingPayment| {
+            let pay_back = PayBack::from_reference(&it.payment.terms.reference);
+            it.state != PaymentState::Dead && pay_back.is_some_and(|it| proposal.names(Some(it.original)))
+        };
+        match self.outgoing.values().find(returns) {
+            Some(it) if it.state.is_open() => Err(Declined::Waiting(Wait::Payment(it.id))),
+            Some(it) => Err(Declined::Returned(it.id)),
+            None => Ok(()),
+        }
     }
 
-    /// Whether pay-back 0 of the payment that `keep` names is confirmed.
-    fn has_returned(&self, keep: Keep, request: &Reference) -> bool {
-        let confirmed = self.outgoing.values().filter(|it| it.state == PaymentState::Confirmed);
-        confirmed
-            .filter_map(|it| PayBack::from_reference(&it.payment.terms.reference))
-            .any(|it| it.number == PayBack::AUTOMATIC && Keep::of(it.original, request) == Some(keep))
+    /// See [`tallyline_protocol::PaymentRequest::secret`].
+    pub(crate) fn request_secret(&self) -> [u8; 32] {
+        tallyline_protocol::PaymentRequest::secret(&self.identity.key)
     }
-
-    fn keeps(&self) -> impl Iterator<Item = (Keep, OutgoingPayment)> {
-        let alive = self.outgoing.values().filter(|it| it.state != PaymentState::Dead);
-        alive.filter_map(|it| Some((Keep::from_terms(&it.payment.terms)?, *it)))
-    }
-}
-
-/// A payment that may yet die is no reason to refuse.
-fn once_settled(outgoing: OutgoingPayment, refusal: fn(PaymentId) -> Declined) -> Declined {
-    if outgoing.state.is_open() { waiting_for(outgoing) } else { refusal(outgoing.id) }
-}
-
-fn waiting_for(outgoing: OutgoingPayment) -> Declined {
-    Declined::Waiting(Wait::Payment(outgoing.id))
 }

@@ -22,11 +22,7 @@ impl WalletState {
             Entry::Added(payment) | Entry::Adopted(payment) => {
                 let terms = &payment.terms;
                 terms.payer == self.account()
-                    && terms
-                        .offset
-                        .0
-                        .checked_add(terms.amount.0)
-                        .is_some_and(|end| end <= terms.allowance.limit.0)
+                    && terms.offset.0.checked_add(terms.amount.0).is_some_and(|end| end <= terms.ceiling().0)
                     && !self.outgoing.contains_key(&payment.id(&self.network))
             }
             Entry::Contested(id, _) => self.open.contains_key(id),

@@ -43,8 +43,10 @@ pub enum Declined {
     TooMuch { left: Amount },
     #[error("payment {0} pays back the payment that was to be kept")]
     Returned(PaymentId),
-    #[error("keep {0} records the payment as a sale, so only a refund can pay it back")]
-    Kept(PaymentId),
+    #[error(
+        "keeps {0} and {1} end one request in two ways, and no archive has proved either dead; retry later"
+    )]
+    Tied(PaymentId, PaymentId),
 }
 
 /// Which part of a payment to pay back.
@@ -54,15 +56,13 @@ pub struct Refund {
     pub amount: Option<Amount>,
     /// See [`PayBack::number`]. By default, that of an unfinished refund of the same amount, or else the next.
     pub number: Option<u16>,
-    /// Sign nothing new if this other payment has a pay-back number 0. So a till never returns both of two payments.
-    pub unless_returned: Option<PaymentId>,
 }
 
 impl Declined {
     /// Whether the same request may succeed later.
     pub fn retry(&self) -> Retry {
         match self {
-            Self::Insufficient { .. } | Self::TooManyOpen | Self::Waiting(_) => Retry::Later,
+            Self::Insufficient { .. } | Self::TooManyOpen | Self::Waiting(_) | Self::Tied(..) => Retry::Later,
             _ => Retry::No,
         }
     }
@@ -125,9 +125,6 @@ impl WalletState {
             let fits = refund.amount.is_none_or(|amount| amount == amount_of(outgoing));
             return if fits { Ok(outgoing.id) } else { Err(Declined::ReferenceTaken(outgoing.id)) };
         }
-        if refund.number == Some(PayBack::AUTOMATIC) {
-            self.require_no_keep(original)?;
-        }
         // It is signed once, for all that is left. If an unfinished refund then died, the payer would stay short.
         if refund.number == Some(PayBack::AUTOMATIC)
             && let Some((_, unfinished)) = earlier.iter().find(|(_, outgoing)| outgoing.state.is_open())
@@ -137,15 +134,6 @@ impl WalletState {
         let amount = refund.amount.unwrap_or(left);
         if left.0 == 0 || amount > left {
             return Err(Declined::TooMuch { left });
-        }
-        if let Some(original) = refund.unless_returned {
-            let reference = PayBack { original, number: PayBack::AUTOMATIC }.reference();
-            let returns = |it: &&OutgoingPayment| {
-                it.payment.terms.reference == reference && it.state != PaymentState::Dead
-            };
-            if let Some(outgoing) = self.outgoing.values().find(returns) {
-                return Err(Declined::Returned(outgoing.id));
-            }
         }
         let next = earlier.last().map_or(1, |(number, _)| number.saturating_add(1));
         let pay_back =
@@ -262,7 +250,7 @@ impl WalletState {
     }
 
     fn spendable(&self) -> Amount {
-        Amount(self.limit().0 - self.next.0)
+        Amount(self.limit().0.saturating_sub(self.next.0))
     }
 
     pub(super) fn returning(&self) -> Amount {

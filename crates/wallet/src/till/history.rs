@@ -1,16 +1,17 @@
-//! What the archives can show of a request: the payments that name it, and which of them have gone back or have a keep.
+//! What the archives can show of a request: the payments that name it, and whether a lost run has called it expired.
 //!
 //! Only receipts and the account's own signatures are believed. Each question has one deadline for each archive, so
 //! one that is down or lies costs a few seconds, and what it has shown by then still counts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
 use tallyline_protocol::{
-    Account, Keep, MAX_ISSUED_AHEAD, Network, PayBack, Payment, PaymentId, Reference, Terms, Timestamp, wire,
+    Account, Keep, MAX_ISSUED_AHEAD, Network, Payment, PaymentId, Reference, Terms, Timestamp, wire,
 };
 use tallyline_service::api::archive::{History, Proof};
 use tallyline_service::api::client::{self, CallError, call};
@@ -34,102 +35,48 @@ pub(super) struct Archives {
 }
 
 impl Archives {
-    /// Asks every archive, and gives each a moment to catch up to `up_to`.
-    pub async fn ask(&self, opened: &Opened, up_to: Timestamp) -> Findings {
-        let archives = &self.network.file().archives;
-        let list = async |archive: &str| {
-            let (mut payments, mut caught_up_to) = (Vec::new(), Timestamp::ZERO);
-            _ = timeout(PATIENCE, self.payments(archive, opened, up_to, &mut payments, &mut caught_up_to))
-                .await;
-            (payments, caught_up_to)
+    /// Asks every archive, and gives each so long to answer and to catch up to `up_to`.
+    pub async fn ask(&self, opened: &Opened, up_to: Timestamp, patience: Duration) -> Vec<Findings> {
+        let ask = async |archive: &str| {
+            let mut findings = Findings::default();
+            _ = timeout(patience, self.find(archive, opened, up_to, &mut findings)).await;
+            findings
         };
-        let (mut findings, mut ids) =
-            (Findings::default(), BTreeSet::from_iter(opened.kept().iter().map(|it| it.id)));
-        for (payments, caught_up_to) in
-            join_all(archives.iter().map(|it| list(&it.http)).collect::<Vec<_>>()).await
-        {
-            ids.extend(payments.iter().map(|paid| paid.confirmation.id()));
-            findings.payments.extend(payments);
-            findings.caught_up_to.push(caught_up_to);
-        }
-        let ids = Vec::from_iter(ids);
-        let check = async |archive: &str, has_answered: bool| {
-            let mut shown = Findings::default();
-            let is_whole = has_answered
-                && matches!(
-                    timeout(PATIENCE, self.choices(archive, opened, &ids, &mut shown)).await,
-                    Ok(Ok(()))
-                );
-            (shown, is_whole)
-        };
-        let checks = archives
-            .iter()
-            .zip(&findings.caught_up_to)
-            .map(|(it, &at)| check(&it.http, at > Timestamp::ZERO));
-        let checks = join_all(checks.collect::<Vec<_>>()).await;
-        for ((shown, is_whole), caught_up_to) in checks.into_iter().zip(&mut findings.caught_up_to) {
-            findings.returned.extend(shown.returned);
-            findings.claimed.extend(shown.claimed);
-            *caught_up_to = if is_whole { *caught_up_to } else { Timestamp::ZERO };
-        }
-        Findings { asked: ids, ..findings }
+        join_all(self.network.file().archives.iter().map(|it| ask(&it.http)).collect::<Vec<_>>()).await
     }
 
-    async fn payments(
+    async fn find(
         &self,
         archive: &str,
         opened: &Opened,
         up_to: Timestamp,
-        found: &mut Vec<Paid>,
-        caught_up_to: &mut Timestamp,
+        findings: &mut Findings,
     ) -> Result<(), CallError> {
         let is_right =
             |it: &Terms| (it.payee, it.amount) == (self.account, opened.amount) && !it.is_self_payment();
+        let expiry = Keep::of(None, &opened.reference).expect("it is a request's").reference();
         let mut backoff = Backoff::new();
         loop {
             let (listed, first) = self.named(archive, opened.reference, is_right).await?;
             for id in listed.into_keys() {
-                if !found.iter().any(|paid| paid.confirmation.id() == id) {
+                if !findings.payments.iter().any(|paid| paid.confirmation.id() == id) {
                     let Proof { proof } =
                         self.get(&format!("{archive}/v1/payments/{id}/receipt"), &()).await?;
                     let paid = Paid::to(&self.account, &self.network, &proof.0).ok();
                     let lie = CallError::Malformed(format!("it has no receipt for {id}, which it lists"));
-                    found.push(paid.filter(|it| it.confirmation.id() == id).ok_or(lie)?);
+                    findings.payments.push(paid.filter(|it| it.confirmation.id() == id).ok_or(lie)?);
                 }
             }
-            // An archive that has lost history from the request's time can show payments, but not that there are no more.
-            if first.horizon.is_some_and(|horizon| horizon + MAX_ISSUED_AHEAD >= opened.opened_at) {
-                *caught_up_to = Timestamp(1);
-                return Ok(());
-            }
-            *caught_up_to = first.caught_up_to;
-            if *caught_up_to >= up_to {
+            findings.caught_up_to = first.caught_up_to;
+            findings.has_horizon = first.horizon.is_some_and(|it| it + MAX_ISSUED_AHEAD >= opened.opened_at);
+            let is_own = |it: &Terms| it.payer == self.account && it.is_self_payment();
+            let (keeps, _) = self.named(archive, expiry, is_own).await?;
+            findings.was_expired = keeps.values().next().is_some_and(|it| it.verify(&self.network).is_ok());
+            if findings.was_expired || findings.caught_up_to >= up_to {
                 return Ok(());
             }
             backoff.wait().await;
         }
-    }
-
-    /// Notes which of these payments the account has paid back, and which it has kept.
-    async fn choices(
-        &self,
-        archive: &str,
-        opened: &Opened,
-        ids: &[PaymentId],
-        shown: &mut Findings,
-    ) -> Result<(), CallError> {
-        for &original in ids {
-            let pay_back = PayBack { original, number: PayBack::AUTOMATIC }.reference();
-            let keep = Keep::of(original, &opened.reference).expect("it is a request's").reference();
-            for (reference, list) in [(pay_back, &mut shown.returned), (keep, &mut shown.claimed)] {
-                let (listed, _) = self.named(archive, reference, |it| it.payer == self.account).await?;
-                if let Some(signed) = listed.values().next() {
-                    signed.verify(&self.network).map_err(|error| CallError::Malformed(error.to_string()))?;
-                    list.push(original);
-                }
-            }
-        }
-        Ok(())
     }
 
     /// The wanted payments that an archive lists with a reference, unverified, and its first page, emptied.

@@ -1,4 +1,4 @@
-//! A payee's verified record of the payments made to it. Only pay-backs and keeps need a secret key.
+//! A payee's verified record of the payments made to it. Only requests and pay-backs need a secret key.
 //!
 //! A till follows every archive at once, so one that is down or leaves a payment out costs nothing. Anyone
 //! can show an old receipt again at any time, so the till counts each payment once, from permanent state: a
@@ -9,8 +9,6 @@
 mod events;
 mod history;
 mod inbox;
-#[cfg(test)]
-mod model;
 mod outcome;
 mod pay_backs;
 mod recorder;
@@ -99,9 +97,7 @@ impl Till {
         let (store, from) = (Arc::new(store), from.into());
         let fits = |own: &Mark| from.digest.is_none() || *own == from;
         let requests = Requests::new(&folder, network.clone(), account);
-        let Some(mark) = store.mark(from.next)?.filter(fits) else {
-            return requests.mark_restored().and(Err(Error::OtherTill(from)));
-        };
+        let mark = store.mark(from.next)?.filter(fits).ok_or(Error::OtherTill(from))?;
         requests.files.mend()?;
         let (reaching, reachable) = watch::channel(network.file().archives.len());
         let http = client::new().map_err(Error::Archive)?;
@@ -134,7 +130,6 @@ impl Till {
             arrivals,
             looks,
             counted,
-            _run: requests.files.begin_run().ok(),
         };
         tasks.spawn(recorder.run(failed));
         let (saved, inquirer) = (Arc::downgrade(&store), Arc::new(Inquirer::new(network)));

@@ -10,7 +10,7 @@ use tallyline_protocol::PayBack;
 use super::Requests;
 use super::store::Saved;
 use crate::inquiry::PATIENCE;
-use crate::{Declined, Disposition, Error, Inquirer, OutgoingPayment, Paid, Refund};
+use crate::{Declined, Error, Inquirer, OutgoingPayment, Paid, Refund};
 
 pub(super) struct PayBacks {
     pub requests: Requests,
@@ -21,10 +21,8 @@ impl PayBacks {
     /// Succeeds once nothing of the payment is owed to its payer.
     pub async fn settle(&self, saved: Saved) -> Result<(), Error> {
         let (paid, id) = (&saved.paid, saved.paid.confirmation.id());
-        if self.requests.disposition(paid).await? == Disposition::Undecided {
-            // The archives may have left one answer by now.
-            self.requests.state(paid.receipt.payment().terms.reference).await?;
-        }
+        // This ends its request, if that can be done.
+        self.requests.disposition(paid).await?;
         let Some(refund) = self.requests.pay_back(paid).await? else { return Ok(()) };
         // The wallet checks this too, but need not be opened for it.
         self.inquirer.credit(paid).await?;
@@ -45,20 +43,10 @@ impl PayBacks {
         while let Some(earlier) = unfinished() {
             wallet.fate_within(earlier.id, PATIENCE).await?;
         }
-        match (wallet.begin_refund(paid, refund).await, refund.unless_returned) {
+        match wallet.begin_refund(paid, refund).await {
             // The merchant has refunded all of it already.
-            (Err(Error::Declined(Declined::TooMuch { .. })), _) if unfinished().is_none() => Ok(()),
-            (Err(Error::Declined(Declined::Kept(_))), _) => self.requests.replace(None, paid).await,
-            (Err(Error::Declined(Declined::Returned(pay_back))), Some(kept)) => {
-                wallet.receipt_within(pay_back, PATIENCE).await?;
-                self.requests.replace(Some(kept), paid).await?;
-                // Another duplicate may have taken its place first.
-                self.requests
-                    .pay_back(paid)
-                    .await?
-                    .map_or(Ok(()), |_| Err(Declined::Returned(pay_back).into()))
-            }
-            (id, _) => wallet.receipt_within(id?, PATIENCE).await.map(drop),
+            Err(Error::Declined(Declined::TooMuch { .. })) if unfinished().is_none() => Ok(()),
+            id => wallet.receipt_within(id?, PATIENCE).await.map(drop),
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::fs::File;
 use std::sync::Weak;
 
 use tokio::sync::{mpsc, oneshot, watch};
@@ -26,8 +25,6 @@ pub(super) struct Recorder {
     /// Callers who have put a receipt in the inbox, and wait for it to be saved.
     pub looks: mpsc::Receiver<oneshot::Sender<()>>,
     pub counted: watch::Sender<u64>,
-    /// The till's run ends with this task. Without it, no request counts as watched.
-    pub _run: Option<File>,
 }
 
 impl Recorder {

@@ -1,30 +1,26 @@
 //! A till's requests on disk: one small file for each label, changed under one lock, and written to the mirror too.
 //!
-//! So any process can open a request or ask for its outcome, and the outcome is whatever is written first. Each file
-//! holds its own fingerprint, which a copy of it does not have.
+//! So any process can open a request or ask for its outcome.
 
 use std::ffi::OsStr;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use tallyline_protocol::wire;
 use tallyline_service::write_atomic;
-use tallyline_store::copy_check::fingerprint;
 use tallyline_store::create_folder_durably;
 use tempfile::NamedTempFile;
 
-use super::outcome::{Opened, Run};
+use super::outcome::Opened;
 use crate::Error;
 
 const EXTENSION: &str = "request";
-/// It is there once the bank has said that the account is open.
+/// It is there once the bank has said that the account is open, and holds what nonces are made from.
 const ACCOUNT_OPEN: &str = "account-open";
 /// It holds the path of the second folder, if there is one.
 const MIRROR: &str = "mirror";
-/// It names the till's run, and is locked for as long as that lasts.
-const RUNNING: &str = "running";
 
 #[derive(Debug)]
 pub(super) struct RequestFiles {
@@ -39,27 +35,17 @@ impl RequestFiles {
         found.try_fold(false, |has, path| Ok(has || path.try_exists().map_err(at(&path))?))
     }
 
-    /// Lets `change` see and change a request, which is durable in every folder when this returns. It is also told the
-    /// till's present run.
-    pub fn update<T>(
-        &self,
-        stem: &[u8],
-        change: impl FnOnce(&mut Option<Opened>, Option<Run>) -> T,
-    ) -> Result<T, Error> {
+    /// Lets `change` see and change a request, which is durable in every folder when this returns.
+    pub fn update<T>(&self, stem: &[u8], change: impl FnOnce(&mut Option<Opened>) -> T) -> Result<T, Error> {
         let _lock = self.lock()?;
         let folders = self.folders()?;
         let mut records: Vec<_> = folders.iter().map(|it| read(&path(it, stem))).collect();
-        let sound = || records.iter().flatten().flatten();
-        let mut opened = sound().max_by_key(|it| it.progress()).cloned();
-        if let Some(opened) = opened.as_mut().filter(|it| !it.has_ended()) {
-            // One folder that was not put back has every outcome.
-            opened.is_copy = sound().all(|it| it.is_copy) || records.iter().any(Result::is_err);
-        }
+        let mut opened = records.iter().flatten().flatten().max_by_key(|it| it.progress()).cloned();
         let is_fatal = |error: &io::Error| opened.is_none() || error.kind() != ErrorKind::InvalidData;
         if let Some(index) = records.iter().position(|it| it.as_ref().is_err_and(is_fatal)) {
             return Err(Error::File(path(&folders[index], stem), records.swap_remove(index).unwrap_err()));
         }
-        let answer = change(&mut opened, self.run().map_err(at(&self.home))?);
+        let answer = change(&mut opened);
         for (folder, record) in folders.iter().zip(records) {
             if let Some(opened) = opened.as_ref().filter(|&it| record.ok().flatten().as_ref() != Some(it)) {
                 write(folder, &path(folder, stem), opened).map_err(at(&path(folder, stem)))?;
@@ -70,16 +56,11 @@ impl RequestFiles {
         Ok(answer)
     }
 
-    /// Marks every request that has not ended as a copy. A damaged one says so when it is used.
-    pub fn mark_copies(&self) -> Result<(), Error> {
-        self.update_all(|_| true, |opened| opened.is_copy |= !opened.has_ended())
-    }
-
     /// Gives each folder what only the other has. Otherwise one that was put back would stay old until the other was lost too.
     pub fn mend(&self) -> Result<(), Error> {
         let [own, mirror] = &self.folders()?[..] else { return Ok(()) };
         let differs = |stem: &[u8]| read(&path(own, stem)).ok() != read(&path(mirror, stem)).ok();
-        self.update_all(differs, |_| {})
+        self.rewrite(differs)
     }
 
     /// Changes whenever the till gets another mirror, and so perhaps requests that it did not know.
@@ -100,40 +81,18 @@ impl RequestFiles {
         self.mend()
     }
 
-    /// Whether the bank has ever said that the account is open.
-    pub fn is_account_open(&self) -> bool {
-        self.home.join(ACCOUNT_OPEN).exists()
+    /// What nonces are made from, if the bank has ever said that the account is open.
+    pub fn secret(&self) -> Option<[u8; 32]> {
+        checked(&fs::read(self.home.join(ACCOUNT_OPEN)).ok()?)?.try_into().ok()
     }
 
     /// Notes that it has.
-    pub fn set_account_open(&self) -> Result<(), Error> {
+    pub fn set_secret(&self, secret: [u8; 32]) -> Result<(), Error> {
         let note = self.home.join(ACCOUNT_OPEN);
-        self.lock().and_then(|_lock| write_atomic(&note, "").map_err(at(&note)))
+        self.lock().and_then(|_lock| write_atomic(&note, with_checksum(&secret)).map_err(at(&note)))
     }
 
-    /// Begins a run, which lasts until the file is closed. Only the process that has the till open may call this.
-    pub fn begin_run(&self) -> io::Result<File> {
-        let mut file = NamedTempFile::new_in(&self.home)?;
-        file.write_all(&rand::random::<Run>().to_be_bytes())?;
-        file.as_file().lock()?;
-        Ok(file.persist(self.home.join(RUNNING))?)
-    }
-
-    fn run(&self) -> io::Result<Option<Run>> {
-        let (mut file, mut run) = match File::open(self.home.join(RUNNING)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            file => (file?, [0; _]),
-        };
-        match file.try_lock_shared() {
-            Ok(()) => Ok(None),
-            Err(TryLockError::WouldBlock) => {
-                Ok(file.read_exact(&mut run).ok().map(|()| Run::from_be_bytes(run)))
-            }
-            Err(TryLockError::Error(error)) => Err(error),
-        }
-    }
-
-    fn update_all(&self, is_due: impl Fn(&[u8]) -> bool, change: impl Fn(&mut Opened)) -> Result<(), Error> {
+    fn rewrite(&self, is_due: impl Fn(&[u8]) -> bool) -> Result<(), Error> {
         for folder in self.folders()? {
             let entries = match fs::read_dir(&folder) {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
@@ -143,7 +102,7 @@ impl RequestFiles {
                 entries.iter().map(|it| it.path()).filter(|it| it.extension() == Some(EXTENSION.as_ref()));
             let stems = paths.filter_map(|path| hex::decode(path.file_stem()?.as_bytes()).ok());
             for stem in stems.filter(|stem| is_due(stem)) {
-                match self.update(&stem, |opened, _| opened.iter_mut().for_each(&change)) {
+                match self.update(&stem, |_| {}) {
                     Err(error) if !is_damage(&error) => return Err(error),
                     _ => {}
                 }
@@ -190,22 +149,25 @@ fn read(path: &Path) -> io::Result<Option<Opened>> {
         file => (file?, Vec::new()),
     };
     file.read_to_end(&mut bytes)?;
-    let checked =
-        bytes.split_last_chunk().filter(|(saved, sum)| crc32fast::hash(saved).to_be_bytes() == **sum);
-    let advice = "the request is damaged; move this file aside, and settle its payments by hand";
-    let (mut opened, original): (Opened, u128) = checked
-        .and_then(|(saved, _)| wire::decode(saved).ok())
-        .ok_or(io::Error::new(ErrorKind::InvalidData, advice))?;
-    opened.is_copy |= !opened.has_ended() && original != fingerprint(&file.metadata()?);
-    Ok(Some(opened))
+    let advice = "the request is damaged; move this file aside, and open its label again for the same amount";
+    let opened = checked(&bytes).and_then(|saved| wire::decode(saved).ok());
+    opened.map(Some).ok_or(io::Error::new(ErrorKind::InvalidData, advice))
 }
 
 fn write(folder: &Path, path: &Path, opened: &Opened) -> io::Result<()> {
     let mut file = NamedTempFile::new_in(folder)?;
-    let saved = wire::encode(&(opened, fingerprint(&file.as_file().metadata()?)));
-    file.write_all(&[&saved[..], &crc32fast::hash(&saved).to_be_bytes()].concat())?;
+    file.write_all(&with_checksum(&wire::encode(opened)))?;
     file.as_file().sync_all()?;
     Ok(file.persist(path).map(drop)?)
+}
+
+fn with_checksum(bytes: &[u8]) -> Vec<u8> {
+    [bytes, &crc32fast::hash(bytes).to_be_bytes()].concat()
+}
+
+fn checked(bytes: &[u8]) -> Option<&[u8]> {
+    let (saved, sum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(saved).to_be_bytes() == *sum).then_some(saved)
 }
 
 fn path(folder: &Path, stem: &[u8]) -> PathBuf {

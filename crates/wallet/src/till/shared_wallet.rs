@@ -22,7 +22,7 @@ impl SharedWallet {
         if let Some(wallet) = shared.upgrade() {
             return Ok(wallet);
         }
-        let wallet = Arc::new(self.open.get().ok_or(Error::Stopped)?().await?);
+        let wallet = Arc::new(self.open.get().ok_or(Error::NoWallet)?().await?);
         *shared = Arc::downgrade(&wallet);
         Ok(wallet)
     }

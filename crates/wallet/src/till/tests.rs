@@ -82,7 +82,6 @@ async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
         arrivals,
         looks: mpsc::channel(1).1,
         counted,
-        _run: None,
     };
     let recording = tokio::spawn(recorder.run(failed));
     disk.fill(0);

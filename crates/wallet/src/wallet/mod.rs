@@ -13,8 +13,8 @@ use std::time::Duration;
 use driver::{Driver, Shared};
 use parking_lot::Mutex;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BankRefusal, Keep, Network, PaymentId, PaymentRequest, Reference, SecretKey,
-    Terms, wire,
+    Account, Allowance, Amount, BankIndex, BankRefusal, Keep, Network, PaymentId, PaymentRequest, Reference,
+    SecretKey, Terms, wire,
 };
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::LogReader;
@@ -22,11 +22,11 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::inquiry::{Inquirer, patiently};
+use crate::inquiry::{Finding, Inquirer, patiently};
 use crate::queue::{Source, WorkQueue};
 use crate::{
     Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Identity, OutgoingPayment, Paid,
-    PaymentState, Refund, Route, WaitingBill, WalletState,
+    PaymentState, Refund, Route, Wait, WaitingBill, WalletState,
 };
 
 /// An account's wallet. Its clones share one state, and may have many payments in flight.
@@ -185,21 +185,38 @@ impl Wallet {
         self.sign(|state, now| state.pay_back(now, &terms, refund)).await
     }
 
-    /// Has the validators record `original` as the sale of the request that it names, and returns that request's keep. If that is
-    /// its own, no copy of the wallet can have paid it back as unwanted, or ever will. If one has, this fails with
-    /// [`Declined::Returned`].
-    pub(crate) async fn keep(&self, original: &Paid) -> Result<Keep, Error> {
-        let terms = original.receipt.payment().terms;
-        self.await_credit(original).await?;
+    /// Has the validators record how a request ends, and returns its confirmed keep. That is `proposal`, unless some copy of the
+    /// wallet came first. It fails with [`Declined::Returned`] if the proposed sale has been paid back.
+    pub(crate) async fn keep(&self, proposal: Keep) -> Result<Keep, Error> {
+        let mut dead = Vec::new();
         loop {
-            let id = self.sign(|state, now| state.keep(now, &terms)).await?;
-            let outgoing = self.payment(id).ok_or(Declined::Unknown(id))?;
-            let keep = Keep::from_terms(&outgoing.payment.terms).expect("it is a keep");
-            let is_another = Some(keep) != Keep::of(original.confirmation.id(), &terms.reference);
-            if is_another || outgoing.state == PaymentState::Confirmed {
-                return Ok(keep);
+            let confirm = |state: &mut WalletState, now| {
+                let id = state.keep(now, proposal, &dead)?;
+                let is_confirmed = state.outgoing(id).is_some_and(|it| it.state == PaymentState::Confirmed);
+                if is_confirmed { Ok(id) } else { Err(Declined::Waiting(Wait::Payment(id))) }
+            };
+            let payment = |id| self.payment(id).expect("a wallet forgets no payment").payment;
+            let (first, second) = match self.sign(confirm).await {
+                Err(Error::Declined(Declined::Tied(first, second))) => (first, second),
+                id => return Ok(Keep::from_terms(&payment(id?).terms).expect("it is a keep")),
+            };
+            let before = dead.len();
+            for id in [first, second] {
+                let finding = self.shared.inquirer.look_up(&payment(id)).await;
+                dead.extend(
+                    matches!(finding, Finding::Settled(fate) if matches!(*fate, Fate::Dead(_))).then_some(id),
+                );
+            }
+            if dead.len() == before {
+                return Err(Declined::Tied(first, second).into());
             }
         }
+    }
+
+    /// Saves the bank's allowance, so that a keep need not wait for the bank, and returns what requests' nonces are made from.
+    pub(crate) async fn prepare_for_requests(&self, allowance: Allowance) -> Result<[u8; 32], Error> {
+        self.shared.state.lock().handle_allowance(allowance);
+        self.save().await.map(|()| self.shared.state.lock().request_secret())
     }
 
     async fn await_credit(&self, original: &Paid) -> Result<(), Error> {

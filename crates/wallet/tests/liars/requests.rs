@@ -2,16 +2,14 @@
 
 use axum::Json;
 use parking_lot::Mutex;
-use tallyline_protocol::{Endorsement, Part, PayBack, PaymentRequest, Stamp, Timestamp};
+use tallyline_protocol::{Endorsement, Keep, Part, PaymentRequest, Stamp, Timestamp};
 use tallyline_service::api::archive::{History, Proof};
-use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Declined, Disposition, Paid, Refund, RequestState, Requests};
+use tallyline_wallet::{Disposition, Paid, Refund, RequestState, Requests};
 
 use super::*;
 
 const PRICE: Amount = Amount(5);
 const FOREVER: Timestamp = Timestamp(u64::MAX >> 12);
-const UNASKED: Refund = Refund { amount: None, number: Some(PayBack::AUTOMATIC), unless_returned: None };
 
 /// What one archive says. With no `caught_up_to` it is down.
 #[derive(Default)]
@@ -21,16 +19,24 @@ struct Shown {
     horizon: Option<Timestamp>,
 }
 
-/// Wallet 0's till, with two archives that are down until they are told otherwise.
+/// Wallet 0's till, with two archives that are down until they are told otherwise. Only the till's folder is ever put back
+/// here: `copies.rs` shows that an old wallet comes to the same keep.
 struct Shop {
     sample: Sample,
     network: Arc<Network>,
     folder: tempfile::TempDir,
     archives: [Arc<Mutex<Shown>>; 2],
+    wallet: Wallet,
+    _purse: tempfile::TempDir,
 }
 
 impl Shop {
     async fn new() -> Self {
+        Self::with_votes(QUORUM, PATIENCE).await
+    }
+
+    /// Its wallet gets so many votes for whatever it signs.
+    async fn with_votes(votes: u16, patience: Duration) -> Self {
         let (sample, archives) = (Sample::new(1, 6), <[Arc<Mutex<Shown>>; 2]>::default());
         let mut file = with_bank(&sample, 0).await;
         for shown in &archives {
@@ -56,7 +62,14 @@ impl Shop {
                 .route("/v1/payments/{id}/receipt", axum::routing::get(receipt));
             file.archives.push(archive_at(serve_routes(routes).await));
         }
+        let (purse, routes) =
+            (tempfile::tempdir().unwrap(), vec![voting_gateway(sample.clone(), votes).await]);
+        Wallet::create(&purse, sample.account(0).bank, &sample.wallet(0)).unwrap();
+        let network = Arc::new(Network::new(with_bank(&sample, 0).await).unwrap());
+        let options = WalletOptions { routes, patience, ..WalletOptions::default() };
         Self {
+            wallet: Wallet::open(&purse, network, options).await.unwrap(),
+            _purse: purse,
             sample,
             network: Arc::new(Network::new(file).unwrap()),
             folder: tempfile::tempdir().unwrap(),
@@ -64,12 +77,29 @@ impl Shop {
         }
     }
 
-    fn requests(&self) -> Requests {
+    fn keyless(&self) -> Requests {
         Requests::new(&self.folder, self.network.clone(), self.sample.account(0))
+    }
+
+    fn requests(&self) -> Requests {
+        let (requests, wallet) = (self.keyless(), self.wallet.clone());
+        requests.use_wallet(move || std::future::ready(Ok(wallet.clone())));
+        requests
     }
 
     fn till(&self) -> Till {
         Till::open(&self.folder, self.network.clone(), self.sample.account(0), 0).unwrap()
+    }
+
+    /// The result puts it back, as often as it is called.
+    fn snapshot(&self) -> impl Fn() {
+        let snapshot = tempfile::tempdir().unwrap();
+        copy("-al", self.folder.path(), snapshot.path());
+        move || copy("-al", snapshot.path(), self.folder.path())
+    }
+
+    async fn disposition(&self, paid: &Paid) -> Disposition {
+        self.requests().disposition(paid).await.unwrap()
     }
 
     async fn open(&self, expires_in: Duration) -> PaymentRequest {
@@ -98,24 +128,9 @@ impl Shop {
         Paid { confirmation: receipt.verify(&self.network).unwrap(), receipt }
     }
 
-    fn pay_back(&self, paid: &Paid, payer: u64) -> Receipt {
-        let reference = PayBack { original: paid.confirmation.id(), number: PayBack::AUTOMATIC }.reference();
-        let terms = Terms { reference, ..self.sample.terms(payer, 1, 0, PRICE.0) };
-        receipt(&self.sample, terms.sign(&self.network, &self.sample.wallet(payer)), QUORUM)
-    }
-
     fn show(&self, archive: usize, receipts: &[&Receipt]) {
         let receipts = receipts.iter().copied().cloned().collect();
         *self.archives[archive].lock() = Shown { receipts, caught_up_to: Some(FOREVER), horizon: None };
-    }
-
-    /// Requests that have a wallet, which validators confirm everything for.
-    async fn with_wallet(&self, folder: &Path) -> (Requests, Wallet) {
-        let route = voting_gateway(self.sample.clone(), QUORUM).await;
-        let (requests, wallet) = (self.requests(), wallet(&self.sample, folder, 0, route).await);
-        let shared = wallet.clone();
-        requests.use_wallet(move || std::future::ready(Ok(shared.clone())));
-        (requests, wallet)
     }
 
     fn file(&self, paid: &Paid) -> Vec<u8> {
@@ -130,274 +145,160 @@ fn copy(options: &str, from: &Path, to: &Path) {
 }
 
 #[tokio::test]
-async fn a_request_that_was_not_watched_expires_only_once_an_archive_has_all_of_its_time() {
+async fn a_request_expires_only_once_an_archive_has_all_of_its_time() {
+    for has_horizon in [false, true] {
+        let shop = Shop::new().await;
+        let request = shop.open(Duration::ZERO).await;
+        assert_eq!(shop.state(&request).await, RequestState::Open);
+        // The last of a payment's votes may come a second after its first.
+        shop.archives[0].lock().caught_up_to = Some(Timestamp(request.expires_at.0 + 999_999));
+        shop.show(1, &[]);
+        shop.archives[1].lock().horizon = Some(request.expires_at);
+        assert_eq!(shop.state(&request).await, RequestState::Open);
+        // If both have lost that history, nobody will ever show more.
+        shop.show(0, &[]);
+        shop.archives[0].lock().horizon = has_horizon.then_some(request.expires_at);
+        assert_eq!(shop.state(&request).await, RequestState::Expired);
+    }
+}
+
+#[tokio::test]
+async fn no_archive_ends_a_request_before_its_expiry() {
     let shop = Shop::new().await;
-    let request = shop.open(Duration::ZERO).await;
+    let request = shop.open(PATIENCE * 10).await;
+    let keep = Keep::of(None, &request.reference).unwrap().reference();
+    let terms = Terms { reference: keep, ..shop.sample.terms(0, 0, 0, 1) };
+    let forged = receipt(&shop.sample, terms.sign(&shop.network, &shop.sample.wallet(1)), QUORUM);
+    (0..2).for_each(|archive| shop.show(archive, &[&forged]));
     assert_eq!(shop.state(&request).await, RequestState::Open);
-    // The last of a payment's votes may come a second after its first.
-    shop.archives[0].lock().caught_up_to = Some(Timestamp(request.expires_at.0 + 999_999));
-    shop.show(1, &[]);
-    shop.archives[1].lock().horizon = Some(request.expires_at);
-    assert_eq!(shop.state(&request).await, RequestState::Open);
-    shop.show(0, &[]);
-    assert_eq!(shop.state(&request).await, RequestState::Expired);
-}
-
-#[tokio::test]
-async fn a_restored_till_lets_no_request_expire_on_the_word_of_an_archive_that_is_behind() {
-    let shop = Shop::new().await;
-    let request = shop.open(Duration::ZERO).await;
-    shop.requests().mark_restored().unwrap();
-    shop.show(0, &[]);
-    shop.archives[1].lock().caught_up_to = Some(Timestamp(1));
-    assert_eq!(shop.state(&request).await, RequestState::Undecided);
-    shop.show(1, &[]);
-    assert_eq!(shop.state(&request).await, RequestState::Expired);
-}
-
-/// An earlier run heard of the payment after the expiry, and returned it. Then a snapshot was put back.
-#[tokio::test]
-async fn money_that_has_gone_back_pays_no_request_though_one_archive_hides_that() {
-    let shop = Shop::new().await;
-    let request = shop.open(Duration::ZERO).await;
-    let paid = shop.pay(&request, QUORUM);
-    shop.show(0, &[&paid.receipt]);
-    assert_eq!(shop.state(&request).await, RequestState::Undecided);
-    shop.show(1, &[&paid.receipt, &shop.pay_back(&paid, 0)]);
-    assert_eq!(shop.state(&request).await, RequestState::Expired);
-    assert_eq!(shop.requests().disposition(&paid).await.unwrap(), Disposition::Late);
-}
-
-/// The same, but a gateway holds the signed pay-back, and can have it confirmed at any time. Every archive is honest.
-#[tokio::test]
-async fn money_whose_pay_back_is_held_on_its_way_pays_no_request_after_a_snapshot() {
-    let (shop, snapshot) = (Shop::new().await, tempfile::tempdir().unwrap());
-    let till = shop.till();
-    let request = shop.open(Duration::ZERO).await;
-    copy("-al", shop.folder.path(), snapshot.path());
-    let paid = shop.pay(&request, QUORUM);
-    shop.show(0, &[]);
-    assert_eq!(shop.state(&request).await, RequestState::Expired);
-    assert!(shop.requests().pay_back(&paid).await.unwrap().is_some());
-    till.close().await;
-
-    copy("-al", snapshot.path(), shop.folder.path());
-    let _till = shop.till();
-    (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
-    assert_eq!(shop.state(&request).await, RequestState::Undecided);
-    shop.show(1, &[&paid.receipt, &shop.pay_back(&paid, 0)]);
-    assert_eq!(shop.state(&request).await, RequestState::Expired);
-}
-
-#[tokio::test]
-async fn a_strangers_pay_back_does_not_undo_a_sale() {
-    let shop = Shop::new().await;
-    let request = shop.open(Duration::ZERO).await;
-    let paid = shop.pay(&request, QUORUM);
-    (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt, &shop.pay_back(&paid, 2)]));
-    assert_eq!(shop.state(&request).await, RequestState::Undecided);
-    let id = paid.confirmation.id();
-    assert_eq!(shop.requests().settle(request.reference, Some(id)).await.unwrap(), RequestState::Paid(id));
 }
 
 #[tokio::test]
 async fn a_payment_that_is_not_late_pays_by_a_keep_whenever_it_is_heard() {
-    for (is_watched, before) in [(true, 2), (false, 2), (false, QUORUM)] {
-        let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
-        let _till = is_watched.then(|| shop.till());
+    for before in 0..=QUORUM {
+        let shop = Shop::new().await;
         let request = shop.open(Duration::ZERO).await;
         let paid = shop.pay(&request, before);
         shop.show(0, &[&paid.receipt]);
-        assert_eq!(shop.state(&request).await, RequestState::Undecided, "it has no wallet");
-        let (requests, wallet) = shop.with_wallet(folder.path()).await;
-        while requests.state(request.reference).await.unwrap() == RequestState::Undecided {}
-        assert_eq!(requests.disposition(&paid).await.unwrap(), Disposition::Paid);
-        let refused = wallet.begin_refund(&paid, UNASKED).await;
-        assert!(matches!(refused, Err(Error::Declined(Declined::Kept(_)))), "{refused:?}");
+        let keyless = shop.keyless();
+        assert_eq!(keyless.disposition(&paid).await.unwrap(), Disposition::Undecided);
+        assert!(matches!(keyless.pay_back(&paid).await, Err(Error::Undecided(_))));
+        let (state, disposition) = match before {
+            0 | 1 => (RequestState::Expired, Disposition::Late),
+            _ => (RequestState::Paid(paid.confirmation.id()), Disposition::Paid),
+        };
+        assert_eq!((shop.state(&request).await, shop.disposition(&paid).await), (state, disposition));
+        assert_eq!(shop.wallet.payments().len(), 1);
     }
 }
 
+/// Another copy's keep could still win against it.
 #[tokio::test]
-async fn money_that_the_wallet_has_paid_back_pays_no_request_though_every_archive_hides_that() {
-    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
-    let request = shop.open(Duration::ZERO).await;
-    let (paid, (requests, wallet)) = (shop.pay(&request, QUORUM), shop.with_wallet(folder.path()).await);
-    wallet.begin_refund(&paid, UNASKED).await.unwrap();
-    (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
-    assert_eq!(requests.outcome(request.reference).await.unwrap(), RequestState::Expired);
-}
-
-/// The lost run heard of both. It kept the one that the snapshot had saved, and its pay-back of the other is held on its way.
-#[tokio::test]
-async fn a_payment_that_was_saved_in_time_vouches_for_no_other() {
-    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
-    let request = shop.open(PATIENCE * 10).await;
-    let (saved, earlier) = (shop.pay(&request, QUORUM), shop.pay_from(2, &request, QUORUM));
-    let mut till = shop.till();
-    till.accept(&shop.file(&saved)).await.unwrap();
-    shop.show(0, &[&saved.receipt, &earlier.receipt]);
-    let (requests, _wallet) = shop.with_wallet(folder.path()).await;
-    assert_eq!(
-        requests.outcome(request.reference).await.unwrap(),
-        RequestState::Paid(saved.confirmation.id())
-    );
-}
-
-/// A pay-back from a lost disk could still win against it.
-#[tokio::test]
-async fn a_keep_with_no_receipt_pays_no_request() {
-    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
-    let request = shop.open(Duration::ZERO).await;
-    shop.show(0, &[&shop.pay(&request, QUORUM).receipt]);
-    let routes = vec![voting_gateway(shop.sample.clone(), QUORUM - 1).await];
-    let options = WalletOptions { routes, patience: Duration::from_millis(100), ..WalletOptions::default() };
-    let network = Arc::new(Network::new(with_bank(&shop.sample, 0).await).unwrap());
-    Wallet::create(&folder, shop.sample.account(0).bank, &shop.sample.wallet(0)).unwrap();
-    let (requests, wallet) = (shop.requests(), Wallet::open(&folder, network, options).await.unwrap());
-    let shared = wallet.clone();
-    requests.use_wallet(move || std::future::ready(Ok(shared.clone())));
-    while wallet.payments().is_empty() {
-        assert_eq!(requests.state(request.reference).await.unwrap(), RequestState::Open);
-    }
-}
-
-/// The lost run kept one payment. The snapshot first hears of another, which is older, and the archives hide the keep.
-#[tokio::test]
-async fn a_snapshot_comes_back_to_the_payment_that_has_the_keep() {
-    for has_named_the_other in [false, true] {
-        let (shop, [folder, snapshot]) = (Shop::new().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
-        let request = shop.open(PATIENCE * 10).await;
-        copy("-al", shop.folder.path(), snapshot.path());
-        let (sale, other) = (shop.pay(&request, 2), shop.pay_from(2, &request, QUORUM));
-        let paid = RequestState::Paid(sale.confirmation.id());
-        shop.show(0, &[&sale.receipt]);
-        let (requests, wallet) = shop.with_wallet(folder.path()).await;
-        requests.disposition(&sale).await.unwrap();
-        assert_eq!(requests.outcome(request.reference).await.unwrap(), paid);
-
-        copy("-al", snapshot.path(), shop.folder.path());
-        if has_named_the_other {
-            shop.show(0, &[]);
-            assert_eq!(requests.disposition(&other).await.unwrap(), Disposition::Paid);
-            let (mut till, wallet) = (shop.till(), wallet.clone());
-            till.pay_back_with(move || std::future::ready(Ok(wallet.clone())));
-            till.accept(&shop.file(&sale)).await.unwrap();
-            timeout(PATIENCE, till.paid_back()).await.unwrap();
-        } else {
-            shop.show(0, &[&other.receipt, &sale.receipt]);
-            for heard in [&other, &sale] {
-                assert!(matches!(requests.pay_back(heard).await, Err(Error::Undecided(_))));
-            }
+async fn a_keep_with_no_receipt_ends_no_request() {
+    for before in [0, QUORUM] {
+        let shop = Shop::with_votes(QUORUM - 1, Duration::from_millis(100)).await;
+        let request = shop.open(Duration::ZERO).await;
+        shop.show(0, &[&shop.pay(&request, before).receipt]);
+        while shop.wallet.payments().is_empty() {
+            assert_eq!(shop.state(&request).await, RequestState::Open);
         }
-        assert_eq!(requests.outcome(request.reference).await.unwrap(), paid);
-        assert_eq!(wallet.payments().len(), 1);
     }
 }
 
-/// Before the expiry, so only the mark of the backup calls for the keep.
 #[tokio::test]
-async fn a_known_backup_is_paid_only_by_a_keep() {
-    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
-    let request = shop.open(PATIENCE * 10).await;
-    let (paid, (requests, wallet)) = (shop.pay(&request, QUORUM), shop.with_wallet(folder.path()).await);
-    requests.mark_restored().unwrap();
-    (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
-    while requests.state(request.reference).await.unwrap() != RequestState::Paid(paid.confirmation.id()) {}
-    let refused = wallet.begin_refund(&paid, UNASKED).await;
-    assert!(matches!(refused, Err(Error::Declined(Declined::Kept(_)))), "{refused:?}");
-    wallet.begin_refund(&paid, Refund::default()).await.expect("a keep does not stop a refund");
+async fn money_that_the_merchant_has_refunded_pays_no_request() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    let paid = shop.pay(&request, QUORUM);
+    shop.wallet.begin_refund(&paid, Refund::default()).await.unwrap();
+    shop.show(0, &[&paid.receipt]);
+    assert_eq!(shop.state(&request).await, RequestState::Expired);
 }
 
-/// The lost run had passed the expiry, and returned the payment. The archives hide that.
+/// A till that was off, and was never paid, is in just this state.
 #[tokio::test]
-#[should_panic(expected = "paid with no money")]
+async fn a_sale_does_not_expire_when_a_snapshot_and_the_archives_hide_it() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    let (put_back, sale) = (shop.snapshot(), shop.pay(&request, 2));
+    assert_eq!(shop.disposition(&sale).await, Disposition::Paid);
+    put_back();
+    (0..2).for_each(|archive| shop.show(archive, &[]));
+    assert_eq!(shop.state(&request).await, RequestState::Open);
+    // Even this receipt of it, which is late, changes nothing.
+    shop.show(1, &[&shop.pay(&request, 1).receipt]);
+    assert_eq!(shop.state(&request).await, RequestState::Paid(sale.confirmation.id()));
+    assert!(shop.requests().pay_back(&sale).await.unwrap().is_none());
+}
+
+/// The lost run had passed the expiry, and returned the payment. The archives hide that, and the request has time left again.
+#[tokio::test]
 async fn a_clock_that_goes_back_with_the_disk_makes_no_returned_payment_a_sale() {
-    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
-    let request = shop.open(PATIENCE * 10).await;
-    let (paid, (requests, wallet)) = (shop.pay(&request, QUORUM), shop.with_wallet(folder.path()).await);
-    wallet.begin_refund(&paid, UNASKED).await.unwrap();
+    let shop = Shop::new().await;
+    let (put_back, request) = (shop.snapshot(), shop.open(Duration::ZERO).await);
+    let paid = shop.pay(&request, QUORUM);
+    shop.show(0, &[]);
+    assert_eq!(shop.state(&request).await, RequestState::Expired);
+    assert!(shop.requests().pay_back(&paid).await.unwrap().is_some());
+    put_back();
+    assert_eq!(shop.open(PATIENCE * 10).await.reference, request.reference);
     (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
-    requests.disposition(&paid).await.unwrap();
-    let state = requests.state(request.reference).await.unwrap();
-    assert_ne!(state, RequestState::Paid(paid.confirmation.id()), "paid with no money");
+    assert_eq!(shop.disposition(&paid).await, Disposition::Late);
+    assert_eq!(shop.state(&request).await, RequestState::Expired, "paid with no money");
 }
 
-/// It had four votes at the expiry, and its fifth long after. A snapshot whose sale an archive had hidden is in just this state.
 #[tokio::test]
-#[should_panic(expected = "it waits for the merchant")]
+async fn a_request_that_a_backup_lacks_is_opened_again_with_its_outcome() {
+    for before in [0, QUORUM] {
+        let shop = Shop::new().await;
+        let (put_back, request) = (shop.snapshot(), shop.open(Duration::ZERO).await);
+        let paid = shop.pay(&request, before);
+        shop.show(0, &[&paid.receipt]);
+        let outcome = shop.requests().outcome(request.reference).await.unwrap();
+        put_back();
+        let keep = receipt(&shop.sample, shop.wallet.payments()[0].payment, QUORUM);
+        shop.show(0, &[if before == 0 { &keep } else { &paid.receipt }]);
+        assert_eq!(shop.state(&shop.open(PATIENCE * 10).await).await, outcome);
+    }
+}
+
+/// It had four votes at the expiry, and its fifth long after.
+#[tokio::test]
 async fn a_payment_that_is_confirmed_after_its_request_has_expired_unwatched_goes_back() {
     let shop = Shop::new().await;
     let request = shop.open(Duration::ZERO).await;
     shop.show(0, &[]);
     assert_eq!(shop.state(&request).await, RequestState::Expired);
-    let disposition = shop.requests().disposition(&shop.pay(&request, 4)).await.unwrap();
-    assert!(disposition.is_paid_back(), "it waits for the merchant");
+    assert!(shop.disposition(&shop.pay(&request, 4)).await.is_paid_back(), "it waits for the merchant");
 }
 
 /// A till that never heard of the first payment is in just this state, and must take the second.
 #[tokio::test]
-#[should_panic(expected = "a second answer")]
 async fn a_snapshot_that_reaches_no_archive_names_the_same_payment() {
-    let (shop, snapshot) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let shop = Shop::new().await;
     let request = shop.open(PATIENCE * 10).await;
-    copy("-al", shop.folder.path(), snapshot.path());
-    let mut answers = Vec::new();
-    for payer in [1, 2] {
-        shop.requests().disposition(&shop.pay_from(payer, &request, QUORUM)).await.unwrap();
-        answers.push(shop.state(&request).await);
-        copy("-al", snapshot.path(), shop.folder.path());
-    }
-    assert_eq!(answers[0], answers[1], "a second answer");
+    let (put_back, [sale, other]) = (shop.snapshot(), [1, 2].map(|it| shop.pay_from(it, &request, QUORUM)));
+    assert_eq!(shop.disposition(&sale).await, Disposition::Paid);
+    put_back();
+    assert_eq!(shop.disposition(&other).await, Disposition::Duplicate, "a second answer");
+    assert_eq!(shop.state(&request).await, RequestState::Open);
+    assert_eq!(shop.disposition(&sale).await, Disposition::Paid);
+    assert_eq!(shop.state(&request).await, RequestState::Paid(sale.confirmation.id()));
 }
 
-/// The till returns it at once, so it must not be offered to the merchant as the sale.
 #[tokio::test]
-async fn a_payment_with_a_late_receipt_cannot_be_settled_as_the_sale_by_another_receipt() {
+async fn a_payment_that_was_saved_pays_its_request_however_late_that_is_asked() {
     let shop = Shop::new().await;
     let request = shop.open(Duration::ZERO).await;
-    let (late, straddling) = (shop.pay(&request, 1), shop.pay(&request, 2));
-    assert_eq!(shop.requests().disposition(&late).await.unwrap(), Disposition::Late);
-    shop.show(0, &[&straddling.receipt]);
-    let settled = shop.requests().settle(request.reference, Some(late.confirmation.id())).await;
-    assert!(matches!(settled, Err(Error::CannotSettle)));
-}
-
-/// So neither a wrong clock at the till nor one at a validator decides.
-#[tokio::test]
-async fn only_a_timely_receipt_pays_a_request_with_no_keep() {
-    use Disposition::{Late, Paid, Undecided};
-    for (before, disposition) in [(0, Late), (1, Late), (2, Undecided), (3, Undecided), (4, Paid), (5, Paid)]
-    {
-        let shop = Shop::new().await;
-        let mut till = shop.till();
-        let request = shop.open(PATIENCE).await;
-        till.accept(&shop.file(&shop.pay(&request, before))).await.unwrap();
-        assert_eq!(till.next().await.unwrap().disposition, disposition);
-        assert_eq!(shop.state(&request).await == RequestState::Open, disposition == Late);
-    }
+    let (paid, mut till) = (shop.pay(&request, QUORUM), shop.till());
+    till.accept(&shop.file(&paid)).await.unwrap();
+    till.close().await;
+    (0..2).for_each(|archive| shop.show(archive, &[]));
+    assert_eq!(shop.state(&request).await, RequestState::Paid(paid.confirmation.id()));
 }
 
 #[tokio::test]
-async fn a_payment_that_was_saved_in_time_pays_its_request_however_late_that_is_asked() {
-    // A machine that is too slow for one life gets a longer one.
-    for life in [1, 4, 16, 64].map(Duration::from_secs) {
-        let shop = Shop::new().await;
-        let request = shop.open(life).await;
-        let (paid, mut till) = (shop.pay(&request, QUORUM), shop.till());
-        till.accept(&shop.file(&paid)).await.unwrap();
-        till.close().await;
-        if SystemClock.now() < request.expires_at {
-            tokio::time::sleep(life).await;
-            let overruled = shop.requests().settle(request.reference, None).await;
-            assert!(matches!(overruled, Err(Error::CannotSettle)), "{overruled:?}");
-            return assert_eq!(shop.state(&request).await, RequestState::Paid(paid.confirmation.id()));
-        }
-    }
-    panic!("it is stuck");
-}
-
-#[tokio::test]
-async fn a_till_that_cannot_write_a_request_takes_no_payment_for_it_and_ends_its_run() {
+async fn a_till_that_cannot_write_a_request_takes_no_payment_for_it_and_stops() {
     let (shop, other_disk) = (Shop::new().await, tempfile::tempdir().unwrap());
     let (mounted, away) = (other_disk.path().join("mounted"), other_disk.path().join("away"));
     std::fs::create_dir(&mounted).unwrap();
@@ -425,6 +326,7 @@ async fn no_outcome_changes_when_the_mirror_is_put_back_and_later_the_tills_own_
         let request = shop.open(PATIENCE).await;
         is_in_the_backup.then(|| copy("-a", mirror.path(), backup.path()));
         let paid = till.accept(&shop.file(&shop.pay(&request, QUORUM))).await.unwrap();
+        assert_eq!(shop.disposition(&paid).await, Disposition::Paid);
         till.close().await;
 
         copy("-a", backup.path(), mirror.path());
@@ -442,6 +344,8 @@ async fn a_till_that_is_given_its_mirror_while_it_runs_drops_no_pay_back() {
     let (shop, mirror) = (Shop::new().await, tempfile::tempdir().unwrap());
     shop.requests().mirror_to(mirror.path()).unwrap();
     let late = shop.pay(&shop.open(Duration::ZERO).await, 0);
+    shop.show(0, &[]);
+    assert_eq!(shop.disposition(&late).await, Disposition::Late);
     std::fs::remove_dir_all(&shop.folder).unwrap();
     let (asks, mut asked) = tokio::sync::mpsc::unbounded_channel();
     let start = || {

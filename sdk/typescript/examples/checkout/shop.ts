@@ -12,7 +12,7 @@ export async function runShop(network: Network, wallet: Wallet): Promise<void> {
     network,
     account: wallet.account,
     journal: await BrowserJournal.open(`${wallet.account}/till`),
-    // With its wallet, the till pays back by itself what comes late, twice or in the wrong amount.
+    // With its wallet, the till ends requests, and pays back by itself what comes late, twice or in the wrong amount.
     wallet,
     onCutOff: (isCutOff) => element("cut-off").toggleAttribute("hidden", !isCutOff),
   });
@@ -39,8 +39,6 @@ export async function runShop(network: Network, wallet: Wallet): Promise<void> {
     element("shop").dataset.stage = outcome.state;
     if (outcome.state === "expired")
       return show("shop-status", "bad", "Expired. What comes late is paid back.");
-    if (outcome.state === "undecided")
-      return show("shop-status", "wait", "Undecided. The merchant may have to settle it.");
 
     // Each button has a number of its own, so pressing it twice refunds once.
     const refund = (number: number, amount?: bigint) => async () => {

@@ -29,6 +29,21 @@ export async function fetchReceipt(
   });
 }
 
+/** Whether some archive has a proof of the payment's death. */
+export function isProvedDead(
+  network: Network,
+  archives: readonly string[],
+  id: Hex,
+  signal?: AbortSignal,
+): Promise<boolean> {
+  const prove = async (archive: string) => {
+    const { proof } = await call<{ proof: string }>(archive, `/v1/payments/${id}/death`, { signal });
+    ensure(verifyFate(network, id, fromBase64(proof)).verdict === "dead", "malformed", "it is another proof");
+    return true;
+  };
+  return Promise.any(archives.map(prove)).catch(() => false);
+}
+
 export interface SavedReceipt {
   id: Hex;
   proof: string;

@@ -1,4 +1,4 @@
-// What the archives can show of a request: the payments that name it, and which of them have gone back or have a keep.
+// What the archives can show of a request: the payments that name it, and whether a lost run has called it expired.
 //
 // Only receipts and the account's own signatures are believed. Each question has one deadline for each archive, so one
 // that is down or lies costs a few seconds, and what it has shown by then still counts.
@@ -8,7 +8,7 @@ import { hex } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { AUTOMATIC, keepReference, payBackReference } from "../protocol/payback.js";
+import { keepReference } from "../protocol/payback.js";
 import {
   type Account,
   isCancel,
@@ -17,10 +17,9 @@ import {
   type Terms,
   verifyPayment,
 } from "../protocol/payment.js";
-import { type Paid, verifyFate } from "../protocol/proof.js";
-import { PATIENCE_MS } from "./archives.js";
+import { verifyFate } from "../protocol/proof.js";
 import { call, fromBase64 } from "./http.js";
-import { type Findings, kept, type Opened } from "./outcome.js";
+import type { Findings, Opened } from "./outcome.js";
 import { backoffMs, pause, Scope } from "./time.js";
 
 const PAGE = 500;
@@ -44,59 +43,40 @@ type Page = {
   horizon: number | null;
 };
 
-/** Asks every archive, and gives each a moment to catch up to `upTo`. */
-export async function ask(till: Archives, request: Opened, upTo: number): Promise<Findings> {
-  const { network, account, archives } = till;
-  const [payments, caughtUpTo] = [[] as Paid[], archives.map(() => 0)];
-  const [returned, claimed] = [[] as Hex[], [] as Hex[]];
-  const each = (work: (archive: string, index: number, signal: AbortSignal) => Promise<void>) =>
-    Promise.allSettled(
-      archives.map((archive, index) => {
-        const scope = new Scope(till.signal).endAfter(PATIENCE_MS);
-        return work(archive, index, scope.signal).finally(scope.end);
-      }),
-    );
+/** Asks every archive, and gives each so long to answer and to catch up to `upTo`. */
+export function ask(till: Archives, request: Opened, upTo: number, patienceMs: number): Promise<Findings[]> {
+  const { network, account } = till;
+  const reference = utf8ToBytes(request.reference);
+  const expiry = hex.decode(keepReference(undefined, reference));
   const isRight = (terms: Terms) =>
     terms.payee === account && String(terms.amount) === request.amount && !isCancel(terms);
-  await each(async (archive, index, signal) => {
-    const found = new Set<Hex>();
+  const isOwn = (terms: Terms) => terms.payer === account && isCancel(terms);
+  const find = async (archive: string, findings: Findings, signal: AbortSignal) => {
     for (let failures = 0; !signal.aborted; await pause(backoffMs(failures++), signal)) {
-      const { listed, first } = await named(
-        network,
-        archive,
-        utf8ToBytes(request.reference),
-        isRight,
-        signal,
-      );
-      for (const id of [...listed.keys()].filter((id) => !found.has(id))) {
+      const { listed, first } = await named(network, archive, reference, isRight, signal);
+      for (const id of [...listed.keys()].filter((id) => !findings.payments.some((it) => it.id === id))) {
         const { proof } = await get<{ proof: string }>(archive, `/v1/payments/${id}/receipt`, signal);
         const fate = verifyFate(network, id, fromBase64(proof));
         ensure(fate.verdict === "confirmed", "malformed", `${archive} has no receipt for what it lists`);
-        payments.push(fate);
-        found.add(id);
+        findings.payments.push(fate);
       }
-      // An archive that has lost history from the request's time can show payments, but not that there are no more.
-      const hasHole = typeof first.horizon === "number" && first.horizon + CLOCK_SLACK >= request.openedAt;
-      const time = hasHole ? 1 : Number(first.caught_up_to) || 0;
-      caughtUpTo[index] = time;
-      if (hasHole || time >= upTo) return;
+      findings.caughtUpTo = Number(first.caught_up_to) || 0;
+      findings.hasHorizon =
+        typeof first.horizon === "number" && first.horizon + CLOCK_SLACK >= request.openedAt;
+      const [keep] = (await named(network, archive, expiry, isOwn, signal)).listed.values();
+      findings.wasExpired = !!keep && !!verifyPayment(network, keep);
+      if (findings.wasExpired || findings.caughtUpTo >= upTo) return;
     }
-  });
-  const asked = [...new Set([...kept(request), ...payments].map(({ id }) => id))];
-  const checks = await each(async (archive, index, signal) => {
-    for (const original of caughtUpTo[index] ? asked : []) {
-      const has = async (reference: Uint8Array) => {
-        const { listed } = await named(network, archive, reference, ({ payer }) => payer === account, signal);
-        const [signed] = listed.values();
-        return signed && verifyPayment(network, signed);
-      };
-      if (await has(payBackReference({ original, number: AUTOMATIC }))) returned.push(original);
-      if (await has(hex.decode(keepReference(original, utf8ToBytes(request.reference)))))
-        claimed.push(original);
-    }
-  });
-  const whole = caughtUpTo.map((time, index) => (checks[index]?.status === "fulfilled" ? time : 0));
-  return { payments, asked, returned, claimed, caughtUpTo: whole };
+  };
+  return Promise.all(
+    till.archives.map(async (archive) => {
+      const findings: Findings = { payments: [], wasExpired: false, caughtUpTo: 0, hasHorizon: false };
+      const scope = new Scope(till.signal).endAfter(patienceMs);
+      await find(archive, findings, scope.signal).catch(() => {});
+      scope.end();
+      return findings;
+    }),
+  );
 }
 
 /** The wanted payments that an archive lists with a reference, unverified, and its first page. */

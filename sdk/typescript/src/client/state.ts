@@ -24,7 +24,7 @@ import {
   AUTOMATIC,
   canBePaidBack,
   isKeepLike,
-  keepReference,
+  keepNames,
   payBackOf,
   payBackReference,
 } from "../protocol/payback.js";
@@ -62,6 +62,13 @@ export type Wait =
 export class NotSigned extends TallylineError {
   constructor(readonly wait: Wait) {
     super("not_signed", `the wallet waits for ${describe(wait)}; no new bill was signed`, true);
+  }
+}
+
+/** Two released keeps at one point end a request in two ways, and either may have had a receipt. */
+export class Tied extends TallylineError {
+  constructor(readonly keeps: Hex[]) {
+    super("tied", `no archive has proved either of the keeps ${keeps.join(" and ")} dead`, true);
   }
 }
 
@@ -121,8 +128,6 @@ export interface Refund {
    * amount, or else the next.
    */
   number?: number;
-  /** Sign nothing new if this other payment has a pay-back number 0. So a till never returns both of two payments. */
-  unlessReturned?: Hex;
 }
 
 const bytesOf = (reference: string | Uint8Array) =>
@@ -156,7 +161,8 @@ export class WalletState {
   #batch: { leader: Hex; plan: [Bill, Range][]; end: bigint } | undefined;
   /** How much the bank last said that it has released. It decides only whether to wait, and to go on sending. */
   releasedByBank: bigint | undefined;
-  #allowance: Allowance = { limit: 0n, signature: "00".repeat(64) };
+  /** Until the bank has given one, not even a keep fits. */
+  #allowance: Allowance = { limit: -1n, signature: "00".repeat(64) };
 
   constructor(
     private readonly network: Network,
@@ -171,6 +177,7 @@ export class WalletState {
     return [...this.#outgoing.values()];
   }
 
+  /** It is below zero while the wallet has claimed more than the allowance that it knows. */
   get spendable(): bigint {
     return this.#allowance.limit - this.#next;
   }
@@ -387,7 +394,7 @@ export class WalletState {
   }
 
   /** As `pay`, for a pay-back of the payment `id` to this account. Together, those of one payment never exceed it. */
-  payBack(nowMs: number, id: Hex, original: Terms, { amount, number, unlessReturned }: Refund): Payment {
+  payBack(nowMs: number, id: Hex, original: Terms, { amount, number }: Refund): Payment {
     ensure(original.payee === this.account, "wrong_payment", `payment ${id} was not to this account`);
     ensure(canBePaidBack(original), "not_refundable", `payment ${id} is itself a pay-back, or a cancel`);
     // Until then, a refund that ended long ago may look unfinished.
@@ -408,15 +415,6 @@ export class WalletState {
       ensure(isAskedFor(same), "reference_taken", `payment ${same.id} has that number, but another amount`);
       return same.payment;
     }
-    const keep = keepReference(id, original.reference);
-    const kept = this.#keeps(keep).find(({ payment }) => hex.encode(payment.terms.reference) === keep);
-    if (number === AUTOMATIC && kept) {
-      ensureSettled(kept);
-      throw new TallylineError(
-        "kept",
-        `payment ${id} is recorded as a sale, so only a refund can pay it back`,
-      );
-    }
     // It is signed once, for all that is left. If an unfinished refund then died, the payer would stay short.
     const unfinished = earlier.find(({ state }) => state === "pending");
     if (number === AUTOMATIC && unfinished) throw new NotSigned({ for: "payment", id: unfinished.id });
@@ -425,9 +423,6 @@ export class WalletState {
       "too_much",
       `only ${this.network.format(greatest(left, 0n))} of payment ${id} is left to pay back`,
     );
-    const isReturned =
-      unlessReturned && this.payBacks(unlessReturned).some((it) => numberOf(it) === AUTOMATIC);
-    ensure(!isReturned, "returned", `payment ${unlessReturned}, which was to be kept, is paid back`);
     const reference = payBackReference({
       original: id,
       number: number ?? 1 + Math.max(0, ...earlier.map(numberOf)),
@@ -436,38 +431,44 @@ export class WalletState {
   }
 
   /**
-   * The keep for the request that the payment `id` names: the one that the wallet has, perhaps of another payment, or else a new
-   * one to `hold`. It is signed in its turn, as a pay-back is, and a wallet signs neither if it knows the other. So at most one
-   * of the two is confirmed, whatever is held on its way.
+   * The confirmed keep of the request that `proposal` is for, or else a new one to `hold`. `dead` are released keeps whose
+   * proofs of death the caller has verified.
+   *
+   * A keep is signed in its turn, so its signer knows every keep below it that could be confirmed. If it knows any, the new keep
+   * repeats the highest. So all the confirmed keeps of a request say the same.
    */
-  keep(nowMs: number, id: Hex, original: Terms): Payment {
-    ensure(original.payee === this.account, "wrong_payment", `payment ${id} was not to this account`);
-    const payBack = this.payBacks(id).find((it) => payBackOf(it.payment.terms)?.number === AUTOMATIC);
-    if (payBack) ensureSettled(payBack);
-    ensure(!payBack, "returned", `payment ${id}, which was to be kept, is paid back`);
-    const keep = keepReference(id, original.reference);
-    // One that was released with no receipt proves nothing, so it is signed again. Another payment's may yet get a
-    // receipt, unless that payment has gone back.
-    const isVoid = (it: Hex) => it === keep || this.#hasReturned(it, original.reference);
-    const earlier = this.#keeps(keep).find(
-      ({ state, payment }) => state !== "released" || !isVoid(hex.encode(payment.terms.reference)),
+  keep(nowMs: number, proposal: Hex, dead: Hex[] = []): Payment {
+    const keeps = this.payments.filter(
+      ({ id, state, payment }) =>
+        state !== "dead" && isKeepLike(payment.terms, proposal) && !dead.includes(id),
     );
-    if (earlier) return ensureSettled(earlier).payment;
+    const confirmed = keeps.find(({ state }) => state === "confirmed");
+    if (confirmed) return confirmed.payment;
+    // Or a burst could go on being signed, and its turn never come.
+    this.leader = undefined;
+    keeps.forEach(ensureSettled);
     this.#ensureTurn(nowMs);
-    this.#ensureMoney(1n);
-    return this.#sign(nowMs, this.account, { start: this.#next, end: this.#next + 1n }, hex.decode(keep));
+    // The rest were released with no receipt here, but a lost copy of the wallet may have had one.
+    const says = ({ payment }: OutgoingPayment) => hex.encode(payment.terms.reference);
+    const highest = keeps.sort((a, b) => Number(claimOf(a).start - claimOf(b).start)).pop();
+    const rival =
+      highest && keeps.find((it) => says(it) !== says(highest) && overlap(claimOf(it), claimOf(highest)));
+    if (rival) throw new Tied([highest.id, rival.id]);
+    if (!highest) this.#ensureNotReturned(proposal);
+    // It needs no money, since a cancel may take the first point above the limit.
+    this.#ensureMoney(0n);
+    const reference = hex.decode(highest ? says(highest) : proposal);
+    return this.#sign(nowMs, this.account, { start: this.#next, end: this.#next + 1n }, reference);
   }
 
-  /** Whether pay-back 0 of the payment that `keep` names is confirmed. */
-  #hasReturned(keep: Hex, request: Uint8Array): boolean {
-    return this.payments.some(({ state, payment }) => {
-      const payBack = state === "confirmed" ? payBackOf(payment.terms) : undefined;
-      return payBack?.number === AUTOMATIC && keepReference(payBack.original, request) === keep;
+  /** Money that the merchant has refunded before its request ended pays nothing. */
+  #ensureNotReturned(proposal: Hex): void {
+    const refund = this.payments.find(({ state, payment }) => {
+      const payBack = state === "dead" ? undefined : payBackOf(payment.terms);
+      return payBack && keepNames(proposal, payBack.original);
     });
-  }
-
-  #keeps(keep: Hex): OutgoingPayment[] {
-    return this.payments.filter(({ state, payment }) => state !== "dead" && isKeepLike(payment.terms, keep));
+    if (refund) ensureSettled(refund);
+    ensure(!refund, "returned", `payment ${refund?.id} pays back the payment that was to be kept`);
   }
 
   /** The pay-backs of a payment that are not dead. */
@@ -508,7 +509,7 @@ export class WalletState {
     if (amount <= this.spendable + this.returning) throw new NotSigned({ for: "release" });
     throw new TallylineError(
       "insufficient",
-      `only ${this.network.format(this.spendable)} can be spent`,
+      `only ${this.network.format(greatest(this.spendable, 0n))} can be spent`,
       true,
     );
   }

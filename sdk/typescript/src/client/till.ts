@@ -1,4 +1,4 @@
-// A payee's verified record of the payments made to it. Only pay-backs and keeps need a secret key.
+// A payee's verified record of the payments made to it. Only requests and pay-backs need a secret key.
 //
 // It follows every archive at once, so one that is down or leaves a payment out costs nothing. Anyone can show an
 // old receipt again, so each id counts once, by the journal, and is saved there before it is reported. A payer
@@ -10,7 +10,7 @@ import { ensure, TallylineError } from "../error.js";
 import { type Journal, JournalWriter } from "../journal/journal.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
+import { payBackOf } from "../protocol/payback.js";
 import { type Account, isCancel, parseAccount } from "../protocol/payment.js";
 import { type Paid, verifyProof } from "../protocol/proof.js";
 import type { PaymentRequest } from "../protocol/request.js";
@@ -18,7 +18,7 @@ import { forward, PATIENCE_MS, type SavedReceipt } from "./archives.js";
 import { events, fromBase64 } from "./http.js";
 import type { Disposition, Outcome } from "./outcome.js";
 import { type Progress, WorkQueue } from "./queue.js";
-import { type Order, type Recorded, type RequestEntry, Requests } from "./requests.js";
+import { type Order, type RequestEntry, Requests } from "./requests.js";
 import { backoffMs, pause, Scope, until, type Waiting } from "./time.js";
 import type { Wallet } from "./wallet.js";
 
@@ -29,7 +29,7 @@ export interface TillOptions {
   journal: Journal;
   /**
    * A second journal for the requests alone, best on another disk. Then either can be lost or put back from a backup, and
-   * no outcome changes. Give it every time. The till closes it.
+   * no request is forgotten. Give it every time. The till closes it.
    */
   mirror?: Journal;
   /**
@@ -37,16 +37,8 @@ export interface TillOptions {
    * It may be just the number of the first taking to report, but then only a journal with too few is refused.
    */
   from?: string | number;
-  /**
-   * The account's wallet, which pays back what is late, duplicate or wrong. Without it, those wait until it is given, and a
-   * request is `undecided` wherever a run on a lost journal may have paid back its payment.
-   */
+  /** The account's wallet, which records how requests end and pays back what is late, duplicate or wrong. Requests need it. */
   wallet?: Wallet;
-  /**
-   * Says that the journal is from a backup, and so may have lost outcomes. The till can tell by itself if `from` does not
-   * fit, or if a `FileJournal` was copied, but not if a snapshot of the whole disk was put back.
-   */
-  restored?: boolean;
   /** Told when the till can no longer reach any archive, and so hears of no payment, and when it can again. */
   onCutOff?: (isCutOff: boolean) => void;
   /** Base URLs. By default, the network file's archives. */
@@ -70,7 +62,7 @@ export interface Taking extends Paid {
 /** A receipt, with where each archive's stream had got to by then. */
 type Received = SavedReceipt & { cursors: Record<string, string> };
 
-type Entry = Received | Progress | RequestEntry | { identity: string };
+type Entry = Received | Progress | RequestEntry;
 
 /** A receipt that is durable. It is verified again when it is first needed. */
 type Saved = SavedReceipt & { mark: string; paid?: Paid };
@@ -153,9 +145,9 @@ export class Till {
   }
 
   /**
-   * Opens a payment request, durably. Show the payer its `uri`, or `qrCode(uri)`. Its `reference` is the order's with a
-   * random ending, and opening the same order again gives the first. The bank must have said, now or before, that the
-   * account is open.
+   * Opens a payment request, durably. Show the payer its `uri`, or `qrCode(uri)`. Its `reference` is the order's with an
+   * ending that no payer can guess, and opening the same order again gives the first. So does a till that has lost the request,
+   * and it comes to the same outcome. The bank must have said, now or before, that the account is open.
    */
   async request(order: Order): Promise<PaymentRequest & { uri: string }> {
     this.#ensureOpen();
@@ -164,8 +156,8 @@ export class Till {
 
   /**
    * Waits until a request is no longer open. It is named by its order's reference or its own. `paid` and `expired` are for
-   * good. A request expires only once an archive has shown that it was not paid. A till that is from a backup says
-   * `undecided` if it may have given another answer.
+   * good, since the wallet first has the validators record them. A request expires only once an archive has shown that it was
+   * not paid.
    */
   async outcome(reference: string, { signal }: Waiting = {}): Promise<Outcome> {
     const request = this.#requests.get(reference);
@@ -182,19 +174,6 @@ export class Till {
         this.#ensureOpen();
       } while (!this.#requests.isDue(request));
     }
-  }
-
-  /**
-   * Ends what is `undecided`, on the merchant's word: the sale was made for this payment, or there was none. The till then
-   * pays back the request's other payments.
-   */
-  async settle(reference: string, outcome: Exclude<Outcome, { state: "undecided" }>): Promise<void> {
-    ensure(
-      outcome.state === "expired" || outcome.id,
-      "malformed",
-      "a request is settled as expired, or as paid by an id",
-    );
-    await this.#requests.settle(this.#requests.get(reference), "id" in outcome ? outcome.id : undefined);
   }
 
   /** The next payment from someone else: first those in the journal, then those it missed, then each as it comes. */
@@ -240,7 +219,7 @@ export class Till {
   }
 
   async #start(): Promise<void> {
-    const { account, wallet, journal, mirror, restored = false, from = 0 } = this.#options;
+    const { account, wallet, from = 0 } = this.#options;
     parseAccount(account);
     ensure(!wallet || wallet.account === account, "wrong_account", "the wallet is another account's");
     ensure(this.#archives.length > 0, "no_archive", "there is no archive to watch");
@@ -251,31 +230,15 @@ export class Till {
       if ("cursors" in entry) Object.assign(this.#cursors, entry.cursors);
     }
     this.#next = [START, ...this.#takings.map(({ mark }) => mark)].findIndex((mark) => isAt(mark, from));
-    const journals = [
-      { writer: this.#writer, entries, identity: journal.identity, isOld: restored || this.#next < 0 },
-    ];
-    if (this.#mirror) {
-      journals.push({
-        writer: this.#mirror,
-        entries: await this.#mirror.read(),
-        identity: mirror?.identity,
-        isOld: restored,
-      });
-    }
-    const recorded = journals.map(
-      ({ entries, identity, isOld }): Recorded => ({
-        entries: entries.filter((entry) => "request" in entry || "isAccountOpen" in entry),
-        isCopy: isOld || identity !== identityOf(entries),
-      }),
+    const journals = this.#mirror ? [entries, await this.#mirror.read()] : [entries];
+    const recorded = journals.map((it) =>
+      it.filter((entry) => "request" in entry || "isAccountOpen" in entry),
     );
     if (await this.#requests.load(recorded)) {
       // Payments that named no request may name one of the mirror's.
       const note = { queue: PAY_BACKS, done: 0 };
       for (const queue of this.#queues) queue.apply(note);
       await this.#writer.write(note);
-    }
-    for (const { writer, entries, identity } of journals) {
-      if (identity && identity !== identityOf(entries)) await writer.write({ identity });
     }
     const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
     ensure(this.#next >= 0, "other_till", `the journal does not lead to ${from}: ${advice}`);
@@ -339,31 +302,17 @@ export class Till {
     const paid = this.#paid(saved);
     const refund = await this.#requests.payBack(paid);
     if (!refund) return;
-    const payBacks = (original: Hex | undefined, state: string) =>
-      wallet.payments.filter(
-        (it) => it.state === state && original && payBackOf(it.payment.terms)?.original === original,
-      );
+    const payBacks = (state: string) =>
+      wallet.payments.filter((it) => it.state === state && payBackOf(it.payment.terms)?.original === paid.id);
     // One that has no receipt by then goes on by itself, and is asked after again.
     const scope = new Scope(signal).endAfter(PATIENCE_MS);
     try {
-      // A merchant's refund counts against the pay-back, and may yet die. So may a pay-back of the payment that was kept.
-      for (const { id } of [paid.id, refund.unlessReturned].flatMap((id) => payBacks(id, "pending"))) {
-        await wallet.fate(id, { signal: scope.signal });
-      }
+      // A merchant's refund counts against the pay-back, and may yet die.
+      for (const { id } of payBacks("pending")) await wallet.fate(id, { signal: scope.signal });
       await wallet.refund(paid, refund, { signal: scope.signal });
     } catch (error) {
-      const returned = payBacks(paid.id, "confirmed").reduce(
-        (sum, { payment }) => sum + payment.terms.amount,
-        0n,
-      );
-      if (returned >= paid.payment.terms.amount) return;
-      if (error instanceof TallylineError && error.code === "kept") this.#requests.replace(undefined, paid);
-      const kept = refund.unlessReturned;
-      const isBack = payBacks(kept, "confirmed").some(
-        (it) => payBackOf(it.payment.terms)?.number === AUTOMATIC,
-      );
-      if (kept && isBack && returned === 0n) this.#requests.replace(kept, paid);
-      throw error;
+      const returned = payBacks("confirmed").reduce((sum, { payment }) => sum + payment.terms.amount, 0n);
+      if (returned < paid.payment.terms.amount) throw error;
     } finally {
       scope.end();
     }
@@ -421,10 +370,6 @@ export async function* watchIncoming(options: TillOptions & Waiting): AsyncGener
 function markAfter(mark: string, id: Hex): string {
   const [next, digest] = mark.split("-");
   return `${Number(next) + 1}-${hex.encode(sha256(hex.decode(digest + id)).subarray(0, 16))}`;
-}
-
-function identityOf(entries: Entry[]): string | undefined {
-  return entries.filter((entry) => "identity" in entry).at(-1)?.identity;
 }
 
 function isAt(mark: string, from: string | number): boolean {

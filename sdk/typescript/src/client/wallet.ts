@@ -8,7 +8,6 @@ import { ensure, TallylineError, TimedOut } from "../error.js";
 import { type Journal, JournalWriter } from "../journal/journal.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { keepReference } from "../protocol/payback.js";
 import {
   type Account,
   accountOf,
@@ -20,12 +19,19 @@ import {
   rangeOf,
 } from "../protocol/payment.js";
 import { endorsementsIn, type Fate, type Paid, proofFile, verifyFate } from "../protocol/proof.js";
-import { overlap, type Range } from "../protocol/range.js";
+import { greatest, overlap, type Range } from "../protocol/range.js";
 import { Endorsement, votersIn } from "../protocol/receipt.js";
-import { parseRequest } from "../protocol/request.js";
+import { nonceFor, parseRequest, referenceFor } from "../protocol/request.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { fetchAmendments } from "./amendments.js";
-import { fetchReceipt, forward, noArchive, PATIENCE_MS, type SavedReceipt } from "./archives.js";
+import {
+  fetchReceipt,
+  forward,
+  isProvedDead,
+  noArchive,
+  PATIENCE_MS,
+  type SavedReceipt,
+} from "./archives.js";
 import { fetchCredit, fetchTotals } from "./bank.js";
 import { Courier, type CourierOptions } from "./courier.js";
 import { fetchVotes, listOutgoing } from "./history.js";
@@ -38,6 +44,7 @@ import {
   type OutgoingPayment,
   type Refund,
   reachOf,
+  Tied,
   type Wait,
   WalletState,
 } from "./state.js";
@@ -83,6 +90,7 @@ type Entry =
 export class Wallet {
   readonly account: Account;
   readonly #network: Network;
+  readonly #key: SecretKey;
   readonly #state: WalletState;
   readonly #writer: JournalWriter<Entry>;
   readonly #courier: Courier;
@@ -105,7 +113,7 @@ export class Wallet {
 
   private constructor(options: WalletOptions) {
     this.account = accountOf(options.bank, options.key.publicKey);
-    this.#network = options.network;
+    [this.#network, this.#key] = [options.network, options.key];
     this.#state = new WalletState(options.network, options.key, this.account);
     this.#releases = new Releases(options.network, this.#state, this.#proofs);
     this.#writer = new JournalWriter(options.journal);
@@ -158,7 +166,7 @@ export class Wallet {
     const { isBehind, returning } = this.#state;
     if (isBehind || returning > 0n || this.#state.unclaimed(Date.now()).length > 0)
       await this.reclaim(waiting);
-    return this.#state.spendable;
+    return greatest(this.#state.spendable, 0n);
   }
 
   /**
@@ -202,20 +210,32 @@ export class Wallet {
     return fate;
   }
 
+  /** For a till: the reference of the request with this label and amount. */
+  referenceFor(label: string, amount: bigint): string {
+    return referenceFor(label, nonceFor(this.#key, amount, label));
+  }
+
   /**
-   * For a till: has the validators record a payment as the sale of the request that it names, and returns the reference of that
-   * request's keep. If that is its own, no copy of the wallet can have paid it back as unwanted, or ever will. If one has, this
-   * throws `returned`.
+   * For a till: has the validators record how a request ends, and returns the reference of its confirmed keep. That is
+   * `proposal`, unless some copy of the wallet came first. It throws `returned` if the proposed sale has been paid back.
    */
-  async keep(original: Paid, waiting: Waiting = {}): Promise<Hex> {
-    const [{ id, payment }, { signal }] = [original, waiting];
-    this.#state.allow(await soon(() => fetchCredit(this.#network, original, signal), signal));
+  async keep(proposal: Hex, waiting: Waiting = {}): Promise<Hex> {
+    const [state, dead] = [this.#state, [] as Hex[]];
+    const confirm = () => {
+      const keep = state.get(this.#hold(state.keep(Date.now(), proposal, dead)));
+      if (keep.state !== "confirmed") throw new NotSigned({ for: "payment", id: keep.id });
+      return keep.payment;
+    };
     for (;;) {
-      const decide = () => this.#state.keep(Date.now(), id, payment.terms);
-      const keep = this.#state.get(await this.#sign(decide, waiting, false));
-      const reference = hex.encode(keep.payment.terms.reference);
-      if (keep.state === "confirmed" || reference !== keepReference(id, payment.terms.reference))
-        return reference;
+      try {
+        return hex.encode(state.get(await this.#sign(confirm, waiting, false)).payment.terms.reference);
+      } catch (error) {
+        const before = dead.length;
+        for (const id of error instanceof Tied ? error.keeps : []) {
+          if (await isProvedDead(this.#network, this.#courier.archives, id, waiting.signal)) dead.push(id);
+        }
+        if (dead.length === before) throw error;
+      }
     }
   }
 
@@ -496,12 +516,8 @@ export class Wallet {
       const id = paymentId(this.#network, payment.terms);
       if (this.#state.has(id)) return id;
       this.#ensureOpen();
-      // If others wait behind it, its receipt will let them all go. Adopting a cancel skips nothing, so a keep cannot lead.
-      if (
-        !isCancel(payment.terms) &&
-        this.#queued > 1 &&
-        !this.#state.isWithinReach(rangeOf(payment.terms).end)
-      ) {
+      // If others wait behind it, its receipt will let them all go.
+      if (this.#queued > 1 && !this.#state.isWithinReach(rangeOf(payment.terms).end)) {
         this.#note({ busy: String(reachOf(payment.terms)) });
         this.#state.leader = id;
       }

@@ -36,11 +36,16 @@ export function canBePaidBack(terms: Terms): boolean {
 }
 
 /**
- * The reference of a *keep*: a cancel of one unit, by which a till has the validators record that the payment `id` pays the
- * request with this reference. It holds the request's nonce, and as much of the id as fits.
+ * The reference of a *keep*: a cancel of one unit, by which a till has the validators record that the request with this
+ * reference is paid by `sale`, or has expired. It holds the request's nonce, and as much of the id as fits, or zeros.
  */
-export function keepReference(id: Hex, request: Uint8Array): Hex {
-  return `fd${hex.encode(request.slice(-NONCE))}${id}`.slice(0, 72);
+export function keepReference(sale: Hex | undefined, request: Uint8Array): Hex {
+  return `fd${hex.encode(request.slice(-NONCE))}${sale ?? "00".repeat(32)}`.slice(0, 72);
+}
+
+/** Whether a keep says that its request is paid by `sale`, or, given none, that it has expired. */
+export function keepNames(keep: Hex, sale: Hex | undefined): boolean {
+  return (sale ?? "00".repeat(32)).startsWith(keep.slice(2 + 2 * NONCE));
 }
 
 /** Whether a payment is a keep for the same request as the one with the reference `keep`. */

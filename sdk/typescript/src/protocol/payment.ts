@@ -118,7 +118,9 @@ export function verifyPayment(network: Network, { terms, signature }: Payment): 
   ensure(terms.amount > 0n, "zero_amount", "the amount is zero");
   ensure(end <= U64_MAX, "overflow", "offset plus amount overflows");
   ensure(terms.floor <= terms.offset, "floor_above_offset", "the floor is above the offset");
-  ensure(end <= terms.allowance.limit, "unfunded", "the payment reaches beyond its allowance");
+  // A cancel moves no money, and may take the first point above the limit, so that an account with nothing can sign a keep.
+  const ceiling = terms.allowance.limit + BigInt(isCancel(terms));
+  ensure(end <= ceiling, "unfunded", "the payment reaches beyond its allowance");
   const signed = signatureHolds(parseAccount(terms.payer).key, "tl/payment", id, signature);
   ensure(signed, "forged_payment", "the payer's signature does not hold");
   // Validators check an added bank's signature, so that no verdict here depends on knowing its amendment.

@@ -1,13 +1,14 @@
 // Payment requests (protocol §9): what a till shows a payer, as a URI or its QR code. The network never sees one.
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import encodeQR from "qr";
 import { ensure } from "../error.js";
 import type { Quorum, Votes } from "./bounds.js";
 import { U64_MAX } from "./codec.js";
 import type { Network } from "./network.js";
 import { type Account, parseAccount } from "./payment.js";
+import type { SecretKey } from "./signature.js";
 
 export interface PaymentRequest {
   payee: Account;
@@ -19,18 +20,25 @@ export interface PaymentRequest {
   expiresAt: bigint;
 }
 
-/** How many random characters end a request's reference. They are 65 bits. */
+/** How many unguessable characters end a request's reference. They are 65 bits. */
 export const NONCE = 13;
 /** The bytes that a reference has left for the label, beside those and a dot. */
 const STEM = 22;
 
+/** No payer can guess it, and a till that has lost a request makes the same one again. */
+export function nonceFor(key: SecretKey, amount: bigint, label: string): Uint8Array {
+  const secret = sha256(concatBytes(utf8ToBytes("\x0atl/request"), hexToBytes(key.seed())));
+  const price = hexToBytes(BigInt.asUintN(64, amount).toString(16).padStart(16, "0"));
+  return sha256(concatBytes(secret, price, utf8ToBytes(label))).subarray(0, NONCE);
+}
+
 /** The reference of a new request: the merchant's label, or its hash if it is long, then a dot and a nonce. */
-export function referenceFor(label: string, random: Uint8Array): string {
+export function referenceFor(label: string, nonce: Uint8Array): string {
   ensure(/^[^\ufffd\p{Surrogate}]+$/u.test(label), "malformed", "a request's label is text, and not empty");
   const letters = (bytes: Uint8Array) =>
     Array.from(bytes, (byte) => "abcdefghijklmnopqrstuvwxyz234567"[byte % 32]).join("");
   const bytes = utf8ToBytes(label);
-  return `${bytes.length <= STEM ? label : letters(sha256(bytes).subarray(0, STEM))}.${letters(random)}`;
+  return `${bytes.length <= STEM ? label : letters(sha256(bytes).subarray(0, STEM))}.${letters(nonce)}`;
 }
 
 /** What comes before the dot of such a reference. */

@@ -15,7 +15,6 @@ use tallyline_wallet::{Declined, Error, Fate, Mark, PaymentState, Wallet, Wallet
 
 use super::pay::explain;
 use crate::exit::Usage;
-use crate::tills;
 use crate::wallets::RouteArgs;
 
 pub const EXAMPLES: &str = "Examples:
@@ -26,7 +25,7 @@ pub const EXAMPLES: &str = "Examples:
   tallyline wallet cancel --network network.toml --wallet mine 5f1c…
 
 A wallet is a folder. Back up its key.toml: alone in an empty folder, that file restores the rest.
-Only the till's requests need more: give `tallyline request` a --mirror. After putting back a snapshot of the disk, run `restore` first.";
+Only the till's requests need more: give `tallyline request` a --mirror.";
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -65,7 +64,7 @@ pub enum Args {
     },
     /// Get back the money that dead or lost payments left behind
     Reclaim(SendArgs),
-    /// After putting back a backup: learn what this key has paid, and tell the till that its folder is old
+    /// After putting back a backup: learn what this key has paid
     Restore(SendArgs),
     /// Take a receipt that a payer has handed over, and see it into the archives so that the bank credits it
     Accept {
@@ -125,8 +124,6 @@ pub async fn run(args: Args) -> Result<()> {
             balance(&send_args.common, &wallet).await
         }
         Args::Restore(send_args) => {
-            tills::requests(&send_args.common.location, &send_args.common.location.network()?)?
-                .mark_restored()?;
             let wallet = send_args.open(true).await?;
             wallet.restore().await.map_err(|error| explain(wallet.network(), error))?;
             send_args.see_out(&wallet, unsettled(&wallet)).await?;

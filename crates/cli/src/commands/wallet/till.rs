@@ -13,6 +13,8 @@ use crate::exit::Usage;
 use crate::tills;
 use crate::wallets::LOCK_WAIT;
 
+const UNDECIDED: &str = "\n  That request has not ended yet. `tallyline request` tells how it does.";
+
 pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration) -> Result<()> {
     let (folder, network) = (common.location.till(), common.location.network()?);
     let account = Wallet::account_in(common.location.folder())?;
@@ -34,8 +36,10 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
     };
     let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
     let (mut json, requests) = (describe(id, terms), tills::requests(&common.location, &network)?);
-    let (pays_request, remark) = match requests.disposition(&paid).await? {
+    let disposition = requests.disposition(&paid).await?;
+    let (pays_request, remark) = match disposition {
         Disposition::Unrequested => (None, ""),
+        Disposition::Undecided => (None, UNDECIDED),
         Disposition::Paid => (Some(true), "\n  It pays that request."),
         _ => (
             Some(false),
@@ -43,6 +47,7 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
         ),
     };
     json["pays_request"] = json!(pays_request);
+    json["disposition"] = json!(disposition);
     common.print(json, format!("{id}\n  {}{remark}", received(network.currency(), terms)));
     Ok(())
 }
@@ -67,9 +72,7 @@ pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) 
         let remark = match taking.disposition {
             Disposition::Unrequested => "",
             Disposition::Paid => "\n  It pays that request.",
-            Disposition::Undecided => {
-                "\n  The till cannot tell yet whether it pays that request, and keeps it: see `tallyline request settle --help`."
-            }
+            Disposition::Undecided => UNDECIDED,
             Disposition::Late => "\n  That request had expired, so the till pays it back.",
             Disposition::Duplicate => "\n  That request was paid already, so the till pays it back.",
             Disposition::WrongAmount => "\n  That request is for another amount, so the till pays it back.",
