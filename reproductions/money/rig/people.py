@@ -293,7 +293,7 @@ class Town:
 
     def tidy_up(self) -> dict[str, int | None]:
         """All that the documents leave to wallets' owners. Returns what each account can spend."""
-        balances, rng = {}, random.Random(self.seed)
+        balances = {}
 
         def tidy(wallet: Wallet) -> None:
             together(
