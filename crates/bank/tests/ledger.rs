@@ -165,8 +165,8 @@ fn points_beyond_the_limit_are_released_only_when_it_reaches_them() {
     let sample = Sample::new(1, 6);
     let mut books = funded(&sample, 100);
     assert_eq!(take(&sample, &mut books, [void(&sample, 1000..2000, 0..5)]).0, 100);
-    assert_eq!(take(&sample, &mut books, [paid(&sample, 0, 900)]).0, 1000);
-    assert_eq!(take(&sample, &mut books, [paid(&sample, 1, 1)]).0, 2001);
+    assert_eq!(take(&sample, &mut books, [paid(&sample, 0, 899)]).0, 999);
+    assert_eq!(take(&sample, &mut books, [paid(&sample, 1, 1)]).0, 2000);
 }
 
 #[test]
@@ -307,8 +307,9 @@ proptest! {
                 news.push(paid(&sample, numbers.next().unwrap(), credit));
                 given += credit as usize;
             }
-            let ends = (1..).zip(stamps).filter(|(_, voters)| voters.count_ones() < 3).map(|(end, _)| end);
-            prop_assert_eq!(take(&sample, &mut books, news).0, ends.take(given).last().unwrap_or(0));
+            // The limit is at the first point that it could spend and has not been given.
+            let mut free = (0..).zip(stamps).filter(|(_, voters)| voters.count_ones() < 3).map(|(point, _)| point);
+            prop_assert_eq!(Some(take(&sample, &mut books, news).0), free.nth(given));
         }
     }
 
