@@ -6,12 +6,12 @@ Status: fixed
 
 **Cause.** The whole file was made into one string.
 
-**Fix.** `FileJournal` reads it in chunks, and makes a string of each line.
+**Fix.** `FileJournal` reads it in chunks, and makes a string of each line. A till then still kept every receipt in memory, so Node's heap bounded its history. It now reads its journal a line at a
+time, and fetches a receipt from there when it needs one.
 
-**Tests.** `a journal that is longer than any string opens`, in `sdk/typescript/test/journal.test.ts`. `wallet/sdk-journal-too-long` showed
+**Tests.** `a journal that is longer than any string opens`, and `a till opens with more receipts than its heap could hold`, in `sdk/typescript/test/journal.test.ts`. `wallet/sdk-journal-too-long` showed
 the bug, and passes now that it writes its lines with checksums.
 
-**Cost.** None.
+**Cost.** A receipt is read again for each archive that it is handed to, and verified again unless it is among the last 64.
 
-**What remains.** A till still keeps every receipt in memory, so Node's heap bounds its history. That limit can be raised with
-`--max-old-space-size`, and loses nothing.
+**What remains.** A till keeps an id and a mark for each taking in memory, and each request. A journal of the user's own has its receipts kept in memory unless it has `scan` and `line`.

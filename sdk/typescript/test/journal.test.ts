@@ -2,12 +2,12 @@ import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readdirSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
-import { open } from "node:fs/promises";
+import { open, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { FileJournal } from "@tallyline/sdk/node";
-import { JournalWriter } from "../src/journal/journal.js";
+import { JournalWriter, type Recall } from "../src/journal/journal.js";
 
 const ENTRIES = [{ sale: 1 }, { outcome: "paid" }, { sale: 2 }];
 
@@ -71,6 +71,42 @@ test("a journal that is longer than any string opens", async (t) => {
   const journal = await FileJournal.open(path);
   const lines = await journal.read().finally(() => journal.close());
   equal(lines.filter((read) => read === line).length, count);
+});
+
+test("an entry that is recalled comes from the disk, and is checked again", async (t) => {
+  const path = newPath(t);
+  await visit(path, ENTRIES.slice(0, 2));
+  const [writer, recalls] = [new JournalWriter<object>(await FileJournal.open(path)), [] as Recall<object>[]];
+  await writer.scan((entry) => recalls.push(writer.recall(entry)));
+  for (const entry of ENTRIES.slice(2)) {
+    void writer.write(entry);
+    recalls.push(writer.recall(entry));
+  }
+  const recallAll = () => Promise.all(recalls.map((recall) => recall()));
+  deepEqual(await recallAll(), ENTRIES);
+  writeFileSync(path, readFileSync(path, "utf8").replace("paid", "laid"));
+  await rejects(recallAll(), { code: "damaged_journal" });
+  await writer.close();
+});
+
+test("a till opens with more receipts than its heap could hold", async (t) => {
+  const [path, lines] = [newPath(t), [] as string[]];
+  const append = async (line: string) => void lines.push(`${line}\n`);
+  const writer = new JournalWriter({ read: async () => [], append, close: async () => {} });
+  const proof = "x".repeat(100_000);
+  for (let number = 0; number < 1000; number++)
+    await writer.write({ id: String(number).padStart(64, "0"), proof });
+  await visit(path);
+  await writeFile(path, lines);
+  const program = `
+    const [sdk, node, fs] = await Promise.all(["@tallyline/sdk", "@tallyline/sdk/node", "node:fs"].map((it) => import(it)));
+    const network = sdk.Network.fromToml(fs.readFileSync("../../vectors/network.toml", "utf8"));
+    const account = sdk.accountOf(0, sdk.SecretKey.generate().publicKey);
+    const journal = await node.FileJournal.open(process.argv[1]);
+    await sdk.Till.open({ network, account, archives: ["http://127.0.0.1:1"], journal, from: 1000 });
+    process.exit(0);`;
+  const options = ["--max-old-space-size=64", "--input-type=module", "--eval", program, path];
+  deepEqual(await once(spawn(process.execPath, options, { stdio: "ignore" }), "exit"), [0, null]);
 });
 
 test("the lock lasts just as long as its holder, whatever the claim is called", async (t) => {

@@ -7,7 +7,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { base64, hex } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
-import { type Journal, JournalWriter } from "../journal/journal.js";
+import { type Journal, JournalWriter, type Recall } from "../journal/journal.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { payBackOf } from "../protocol/payback.js";
@@ -64,12 +64,14 @@ type Received = SavedReceipt & { cursors: Record<string, string> };
 
 type Entry = Received | Progress | RequestEntry;
 
-/** A receipt that is durable. It is verified again when it is first needed. */
-type Saved = SavedReceipt & { mark: string; paid?: Paid };
+/** A receipt that is durable. It stays in the journal, and is verified again when it is needed. */
+type Saved = { id: Hex; mark: string; recall: Recall<SavedReceipt> };
 
 type Incoming = { id: Hex; cursor: string; proof: string };
 
 const PAY_BACKS = "pay-backs";
+/** How many verified receipts are kept in memory, since each is needed a few times soon after it comes. */
+const MAX_VERIFIED = 64;
 const MAX_CURSOR_CHARACTERS = 256;
 const START = `0-${"0".repeat(32)}`;
 
@@ -85,6 +87,7 @@ export class Till {
   readonly #takings: Saved[] = [];
   /** Those of the takings, and of the account's own cancels that have been verified. */
   readonly #ids = new Set<Hex>();
+  readonly #verified = new Map<Hex, Paid>();
   readonly #cursors: Record<string, string> = {};
   readonly #unreachable = new Set<string>();
   #next = 0;
@@ -118,7 +121,7 @@ export class Till {
     const queue = (name: string, work: (saved: Saved, signal: AbortSignal) => Promise<void>) =>
       new WorkQueue({ name, work, items: this.#takings, save: write, onSetback });
     this.#forwarding = archives.map((archive) =>
-      queue(archive, (saved, signal) => forward(archive, saved, signal)),
+      queue(archive, async ({ recall }, signal) => forward(archive, await recall(), signal)),
     );
     const payingBack = wallet
       ? [queue(PAY_BACKS, (saved, signal) => this.#payBack(wallet, saved, signal))]
@@ -181,7 +184,7 @@ export class Till {
     for (;;) {
       const [changed, number, saved] = [this.#changed, this.#next, this.#takings[this.#next]];
       if (saved) {
-        const paid = this.#paid(saved);
+        const paid = await this.#paid(saved);
         const disposition = await until(this.#requests.dispose(paid), signal);
         if (number === this.#next) return { ...paid, number: this.#next++, mark: saved.mark, disposition };
       } else {
@@ -223,12 +226,13 @@ export class Till {
     parseAccount(account);
     ensure(!wallet || wallet.account === account, "wrong_account", "the wallet is another account's");
     ensure(this.#archives.length > 0, "no_archive", "there is no archive to watch");
-    const entries = await this.#writer.read();
-    for (const entry of entries) {
+    const entries: Entry[] = [];
+    await this.#writer.scan((entry) => {
       if ("queue" in entry) for (const queue of this.#queues) queue.apply(entry);
-      else if ("proof" in entry) this.#apply(entry);
+      else if ("proof" in entry) this.#apply(entry.id, this.#writer.recall(entry));
+      else entries.push(entry);
       if ("cursors" in entry) Object.assign(this.#cursors, entry.cursors);
-    }
+    });
     this.#next = [START, ...this.#takings.map(({ mark }) => mark)].findIndex((mark) => isAt(mark, from));
     const journals = this.#mirror ? [entries, await this.#mirror.read()] : [entries];
     const recorded = journals.map((it) =>
@@ -288,8 +292,9 @@ export class Till {
     try {
       // Its request hears first, so it cannot expire beside a taking that was saved in time.
       this.#requests.take(paid);
-      await this.#writer.write(entry);
-      this.#apply(entry, paid);
+      const [written, recall] = [this.#writer.write(entry), this.#writer.recall(entry)];
+      await written;
+      this.#apply(this.#remember(paid).id, recall);
       for (const queue of this.#queues) void queue.run();
       await this.#requests.saved();
     } finally {
@@ -299,7 +304,7 @@ export class Till {
 
   /** Resolves once nothing of the payment is owed to its payer. That is read from the wallet, and never from an error. */
   async #payBack(wallet: Wallet, saved: Saved, signal: AbortSignal): Promise<void> {
-    const paid = this.#paid(saved);
+    const paid = await this.#paid(saved);
     const refund = await this.#requests.payBack(paid);
     if (!refund) return;
     const payBacks = (state: string) =>
@@ -318,22 +323,19 @@ export class Till {
     }
   }
 
-  #apply({ id, proof, handed }: Received, paid?: Paid): Saved {
-    const saved = {
-      id,
-      proof,
-      handed,
-      paid,
-      mark: markAfter(this.#takings.at(-1)?.mark ?? START, id),
-    };
+  #apply(id: Hex, recall: Recall<SavedReceipt>): void {
     this.#ids.add(id);
-    this.#takings.push(saved);
-    return saved;
+    this.#takings.push({ id, recall, mark: markAfter(this.#takings.at(-1)?.mark ?? START, id) });
   }
 
-  #paid(saved: Saved): Paid {
-    saved.paid ??= this.#verify(fromBase64(saved.proof));
-    return saved.paid;
+  async #paid({ id, recall }: Saved): Promise<Paid> {
+    return this.#verified.get(id) ?? this.#remember(this.#verify(fromBase64((await recall()).proof)));
+  }
+
+  #remember(paid: Paid): Paid {
+    this.#verified.set(paid.id, paid);
+    for (const oldest of [...this.#verified.keys()].slice(0, -MAX_VERIFIED)) this.#verified.delete(oldest);
+    return paid;
   }
 
   #verify(proof: Uint8Array): Paid {

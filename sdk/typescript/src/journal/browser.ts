@@ -7,9 +7,12 @@ import { TallylineError } from "../error.js";
 import { damaged, type Journal } from "./journal.js";
 
 const LINES = "lines";
+/** How many lines are read at a time. */
+const PAGE = 256;
 
 export class BrowserJournal implements Journal {
-  #lines = 0;
+  /** The key of each line. */
+  #keys: IDBValidKey[] = [];
 
   private constructor(
     private readonly database: IDBDatabase,
@@ -35,23 +38,37 @@ export class BrowserJournal implements Journal {
   }
 
   async read(): Promise<string[]> {
-    const lines = await result(this.database.transaction(LINES).objectStore(LINES).getAll());
-    const noted = Number(globalThis.localStorage?.getItem(this.database.name) ?? 0);
-    if (lines.length < noted) throw damaged(`the browser has ${lines.length} of its ${noted} lines`);
-    this.#lines = lines.length;
+    const lines: string[] = [];
+    await this.scan((line) => lines.push(line));
     return lines;
   }
 
+  async scan(visit: (line: string) => void): Promise<void> {
+    const store = () => this.database.transaction(LINES).objectStore(LINES);
+    const keys = await result(store().getAllKeys());
+    const noted = Number(globalThis.localStorage?.getItem(this.database.name) ?? 0);
+    if (keys.length < noted) throw damaged(`the browser has ${keys.length} of its ${noted} lines`);
+    for (let from = 0; from < keys.length; from += PAGE) {
+      for (const line of await result(store().getAll(IDBKeyRange.lowerBound(keys[from]), PAGE))) visit(line);
+    }
+    this.#keys = keys;
+  }
+
+  async line(index: number): Promise<string> {
+    const key = this.#keys[index] ?? -1;
+    return (await result(this.database.transaction(LINES).objectStore(LINES).get(key))) ?? "";
+  }
+
   async append(line: string): Promise<void> {
-    await new Promise<void>((resolve, reject) => {
+    const key = await new Promise<IDBValidKey>((resolve, reject) => {
       const transaction = this.database.transaction(LINES, "readwrite", { durability: "strict" });
-      transaction.oncomplete = () => resolve();
+      const adding = transaction.objectStore(LINES).add(line);
+      transaction.oncomplete = () => resolve(adding.result);
       transaction.onabort = () => reject(transaction.error);
-      transaction.objectStore(LINES).add(line);
     });
-    this.#lines += 1;
+    this.#keys.push(key);
     try {
-      globalThis.localStorage?.setItem(this.database.name, String(this.#lines));
+      globalThis.localStorage?.setItem(this.database.name, String(this.#keys.length));
     } catch {
       // The line is saved, whatever becomes of its note.
     }

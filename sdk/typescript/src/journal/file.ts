@@ -20,6 +20,8 @@ const NEWLINE = 10;
 
 export class FileJournal implements Journal {
   #length = 0;
+  /** Where each line ends, after its newline. */
+  #ends: number[] = [];
 
   private constructor(
     private readonly path: string,
@@ -45,7 +47,14 @@ export class FileJournal implements Journal {
   }
 
   async read(): Promise<string[]> {
-    const { lines, whole, size } = await readLines(this.path);
+    const lines: string[] = [];
+    await this.scan((line) => lines.push(line));
+    return lines;
+  }
+
+  async scan(visit: (line: string) => void): Promise<void> {
+    const { ends, size } = await readLines(this.path, visit);
+    const whole = ends.at(-1) ?? 0;
     const noted = await notedLengths(this.path);
     if (noted.some((length) => whole < length && length <= size)) {
       throw damaged(`${this.path} has lost the end of a line that was saved`);
@@ -57,8 +66,15 @@ export class FileJournal implements Journal {
     await mkdir(notes(this.path), { recursive: true });
     await writeFile(note(this.path, whole), "");
     for (const length of noted) if (length !== whole) await rm(note(this.path, length));
-    this.#length = whole;
-    return lines;
+    [this.#length, this.#ends] = [whole, ends];
+  }
+
+  async line(index: number): Promise<string> {
+    const [start = 0, end = start + 1] = [this.#ends[index - 1], this.#ends[index]];
+    // A file of its own, since a wallet that is closed still gives its receipts.
+    const file = await open(this.path, "r");
+    const read = file.read(Buffer.alloc(end - start - 1), 0, end - start - 1, start);
+    return (await read.finally(() => file.close())).buffer.toString();
   }
 
   async append(line: string): Promise<void> {
@@ -66,6 +82,7 @@ export class FileJournal implements Journal {
     await this.file.datasync();
     const before = note(this.path, this.#length);
     this.#length += Buffer.byteLength(line) + 1;
+    this.#ends.push(this.#length);
     const after = note(this.path, this.#length);
     // The line is saved, whatever becomes of its note.
     await rename(before, after)
@@ -79,20 +96,24 @@ export class FileJournal implements Journal {
   }
 }
 
-/** The lines that have their ends, and how many of the file's bytes they take. No string could hold a long file. */
-async function readLines(path: string): Promise<{ lines: string[]; whole: number; size: number }> {
-  const lines: string[] = [];
-  let [unended, whole, size]: [Buffer[], number, number] = [[], 0, 0];
+/** Visits the lines that have their ends, and says where those are. No string could hold a long file. */
+async function readLines(
+  path: string,
+  visit: (line: string) => void,
+): Promise<{ ends: number[]; size: number }> {
+  const ends: number[] = [];
+  let [unended, size]: [Buffer[], number] = [[], 0];
   for await (const chunk of createReadStream(path, { highWaterMark: 1 << 20 }) as AsyncIterable<Buffer>) {
     let from = 0;
     for (let end = chunk.indexOf(NEWLINE); end >= 0; end = chunk.indexOf(NEWLINE, from)) {
-      lines.push(Buffer.concat([...unended, chunk.subarray(from, end)]).toString());
-      [unended, from, whole] = [[], end + 1, size + end + 1];
+      visit(Buffer.concat([...unended, chunk.subarray(from, end)]).toString());
+      [unended, from] = [[], end + 1];
+      ends.push(size + from);
     }
     unended.push(chunk.subarray(from));
     size += chunk.length;
   }
-  return { lines, whole, size };
+  return { ends, size };
 }
 
 /** A folder with one empty file, whose name is the journal's length. Copying a backup over both leaves that name behind. */

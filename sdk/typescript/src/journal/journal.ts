@@ -11,10 +11,17 @@ export interface Journal {
   readonly identity?: string;
   /** Every line so far, oldest first. */
   read(): Promise<string[]>;
+  /** As `read`, and called in its place, for a journal that need not hold all its lines in memory. */
+  scan?(visit: (line: string) => void): Promise<void>;
+  /** A line that was read or appended, counted from zero. A journal without this has its receipts kept in memory. */
+  line?(index: number): Promise<string>;
   /** Resolves only once the line would survive a power cut. Calls never overlap. */
   append(line: string): Promise<void>;
   close(): Promise<void>;
 }
+
+/** Gets a bulky entry back when it is needed. */
+export type Recall<Entry> = () => Promise<Entry>;
 
 const CHECKSUM_DIGITS = 16;
 
@@ -32,24 +39,40 @@ export function damaged(what: string): TallylineError {
 export class JournalWriter<Entry> {
   #last: Promise<void> = Promise.resolve();
   #checksum = "";
+  #lines = 0;
 
   constructor(private readonly journal: Journal) {}
 
-  /** Every entry so far. It must be called once, before any write. */
-  async read(): Promise<Entry[]> {
-    return (await this.journal.read()).map((line, index) => {
+  /** Visits every entry so far. This or `read` must be called once, before any write. */
+  async scan(visit: (entry: Entry) => void): Promise<void> {
+    const take = (line: string) => {
       const json = line.slice(CHECKSUM_DIGITS + 1);
-      if (!line.startsWith(this.#chain(json))) throw damaged(`line ${index + 1} fails its checksum`);
-      return JSON.parse(json);
-    });
+      this.#lines += 1;
+      if (!line.startsWith(this.#chain(json))) throw damaged(`line ${this.#lines} fails its checksum`);
+      visit(JSON.parse(json));
+    };
+    await (this.journal.scan?.(take) ?? this.journal.read().then((lines) => lines.forEach(take)));
+  }
+
+  /** Every entry so far. */
+  async read(): Promise<Entry[]> {
+    const entries: Entry[] = [];
+    await this.scan((entry) => entries.push(entry));
+    return entries;
   }
 
   write(entry: Entry): Promise<void> {
+    this.#lines += 1;
     this.#last = this.#last.then(() => {
       const json = JSON.stringify(entry);
       return this.journal.append(this.#chain(json) + json);
     });
     return this.#last;
+  }
+
+  /** Lets the caller forget the entry that was last visited or written. */
+  recall<Bulky extends Entry>(entry: Bulky): Recall<Bulky> {
+    return this.journal.line ? this.#recallAt(this.#lines - 1) : async () => entry;
   }
 
   /** Resolves once all that has been written so far is durable. */
@@ -62,9 +85,27 @@ export class JournalWriter<Entry> {
     await this.journal.close();
   }
 
+  /** A closure that was made beside the entry would keep it in memory. */
+  #recallAt<Bulky>(index: number): Recall<Bulky> {
+    return async () => {
+      // Only its own write matters, and a later one may have failed.
+      await this.#last.catch(() => {});
+      const lineAt = async (index: number) => (index < 0 ? "" : ((await this.journal.line?.(index)) ?? ""));
+      const [before, line] = await Promise.all([lineAt(index - 1), lineAt(index)]);
+      const json = line.slice(CHECKSUM_DIGITS + 1);
+      const isSound = line.startsWith(`${checksumAfter(before.slice(0, CHECKSUM_DIGITS), json)} `);
+      if (!isSound) throw damaged(`line ${index + 1} fails its checksum`);
+      return JSON.parse(json);
+    };
+  }
+
   /** Takes the next entry into the chain, and returns what its line begins with. */
   #chain(json: string): string {
-    this.#checksum = bytesToHex(sha256(utf8ToBytes(this.#checksum + json))).slice(0, CHECKSUM_DIGITS);
+    this.#checksum = checksumAfter(this.#checksum, json);
     return `${this.#checksum} `;
   }
+}
+
+function checksumAfter(checksum: string, json: string): string {
+  return bytesToHex(sha256(utf8ToBytes(checksum + json))).slice(0, CHECKSUM_DIGITS);
 }
