@@ -75,7 +75,11 @@ most of these runs slower, since the queue at the return was longer.
 drain in the spare room, like the rest of its backlog. During an outage, each gateway asks each dead validator's machine for a connection 33 times a second.
 
 **What remains.** Validators that were frozen still wake to the held bundles, which are in their sockets already. A machine that was switched off refuses no connection, so its link comes up only when the attempt in progress gets through.
-A first attempt that is shed while there is no quorum comes back as a `Retry`, for which there is no room while the stall's queue drains. The figures below are from before those three fixes.
+A first attempt that is shed while there is no quorum comes back as a `Retry`, for which there is no room while the stall's queue drains.
+
+The simulator's `outage-rebound`, with 20 validators and 4 gateways at 1:16, still misses by far. The three gateways that are left run at 80 to 97% of their cores, new payments are shed, and five seconds are late, before and after these fixes.
+In the first of them the 99th percentile went from 20 s to 1.4, and in the next three it stayed at 14 to 19 s. When the runs ended, 912 payments were unconfirmed before and 5,712 after, and 9,360 and 800 had needed an archive.
+`outage` at that size keeps the promise in both. The figures below are from before those three fixes, and no script has been run since.
 
 With 150 simulated validators at 1:16, the slowest new payment in the six seconds after `outage` went from 872 to 706 ms with those two fixes, though the last five of those seconds were about 0.1 s slower. At 1:64, which is
 much harsher for a reason that was not looked into, both `outage` and `outage-rebound` miss by many seconds, before and after. After, 320 and 153,728 payments were unconfirmed when those runs ended, and before, 207,104 and 396,032.
