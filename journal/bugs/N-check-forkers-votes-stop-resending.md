@@ -18,6 +18,7 @@ Evidence is now journaled before the records that come with it, so no crash leav
 
 **Tests.** `a_payment_whose_quorum_needs_a_forker_is_sent_until_the_other_logs_confirm_it`, through restarts and a full queue, and
 `payments_that_need_a_forker_hold_up_no_pending_one_and_all_get_their_turn`. Both fail without the fix. `promises/forkers-votes-stop-resending` went from 80 of 500 payments pending to none.
+`local/liars` then had nothing wrong or stuck in two runs. Both had late payments, on a machine with a load average of 143 or more on 32 cores, so they show nothing about times.
 
 **Cost.** The formats of a tally and of one kind of journal entry have changed. With no forker there is no more work. With one, a bundle stays in the review queue until it has a quorum without it,
 and a bundle with a split payment gets one more review and one more entry. That was not measured at the peak.
