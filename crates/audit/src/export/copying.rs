@@ -17,22 +17,76 @@ use crate::source::Source;
 /// One extension gives a log no more holes than this, since each stays in every later cut.
 const MAX_NEW_HOLES: usize = 64;
 
+/// Where each source takes up a log.
+#[derive(Clone, Copy, PartialEq)]
+enum Start {
+    /// Where the export ended before, since what led somewhere other than the cut may be the wrong side of a fork.
+    Held,
+    /// Where the source before it stopped.
+    Reached,
+}
+
 impl<'a> Extension<'a> {
     pub(super) fn copy_records(&self, strand: &mut Strand<'a>, stragglers: &Stragglers) -> Result<(), Error> {
-        if matches!(self.goal, Goal::Cut(cut) if cut.end(strand.validator) <= strand.next()) {
-            return Ok(());
+        match self.goal {
+            Goal::Cut(cut) if cut.end(strand.validator) <= strand.next() => Ok(()),
+            Goal::Cut(_) => self.copy_to_cut(strand, stragglers),
+            Goal::Newest => self.copy_newest(strand, stragglers),
         }
+    }
+
+    /// Sources are first tried alone, so that none can spoil the work of one that has everything.
+    fn copy_to_cut(&self, strand: &mut Strand<'a>, stragglers: &Stragglers) -> Result<(), Error> {
+        self.try_each_pace(strand, stragglers, Start::Held)?;
+        let Some(alone) = strand.flaw.clone().filter(|_| self.sources.len() > 1) else { return Ok(()) };
+        strand.go_back_to(self.export.cut().head(strand.validator).copied());
+        self.join_sources(strand, stragglers, |_| true)?;
+        if strand.flaw.is_some() && is_fork(&alone) {
+            strand.flaw = Some(alone);
+        }
+        Ok(())
+    }
+
+    fn copy_newest(&self, strand: &mut Strand<'a>, stragglers: &Stragglers) -> Result<(), Error> {
+        let is_a_lack =
+            |flaw: &Flaw| !is_fork(flaw) && !matches!(flaw.fault, Fault::TooLong | Fault::TooSlow);
         let most_holes = self.export.cut().holes_of(strand.validator).count() + MAX_NEW_HOLES;
         loop {
-            for pace in PACES {
-                if !self.try_each_source(strand, stragglers, pace)? {
-                    break;
-                }
-            }
+            self.join_sources(strand, stragglers, is_a_lack)?;
             if strand.holes.len() >= most_holes || !self.skip_hole(strand, stragglers)? {
                 return Ok(());
             }
         }
+    }
+
+    /// Goes round the sources for as long as that gets further, since one that lacked a record may have those after it.
+    fn join_sources(
+        &self,
+        strand: &mut Strand<'a>,
+        stragglers: &Stragglers,
+        may_pass: fn(&Flaw) -> bool,
+    ) -> Result<(), Error> {
+        loop {
+            let before = strand.next();
+            self.try_each_pace(strand, stragglers, Start::Reached)?;
+            if strand.next() == before || !strand.flaw.as_ref().is_some_and(may_pass) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn try_each_pace(
+        &self,
+        strand: &mut Strand<'a>,
+        stragglers: &Stragglers,
+        start: Start,
+    ) -> Result<(), Error> {
+        for pace in PACES {
+            if !self.try_each_source(strand, stragglers, pace, start)? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether more patience might get further.
@@ -41,16 +95,17 @@ impl<'a> Extension<'a> {
         strand: &mut Strand<'a>,
         stragglers: &Stragglers,
         pace: Duration,
+        start: Start,
     ) -> Result<bool, Error> {
         let (validator, is_to_cut) = (strand.validator, matches!(self.goal, Goal::Cut(_)));
         strand.flaw = Some(Fault::Missing.at(validator, strand.next()));
         let (mut failed, mut stood_in_for, mut was_slow) = (Vec::new(), None, false);
         let mut is_whole = false;
         for source in self.sources {
-            // What led somewhere other than the cut may be the wrong side of a fork.
-            if is_to_cut {
+            if start == Start::Held {
                 strand.go_back_to(self.export.cut().head(validator).copied());
             }
+            let taken_up_at = strand.head;
             let mut copy = |source| self.copy_from(&Paced(&Hurried(source, stragglers), pace), strand, None);
             let mut flaw = copy(*source)?;
             // A stand-in may be behind, or empty. It has done its job only if the validator can take over.
@@ -69,12 +124,14 @@ impl<'a> Extension<'a> {
                 failed.push(*source);
                 continue;
             };
+            if flaw.fault == Fault::OtherBranch {
+                strand.go_back_to(taken_up_at);
+            }
             failed.push(*source);
             was_slow |= flaw.fault == Fault::TooSlow;
             let has_more = flaw.fault == Fault::Pruned || (flaw.fault == Fault::TooSlow && failed.len() == 1);
             stood_in_for = stood_in_for.or(has_more.then_some(*source));
             // That the validator forked is worth more than that the next source is behind.
-            let is_fork = |flaw: &Flaw| flaw.evidence().is_some() || flaw.fault == Fault::OtherBranch;
             if flaw.fault == Fault::TooLong {
                 (strand.flaw, was_slow) = (Some(flaw), false);
                 break;
@@ -159,4 +216,8 @@ impl<'a> Extension<'a> {
         close(out).map_err(Error::file(&path))?;
         Ok(flaw)
     }
+}
+
+fn is_fork(flaw: &Flaw) -> bool {
+    flaw.evidence().is_some() || flaw.fault == Fault::OtherBranch
 }

@@ -83,6 +83,22 @@ impl Source for Dripping<'_> {
     }
 }
 
+/// A source that has only these records of each log, and every body.
+struct Part<'a>(&'a Transcript, std::ops::Range<u64>);
+
+impl Source for Part<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        if from.0 < self.1.start {
+            return Err(Fault::Pruned);
+        }
+        Ok(Box::new(self.0.records(validator, from)?.take(self.1.end.saturating_sub(from.0) as usize)))
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        self.0.bodies(wanted)
+    }
+}
+
 fn extend(network: &Network, folder: &Path, sources: &[&dyn Source], goal: Goal) -> Result<Vec<Flaw>, Error> {
     Export::open_or_create(network, folder)?.extend(network, sources, goal, &Progress::default())
 }
@@ -312,6 +328,34 @@ fn a_cut_is_fetched_from_whoever_has_its_side_of_a_fork() {
     extend(transcript.network(), folder.path(), &[&forked, &transcript], Goal::Cut(&transcript.cut()))
         .unwrap();
     assert_eq!(audit(transcript.network(), folder.path()).unwrap(), transcript.audit());
+}
+
+#[test]
+fn sources_that_each_have_a_part_of_the_log_give_all_of_it() {
+    let transcript = Transcript::busy(30);
+    let (network, cut) = (transcript.network(), transcript.cut());
+    let parts = [20..u64::MAX, 8..22, 0..10].map(|held| Part(&transcript, held));
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    // Without a cut, the first source says where the log ends.
+    let goals = orders.map(|order| (order, Goal::Cut(&cut))).into_iter();
+    for (order, goal) in goals.chain([(orders[0], Goal::Newest), (orders[1], Goal::Newest)]) {
+        let (folder, sources) = (tempdir().unwrap(), order.map(|at| &parts[at] as &dyn Source));
+        assert_eq!(extend(network, folder.path(), &sources, goal).unwrap(), [], "{order:?}");
+        assert_eq!(audit(network, folder.path()).unwrap(), transcript.audit(), "{order:?}");
+    }
+}
+
+#[test]
+fn the_other_side_of_a_fork_does_not_keep_parts_of_a_cut_apart() {
+    let (mut one, folder) = (Transcript::busy(10), tempdir().unwrap());
+    let mut other = one.clone();
+    for _ in 0..5 {
+        one.confirm_more();
+        other.seal(5, Vec::new());
+    }
+    let sources: [&dyn Source; 3] = [&Part(&one, 0..8), &Part(&other, 5..99), &Part(&one, 5..99)];
+    extend(one.network(), folder.path(), &sources, Goal::Cut(&one.cut())).unwrap();
+    assert_eq!(audit(one.network(), folder.path()).unwrap(), one.audit());
 }
 
 #[test]
