@@ -38,7 +38,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   const gateway = (index: number) => devnet.node("gateway", index).http;
   const bill = (amount: bigint, reference = "") => ({ payee, amount, reference });
 
-  test("learns of an added bank by itself, and signs nothing for one that is not", async () => {
+  test("learns of an added bank by itself, and signs nothing for one that is not", async (t) => {
     const run = (line: string) =>
       execFileSync(TALLYLINE, line.split(" "), { cwd: devnet.dir, stdio: "ignore" });
     const wallet = await devnet.wallet(await devnet.customer());
@@ -54,6 +54,20 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const stale = Network.fromToml(readFileSync(`${devnet.dir}/network.toml`, "utf8"));
     equal(stale.findBank(2), undefined);
     equal(verifyFate(stale, id, proof).verdict, "confirmed");
+
+    // With the 2 s that it gives a hung archive made endless, only the other's proof can end the wait.
+    const hung = `"${await liar(t, () => {})}"`;
+    const file = readFileSync(`${devnet.dir}/network.toml`, "utf8");
+    const network = Network.fromToml(file.replace(`"${devnet.node("archive", 1).http}"`, hung));
+    const other = await devnet.wallet(await devnet.customer(), { network });
+    await eventually("the sound archive has the amendment", () =>
+      call(devnet.node("archive", 0).http, "/v1/amendments/2").catch(() => null),
+    );
+    const real = setTimeout;
+    t.mock.method(globalThis, "setTimeout", (work: () => void, ms?: number, ...rest: []) =>
+      ms === 2000 ? real(work, 2 ** 30).unref() : real(work, ms, ...rest),
+    );
+    await other.pay(toWest, { signal: AbortSignal.timeout(PATIENCE_MS) });
   });
 
   test("pays beyond 2^53, and the Rust program and an archive agree", async () => {

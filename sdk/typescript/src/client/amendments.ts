@@ -8,15 +8,21 @@ import { Scope } from "./time.js";
 /** An archive that takes longer than this has not answered. */
 const PATIENCE_MS = 2000;
 
-/** Takes into `network` the newest amendment of each of these banks that any archive can prove. */
+/**
+ * Takes into `network` the newest amendment of each of these banks that any archive can prove. It waits for no more
+ * archives once `isEnough` says so.
+ */
 export async function fetchAmendments(
   network: Network,
   banks: number[],
   signal?: AbortSignal,
+  isEnough = () => false,
 ): Promise<void> {
   const scope = new Scope(signal).endAfter(PATIENCE_MS);
-  const ask = async (archive: string, bank: number) =>
+  const ask = async (archive: string, bank: number) => {
     network.amend(await call<SignedAmendment>(archive, `/v1/amendments/${bank}`, { signal: scope.signal }));
+    if (isEnough()) scope.end();
+  };
   await Promise.allSettled(network.archives.flatMap(({ http }) => banks.map((bank) => ask(http, bank))));
   scope.end();
   signal?.throwIfAborted();

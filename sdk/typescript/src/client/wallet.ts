@@ -483,7 +483,8 @@ export class Wallet {
 
   async #prepare(bill: Bill, waiting: Waiting, isHeld: boolean): Promise<Hex> {
     const banks = [parseAccount(this.account).bank, parseAccount(bill.payee).bank] as const;
-    if (this.#network.refusal(...banks)) await fetchAmendments(this.#network, [...banks], waiting.signal);
+    const clears = () => !this.#network.refusal(...banks);
+    if (!clears()) await fetchAmendments(this.#network, [...banks], waiting.signal, clears);
     // An old journal would say that nothing was paid.
     const isExpired = bill.expiresAt !== undefined && BigInt(Date.now()) * 1000n >= bill.expiresAt;
     if (isExpired && !this.#state.paymentFor(bill)) await until(this.#list(GLANCE_MS), waiting.signal);
