@@ -511,7 +511,13 @@ def nothing_is_shed(h):
 @caught_by("what_is_shed_is_told_to_retry")
 def a_shed_payment_is_told_that_it_overlaps(h):
     shed = announce_an_overload(h)
-    h.events["answer"].append(shed | {"status": 409, "body": {"code": "overlaps", "retry": False}})
+    h.events["answer"].append(shed | {"status": 409, "body": {"code": "overlaps", "retry": True}})
+
+
+@caught_by("what_is_shed_is_told_to_retry")
+def a_shed_payment_is_told_not_to_retry(h):
+    shed = announce_an_overload(h)
+    h.events["answer"].append(shed | {"status": 503, "body": {"code": "busy", "retry": False}})
 
 
 @caught_by("what_is_shed_is_told_to_retry")

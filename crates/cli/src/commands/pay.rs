@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     amount: Option<u64>,
     /// What it is for, in at most 36 bytes. Everyone can read it
-    #[arg(long, value_parser = reference)]
+    #[arg(long, value_parser = name_of_a_bill)]
     reference: Option<Reference>,
     /// A till's payment request, which gives all three. It is refused once it has expired
     #[arg(long, value_name = "URI", conflicts_with_all = ["to", "amount", "reference"])]
@@ -192,6 +192,15 @@ async fn warn_of_a_long_wait(id: PaymentId) -> Infallible {
         "No receipt yet. Payment {id} is saved, and Ctrl-C does not call it off: the wallet sends it again."
     );
     std::future::pending().await
+}
+
+/// A wallet takes an empty reference for none, and would pay again on every run.
+fn name_of_a_bill(text: &str) -> Result<Reference, String> {
+    if text.is_empty() {
+        Err("it is empty; leave it out to pay anew on every run".to_owned())
+    } else {
+        reference(text)
+    }
 }
 
 pub fn reference(text: &str) -> Result<Reference, String> {

@@ -42,6 +42,21 @@ fn invalid_payments_are_refused_for_good_and_take_no_range() {
     rig.assert_audit(1);
 }
 
+/// With no archive to ask, a gateway cannot tell a rival from a confirmed payment that validators have forgotten.
+#[test]
+fn an_overlap_that_nothing_proves_is_not_final() {
+    let rig = Rig::bare();
+    rig.submit(0, &rig.payment(0, 10)).unwrap();
+    let problem = rig.submit(0, &rig.payment(0, 11)).unwrap_err();
+    assert!(problem.code == "overlaps" && problem.retry, "{problem:?}");
+}
+
+#[test]
+fn an_empty_reference_is_refused_and_not_taken_for_none() {
+    let ran = Rig::bare().run("pay --dir . --from alice --to bob --amount 1 --reference=").expect(2);
+    assert!(ran.stderr.contains("it is empty"), "{}", ran.stderr);
+}
+
 #[test]
 fn garbage_on_any_link_ends_only_that_link() {
     let mut rig = Rig::whole();

@@ -71,11 +71,11 @@ impl Rig {
         }
     }
 
-    /// Posts a payment again for as long as the gateway says that a retry may help.
+    /// Posts a payment again for as long as the gateway says that a retry may help, and not that its range is taken.
     pub fn submit(&self, gateway: usize, payment: &Payment) -> Result<Confirmation, Problem> {
         eventually("the gateway has a final answer", || {
             Some(self.runtime.block_on(self.post(gateway, payment)))
-                .filter(|it| !matches!(it, Err(why) if why.retry))
+                .filter(|it| !matches!(it, Err(why) if why.retry && why.code != "overlaps"))
         })
     }
 

@@ -168,7 +168,7 @@ fn of_two_payments_for_the_same_money_at_most_one_confirms() {
         assert!(raced.0.is_err() || raced.1.is_err(), "{raced:?}");
     }
     rig.submit(0, &rig.payment(100, 10)).unwrap();
-    assert!(!rig.submit(1, &rig.payment(109, 1)).unwrap_err().retry);
+    assert_eq!(rig.submit(1, &rig.payment(109, 1)).unwrap_err().code, "overlaps");
 }
 
 #[test]

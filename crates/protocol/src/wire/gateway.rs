@@ -76,7 +76,9 @@ impl Failure {
     /// Whether submitting the same payment again may bring a receipt.
     pub fn retry(&self) -> Retry {
         match self {
-            Self::Invalid(_) | Self::Overlaps => Retry::No,
+            Self::Invalid(_) => Retry::No,
+            // Validators say this too of a confirmed payment that they have forgotten. Only a proof is final.
+            Self::Overlaps => Retry::Later,
             Self::Busy { .. } | Self::NoQuorum | Self::Early | Self::TooManyHoles(_) | Self::Bank(_) => {
                 Retry::Later
             }

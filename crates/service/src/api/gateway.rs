@@ -10,7 +10,7 @@
 //! | 400 | `malformed_payment` | no | The bytes are not a payment. |
 //! | 422 | `invalid_payment` | no | The member `reason` names the rule that it breaks. |
 //! | 409 | `dead` | no | The member `proof` is its proof of death. |
-//! | 409 | `overlaps` | no | Its range is taken, but nothing proves by what. It may yet be confirmed: ask an archive. |
+//! | 409 | `overlaps` | yes | Its range is taken, but nothing proves by what. It may be confirmed: ask again, or ask an archive. |
 //! | 409 | `too_many_holes` | yes | First re-send the payments in the member `holes`, each a [`Hole`]. |
 //! | 503 | `busy`, `no_quorum`, `early` | yes | Send the same bytes again. `busy` has the member `retry_after_ms`. |
 //! | 503 | `bank_refused` | yes | The member `reason` is `unknown_bank`, `suspended`, `forged_allowance` or `over_quota`. |
