@@ -139,18 +139,18 @@ impl Count<'_> {
                 _ => self.add_notices(id, news.lost_by)?,
             };
             // A receipt has more than β honest votes, so if the logs show none of them, more than β notices name it.
-            let is_now_lost = was_lost_by.is_some_and(|before| {
-                before.len() <= quorum.byzantine() && (before | news.lost_by).len() > quorum.byzantine()
-            });
+            let is_lost =
+                was_lost_by.is_some_and(|before| (before | news.lost_by).len() > quorum.byzantine());
+            let is_now_lost = is_lost && was_lost_by.is_some_and(|before| before.len() <= quorum.byzantine());
             let is_new = is_now_lost || (was_unproven && matches!(votes, Votes::Short(_)));
             match news.watch {
                 Some(watch) if was_lost_by.is_none() => self.changes.push(Change::Unwatched(watch))?,
-                Some(watch) => self.ask_if_overdue(watch, &votes)?,
+                Some(watch) => self.ask_if_overdue(watch, &votes, is_lost)?,
                 None if is_new => {
                     let now = self.register.next_number();
                     let watch = Watch { id, transfer, since: now, due: now };
                     self.changes.push(Change::Watched(watch))?;
-                    self.ask_if_overdue(watch, &votes)?;
+                    self.ask_if_overdue(watch, &votes, is_lost)?;
                 }
                 None => {}
             }
@@ -174,12 +174,12 @@ impl Count<'_> {
         Ok(Some(before))
     }
 
-    /// A payment that is known only from loss notices is not on its way into any cut.
-    fn ask_if_overdue(&self, watch: Watch, votes: &Votes) -> Result<(), Error> {
+    /// A payment whose votes were lost is not on its way into any cut, and those that are left may be too few to give its age.
+    fn ask_if_overdue(&self, watch: Watch, votes: &Votes, is_lost: bool) -> Result<(), Error> {
         let quorum = self.network.quorum();
         let waited = |votes| quorum.past_perfect(&self.heads).since(quorum.sway(votes, &self.heads).min);
         match votes {
-            Votes::Short(votes) if waited(votes) < OVERDUE_AFTER => Ok(()),
+            Votes::Short(votes) if !is_lost && waited(votes) < OVERDUE_AFTER => Ok(()),
             _ => self.overdue.push(watch),
         }
     }

@@ -128,19 +128,27 @@ impl Log {
         Ok(Self { digest: Domain::Audit.hash(&content), entries, counts, lost, past_perfect, gaps, evidence })
     }
 
-    /// The payments that have long lacked no more votes under `cut` than liars can hide, and so may have a receipt.
+    /// The payments that may have a receipt though the logs under `cut` do not show it: those that have long lacked no more votes
+    /// than liars can hide, and those whose votes more than β validators have lost.
     pub fn short_of_hidden_votes(&self, network: &Network, cut: &Cut) -> Result<Vec<PaymentId>, Error> {
-        if self.count(Fate::Pending) + self.count(Fate::Contested) == 0 {
-            return Ok(Vec::new());
-        }
         let (quorum, now) = (network.quorum(), cut.quorum_time(network));
-        let is_short = |entry: &Entry| {
-            !entry.state.is_final()
-                && usize::from(entry.votes) + quorum.byzantine() >= quorum.size()
+        let mut lost_by = BTreeMap::<PaymentId, ValidatorSet>::new();
+        for lost in cut.losses.iter().map(|notice| &notice.lost) {
+            lost.ids.iter().for_each(|&id| _ = lost_by.entry(id).or_default().insert(lost.validator));
+        }
+        let is_lost = |id: &PaymentId| lost_by.get(id).is_some_and(|by| by.len() > quorum.byzantine());
+        let bodiless = self.lost.iter().copied().filter(is_lost);
+        if self.count(Fate::Pending) + self.count(Fate::Contested) == 0 {
+            return Ok(bodiless.collect());
+        }
+        let is_overdue = |entry: &Entry| {
+            usize::from(entry.votes) + quorum.byzantine() >= quorum.size()
                 && now.since(entry.sway.min) >= GATHERING
         };
+        let is_short = |entry: &Entry| !entry.state.is_final() && (is_overdue(entry) || is_lost(&entry.id));
         self.entries()
             .filter_map(|entry| entry.map(|it| is_short(&it).then_some(it.id)).transpose())
+            .chain(bodiless.map(Ok))
             .collect()
     }
 

@@ -105,6 +105,23 @@ fn a_payment_whose_every_body_is_lost_is_listed_asked_about_and_settled_once() {
 }
 
 #[test]
+fn a_payment_with_lost_votes_is_asked_about_whether_or_not_one_vote_is_left() {
+    for last_voter in [None, Some(5)] {
+        let mut transcript = Transcript::new(6);
+        let sample = transcript.sample.clone();
+        let paid = transcript.bundle(&[sample.payment(0, 2, 0, 10), sample.payment(1, 2, 0, 10)]);
+        stamp_and_lose(&mut transcript, &paid, 0..5);
+        if let Some(voter) = last_voter {
+            transcript.submit(&paid.payments()[..1], [voter]);
+        }
+        let (id, cut, mut books) = (paid.ids()[0], transcript.cut(), Books::temporary(&sample.network));
+        assert!(settle(&mut books, &transcript, &cut, &[]).1.contains(&id), "{last_voter:?}");
+        let asked = transcript.audit().short_of_hidden_votes(&sample.network, &cut).unwrap();
+        assert!(asked.contains(&id), "{last_voter:?}");
+    }
+}
+
+#[test]
 fn each_extension_gets_past_more_lost_bodies_even_one_that_fails() {
     let (mut transcript, folder) = (Transcript::new(6), tempdir().unwrap());
     for offset in 0..3 {
