@@ -25,7 +25,7 @@ def what_is_shed_is_told_to_retry(h: History):
             voted = sum(timestamp <= answer["at"] for timestamp in h.ledger.votes.get(id, {}).values())
             is_true = body.get("code") != "overlaps" or voted >= h.quorum.alpha
             if answer["status"] != 200 and not (body.get("retry") and is_true):
-                yield f"{id} had {voted} votes, and got {answer['status']} {body.get('code')}, retry {body.get('retry')}"
+                yield f"{id} had {voted} votes, and got {answer['status']} {body}"
         for event in h.events["silence"]:
             if fault.start <= event["asked"] <= fault.end:
                 yield f"gateway {event['gateway']} said nothing of {event['id']} for {event['at'] - event['asked']} µs"
