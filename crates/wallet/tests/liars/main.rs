@@ -51,12 +51,15 @@ async fn gateway(mut answer: impl FnMut(Payment) -> FromGateway + Send + 'static
     let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key, MAX_FRAME_BYTES).await.unwrap();
     let address = listener.local_addr().to_string();
     tokio::spawn(async move {
-        let (mut receiver, mut sender) = listener.accept().await.split();
-        while let Ok(ToGateway::Submit(_, payments)) = receiver.next().await {
-            for payment in payments {
-                sender.feed(&wire::encode(&answer(payment))).await.unwrap();
+        // On a busy machine a wallet may give a link up, and open another.
+        loop {
+            let (mut receiver, mut sender) = listener.accept().await.split();
+            while let Ok(ToGateway::Submit(_, payments)) = receiver.next().await {
+                for payment in payments {
+                    _ = sender.feed(&wire::encode(&answer(payment))).await;
+                }
+                _ = sender.flush().await;
             }
-            sender.flush().await.unwrap();
         }
     });
     Route::Gateway(ServiceInfo { name: String::new(), link_key: key.public(), address, http: String::new() })

@@ -5,6 +5,7 @@
 
 import { base64 } from "@scure/base";
 import { TallylineError } from "../error.js";
+import type { Recall } from "../journal/journal.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { isCancel } from "../protocol/payment.js";
@@ -29,7 +30,7 @@ export class Releases {
   constructor(
     private readonly network: Network,
     private readonly state: WalletState,
-    private readonly proofs: ReadonlyMap<Hex, string>,
+    private readonly proofs: ReadonlyMap<Hex, Recall<{ proof: string }>>,
   ) {}
 
   /**
@@ -43,7 +44,8 @@ export class Releases {
     this.#isHanding = true;
     for (const saved of next) {
       try {
-        if ((await handToBank(this.network, this.#voidVotes(saved), signal)).released >= expected) break;
+        if ((await handToBank(this.network, await this.#voidVotes(saved), signal)).released >= expected)
+          break;
       } catch (error) {
         if (!(error instanceof TallylineError) || error.retry) break;
       }
@@ -63,8 +65,9 @@ export class Releases {
     return next;
   }
 
-  #voidVotes({ id, votes }: Saved): VoidVotes {
-    const inProof = () => endorsementsIn(this.network, { proof: base64.decode(this.proofs.get(id) ?? "") });
+  async #voidVotes({ id, votes }: Saved): Promise<VoidVotes> {
+    const proof = (await this.proofs.get(id)?.())?.proof ?? "";
+    const inProof = () => endorsementsIn(this.network, { proof: base64.decode(proof) });
     const endorsement = votes ? decode(Endorsement, base64.decode(votes)) : (inProof()[0] as Endorsement);
     return { endorsement, rivals: isCancel(endorsement.payment.terms) ? [] : inProof() };
   }

@@ -5,7 +5,7 @@
 
 import { base64, hex } from "@scure/base";
 import { ensure, TallylineError, TimedOut } from "../error.js";
-import { type Journal, JournalWriter } from "../journal/journal.js";
+import { type Journal, JournalWriter, type Recall } from "../journal/journal.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import {
@@ -94,7 +94,7 @@ export class Wallet {
   readonly #state: WalletState;
   readonly #writer: JournalWriter<Entry>;
   readonly #courier: Courier;
-  readonly #proofs = new Map<Hex, string>();
+  readonly #proofs = new Map<Hex, Recall<{ proof: string }>>();
   readonly #releases: Releases;
   readonly #deliveries = new Map<Hex, { fate: Promise<Fate>; scope: Scope }>();
   readonly #patienceMs: number;
@@ -133,12 +133,14 @@ export class Wallet {
   static async open(options: WalletOptions): Promise<Wallet> {
     try {
       const wallet = new Wallet(options);
-      const entries = await wallet.#writer.read();
-      for (const entry of entries) {
+      let identity: string | undefined;
+      await wallet.#writer.scan((entry) => {
         wallet.#apply(entry);
         wallet.#offer(entry);
-      }
-      wallet.#begin(entries, options.journal.identity);
+        wallet.#stow(entry);
+        if ("identity" in entry) identity = entry.identity;
+      });
+      wallet.#begin(identity, options.journal.identity);
       for (const queue of wallet.#forwarding) void queue.run(0);
       return wallet;
     } catch (error) {
@@ -320,13 +322,12 @@ export class Wallet {
   }
 
   /** Draws from the journal's entries what a process that has just started must. */
-  #begin(entries: Entry[], identity: string | undefined): void {
+  #begin(before: string | undefined, identity: string | undefined): void {
     // It may have signed more than this copy of its journal shows.
     if (this.#state.busy !== undefined) {
       this.#note({ skipped: String(this.#state.busy) });
       this.#note({ busy: null });
     }
-    const before = entries.flatMap((entry) => ("identity" in entry ? [entry.identity] : [])).at(-1);
     if (identity !== undefined && identity !== before) {
       if (before !== undefined) this.#note({ behind: true });
       this.#note({ identity });
@@ -357,7 +358,7 @@ export class Wallet {
 
   async #savedFate(id: Hex): Promise<Fate> {
     await this.#writer.saved();
-    const proof = this.#proofs.get(id);
+    const proof = (await this.#proofs.get(id)?.())?.proof;
     ensure(proof, "released", `cancel ${id} has no receipt and needs none: the bank gives its money back`);
     return verifyFate(this.#network, id, base64.decode(proof));
   }
@@ -684,7 +685,20 @@ export class Wallet {
   #record(entry: Entry): Promise<void> {
     this.#apply(entry);
     for (const wake of this.#watchers.splice(0)) wake();
-    return this.#writer.write(entry);
+    const written = this.#writer.write(entry);
+    this.#stow(entry);
+    return written;
+  }
+
+  /** Leaves a cancel's receipt in the journal, whose last entry it is. A shop's wallet has one for every request. */
+  #stow(entry: Entry): void {
+    if (
+      "state" in entry &&
+      entry.state === "confirmed" &&
+      isCancel(this.#state.get(entry.id).payment.terms)
+    ) {
+      this.#proofs.set(entry.id, this.#writer.recall(entry));
+    }
   }
 
   /** Records an entry that nothing waits for. If it cannot be saved, nor can the next that something does wait for. */
@@ -705,7 +719,7 @@ export class Wallet {
       this.#releases.saved.push({ id: entry.voted, votes: entry.votes });
     } else if ("state" in entry) {
       state.settle(entry.id, entry.state, entry.atMs);
-      this.#proofs.set(entry.id, entry.proof);
+      this.#proofs.set(entry.id, async () => entry);
       this.#held.delete(entry.id);
       const isReceiptOfCancel = entry.state === "confirmed" && isCancel(state.get(entry.id).payment.terms);
       if (isReceiptOfCancel) this.#releases.saved.push({ id: entry.id });
