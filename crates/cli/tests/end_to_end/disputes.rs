@@ -61,8 +61,11 @@ impl Rig {
 fn no_number_of_rivals_takes_back_a_death_or_stops_a_banks_credits() {
     let mut rig = Rig::whole();
     rig.kill(Role::Bank, 0..1);
+    // An archive would send the first payment on to the last validator, if it stayed pending for a second.
+    rig.kill(Role::Archive, 0..2);
     rig.offer_all(0..5, &rig.many([(0, MANY + 1)].into_iter(), false));
     rig.offer_all(5..6, &rig.many((0..MANY - 1).map(|offset| (offset, 1)), false));
+    rig.restart(Role::Archive, 0..2);
     // The last payment is what gets the bundle logged.
     let losers = rig.many([(0, MANY + 1), (0, MANY + 1), (MANY + 1, 1)].into_iter(), false);
     rig.offer_all(0..6, &losers);
@@ -74,7 +77,7 @@ fn no_number_of_rivals_takes_back_a_death_or_stops_a_banks_credits() {
         });
     }
     let last = rig.many([(MANY - 1, 1)].into_iter(), false);
-    rig.offer_all(5..6, &last);
+    assert!(rig.offer(5, &last).unwrap().refusals.is_empty());
     rig.assert_dead(&last[0]);
 
     rig.restart(Role::Bank, 0..1);
