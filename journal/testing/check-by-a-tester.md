@@ -46,7 +46,7 @@ Other work kept the rest of the machine and its disk very busy, with load averag
 | D4, D9, D10, D12, D13, D15 to D24, D26, D28, D30, D34, D35, D37 | held | |
 | D11 | held | `local/disks`, once, on five cores. |
 | D25 | **broken** | The first finding. |
-| D29 | **broken**, by time alone | `floods`. Credits also took up to 3.2 s in five other runs. Four were repeated, with none late. |
+| D29 | **broken**, by time alone | `floods`. Credits were also late in seven other runs. Four were repeated, with none late. |
 | D31 | held | `posted-receipts`, and hidden votes amid chaos. The table files the first finding here too, but that script asks no bank. |
 | D38 | **broken** | `wallet/split-vote` shows [its known bug](../bugs/M17-split-vote.md), and the second finding. |
 | D39 | **broken**, by time alone | `local/wallets`, once, on five cores. |
@@ -58,7 +58,7 @@ Other work kept the rest of the machine and its disk very busy, with load averag
 ## The second
 
 `chaos-3`, `clock-steps` and `mirrors` missed it on five cores and the shared disk, and kept it on ten with their files in memory. `chaos-4` had one `pay` of 1,043 ms, and was not repeated.
-`forgetting` missed it both times. In the repeat, 24 payments took up to 1.6 s, some seconds after every validator had been killed and restarted.
+`disks` and `wallets` missed it on five cores while the machine was busiest, and were not repeated. `forgetting` missed it both times. In the repeat, 24 payments took up to 1.6 s, some seconds after every validator had been killed and restarted.
 
 ## Leads
 
