@@ -74,6 +74,11 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} has a damaged journal that no other archive has mended" }
+      - alert: ArchiveLogStuck
+        expr: tallyline_archive_stuck_logs > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot read on in some validator's log" }
       - alert: PaymentsInDoubt
         expr: tallyline_archive_bundles_in_doubt > 0
         for: 10m

@@ -90,6 +90,11 @@ impl Served {
         self.is_away.store(true, SeqCst);
     }
 
+    /// Takes new clients again.
+    pub fn come_back(&self) {
+        self.is_away.store(false, SeqCst);
+    }
+
     /// Serves one client until it leaves.
     pub async fn serve(self: Arc<Self>, link: Link) -> Result<()> {
         let (mut requests, mut answers) = link.split();

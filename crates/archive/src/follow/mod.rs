@@ -40,7 +40,7 @@ pub(crate) struct Following {
     links: Links,
     follower: Follower,
     stalls: Stalls,
-    skipping: Option<Skipping>,
+    skipping: Skipping,
     contacts: Vec<Contact>,
     started: Timestamp,
     /// For each log, a point beyond all that its validator had when it was first reached, once that has been taken,
@@ -53,7 +53,7 @@ pub(crate) struct Following {
 }
 
 impl Following {
-    /// Needs a Tokio runtime. Lost history is skipped only if `skips` gives a plan to note that in.
+    /// Needs a Tokio runtime. If the operator allows lost history to be skipped, `skips` gives a plan to note that in.
     pub fn start(
         store: Arc<Store>,
         metrics: Arc<Metrics>,
@@ -70,7 +70,7 @@ impl Following {
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
             stalls: Stalls::new(stalls, links.now()),
-            skipping: skips.map(|plan| Skipping::new(network.clone(), identity.clone(), plan, links.now())),
+            skipping: Skipping::new(network.clone(), identity.clone(), skips, links.now()),
             contacts: vec![Contact::default(); network.quorum().validators()],
             started: links.now(),
             latest_start: links.now(),
@@ -100,9 +100,7 @@ impl Following {
                 if self.stalls.is_pass_due(&self.store, now)? {
                     return Ok(());
                 }
-                if let Some(skipping) = &mut self.skipping
-                    && skipping.skip(&mut self.follower, &self.stalls, now).await
-                {
+                if self.skipping.skip(&mut self.follower, &self.store, &self.stalls, now).await {
                     return Ok(());
                 }
             }
@@ -121,10 +119,11 @@ impl Following {
         let (mut batch, arrived) = (Vec::new(), Instant::now());
         while let Some(followed) = self.follower.poll_followed() {
             match &followed {
-                Followed::Heads(seals) => self.compare_seals(seals, &mut batch)?,
-                &Followed::Pruned(validator, first) if let Some(skipping) = &mut self.skipping => {
-                    skipping.handle_pruned(validator, first);
+                Followed::Heads(seals) => {
+                    self.skipping.handle_heads(seals);
+                    self.compare_seals(seals, &mut batch)?;
                 }
+                &Followed::Pruned(validator, first) => self.skipping.handle_pruned(validator, first),
                 Followed::Record(record) => {
                     let ahead = record.header().timestamp.0.wrapping_sub(now.0).cast_signed();
                     self.contacts[record.header().validator.as_usize()].last = Some((arrived, ahead));
@@ -218,10 +217,11 @@ impl Following {
             contact.connected = self.follower.progress(validator).connected;
         }
         self.metrics.contacts.lock().clone_from(&self.contacts);
+        self.metrics.stuck_logs.set(self.skipping.stuck_logs() as i64);
         if self.metrics.is_ready() {
             return;
         }
-        if let Some(archive) = self.skipping.as_ref().and_then(|skipping| skipping.waits_for.as_ref())
+        if let Some(archive) = &self.skipping.waits_for
             && !self.store.recall.read().may_answer
         {
             self.metrics.monitor.set_not_ready(format!(
