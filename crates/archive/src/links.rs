@@ -85,8 +85,7 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -
         }
         ToArchive::Imported(cursor) => {
             let cursor = cursor.parse().unwrap_or_default();
-            let (receipts, cursor) = frontend.read(Pool::Bulk, |held| held.imported(cursor)).await?;
-            FromArchive::Imported { receipts, cursor: cursor.to_string() }
+            frontend.read_votes(Pool::Bulk, |context| context.imported(cursor)).await?
         }
         ToArchive::FirstHeld(from) => FromArchive::FirstHeld(
             frontend

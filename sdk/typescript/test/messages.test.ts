@@ -18,6 +18,7 @@ import {
   u64,
   variants,
 } from "../src/protocol/codec.js";
+import { Evidence } from "../src/protocol/evidence.js";
 import { Payment } from "../src/protocol/payment.js";
 import { Endorsement, Place } from "../src/protocol/receipt.js";
 import { LogRecord, Seal, Stamp, Vote } from "../src/protocol/vote.js";
@@ -115,7 +116,12 @@ const types: Record<string, Codec<unknown>> = {
     Body,
     Receipts: { receipts: list(Endorsement), bodies: list(bytes) },
     Lost,
-    Imported: { receipts: list(Endorsement), cursor: bytes },
+    Imported: {
+      receipts: list(Endorsement),
+      awaited: list(Endorsement),
+      evidence: list(Evidence),
+      cursor: bytes,
+    },
     FirstHeld: { first: list(optional(u64)) },
   }),
 };
@@ -124,7 +130,7 @@ const types: Record<string, Codec<unknown>> = {
 function names(value: unknown): string[] {
   const text = JSON.stringify(value, (_, item) => (typeof item === "bigint" ? 0 : item));
   return (text.match(/"[A-Z]\w+"/g) ?? [])
-    .filter((name) => name !== '"Signed"' && name !== '"Sealed"')
+    .filter((name) => !['"Signed"', '"Sealed"', '"BrokenLink"'].includes(name))
     .sort();
 }
 

@@ -57,7 +57,7 @@ pub(crate) struct Index {
     /// The bundles that have ever been open when the review queue had no room for them.
     pub parked: Table<1, ()>,
     pub losses: Losses,
-    /// The imported receipts.
+    /// The entries that other archives copy, since no log may show them: receipts, awaited votes and evidence.
     pub imported: Table<1, ()>,
     /// Root; an imported receipt that has votes on that bundle, with its payment's position in the bundle.
     named: Table<5, ()>,
@@ -323,6 +323,7 @@ impl Index {
     }
 
     pub fn add_awaited(&self, address: Address, id: &PaymentId, votes: &[(BundleRoot, Vote)]) {
+        self.imported.insert([([address.0], ())]);
         self.awaited_for.scatter([([id_tag(id), address.location(0).0], ())]);
         for keys in votes.iter().map(awaited_keys) {
             self.awaited.iter().zip(keys).for_each(|(table, key)| table.insert([(key, address)]));

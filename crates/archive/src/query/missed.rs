@@ -1,8 +1,10 @@
-//! Answers for a reader or another archive that lacks something: where a log stood at some time, and receipts.
+//! Answers for a reader or another archive that lacks something: where a log stood at some time, receipts, and evidence.
 
 use std::collections::HashSet;
 
-use tallyline_protocol::{Body, PaymentId, Receipt, Sequence, Timestamp, ValidatorIndex, wire};
+use tallyline_protocol::{
+    Body, Endorsement, PaymentId, Receipt, Sequence, Timestamp, ValidatorIndex, Vote, wire,
+};
 
 use super::QueryContext;
 use crate::address::Address;
@@ -42,24 +44,49 @@ impl Store {
         }
         Ok(Sequence(low))
     }
+}
 
-    /// The next page of the receipts that were imported here, and the cursor after it.
-    pub fn imported(&self, cursor: Cursor) -> Result<(Vec<Receipt>, Cursor)> {
-        let ((from, end), mut next) = (self.unread(cursor), cursor);
-        let (mut receipts, mut bytes) = (Vec::new(), 0);
+impl QueryContext<'_> {
+    /// The next page of what is held here and no log may show.
+    pub fn imported(&mut self, mut cursor: Cursor) -> Result<wire::FromArchive> {
+        let (store, mut bytes) = (self.store, 0);
+        let (from, end) = store.unread(cursor);
+        let (mut receipts, mut awaited, mut evidence) = (Vec::new(), Vec::new(), Vec::new());
         let range = [from.address().0]..=[end.address().0 - 1];
-        for ([address], ()) in self.index.imported.scan(range, Direction::Ascending, MAX_RECEIPTS)? {
-            let Entry::Receipt(receipt) = self.journal.read(Address(address))? else {
-                return Err(Error::DamagedIndex);
-            };
-            bytes += wire::encode(&receipt).len();
-            receipts.push(receipt.into_owned());
-            next = self.cursor(Address(address + 1).location(0));
-            if bytes > ANSWER_BYTES {
+        for ([address], ()) in store.index.imported.scan(range, Direction::Ascending, wire::MAX_IMPORTED)? {
+            let entry = store.journal.read(Address(address))?;
+            let receipt = if let Entry::Awaited(votes) = &entry { self.receipt_beside(votes)? } else { None };
+            let size = wire::encode(&(&entry, &receipt)).len();
+            if bytes > 0 && bytes + size > ANSWER_BYTES {
                 break;
             }
+            match entry {
+                Entry::Receipt(receipt) => receipts.push(receipt.into_owned()),
+                Entry::Awaited(votes) => awaited.extend(receipt.is_some().then_some(*votes)),
+                Entry::Evidence(found) => evidence.push(*found),
+                _ => return Err(Error::DamagedIndex),
+            }
+            receipts.extend(receipt);
+            (bytes, cursor) = (bytes + size, store.cursor(Address(address + 1).location(0)));
         }
-        Ok((receipts, next))
+        Ok(wire::FromArchive::Imported { receipts, awaited, evidence, cursor: cursor.to_string() })
+    }
+
+    /// A receipt for the payment of votes that were kept, unless the logs have passed them all. By then each has proved true, or
+    /// has become evidence.
+    fn receipt_beside(&mut self, votes: &Endorsement) -> Result<Option<Receipt>> {
+        let is_ahead = |vote: &Vote| {
+            self.store
+                .summary
+                .read()
+                .head(vote.validator)
+                .is_none_or(|head| vote.sequence > head.header.sequence)
+        };
+        if !votes.votes().any(is_ahead) {
+            return Ok(None);
+        }
+        let known = self.with_votes(votes.payment)?;
+        known.is_confirmed(self.quorum).then(|| self.plain_receipt(&known)).transpose()
     }
 }
 

@@ -1,13 +1,14 @@
 //! Copying from another archive the votes that no validator's log need show.
 //!
 //! Those are in the receipts that it has imported, which are copied for as long as both run, and on its side of a liar's
-//! fork, for which it is asked about each payment that is nearly confirmed here.
+//! fork, for which it is asked about each payment that is nearly confirmed here. Its evidence comes with the receipts, and so do
+//! the votes that may yet become evidence.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use tallyline_protocol::wire::{FromArchive, MAX_RECEIPT_REQUESTS, ToArchive};
-use tallyline_protocol::{PaymentId, Receipt, Seal, SecretKey, ServiceInfo};
+use tallyline_protocol::{Endorsement, Evidence, PaymentId, Receipt, Seal, SecretKey, ServiceInfo};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -83,15 +84,19 @@ impl Copier<'_> {
         let mut from = saved.clone();
         loop {
             let answer = peer.ask(&ToArchive::Imported(from.clone())).await?;
-            let FromArchive::Imported { receipts, cursor } = answer else { Err(wrong_answer())? };
-            if receipts.is_empty() {
+            let FromArchive::Imported { receipts, awaited, evidence, cursor } = answer else {
+                Err(wrong_answer())?
+            };
+            let next = cursor.parse::<Cursor>()?;
+            if next == from.parse().unwrap_or_default() {
                 if from != saved {
                     _ = self.frontend.writer.send(Input::Copied(self.info.name.clone(), from));
                 }
                 return Ok(());
             }
             self.import(receipts).await?;
-            from = cursor.parse::<Cursor>()?.to_string();
+            self.keep(awaited, evidence).await?;
+            from = next.to_string();
         }
     }
 
@@ -127,6 +132,25 @@ impl Copier<'_> {
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    async fn keep(&self, awaited: Vec<Endorsement>, mut evidence: Vec<Evidence>) -> Result<()> {
+        let store = &self.frontend.store;
+        evidence.retain(|it| !store.summary.read().has_evidence(it.accused(), it.kind()));
+        if awaited.is_empty() && evidence.is_empty() {
+            return Ok(());
+        }
+        // Otherwise a liar and a lying archive could fill the journal with votes for payments of their own making.
+        let ids: Vec<_> = awaited.iter().map(|votes| votes.payment.id(&store.network)).collect();
+        if !self.unconfirmed(&ids)?.is_empty()
+            || awaited.iter().any(|votes| votes.verify(&store.network).is_err())
+            || evidence.iter().any(|evidence| evidence.verify(&store.network).is_err())
+        {
+            Err(wrong_answer())?;
+        }
+        let (reply, written) = oneshot::channel();
+        _ = self.frontend.writer.send(Input::Findings(awaited, evidence, reply));
+        Ok(written.await?)
     }
 
     fn unconfirmed(&self, ids: &[PaymentId]) -> Result<Vec<PaymentId>> {

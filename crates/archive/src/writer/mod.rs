@@ -198,7 +198,10 @@ impl Indexer {
                     outcome.copies.iter().chain(outcome.repeats.iter().flat_map(|(_, copies)| copies));
                 self.touched.extend(copies.map(|copy| copy.address()).chain([outcome.bundle]));
             }
-            Entry::Evidence(evidence) => self.store.summary.write().add_evidence(address, evidence),
+            Entry::Evidence(evidence) => {
+                self.store.index.imported.insert([([address.0], ())]);
+                self.store.summary.write().add_evidence(address, evidence);
+            }
             Entry::Void(report) => {
                 let contents = self.store.contents(report.copy.address())?;
                 let payment =

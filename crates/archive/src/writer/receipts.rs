@@ -41,13 +41,15 @@ impl Writer {
         let store = self.store.clone();
         let mut context = QueryContext::new(&store);
         let known = context.with_votes(*receipt.payment())?;
-        self.compare_or_keep(&context.unlogged(&known, receipt)?)?;
-        if !known.is_confirmed(context.quorum) {
-            let address = self.appender.end();
-            self.commit(&[Entry::Receipt(Cow::Borrowed(receipt))])?;
-            self.review(Due::whole(address))?;
+        let unlogged = context.unlogged(&known, receipt)?;
+        if known.is_confirmed(context.quorum) {
+            return self.compare_or_keep(&unlogged);
         }
-        Ok(())
+        // The receipt goes first, since other archives are given awaited votes only for a confirmed payment.
+        let address = self.appender.end();
+        self.commit(&[Entry::Receipt(Cow::Borrowed(receipt))])?;
+        self.compare_or_keep(&unlogged)?;
+        self.review(Due::whole(address))
     }
 
     /// Takes verified votes.

@@ -3,7 +3,7 @@
 use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::Receipt;
+use tallyline_protocol::{Endorsement, Evidence, Receipt};
 use tallyline_reader::{Followed, Resend};
 use tallyline_service::Shutdown;
 use tokio::sync::{mpsc, oneshot};
@@ -28,6 +28,8 @@ pub(crate) enum Input {
     Followed(Vec<Followed>),
     /// A verified receipt. The reply says that it has been written.
     Receipt(Box<Receipt>, oneshot::Sender<()>),
+    /// Verified votes and evidence from another archive. The reply says that they have been written.
+    Findings(Vec<Endorsement>, Vec<Evidence>, oneshot::Sender<()>),
     /// Another archive's name, and how far its imported receipts have been copied.
     Copied(String, String),
     /// Asks where the journal ends, and which bundles are in the review queue.
@@ -76,6 +78,11 @@ impl Writer {
             match inputs.recv_timeout(IDLE_TICK) {
                 Ok(Input::Followed(batch)) => self.take(&batch, started.elapsed())?,
                 Ok(Input::Receipt(receipt, reply)) => _ = reply.send(self.import(&receipt)?),
+                Ok(Input::Findings(awaited, evidence, reply)) => {
+                    awaited.iter().try_for_each(|votes| self.compare_or_keep(votes))?;
+                    evidence.iter().try_for_each(|evidence| self.accuse(evidence))?;
+                    _ = reply.send(());
+                }
                 Ok(Input::Copied(archive, cursor)) => self.commit(&[Entry::Copied { archive, cursor }])?,
                 Ok(Input::OpenBundles(reply)) => {
                     _ = reply.send((self.appender.end(), self.indexer.review_queue.bundles()));

@@ -4,15 +4,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::bundle::Body;
 use crate::encoding::at_most;
+use crate::evidence::Evidence;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::lost::LossNotice;
 use crate::network::MAX_VALIDATORS;
-use crate::receipt::Receipt;
+use crate::receipt::{Endorsement, Receipt};
 use crate::seal::{Record, Seal};
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
 
 /// The most payments that one [`ToArchive::Receipts`] may name.
 pub const MAX_RECEIPT_REQUESTS: usize = 1024;
+
+/// The most items of each kind in one [`FromArchive::Imported`].
+pub const MAX_IMPORTED: usize = 16;
 
 /// No frame holds more bundles, even of one payment each.
 const MAX_BODIES: usize = 8192;
@@ -32,7 +36,7 @@ pub enum ToArchive {
     RecordsSince(ValidatorIndex, Timestamp),
     /// Asks for one [`FromArchive::Receipts`], about at most [`MAX_RECEIPT_REQUESTS`] payments.
     Receipts(Vec<PaymentId>),
-    /// Asks for the next of the receipts that the archive took as votes, which no log may show. An empty cursor is the start.
+    /// Asks for the next page of what the archive holds and no log may show. An empty cursor is the start.
     Imported(String),
     /// Asks, for each validator in turn, which is the first record that the archive holds from this sequence number on.
     FirstHeld(Vec<Sequence>),
@@ -56,9 +60,16 @@ pub enum FromArchive {
     Lost(Box<LossNotice>),
     /// The answer to [`ToArchive::Imported`].
     Imported {
-        /// As many as fit. There are none once the cursor is at the end.
+        /// Receipts that it took as votes, and one for each payment in `awaited`.
+        #[serde(deserialize_with = "at_most::<MAX_IMPORTED, _, _>")]
         receipts: Vec<Receipt>,
-        /// Where the next page starts.
+        /// Votes from receipts that it keeps until their validators' logs bear them out or contradict them.
+        #[serde(deserialize_with = "at_most::<MAX_IMPORTED, _, _>")]
+        awaited: Vec<Endorsement>,
+        /// Evidence against validators.
+        #[serde(deserialize_with = "at_most::<MAX_IMPORTED, _, _>")]
+        evidence: Vec<Evidence>,
+        /// Where the next page starts. At the end it is the one that was asked with.
         cursor: String,
     },
     /// The answer to [`ToArchive::FirstHeld`].

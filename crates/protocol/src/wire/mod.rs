@@ -4,7 +4,7 @@ mod archive;
 mod gateway;
 mod validator;
 
-pub use archive::{FromArchive, MAX_RECEIPT_REQUESTS, ToArchive};
+pub use archive::{FromArchive, MAX_IMPORTED, MAX_RECEIPT_REQUESTS, ToArchive};
 pub use gateway::{
     Attempt, Failure, FromGateway, LONGEST_BACKOFF, LONGEST_RETRY_AFTER, SIGN_OF_LIFE_AFTER, ToGateway,
 };

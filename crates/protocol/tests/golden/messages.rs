@@ -8,8 +8,8 @@ use tallyline_protocol::wire::{
     Start, ToArchive, ToGateway, ToValidator,
 };
 use tallyline_protocol::{
-    BankRefusal, BatchEntry, BatchPlace, Bundle, BundleError, Certificate, Invalid, LossNotice, LostBody,
-    Offset, Range, ReceiptBatch, Record, Sequence, ValidatorIndex,
+    BankRefusal, BatchEntry, BatchPlace, Bundle, BundleError, Certificate, Evidence, Invalid, LossNotice,
+    LostBody, Offset, Range, ReceiptBatch, Record, Sequence, ValidatorIndex,
 };
 
 use crate::{SAMPLE, at, bundle_with, encoded, network, pin, stamp};
@@ -141,7 +141,12 @@ fn messages() {
             FromArchive::Body(bundle.root(), None),
             FromArchive::Receipts(vec![SAMPLE.receipt(&bundle, 0)], vec![bundle.body().clone()]),
             FromArchive::Lost(loss(&bundle)),
-            FromArchive::Imported { receipts: vec![SAMPLE.receipt(&bundle, 0)], cursor: "1f-800".to_owned() },
+            FromArchive::Imported {
+                receipts: vec![SAMPLE.receipt(&bundle, 0)],
+                awaited: vec![SAMPLE.endorsement(&bundle, 0, [3])],
+                evidence: vec![Evidence::BrokenLink(record.seal, record.seal)],
+                cursor: "1f-800".to_owned(),
+            },
             FromArchive::FirstHeld(vec![None, Some(Sequence(310))]),
         ]),
     ];
