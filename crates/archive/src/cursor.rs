@@ -32,8 +32,18 @@ impl Runs {
         self.0.drain(..self.0.len().saturating_sub(MAX_RUNS));
     }
 
+    pub fn current(&self) -> u64 {
+        self.0.back().map_or(0, |&(run, _)| run)
+    }
+
     pub fn cursor(&self, location: Location) -> Cursor {
-        Cursor { run: self.0.back().map_or(0, |&(run, _)| run), location }
+        Cursor { run: self.current(), location }
+    }
+
+    /// Whether the journal is, up to and including this location, the one that `run` had.
+    pub fn agrees(&self, run: u64, location: Location) -> bool {
+        let position = self.0.iter().rposition(|&(held, _)| held == run);
+        position.is_some_and(|it| self.0.get(it + 1).is_none_or(|&(_, began)| location < began.location(0)))
     }
 
     /// Where to resume in a journal that ends at `end`.

@@ -11,7 +11,7 @@ use tallyline_protocol::Account;
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{CursorQuery, Direction, History, HistoryQuery, Incoming, KEEP_ALIVE};
 
-use super::{Answer, page_size, parse, parse_cursor};
+use super::{Answer, check_cursor, page_size, parse, parse_cursor};
 use crate::cursor::Cursor;
 use crate::frontend::{Frontend, Pool};
 use crate::store::Subscription;
@@ -28,6 +28,9 @@ pub(super) async fn history(
     let (account, from) = (parse("account", &account)?, parse_cursor(query.cursor.as_deref())?);
     let limit = page_size(query.limit);
     frontend.require_ready()?;
+    if query.direction == Some(Direction::Incoming) {
+        check_cursor(&frontend, from)?;
+    }
     let page = frontend.query(Pool::Proofs, |context| match query.direction.unwrap_or_default() {
         Direction::Outgoing => context.outgoing(&account, from, limit),
         Direction::Incoming => context.incoming(&account, from, limit),

@@ -21,6 +21,7 @@ use tallyline_service::{Clock, Problem, SystemClock};
 use utoipa::OpenApi;
 
 use crate::frontend::Frontend;
+use crate::query::HistoryCursor;
 
 /// One file with no outside assets, built from `explorer/src` and committed.
 const EXPLORER: &str = include_str!("../../../../explorer/dist/index.html");
@@ -119,4 +120,11 @@ fn page_size(limit: Option<u32>) -> usize {
 /// No cursor is the beginning.
 fn parse_cursor<T: FromStr<Err: Display> + Default>(text: Option<&str>) -> Answer<T> {
     text.filter(|text| !text.is_empty()).map_or_else(|| Ok(T::default()), |text| parse("cursor", text))
+}
+
+/// For a list of confirmed payments, whose order is the journal's.
+fn check_cursor(frontend: &Frontend, cursor: HistoryCursor) -> Answer<()> {
+    let detail = "the cursor is not from this archive's journal, which may have been replaced; start again without one";
+    let fits = cursor.fits(&frontend.store.summary.read().runs);
+    fits.then_some(()).ok_or_else(|| Problem::bad_request("malformed", detail))
 }

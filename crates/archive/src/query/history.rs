@@ -8,7 +8,7 @@ use tallyline_service::api::archive::{History, Incoming};
 
 use super::QueryContext;
 use crate::address::Location;
-use crate::cursor::{BadCursor, Cursor, parse_pair};
+use crate::cursor::{BadCursor, Cursor, Runs, parse_pair};
 use crate::disk::{Direction, Table, account_tag, reference_tag};
 use crate::error::Result;
 
@@ -18,8 +18,9 @@ const STREAM_PAYMENTS: usize = 32;
 /// A page ends early once it has read this much, which takes about a tenth of a second.
 const PAGE_WORK: usize = 1 << 16;
 
-/// The last two words of the highest key that a page of history may have.
-#[derive(Clone, Copy)]
+/// The last two words of the highest key that a page of outgoing payments may have. For confirmed payments, which are
+/// listed in the journal's order, it is a run and the highest location in that run's journal.
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct HistoryCursor(u64, u64);
 
 impl QueryContext<'_> {
@@ -83,7 +84,8 @@ impl QueryContext<'_> {
                 break;
             }
         }
-        let next = unread.next().map(|&([_, location], ())| HistoryCursor(0, location).to_string());
+        let run = self.store.summary.read().runs.current();
+        let next = unread.next().map(|&([_, location], ())| HistoryCursor(run, location).to_string());
         Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon })
     }
 
@@ -108,6 +110,13 @@ impl QueryContext<'_> {
     /// The payment at a location of an outcome.
     fn announced(&mut self, location: Location) -> Result<Payment> {
         self.payment(self.store.outcome(location.address())?.bundle.location(location.index()))
+    }
+}
+
+impl HistoryCursor {
+    /// Whether a list of confirmed payments can go on from here. A journal that was filled again has another order.
+    pub fn fits(self, runs: &Runs) -> bool {
+        self == Self::default() || runs.agrees(self.0, Location(self.1))
     }
 }
 

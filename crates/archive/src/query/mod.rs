@@ -10,4 +10,5 @@ mod proof;
 
 pub(crate) use context::Contents;
 pub(crate) use context::QueryContext;
+pub(crate) use history::HistoryCursor;
 pub(crate) use judgement::Judgement;
