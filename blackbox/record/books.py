@@ -59,7 +59,7 @@ async def save_evidence(session: Session) -> None:
     folder.mkdir(exist_ok=True)
     for index, archive in enumerate(session.network.archives):
         answer = await call("GET", f"{archive}/v1/evidence")
-        for number, accusation in enumerate(answer.body if answer.status == 200 else []):
+        for number, accusation in enumerate(answer.body if answer.status == 200 else answer.body.get("held", [])):
             (folder / f"archive-{index}-{number}.evidence").write_bytes(base64.b64decode(accusation["proof"]))
 
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
+use tallyline_protocol::ServiceInfo;
 use tallyline_service::{Problem, Shutdown};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -51,6 +52,8 @@ pub(crate) struct Frontend {
     pub store: Arc<Store>,
     pub metrics: Arc<Metrics>,
     pub writer: SyncSender<Input>,
+    /// The other archives.
+    pub others: Arc<[ServiceInfo]>,
     /// What is still only in a damaged journal.
     pub stalls: Arc<[Stall]>,
     /// Triggered when a read finds a block of the index that fails its checksum.
@@ -63,10 +66,11 @@ impl Frontend {
         store: Arc<Store>,
         metrics: Arc<Metrics>,
         writer: SyncSender<Input>,
+        others: Arc<[ServiceInfo]>,
         stalls: Vec<Stall>,
     ) -> Self {
         let pools = Arc::new(std::array::from_fn(|_| Semaphore::new(THREADS_PER_POOL)));
-        Self { store, metrics, writer, stalls: stalls.into(), index_damaged: Shutdown::new(), pools }
+        Self { store, metrics, writer, others, stalls: stalls.into(), index_damaged: Shutdown::new(), pools }
     }
 
     pub async fn read<T>(

@@ -20,7 +20,7 @@ use crate::follow::Following;
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
 use crate::writer::{Stall, Writer};
-use crate::{Config, folder, http, links, recall, scrubber};
+use crate::{Config, folder, http, links, peer, recall, scrubber};
 
 /// The threads that the runtime should have for serving. Following and writing bring their own.
 pub const THREADS: usize = 2;
@@ -96,7 +96,9 @@ impl Node {
         let ((inputs, inbox), (resends, resent)) =
             (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_RESENDS));
         scrubber::show_alarm(&writer.store, &metrics);
-        let frontend = Frontend::new(writer.store.clone(), metrics.clone(), inputs.clone(), stalls.clone());
+        let others = peer::others(&self.network, &self.identity).into_iter().cloned().collect();
+        let frontend =
+            Frontend::new(writer.store.clone(), metrics.clone(), inputs.clone(), others, stalls.clone());
 
         let following = on_thread("follow", {
             let (store, metrics, stop) = (writer.store.clone(), metrics.clone(), stop.clone());
@@ -134,7 +136,10 @@ impl Node {
             then_stop(serving, &stop),
             then_stop(watching, &stop),
             stop.until(links::serve(&self.listener, frontend.clone())),
-            stop.until(self.amendments.follow()),
+            stop.until(async {
+                self.amendments.catch_up().await;
+                self.amendments.follow().await
+            }),
         );
         written.and(followed).and(recalled).and(scrubbed).and(served).and(watched)
     }

@@ -10,26 +10,43 @@ use tallyline_service::Problem;
 use tallyline_service::amendments::{Amendments, NotTaken};
 use tallyline_service::api::archive::Amended;
 
-use super::Answer;
 use super::turns::{Kind, Turns};
+use super::{Answer, whole_list};
 use crate::frontend::{Frontend, Pool};
 
-/// The banks that have been added, suspended or resumed.
+/// Guards every answer that says which amendments there are *not*. The other archives may have some that this one once had.
+pub(super) fn require_all(frontend: &Frontend, amendments: &Amendments) -> Answer<()> {
+    frontend.require_ready()?;
+    frontend.others.iter().find(|other| !amendments.has_heard(&other.http)).map_or(Ok(()), |other| {
+        let detail = format!(
+            "{} has not been heard since this archive started, and may have more amendments",
+            other.name
+        );
+        Err(Problem::unavailable("catching_up", detail))
+    })
+}
+
+/// The banks that have been added, suspended or resumed. While it may lack some, its `catching_up` has the rest under `held`.
 #[utoipa::path(get, path = "/v1/amendments", operation_id = "amendments",
     responses((status = 200, body = Vec<Amended>), (status = "default", body = Problem, content_type = "application/problem+json")))]
-pub(super) async fn list(Extension(amendments): Extension<Amendments>) -> Json<Vec<Amended>> {
-    Json(amendments.versions())
+pub(super) async fn list(
+    State(frontend): State<Frontend>,
+    Extension(amendments): Extension<Amendments>,
+) -> Answer<Json<Vec<Amended>>> {
+    whole_list(require_all(&frontend, &amendments), amendments.versions())
 }
 
 /// A bank's newest amendment, as `{amendment, signatures}`.
 #[utoipa::path(get, path = "/v1/amendments/{bank}", params(("bank" = u16, Path, maximum = 65535)),
     responses((status = 200, body = Object), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn newest(
+    State(frontend): State<Frontend>,
     Extension(amendments): Extension<Amendments>,
     Path(bank): Path<u16>,
 ) -> Answer<Json<SignedAmendment>> {
-    let none = || Problem::not_found("not_amended", format!("no amendment of bank {bank} is known here"));
-    amendments.network().amendment(BankIndex(bank)).cloned().map(Json).ok_or_else(none)
+    let none = Problem::not_found("not_amended", format!("no amendment of bank {bank} is known here"));
+    let none = require_all(&frontend, &amendments).err().unwrap_or(none);
+    amendments.network().amendment(BankIndex(bank)).cloned().map(Json).ok_or(none)
 }
 
 /// Takes an amendment that a quorum has signed, as `{amendment, signatures}`. It is on disk before the answer.

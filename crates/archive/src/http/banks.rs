@@ -11,6 +11,7 @@ use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{FeedPage, FeedQuery, Position, Positions};
 
+use super::amendments::require_all;
 use super::turns::{Kind, Turn, Turns};
 use super::{Answer, parse, parse_cursor};
 use crate::cursor::Cursor;
@@ -33,7 +34,7 @@ pub(super) async fn feed(
     Path(bank): Path<u16>,
     Query(query): Query<FeedQuery>,
 ) -> Answer<Response> {
-    let bank = known_bank(&amendments, bank)?;
+    let bank = known_bank(&frontend, &amendments, bank)?;
     let turn = || turns.take(client, Kind::Feed(bank));
     long_poll(&frontend, Pool::Feeds, turn, query, |context, cursor| context.feed(bank, cursor)).await
 }
@@ -50,15 +51,18 @@ pub(super) async fn exceptions(
     Path(bank): Path<u16>,
     Query(query): Query<FeedQuery>,
 ) -> Answer<Response> {
-    let bank = known_bank(&amendments, bank)?;
+    let bank = known_bank(&frontend, &amendments, bank)?;
     let turn = || turns.take(client, Kind::Exceptions(bank));
     long_poll(&frontend, Pool::Exceptions, turn, query, |context, cursor| context.exceptions(bank, cursor))
         .await
 }
 
-fn known_bank(amendments: &Amendments, bank: u16) -> Answer<BankIndex> {
-    let unknown = || Problem::not_found("unknown_bank", format!("bank {bank} is not in the network"));
-    amendments.network().bank(BankIndex(bank)).map(|_| BankIndex(bank)).ok_or_else(unknown)
+fn known_bank(frontend: &Frontend, amendments: &Amendments, bank: u16) -> Answer<BankIndex> {
+    let readiness = require_all(frontend, amendments);
+    if amendments.network().bank(BankIndex(bank)).is_some() {
+        return Ok(BankIndex(bank));
+    }
+    readiness.and(Err(Problem::not_found("unknown_bank", format!("bank {bank} is not in the network"))))
 }
 
 async fn long_poll<F: Future<Output = Answer<Turn>>>(

@@ -12,7 +12,7 @@ use tallyline_service::api::archive::{Accusation, BundleBody, LogPage, LogQuery}
 use tallyline_service::api::text::Base64;
 
 use super::turns::{Kind, Turns};
-use super::{Answer, parse};
+use super::{Answer, parse, whole_list};
 use crate::frontend::{Frontend, Pool};
 use crate::store::Store;
 
@@ -55,18 +55,32 @@ pub(super) async fn log(
         ));
     }
     let limit = query.limit.unwrap_or(DEFAULT_PAGE) as usize;
+    frontend.require_ready()?;
     let turn = turns.take(client, Kind::Log).await?;
+    // Read before the records, so that a log which grows meanwhile does not seem to have a hole.
+    let unheard = frontend.store.recall.read().unheard;
+    let horizon = {
+        let held = &frontend.store.summary.read().validators[validator.as_usize()];
+        let hole = held.whole_since.filter(|_| from < held.next());
+        hole.max(unheard.logs.contains(validator).then_some(unheard.issued_by))
+    };
     let records = frontend.read(Pool::Bulk, move |store| store.records(validator, from, limit)).await?;
     let next = records.last().map_or(from, |last| last.seal.header.sequence.next());
     Ok(turn.answer(&LogPage {
         records: records.iter().map(|record| Base64(wire::encode(record))).collect(),
         next,
+        horizon: horizon.filter(|_| records.is_empty()),
     }))
 }
 
-/// The evidence that the archive has found.
+/// The evidence that the archive has found or copied. While it may lack some, its `catching_up` has the rest under `held`.
 #[utoipa::path(get, path = "/v1/evidence",
     responses((status = 200, body = Vec<Accusation>), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn evidence(State(frontend): State<Frontend>) -> Answer<Json<Vec<Accusation>>> {
-    frontend.read(Pool::Bulk, Store::accusations).await.map(Json)
+    let mut readiness = frontend.require_ready();
+    if frontend.store.recall.read().unheard.archives {
+        let detail = "an archive that has not been heard since this one started may have more evidence";
+        readiness = readiness.and(Err(Problem::unavailable("catching_up", detail)));
+    }
+    whole_list(readiness, frontend.read(Pool::Bulk, Store::accusations).await?)
 }

@@ -1,4 +1,7 @@
 //! The public API. Its JSON is in `tallyline_service::api::archive`.
+//!
+//! An archive that is not ready may give what proves itself, but never says that something is missing or that a list has ended.
+//! The test `an_archive_that_is_not_ready_says_so_on_every_route` holds every route in [`Api`] to that.
 
 mod accounts;
 mod amendments;
@@ -14,6 +17,7 @@ use axum::extract::State;
 use axum::response::Html;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use serde::Serialize;
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::Status;
 use tallyline_service::api::gateway::NetworkDescription;
@@ -127,4 +131,9 @@ fn check_cursor(frontend: &Frontend, cursor: HistoryCursor) -> Answer<()> {
     let detail = "the cursor is not from this archive's journal, which may have been replaced; start again without one";
     let fits = cursor.fits(&frontend.store.summary.read().runs);
     fits.then_some(()).ok_or_else(|| Problem::bad_request("malformed", detail))
+}
+
+/// For a list whose items prove themselves, and are of use even if it may lack some.
+fn whole_list<T: Serialize>(readiness: Answer<()>, held: Vec<T>) -> Answer<Json<Vec<T>>> {
+    readiness.map_err(|behind| behind.with("held", &held)).map(|()| Json(held))
 }

@@ -6,7 +6,7 @@
 
 pub mod drafts;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tallyline_link::{Receiver, Sender};
 use tallyline_protocol::{Amendment, AmendmentError, BankIndex, Network, SignedAmendment};
@@ -42,6 +43,8 @@ struct Shared {
     folder: Option<PathBuf>,
     /// The version in each bank's file. It is held for the whole of a change.
     saved: Mutex<BTreeMap<BankIndex, u32>>,
+    /// The archives, by their addresses, that have given all that they had.
+    heard: Mutex<BTreeSet<String>>,
     http: OnceCell<reqwest::Client>,
 }
 
@@ -93,7 +96,13 @@ impl Amendments {
 
     fn with(network: Arc<Network>, folder: Option<PathBuf>, saved: BTreeMap<BankIndex, u32>) -> Self {
         let network = watch::Sender::new(network);
-        Self(Arc::new(Shared { network, folder, saved: Mutex::new(saved), http: OnceCell::new() }))
+        Self(Arc::new(Shared {
+            network,
+            folder,
+            saved: Mutex::new(saved),
+            heard: Mutex::default(),
+            http: OnceCell::new(),
+        }))
     }
 
     /// The network as it is known now.
@@ -109,6 +118,11 @@ impl Amendments {
     /// The newest version that is known of each bank's amendments.
     pub fn versions(&self) -> Vec<Amended> {
         self.network().file().amendments.iter().map(Amended::from).collect()
+    }
+
+    /// Whether the archive at this address has given all that it had, at some time since the start.
+    pub fn has_heard(&self, archive: &str) -> bool {
+        self.0.heard.lock().contains(archive)
     }
 
     /// Checks an amendment, puts it into effect and saves it, unless a later one is known.
@@ -201,7 +215,13 @@ impl Amendments {
     }
 
     async fn ask(&self, archive: &str) -> Result<(), CallError> {
-        let listed: Vec<Amended> = self.get(format!("{archive}/v1/amendments")).await?;
+        let listed: Vec<Amended> = match self.get(format!("{archive}/v1/amendments")).await {
+            // An archive that is catching up may wait for this very node, and what it holds proves itself.
+            Err(CallError::Refused(ref problem)) if let Some(held) = problem.extensions.get("held") => {
+                Vec::deserialize(held).map_err(|error| CallError::Malformed(error.to_string()))?
+            }
+            listed => listed?,
+        };
         for Amended { bank, version } in listed {
             if version <= self.network().version_of(bank) {
                 continue;
@@ -214,6 +234,7 @@ impl Amendments {
                 return Err(CallError::Malformed("it lists an amendment that it does not give".into()));
             }
         }
+        self.0.heard.lock().insert(archive.to_owned());
         Ok(())
     }
 
@@ -223,8 +244,7 @@ impl Amendments {
             spawn_blocking(client::new).await.map_err(|error| CallError::Malformed(error.to_string()))?
         };
         let answer = self.0.http.get_or_try_init(make).await?.get(url).timeout(INTERVAL).send().await?;
-        let body = client::body(answer.error_for_status()?, MAX_ANSWER_BYTES).await?;
-        serde_json::from_slice(&body).map_err(|error| CallError::Malformed(error.to_string()))
+        client::read(client::successful(answer).await?, MAX_ANSWER_BYTES).await
     }
 }
 

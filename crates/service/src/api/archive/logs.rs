@@ -1,7 +1,7 @@
 //! What the validators signed: bodies, logs, and evidence against them.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Sequence, ValidatorIndex};
+use tallyline_protocol::{Sequence, Timestamp, ValidatorIndex};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::api::text::Base64;
@@ -33,6 +33,9 @@ pub struct LogPage {
     /// The sequence number after the last of them.
     #[schema(value_type = u64)]
     pub next: Sequence,
+    /// If there are no records: a time before which the log may have some that this archive lacks.
+    #[schema(value_type = Option<u64>)]
+    pub horizon: Option<Timestamp>,
 }
 
 /// Evidence against a validator. An archive keeps the first of each kind against each.
