@@ -7,6 +7,8 @@
 
 mod skipping;
 mod stalls;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
@@ -42,6 +44,8 @@ pub(crate) struct Following {
     stalls: Stalls,
     skipping: Skipping,
     contacts: Vec<Contact>,
+    began: Instant,
+    /// When that was, by the clock as it now reads. It may have been corrected since.
     started: Timestamp,
     /// For each log, a point beyond all that its validator had when it was first reached, once that has been taken,
     /// and the log's time there.
@@ -72,6 +76,7 @@ impl Following {
             stalls: Stalls::new(stalls, links.now()),
             skipping: Skipping::new(network.clone(), identity.clone(), skips, links.now()),
             contacts: vec![Contact::default(); network.quorum().validators()],
+            began: Instant::now(),
             started: links.now(),
             latest_start: links.now(),
             level_at: vec![None; network.quorum().validators()],
@@ -95,7 +100,7 @@ impl Following {
                 upkept = Instant::now();
                 self.find_bodies(now)?;
                 self.resend();
-                self.note_level_logs();
+                self.note_level_logs(SystemClock.now());
                 self.report();
                 if self.stalls.is_pass_due(&self.store, now)? {
                     return Ok(());
@@ -167,7 +172,7 @@ impl Following {
         }
     }
 
-    fn note_level_points(&mut self) {
+    fn note_level_points(&mut self, clock: Timestamp) {
         let point = |Seal { header, .. }| (header.sequence.next(), header.timestamp);
         for ((validator, _), level_at) in self.store.network.validators().zip(&mut self.level_at) {
             if let Progress { behind: false, taken, .. } = self.follower.progress(validator) {
@@ -176,6 +181,7 @@ impl Following {
         }
         // A validator that is first reached long after the start says nothing of when that was.
         if !self.store.recall.read().has_quorum {
+            self.started = clock - self.began.elapsed();
             let mut times: Vec<_> = self.level_at.iter().flatten().map(|&(_, time)| time).collect();
             times.sort_unstable();
             let vouched = times.into_iter().nth_back(self.store.network.quorum().byzantine());
@@ -184,8 +190,8 @@ impl Following {
     }
 
     /// Tells [`crate::recall`] which logs are level.
-    fn note_level_logs(&mut self) {
-        self.note_level_points();
+    fn note_level_logs(&mut self, clock: Timestamp) {
+        self.note_level_points(clock);
         let (network, summary) = (&self.store.network, self.store.summary.read());
         let (mut unheard, mut arriving) = (ValidatorSet::default(), ValidatorSet::default());
         for (((validator, _), log), level_at) in
@@ -240,6 +246,12 @@ impl Following {
             self.metrics
                 .monitor
                 .set_not_ready("catching up: reading the last logs, and asking the other archives");
+        } else if let Some(ahead) = self.start_ahead_of_logs() {
+            self.metrics.monitor.set_not_ready(format!(
+                "catching up: a quorum of the logs has been read, and ends {} s before the start; if the validators are \
+                 sealing, check this archive's clock",
+                ahead.as_secs()
+            ));
         } else {
             let connected = self.contacts.iter().filter(|contact| contact.connected).count();
             let network = &self.store.network;
@@ -250,6 +262,14 @@ impl Following {
                  {pruned} logs are pruned and must come from another archive (if none has them, see `skip_lost_history`)"
             ));
         }
+    }
+
+    /// How far the start lies beyond the logs, if a quorum of them is level and has not reached it.
+    fn start_ahead_of_logs(&self) -> Option<Duration> {
+        let quorum = self.store.network.quorum();
+        let level = quorum.validators() - self.store.recall.read().unheard.logs.len();
+        let caught_up_to = self.store.summary.read().caught_up_to(quorum);
+        (level >= quorum.size() && caught_up_to < self.started).then(|| self.started.since(caught_up_to))
     }
 
     /// Tells the validators what the last sync made durable, and starts the next.

@@ -1,0 +1,35 @@
+//! The follower's driver, on a clock that the test sets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::Sequence;
+use tallyline_protocol::sample::{Sample, key};
+use tallyline_reader::Followed;
+use tallyline_store::FaultyDisk;
+
+use super::Following;
+use crate::metrics::Metrics;
+use crate::writer::Writer;
+
+/// Nothing is awaited, so no link is ever dialled.
+#[tokio::test]
+async fn an_archive_that_started_on_a_fast_clock_is_level_once_the_clock_is_corrected() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let network = Arc::new(sample.network.clone());
+    let mut writer = Writer::open(network.clone(), Arc::new(FaultyDisk::new()), folder.path(), 24).unwrap();
+    let records = (0..6).map(|validator| sample.record(validator, None, Sample::EPOCH, Vec::new()));
+    let records = records.map(|record| Followed::Record(Arc::new(record.verify(&network).unwrap())));
+    writer.take(&Vec::from_iter(records), Duration::ZERO).unwrap();
+
+    let (store, metrics) = (writer.store.clone(), Arc::new(Metrics::new(&network)));
+    let channels = (std::sync::mpsc::sync_channel(1).0, tokio::sync::mpsc::channel(1).1);
+    let mut following =
+        Following::start(store.clone(), metrics, &key(1, "archive", 0), None, Vec::new(), channels);
+    following.follower.handle_timeout(Sample::EPOCH);
+    following.level_at.fill(Some((Sequence(1), Sample::EPOCH)));
+    following.note_level_logs(Sample::EPOCH + Duration::from_secs(86_400));
+    assert!(!store.recall.read().has_quorum);
+    following.note_level_logs(Sample::EPOCH);
+    assert!(store.recall.read().has_quorum);
+}
