@@ -30,7 +30,7 @@ const QUEUED_BATCHES: usize = 4;
 const QUEUED_RESENDS: usize = 4;
 const LAST_READ_POLL: Duration = Duration::from_millis(2);
 
-/// Runs an archive until `shutdown`. The runtime must be of the multi-threaded kind.
+/// Runs an archive until `shutdown`, after which the process must exit. The runtime must be of the multi-threaded kind.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let network = Arc::new(load_network(&config.network)?);
     let identity = NodeKeys::load(&config.keys)?.link;
@@ -74,7 +74,9 @@ impl Node {
     /// From opening the data folder to letting go of it. An index that proved damaged is not believed again.
     async fn run_once(&self, server: Server) -> Result<()> {
         let (config, network, plan) = (self.config.clone(), self.network.clone(), self.plan.clone());
-        let (writer, stalls) = on_thread("replay", move || folder::open(&network, &config, &plan)).await?;
+        // This can take hours, and is safe against a kill at any moment. So a stop leaves it to end with the process.
+        let opening = on_thread("replay", move || folder::open(&network, &config, &plan));
+        let Some((writer, stalls)) = self.shutdown.until(opening).await.transpose()? else { return Ok(()) };
         let store = writer.store.clone();
         let ended = self.work(writer, stalls, server).await;
         let has_bad_index = ended.as_ref().is_err_and(Error::is_damage_to_index);

@@ -25,7 +25,7 @@ use tokio::task::JoinHandle;
 
 use self::skipping::Skipping;
 use self::stalls::Stalls;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::folder::SalvagePlan;
 use crate::metrics::{Contact, Metrics};
 use crate::store::Store;
@@ -156,7 +156,11 @@ impl Following {
     /// Finds a fork whose other side went to another archive.
     fn compare_seals(&self, seals: &[Seal], batch: &mut Vec<Followed>) -> Result<()> {
         for &theirs @ Seal { header, .. } in seals {
-            let ours = self.store.records(header.validator, header.sequence, 1)?.pop();
+            let ours = match self.store.records(header.validator, header.sequence, 1) {
+                // The scrubber finds and mends that. If the log has stopped, this record is asked for again at every start.
+                Err(Error::DamagedJournal(_)) => continue,
+                read => read?.pop(),
+            };
             if let Some(ours) = ours.filter(|ours| ours.seal.header != header) {
                 let fork = Evidence::Fork(SealOrVote::Seal(ours.seal), SealOrVote::Seal(theirs));
                 batch.push(Followed::Evidence(Box::new(fork)));
