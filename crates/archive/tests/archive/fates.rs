@@ -4,6 +4,7 @@ use tallyline_protocol::wire::{decode, encode};
 use tallyline_protocol::{
     Endorsement, Offset, Part, Payment, ProofFile, Receipt, Signature, Stamp, Terms, Timestamp, Verdict,
 };
+use tallyline_service::Problem;
 use tallyline_service::api::archive::{
     Accusation, Endorsed, History, Lookup, PaymentStatus, Positions, Proof, State, Votes,
 };
@@ -13,7 +14,10 @@ use crate::rig::{Bank, Rig, eventually};
 
 async fn accusations(rig: &Rig, count: usize) -> Vec<(u16, String)> {
     let found = eventually("the evidence is found", async || {
-        rig.get::<Vec<Accusation>>("/v1/evidence").await.ok().filter(|found| found.len() >= count)
+        // While the other archive is away, it does not call its list whole.
+        let held = |behind: Problem| serde_json::from_value(behind.extensions.get("held")?.clone()).ok();
+        let found = rig.get::<Vec<Accusation>>("/v1/evidence").await.map_or_else(held, Some);
+        found.filter(|found| found.len() >= count)
     });
     let verified = |found: Accusation| {
         assert!(
@@ -193,10 +197,11 @@ async fn a_fork_whose_sides_went_to_different_archives_is_found() {
     let rig = Rig::silent().await;
     rig.start_heartbeats(0..5);
     rig.committee.seal(5, Vec::new());
-    let _other = rig.start(1).await;
+    // It is away while the first reads that log, or that one might take the other's side from it.
+    rig.start(1).await.stop();
     rig.committee.logs[5].lock().log.clear();
     rig.committee.seal(5, Vec::new());
-    let _archive = rig.start(0).await;
+    let _archives = [rig.start(0).await, rig.start(1).await];
     assert_eq!(accusations(&rig, 1).await, [(5, "fork".to_owned())]);
 }
 

@@ -5,6 +5,7 @@ mod fates;
 mod faults;
 mod process;
 mod recall;
+mod refill;
 mod rig;
 mod salvage;
 mod serving;

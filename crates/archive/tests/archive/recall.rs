@@ -24,7 +24,7 @@ async fn comes_to_say(rig: &Rig, payment: &Payment, state: State) {
 }
 
 /// What the operator waits for before replacing the next disk.
-async fn has_copied(rig: &Rig, archive: usize) {
+pub async fn has_copied(rig: &Rig, archive: usize) {
     let url = format!("{}/metrics", rig.committee.url(archive));
     eventually("it has copied the other", async || {
         let metrics = rig.http.get(&url).send().await.ok()?.text().await.ok()?;

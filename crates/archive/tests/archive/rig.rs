@@ -196,9 +196,14 @@ impl Rig {
         .await
     }
 
+    /// Posts again while the writer's queue is full, as the API asks.
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Problem> {
-        read(self.http.post(format!("{}{path}", self.committee.url(0))).json(body).send().await.unwrap())
-            .await
+        let url = format!("{}{path}", self.committee.url(0));
+        eventually("it has room", async || {
+            let answer = read(self.http.post(&url).json(body).send().await.unwrap()).await;
+            Some(answer).filter(|answer| !matches!(answer, Err(problem) if problem.code == "busy"))
+        })
+        .await
     }
 
     pub fn verify(&self, proof: &Base64) -> Verdict {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tallyline_protocol::{Bundle, Payment, Terms, wire};
-use tallyline_service::api::archive::{PaymentStatus, State, Status};
+use tallyline_service::api::archive::{LogPage, PaymentStatus, State, Status};
 use tallyline_service::{Clock, SystemClock};
 
 use crate::faults::{acknowledged_and_pruned, assert_has_all, pay};
@@ -163,6 +163,9 @@ async fn rot_is_found_and_mended_before_the_other_disk_is_lost() {
     alarm_becomes(&rig, 0, 1).await;
 
     let other = rig.spawn(1);
+    // The alarm is about what has been found, so it may also fall before the reading has come to the last damage.
+    let is_whole = || fs::read(journal(&rig, 0)).unwrap().starts_with(&whole);
+    eventually("all is mended", async || is_whole().then_some(())).await;
     alarm_becomes(&rig, 0, 0).await;
     drop(other);
     rig.catch_up(0).await;
@@ -254,4 +257,38 @@ async fn a_salvage_that_may_skip_still_takes_what_the_other_archive_has() {
         damage_stamps(rig, 0, &rig.committee.bundle(payments[180..200].to_vec()));
     })
     .await;
+}
+
+/// The other archive goes on naming that record as the newest of its log, so it is compared again at every start.
+#[tokio::test]
+async fn rot_in_the_last_record_of_a_stopped_log_does_not_stop_the_archive() {
+    let rig = Rig::silent().await;
+    rig.start_heartbeats(0..5);
+    rig.committee.seal(5, Vec::new());
+    let archives = [rig.start(0).await, rig.start(1).await];
+    let page: LogPage = rig.get("/v1/validators/5/log").await.unwrap();
+    archives.into_iter().for_each(|archive| archive.stop());
+    // In both, so that neither is mended first.
+    (0..2).for_each(|archive| _ = damage(&rig, archive, find(&rig, archive, &page.records[0].0)));
+    let _other = rig.start(1).await;
+
+    // The last vote can come only through the other archive, and so only after that has named its newest records.
+    rig.committee.logs[4].go_away();
+    let payment = rig.payment(0, 1, 0, 1);
+    rig.stamp(&[payment], 0..5, &[]);
+    let _archive = rig.spawn(0);
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+    alarm_becomes(&rig, 0, 1).await;
+}
+
+#[tokio::test]
+async fn an_archive_stops_when_it_is_told_to_while_it_reads_its_disk_at_the_start() {
+    let rig = Rig::new().await;
+    // It takes no room, and an hour or more to search for entries.
+    fs::create_dir_all(rig.data(0).join("damaged-1")).unwrap();
+    fs::File::create(rig.data(0).join("damaged-1").join(FILE)).unwrap().set_len(1 << 32).unwrap();
+    let mut archive = rig.spawn(0);
+    eventually("it has begun", async || journal(&rig, 0).exists().then_some(())).await;
+    drop(archive.0.stdin.take());
+    assert!(eventually("it stops", async || archive.0.try_wait().unwrap()).await.success());
 }

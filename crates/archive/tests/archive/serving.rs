@@ -132,6 +132,8 @@ async fn logs_and_bodies_come_back_as_they_were_signed() {
 #[tokio::test]
 async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
     let rig = Rig::new().await;
+    // While another is away, it cannot rule out an amendment that adds a bank.
+    rig.write_off(1);
     let (_archive, zeros) = (rig.start(0).await, "0".repeat(64));
     for (path, code, retry) in [
         ("/v1/payments/xyz", "malformed", false),
