@@ -63,7 +63,8 @@ impl Inquirer {
         }
         let goes_on = all.fate.is_none() || question.awaits_release;
         if let Some(cancel) = question.payment.filter(|it| goes_on && it.terms.is_self_payment()) {
-            all.released_by_bank = self.ask_bank(&cancel.terms.payer, "").await.ok().map(|(_, total)| total);
+            all.released_by_bank =
+                self.ask_bank(&cancel.terms.payer, "").await.ok().map(|(_, it)| it.released);
         }
         all
     }

@@ -207,13 +207,17 @@ impl Inquirer {
         &self.network.file().archives
     }
 
-    /// The allowance, and the total that the bank says it has released.
-    pub(crate) async fn ask_bank(&self, account: &Account, path: &str) -> Result<(Allowance, u128), Error> {
+    /// The allowance, and the rest of the bank's answer, which nothing proves.
+    pub(crate) async fn ask_bank(
+        &self,
+        account: &Account,
+        path: &str,
+    ) -> Result<(Allowance, AccountState), Error> {
         let request = self.http().await.map_err(Error::Bank)?.get(self.at_bank(account, path)?);
         let state: AccountState = call(request, PATIENCE).await.map_err(Error::Bank)?;
         let forged =
             |error: tallyline_protocol::Invalid| Error::Bank(CallError::Malformed(error.to_string()));
-        Ok((state.allowance(&self.network, account).map_err(forged)?, state.released))
+        Ok((state.allowance(&self.network, account).map_err(forged)?, state))
     }
 
     /// Gives votes to their payer's bank, and returns the total that it then says it has released.

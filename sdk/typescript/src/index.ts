@@ -1,7 +1,7 @@
 // `protocol/` verifies and does no I/O. `client/` talks to servers, and keeps its state in a `journal/`.
 
 export { fetchAmendments } from "./client/amendments.js";
-export { BankOperator, fetchAllowance } from "./client/bank.js";
+export { type BankAllowance, BankOperator, fetchAllowance } from "./client/bank.js";
 export { Courier, type CourierOptions, type DeliveryOptions } from "./client/courier.js";
 export { call, fromBase64 } from "./client/http.js";
 export type { Disposition, Outcome } from "./client/outcome.js";

@@ -11,6 +11,7 @@ import {
   call,
   decode,
   encode,
+  fetchAllowance,
   fromBase64,
   type Journal,
   Network,
@@ -130,6 +131,28 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       isKnown = true;
     });
     await Promise.all([balance, keepCancelling()]);
+  });
+
+  test("keeps its highest allowance, and passes on the horizon of a bank that gives a lower one", async (t) => {
+    const [key, bank] = [await devnet.customer(), devnet.node("bank", 0).http];
+    const account = accountOf(0, key.publicKey);
+    const old = await call<object>(bank, `/v1/accounts/${account}`);
+    let answer: object = { ...old, horizon: 7 };
+    const restored = await liar(t, (response) => says(200, answer)(response));
+    const file = readFileSync(`${devnet.dir}/network.toml`, "utf8");
+    const network = Network.fromToml(file.replace(`"${bank}"`, `"${restored}"`));
+    await (await devnet.wallet(await devnet.customer())).pay({ payee: account, amount: 500n });
+    const first = await devnet.wallet(key);
+    await eventually("it is credited", async () => (await first.balance()) === 1500n);
+    await first.close();
+
+    const reopened = await devnet.wallet(key, { network });
+    deepEqual([await reopened.balance(), reopened.horizon], [1500n, 7n]);
+    const empty = await devnet.wallet(key, { network, journal: inMemory([]) });
+    deepEqual([await empty.balance(), empty.horizon], [1000n, 7n]);
+    equal((await fetchAllowance(network, account)).horizon, 7n);
+    answer = { ...old, horizon: undefined };
+    deepEqual([await reopened.balance(), reopened.horizon], [1500n, undefined]);
   });
 
   test("pays one bill once, however often it is asked and across a restart", async () => {

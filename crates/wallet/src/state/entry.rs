@@ -168,4 +168,7 @@ pub struct Balance {
     pub unclaimed: Amount,
     /// What has been cancelled, and by the bank's last word is not yet back in the limit.
     pub returning: Amount,
+    /// If present, the account may own more than this shows: by its last word, the bank may lack money that came by this time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub horizon: Option<Timestamp>,
 }

@@ -49,6 +49,8 @@ pub struct WalletState {
     allowance: Option<Allowance>,
     /// How much the bank last said that it has released. Nothing proves it, and it decides only whether to wait, and to go on sending.
     released_by_bank: Option<u128>,
+    /// See [`Balance::horizon`].
+    horizon: Option<Timestamp>,
     /// Where the next bill starts.
     next: Offset,
     /// Where the highest payment ends.
@@ -103,6 +105,7 @@ impl WalletState {
             is_listed: false,
             allowance: None,
             released_by_bank: None,
+            horizon: None,
             next: Offset(0),
             end: Offset(0),
             taken: RangeSet::default(),
@@ -135,6 +138,11 @@ impl WalletState {
         if self.allowance.is_none_or(|outgoing| outgoing.limit < allowance.limit) {
             self.record(Entry::Allowed(allowance), None);
         }
+    }
+
+    /// Whether the bank says that its limit may be too low.
+    pub fn handle_horizon(&mut self, horizon: Option<Timestamp>) {
+        self.horizon = horizon;
     }
 
     /// The total that the bank says it has released.

@@ -242,6 +242,7 @@ impl WalletState {
             contested: unclosed(&|outgoing| outgoing.state == PaymentState::Contested),
             unclaimed: RangeSet::from(self.unclaimed(now)).amount(),
             returning: self.returning(),
+            horizon: self.horizon,
         }
     }
 

@@ -228,10 +228,11 @@ impl Wallet {
     }
 
     async fn ask_bank(&self) -> Result<(), Error> {
-        let (allowance, released) = self.shared.inquirer.ask_bank(&self.account(), "").await?;
+        let (allowance, answer) = self.shared.inquirer.ask_bank(&self.account(), "").await?;
         let mut state = self.shared.state.lock();
         state.handle_allowance(allowance);
-        state.handle_released_by_bank(SystemClock.now(), released);
+        state.handle_horizon(answer.horizon);
+        state.handle_released_by_bank(SystemClock.now(), answer.released);
         self.shared.changed.notify_one();
         Ok(())
     }

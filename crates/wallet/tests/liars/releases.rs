@@ -61,3 +61,19 @@ async fn a_wallet_hands_a_bank_that_has_forgotten_its_releases_the_votes_of_each
     wallet.reclaim().await.unwrap();
     assert_eq!((wallet.payments()[1].state, wallet.balance().returning), (PaymentState::Released, Amount(0)));
 }
+
+#[tokio::test]
+async fn a_balance_has_the_banks_horizon_for_as_long_as_the_bank_has() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let state = Arc::new(Mutex::new(account_state(&sample, 0)));
+    let (shown, mut file) = (state.clone(), sample.network.file().clone());
+    let answer = async move || Json(shown.lock().clone());
+    file.banks[0].http = Some(serve_routes(Router::new().fallback(answer)).await);
+    Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
+    let network = Arc::new(Network::new(file).unwrap());
+    let wallet = Wallet::open(&folder, network, WalletOptions::default()).await.unwrap();
+    for horizon in [None, Some(Sample::EPOCH), None] {
+        state.lock().horizon = horizon;
+        assert_eq!(wallet.refresh().await.unwrap().horizon, horizon);
+    }
+}

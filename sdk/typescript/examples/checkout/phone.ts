@@ -33,7 +33,7 @@ export async function runPhone(network: Network, wallet: Wallet): Promise<void> 
 
   const showBalance = async () => {
     element("balance").textContent = await wallet.balance().then(
-      (balance) => network.format(balance),
+      (balance) => (wallet.horizon === undefined ? "" : "at least ") + network.format(balance),
       () => "unknown",
     );
     setTimeout(showBalance, 1000);

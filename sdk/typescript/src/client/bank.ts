@@ -12,8 +12,15 @@ import { backoffMs } from "./time.js";
 
 const ORDER_PATIENCE_MS = 60_000;
 
+/** An allowance as its bank gives it. With a `horizon` it may be too low: the bank may lack money that came by that time. */
+export type BankAllowance = Allowance & { horizon?: bigint };
+
 /** The account's current allowance, with the bank's signature checked. */
-export function fetchAllowance(network: Network, account: Account, signal?: AbortSignal): Promise<Allowance> {
+export function fetchAllowance(
+  network: Network,
+  account: Account,
+  signal?: AbortSignal,
+): Promise<BankAllowance> {
   return ask(network, account, "", { signal });
 }
 
@@ -28,15 +35,16 @@ export function handToBank(network: Network, votes: VoidVotes, signal?: AbortSig
   return askTotals(network, votes.endorsement.payment.terms.payer, "/releases", { body, signal });
 }
 
-type Totals = { allowance: Allowance; released: bigint };
+type Totals = { allowance: Allowance; released: bigint; horizon: bigint | undefined };
 
 /** The allowance of a payment's payee, if that includes the payment. It throws `not_credited` until it does. */
-export function fetchCredit(
+export async function fetchCredit(
   network: Network,
   { id, payment: { terms } }: Paid,
   signal?: AbortSignal,
 ): Promise<Allowance> {
-  return ask(network, terms.payee, `/credits/${id}?issued_at=${terms.issuedAt}`, { signal });
+  const path = `/credits/${id}?issued_at=${terms.issuedAt}`;
+  return (await askTotals(network, terms.payee, path, { signal })).allowance;
 }
 
 /** What a bank's own back office does. The token must never reach a customer's device. */
@@ -51,19 +59,24 @@ export class BankOperator {
   }
 
   /** Opening an account again changes nothing. */
-  openAccount(account: Account): Promise<Allowance> {
+  openAccount(account: Account): Promise<BankAllowance> {
     return order(this.network, account, "", { method: "PUT", token: this.#token });
   }
 
   /** Takes a deposit, once for each `name`. */
-  deposit(account: Account, name: string, amount: bigint): Promise<Allowance> {
+  deposit(account: Account, name: string, amount: bigint): Promise<BankAllowance> {
     const request = { method: "PUT", token: this.#token, body: { amount: String(amount) } } as const;
     return order(this.network, account, `/deposits/${encodeURIComponent(name)}`, request);
   }
 }
 
 /** A bank waits only a moment for the validators to confirm an order, and is then to be given it again. */
-async function order(network: Network, account: Account, path: string, request: Request): Promise<Allowance> {
+async function order(
+  network: Network,
+  account: Account,
+  path: string,
+  request: Request,
+): Promise<BankAllowance> {
   for (let [failures, deadline] = [0, performance.now() + ORDER_PATIENCE_MS]; ; failures++) {
     try {
       return await ask(network, account, path, request);
@@ -75,8 +88,14 @@ async function order(network: Network, account: Account, path: string, request: 
   }
 }
 
-async function ask(network: Network, account: Account, path: string, request: Request): Promise<Allowance> {
-  return (await askTotals(network, account, path, request)).allowance;
+async function ask(
+  network: Network,
+  account: Account,
+  path: string,
+  request: Request,
+): Promise<BankAllowance> {
+  const { allowance, horizon } = await askTotals(network, account, path, request);
+  return horizon === undefined ? allowance : { ...allowance, horizon };
 }
 
 async function askTotals(
@@ -87,7 +106,7 @@ async function askTotals(
 ): Promise<Totals> {
   const { http, name } = network.bank(parseAccount(account).bank);
   ensure(http, "no_bank_api", `the network file gives no address for ${name}`);
-  const answer = await call<{ limit: string; signature: string; released: string }>(
+  const answer = await call<{ limit: string; signature: string; released: string; horizon?: number }>(
     http,
     `/v1/accounts/${account}${path}`,
     request,
@@ -96,5 +115,8 @@ async function askTotals(
   ensure(shaped, "malformed", "the bank's answer is not an allowance");
   const allowance = { limit: BigInt(answer.limit), signature: answer.signature };
   verifyAllowance(network, account, allowance);
-  return { allowance, released: /^[0-9]{1,39}$/.test(answer.released) ? BigInt(answer.released) : 0n };
+  const released = /^[0-9]{1,39}$/.test(answer.released) ? BigInt(answer.released) : 0n;
+  const horizon = answer.horizon ?? undefined;
+  ensure(horizon === undefined || Number.isInteger(horizon), "malformed", "the bank's horizon is not a time");
+  return { allowance, released, horizon: horizon === undefined ? undefined : BigInt(horizon) };
 }

@@ -232,9 +232,11 @@ export class WalletState {
     return outgoing;
   }
 
-  /** Takes a verified allowance. Limits only grow, so the highest is the newest. */
-  allow(allowance: Allowance): void {
-    if (allowance.limit > this.#allowance.limit) this.#allowance = allowance;
+  /** Takes a verified allowance. Limits only grow, so the highest is the newest. It says whether this is higher. */
+  allow(allowance: Allowance): boolean {
+    const isHigher = allowance.limit > this.#allowance.limit;
+    if (isHigher) this.#allowance = allowance;
+    return isHigher;
   }
 
   /** Takes a valid payment, and returns its id. It is adopted if another copy of the wallet signed it. */

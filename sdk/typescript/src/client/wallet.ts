@@ -10,6 +10,7 @@ import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import {
   type Account,
+  type Allowance,
   accountOf,
   compete,
   isCancel,
@@ -83,6 +84,8 @@ type Entry =
   /** From now on many payments may be signed at once, up to this point of the line. `null` ends that. */
   | { busy: string | null }
   | { skipped: string }
+  /** The highest allowance so far, which a bank that is restored may not give again for a while. */
+  | { limit: string; signature: Hex }
   | { behind: boolean }
   | { identity: string }
   | Progress;
@@ -105,6 +108,7 @@ export class Wallet {
   readonly #held = new Set<Hex>();
   /** How many callers are trying to have a payment with no reference signed. */
   #queued = 0;
+  #horizon: bigint | undefined;
   /** What is being done for those who wait, by what they wait for, so that they share it. */
   readonly #steps = new Map<string, Promise<void>>();
   /** Wakes those who wait for the next entry. */
@@ -155,8 +159,16 @@ export class Wallet {
   }
 
   /**
+   * Set while the balance may be too low, because the bank last said that it may lack money which came by this time.
+   * Read it after `balance`, and show that as "at least".
+   */
+  get horizon(): bigint | undefined {
+    return this.#horizon;
+  }
+
+  /**
    * What is left to spend. It asks the bank for the allowance and the archives for unknown payments, and catches up if it has to.
-   * An empty journal may be a lost one, so then it throws `no_archive` unless one answers.
+   * An empty journal may be a lost one, so then it throws `no_archive` unless one answers. With a `horizon` it may be too low.
    */
   async balance(waiting: Waiting = {}): Promise<bigint> {
     await this.#askBank(waiting.signal);
@@ -168,7 +180,9 @@ export class Wallet {
     const { isBehind, returning } = this.#state;
     if (isBehind || returning > 0n || this.#state.unclaimed(Date.now()).length > 0)
       await this.reclaim(waiting);
-    return greatest(this.#state.spendable, 0n);
+    const spendable = greatest(this.#state.spendable, 0n);
+    await this.#writer.saved();
+    return spendable;
   }
 
   /**
@@ -200,7 +214,7 @@ export class Wallet {
       typeof payment === "string" ? await soon(() => this.#fetch(payment, signal), signal) : payment;
     const isOurs = original.payment.terms.payee === this.account;
     ensure(isOurs, "wrong_payment", `payment ${original.id} was not to this account`);
-    this.#state.allow(await soon(() => fetchCredit(network, original, signal), signal));
+    this.#allow(await soon(() => fetchCredit(network, original, signal), signal));
     const decide = () => this.#state.payBack(Date.now(), original.id, original.payment.terms, refund);
     const id = await this.#sign(decide, waiting, false);
     const fate = await this.fate(id, waiting);
@@ -597,7 +611,7 @@ export class Wallet {
         if (!(await this.#list(listingMs))) throw noArchive();
         return;
       case "sweep":
-        // The journal has only the allowances of its payments, and may have skipped further.
+        // It may have skipped beyond the highest allowance that its journal has.
         if (state.spendable < 0n) await this.#askBank(signal);
         for (const id of state.sweep(Date.now()).map((cancel) => this.#hold(cancel))) {
           // No bill waits for such a one.
@@ -642,9 +656,15 @@ export class Wallet {
     await pause(GLANCE_MS, scope.signal).finally(scope.end);
   }
 
+  #allow(allowance: Allowance): void {
+    if (!this.#state.allow(allowance) || this.#open.signal.aborted) return;
+    this.#note({ limit: String(allowance.limit), signature: allowance.signature });
+  }
+
   async #askBank(signal: AbortSignal | undefined): Promise<void> {
-    const { allowance, released } = await fetchTotals(this.#network, this.account, signal);
-    this.#state.allow(allowance);
+    const { allowance, released, horizon } = await fetchTotals(this.#network, this.account, signal);
+    this.#allow(allowance);
+    this.#horizon = horizon;
     this.#state.releasedByBank = released;
     if (this.#open.signal.aborted) return;
     this.#endWhatIsOver();
@@ -727,6 +747,8 @@ export class Wallet {
       state.settle(entry.released, "released", entry.atMs);
     } else if ("busy" in entry) {
       [state.busy, state.leader] = [entry.busy === null ? undefined : BigInt(entry.busy), undefined];
+    } else if ("limit" in entry) {
+      state.allow({ limit: BigInt(entry.limit), signature: entry.signature });
     } else if ("skipped" in entry) {
       state.skip(BigInt(entry.skipped));
     } else if ("behind" in entry) {

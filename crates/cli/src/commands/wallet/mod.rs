@@ -164,6 +164,10 @@ async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
             text += &format!("\n{name}  {} ({advice})", money(amount));
         }
     }
+    if balance.horizon.is_some() {
+        text +=
+            "\nThis may be too low: your bank says that it is catching up, and may lack some of your money.";
+    }
     let mut json = json!(balance);
     json["account"] = json!(account);
     common.print(json, text);
