@@ -1,10 +1,13 @@
 //! Config and key files.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use serde::Deserialize;
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{BankIndex, Drafts};
+use tallyline_service::amendments::drafts;
 use tallyline_service::{HttpConfig, NodeKeys, config, write_atomic, write_private};
 
 #[derive(Debug, Deserialize)]
@@ -63,4 +66,16 @@ fn secrets_stay_out_of_errors_and_debug_output() {
     write_private(&path, format!("signing = \"{secret}")).unwrap();
     let shown = format!("{:?} {keys:?}", NodeKeys::load(&path).unwrap_err());
     assert!(!shown.contains(&secret[..16]), "{shown}");
+}
+
+/// A validator does this at every start, when its witness's disk may be full.
+#[test]
+fn merging_drafts_that_are_saved_already_writes_no_file() {
+    let (sample, data, mut signed) = (Sample::new(1, 6), tempfile::tempdir().unwrap(), Drafts::default());
+    signed.record(&sample.network, &sample.amendment(BankIndex(0), 1, true)).unwrap();
+    let merge = || {
+        assert_eq!(drafts::merge(data.path(), &signed).unwrap(), signed);
+        fs::metadata(data.path().join("amendments/signed")).unwrap().ino()
+    };
+    assert_eq!(merge(), merge());
 }

@@ -299,6 +299,30 @@ fn with_no_archive_a_suspension_outlasts_the_loss_of_each_disk_in_turn() {
     rig.assert_audit(0);
 }
 
+/// A folder in the place of the file stands for a full disk: the write fails, and nothing else does.
+#[test]
+fn a_validator_starts_with_an_amendment_that_it_or_its_witness_cannot_save() {
+    let mut rig = Rig::bare();
+    let bank = rig.terms(0, 1).payer.bank;
+    enact(&rig, &format!("--suspend {bank}")).expect(0);
+    for role in [Validator, Witness] {
+        rig.kill(role, 0..2);
+    }
+    let files = [Validator.node(0), Witness.node(1)]
+        .map(|node| rig.node(node).data.join(format!("amendments/bank-{bank}.json")));
+    files.iter().for_each(|file| fs::remove_file(file).and_then(|()| fs::create_dir(file)).unwrap());
+    for role in [Witness, Validator] {
+        rig.restart(role, 0..2);
+    }
+    rig.wait_ready();
+    for validator in 0..2 {
+        let answer = rig.offer(validator, &[rig.payment(1, 1)]).unwrap();
+        assert_eq!(answer.refusals, [(0, Refusal::Bank(BankRefusal::Suspended))]);
+    }
+    files.iter().for_each(|file| fs::remove_dir(file).unwrap());
+    eventually("both are saved", || files.iter().all(|file| file.is_file()).then_some(()));
+}
+
 #[test]
 fn a_suspended_bank_pays_back_once_it_is_resumed_and_the_old_suspension_cannot_be_replayed() {
     let rig = Rig::exactly(&Plan::default());

@@ -38,9 +38,14 @@ pub fn merge(data: &Path, other: &Drafts) -> io::Result<Drafts> {
     fs::create_dir_all(&folder)?;
     let lock = File::open(&folder)?;
     lock.lock()?;
-    let mut drafts = load(data)?;
+    let saved = load(data)?;
+    let mut drafts = saved.clone();
     drafts.merge(other);
-    // Even if nothing is new: what was read may be from a write whose sync failed.
+    if drafts == saved {
+        // What was read may not be durable yet. Writing it again would need room, and a validator must start on a full disk.
+        [&folder.join(FILE), &folder, data].iter().try_for_each(|path| File::open(path)?.sync_all())?;
+        return Ok(drafts);
+    }
     let bytes = wire::encode(&drafts);
     save(&folder, FILE, &[&Sha256::digest(&bytes)[..], &bytes].concat())?;
     Ok(drafts)

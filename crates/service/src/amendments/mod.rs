@@ -66,6 +66,8 @@ pub enum ExchangeError {
     Link(#[from] tallyline_link::Error),
     #[error(transparent)]
     NotTaken(#[from] NotTaken),
+    #[error("the amendments are in effect at the other end, but it could not save them")]
+    UnsavedThere,
 }
 
 impl Amendments {
@@ -169,7 +171,8 @@ impl Amendments {
         spawn_blocking(move || work(&this)).await.map_err(io::Error::other)?
     }
 
-    /// Gives and takes amendments until both ends of a link have saved all that either had. Both ends call it.
+    /// Gives and takes amendments until both ends of a link have saved all that either had. Both ends call it. If
+    /// either cannot save them it fails, but only once all are in effect at both.
     pub async fn exchange(&self, receiver: &mut Receiver, sender: &mut Sender) -> Result<(), ExchangeError> {
         let network = self.network();
         let ours: Vec<_> = network.file().amendments.iter().map(Amended::from).collect();
@@ -185,14 +188,18 @@ impl Amendments {
         };
         let take = async {
             for _newer in theirs.iter().filter(|&(&bank, &version)| version > network.version_of(bank)) {
-                self.take(receiver.next().await?).await?;
+                let signed = receiver.next().await?;
+                self.blocking(move |this| this.amend(&signed)).await?;
             }
-            Ok(self.blocking(Self::save).await?)
+            Ok(())
         };
         tokio::try_join!(give, take)?;
-        // Each tells the other that it has saved them.
-        sender.send(&true).await?;
-        Ok(receiver.next::<bool>().await.map(drop)?)
+        // Each tells the other whether it has saved them.
+        let saved = self.blocking(Self::save).await;
+        sender.send(&saved.is_ok()).await?;
+        let is_saved_there: bool = receiver.next().await?;
+        saved?;
+        is_saved_there.then_some(()).ok_or(ExchangeError::UnsavedThere)
     }
 
     /// Asks every archive at once. Returns whether any gave all that it has.

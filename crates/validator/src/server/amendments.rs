@@ -2,7 +2,7 @@
 //! does of the log, so losing one disk loses neither.
 
 use std::convert::Infallible;
-use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, QuotaExceeded, StorageFull, UnexpectedEof};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -59,6 +59,17 @@ pub async fn sign_amendment(
 }
 
 impl SigningError {
+    /// Whether the amendments were exchanged, and only a write failed.
+    fn is_unsaved(&self) -> bool {
+        match self {
+            Self::Witness(ExchangeError::UnsavedThere | ExchangeError::NotTaken(NotTaken::Unsaved(_))) => {
+                true
+            }
+            Self::Disk(error) => matches!(error.kind(), StorageFull | QuotaExceeded),
+            _ => false,
+        }
+    }
+
     /// Whether the witness is running, and was only too slow for one of the link's time limits.
     fn is_lost_link(&self) -> bool {
         use tallyline_link::Error::{Closed, Io, TimedOut, Truncated};
@@ -78,6 +89,8 @@ pub(super) struct Witnessed {
     pub(super) in_effect: Amendments,
     /// What both disks are known to hold, once they have been compared.
     on_both_disks: watch::Sender<Option<Arc<Network>>>,
+    /// Whether all that the witness had is in effect here, saved or not.
+    is_compared: watch::Sender<bool>,
     witness: WitnessAddress,
     link_key: SecretKey,
     data: PathBuf,
@@ -86,7 +99,8 @@ pub(super) struct Witnessed {
 impl Witnessed {
     pub(super) fn new(in_effect: Amendments, config: &Config, link_key: SecretKey) -> Self {
         let (witness, data) = (config.witness.clone(), config.data.clone());
-        Self { in_effect, on_both_disks: watch::Sender::new(None), witness, link_key, data }
+        let (on_both_disks, is_compared) = Default::default();
+        Self { in_effect, on_both_disks, is_compared, witness, link_key, data }
     }
 
     /// Makes each copy whole from the other, now and after every amendment.
@@ -95,17 +109,21 @@ impl Witnessed {
         loop {
             let (network, mut backoff) = (changes.borrow_and_update().clone(), Backoff::new());
             while let Err(error) = self.merge().await {
+                if error.is_unsaved() && !self.is_compared.send_replace(true) {
+                    tracing::warn!(%error, "starting with amendments that are not on both disks yet");
+                }
                 tracing::debug!(%error, "cannot compare amendments with the witness");
                 backoff.wait().await;
             }
             self.on_both_disks.send_replace(Some(network));
+            self.is_compared.send_replace(true);
             changes.changed().await.expect("`in_effect` has the sender");
         }
     }
 
-    /// Waits until the validator has whatever its witness had.
+    /// Waits until the validator has whatever its witness had. It needs no room on either disk, since pruning waits for it.
     pub(super) async fn compared(&self) {
-        self.wait_for(|_| true).await;
+        self.is_compared.subscribe().wait_for(|&it| it).await.expect("`self` has the sender");
     }
 
     /// Puts an amendment into effect. Returns the bank's newest version, once both disks have that.
@@ -113,13 +131,10 @@ impl Witnessed {
         let bank = signed.amendment.bank;
         self.in_effect.take(signed).await?;
         let version = self.in_effect.network().version_of(bank);
-        self.wait_for(|network| network.version_of(bank) >= version).await;
-        Ok(version)
-    }
-
-    async fn wait_for(&self, holds: impl Fn(&Network) -> bool) {
         let mut saved = self.on_both_disks.subscribe();
-        saved.wait_for(|it| it.as_deref().is_some_and(&holds)).await.expect("`self` has the sender");
+        let has_it = saved.wait_for(|it| it.as_ref().is_some_and(|it| it.version_of(bank) >= version));
+        has_it.await.expect("`self` has the sender");
+        Ok(version)
     }
 
     /// Puts a draft on both disks. If this stops half-way, the same draft can be recorded again, and no rival can.
