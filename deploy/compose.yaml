@@ -1,4 +1,6 @@
 # One bank's nodes. /etc/tallyline holds the network file, and what `tallyline member init` made, owned by uid 710.
+# Docker keeps all its volumes on one disk, and a bank refuses both copies of its journal there. So mount another disk
+# at /mnt/tallyline-mirror, owned by uid 710 too.
 #
 # On the witness's machine:
 #   docker compose run --rm witness witness --config /etc/tallyline/witness.toml --create-log    # once, ever
@@ -37,21 +39,21 @@ services:
     profiles: [services]
     command: [gateway, --config, /etc/tallyline/gateway.toml]
     volumes: ["/etc/tallyline:/etc/tallyline:ro"]
-    healthcheck: { test: [CMD, curl, --fail, --silent, "http://127.0.0.1:7301/ready"] }
+    healthcheck: { test: "curl --fail --silent http://127.0.0.1:7301/ready || curl --fail --silent --insecure https://127.0.0.1:7301/ready" }
 
   archive:
     <<: *node
     profiles: [services]
     command: [archive, --config, /etc/tallyline/archive.toml]
     volumes: ["/etc/tallyline:/etc/tallyline:ro", "archive:/var/lib/tallyline"]
-    healthcheck: { test: [CMD, curl, --fail, --silent, "http://127.0.0.1:7401/ready"] }
+    healthcheck: { test: "curl --fail --silent http://127.0.0.1:7401/ready || curl --fail --silent --insecure https://127.0.0.1:7401/ready" }
 
   bank:
     <<: *node
     profiles: [services]
     command: [bank, --config, /etc/tallyline/bank.toml]
-    volumes: ["/etc/tallyline:/etc/tallyline:ro", "bank:/var/lib/tallyline", "bank-mirror:/var/lib/tallyline/bank-mirror"]
-    healthcheck: { test: [CMD, curl, --fail, --silent, "http://127.0.0.1:7501/ready"] }
+    volumes: ["/etc/tallyline:/etc/tallyline:ro", "bank:/var/lib/tallyline", "/mnt/tallyline-mirror:/var/lib/tallyline/bank-mirror"]
+    healthcheck: { test: "curl --fail --silent http://127.0.0.1:7501/ready || curl --fail --silent --insecure https://127.0.0.1:7501/ready" }
 
   prometheus:
     image: prom/prometheus:v3.5.0
@@ -70,4 +72,4 @@ services:
       - ./grafana/provider.yml:/etc/grafana/provisioning/dashboards/tallyline.yml:ro
       - ./grafana/dashboard.json:/var/lib/grafana/dashboards/tallyline.json:ro
 
-volumes: { validator: {}, witness: {}, archive: {}, bank: {}, bank-mirror: {}, prometheus: {} }
+volumes: { validator: {}, witness: {}, archive: {}, bank: {}, prometheus: {} }

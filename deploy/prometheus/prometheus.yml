@@ -1,4 +1,6 @@
 # The alerts and the dashboard tell roles apart by these job names.
+# A gateway, an archive or a bank that has a certificate serves only HTTPS. Then add to its job, with its own name:
+#   scheme: https, tls_config: { server_name: bank.north.example }
 global: { scrape_interval: 5s, evaluation_interval: 5s }
 rule_files: [limits.yml, alerts.yml]
 scrape_configs:

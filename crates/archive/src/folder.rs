@@ -55,10 +55,14 @@ pub(crate) fn open(
 }
 
 fn salvage(writer: &mut Writer, data: &Path, number: u32, plan: &SalvagePlan) -> Result<Vec<Stall>> {
-    let (damaged, salvaged) = (path(data, "damaged", number), path(data, "salvaged", number));
+    let damaged = path(data, "damaged", number);
     let stalls =
         writer.salvage(&Journal::open(Arc::new(RealDisk::open(&damaged)?))?, &plan.skip_until.lock())?;
     if stalls.is_empty() {
+        // An operator may bring a second backup under the number of one that has been salvaged.
+        let taken = numbered(data, "salvaged")?;
+        let free = (number..=u32::MAX).chain(0..number).find(|it| !taken.contains(it));
+        let salvaged = path(data, "salvaged", free.expect("no folder has so many"));
         rename(data, &damaged, &salvaged)?;
         tracing::warn!(kept_as = %salvaged.display(), "salvaged the damaged journal; its disk wants replacing");
     }

@@ -117,6 +117,20 @@ async fn an_old_backup_of_another_archive_gives_what_was_lost() {
 }
 
 #[tokio::test]
+async fn a_second_backup_under_the_same_number_is_salvaged_beside_the_first() {
+    let (rig, ..) = only_copies().await;
+    let bytes = fs::read(journal(&rig, 1)).unwrap();
+    for (name, contents) in [("salvaged-9", &b"the first"[..]), ("damaged-9", &bytes)] {
+        fs::create_dir(rig.data(0).join(name)).unwrap();
+        fs::write(rig.data(0).join(name).join(FILE), contents).unwrap();
+    }
+    let _archives = [rig.spawn(0), rig.spawn(1)];
+    let kept = |name| fs::read(rig.data(0).join(name).join(FILE)).ok();
+    assert!(eventually("it is salvaged", async || kept("salvaged-10")).await == bytes);
+    assert_eq!(kept("salvaged-9").unwrap(), b"the first");
+}
+
+#[tokio::test]
 async fn the_only_archive_waits_and_when_told_to_skip_loses_only_what_was_damaged() {
     let (rig, mut payments, bundle) = only_copies().await;
     let (damaged, lost) = (damage_body(&rig, 0, &bundle), payments.pop().unwrap());
