@@ -24,5 +24,4 @@ and the SDK's "hands its bank the votes of each kind that release its money, whe
 **Cost.** Deposits by hand, after three archives and both of a bank's disks are lost. A wallet's log holds each set of votes that it counts without a receipt. A bank has one
 more route that anyone may call, whose requests it checks one at a time, and at 150 validators it takes bodies of 461 kB where it took 262 kB.
 
-**What remains.** If the wallet's disk is lost as well, nobody has those votes. By reasoning, an operator who deposits a lost pay-back, and then sees its receipt posted, has counted it twice.
-The procedure warns of that.
+**What remains.** If the wallet's disk is lost as well, nobody has those votes.

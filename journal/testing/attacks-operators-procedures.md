@@ -57,4 +57,7 @@ Reasoned, and not run:
 - A bank or an archive does not act on SIGTERM while it rebuilds its books or index.
 - `compose.yaml` has a bank's two volumes on one disk, which the bank refuses. Its health checks and `prometheus.yml` use plain HTTP, where the page sets up TLS.
 
+Of these, [the second backup](../bugs/N-operator-second-backup-stops-an-archive.md) and [`compose.yaml`](../bugs/N-operator-compose-has-one-disk.md) have since been fixed.
+The refused deposits and the later restore are in [the skip on a backup](../bugs/N-operator-skip-on-a-backup.md).
+
 Not tried: the systemd unit and the container, an upgrade between two builds, and an archive's journal of several files.

@@ -193,7 +193,8 @@ async fn open(
     api.order(key, Order::Open(key)).await
 }
 
-/// Takes a deposit, once for each name. It is durable before the answer.
+/// Takes a deposit, once for each name. It is durable before the answer. If the name is the id of a payment to the account,
+/// the two count once between them.
 ///
 /// After a 503 the order may be saved, and take effect later. Repeat it, under the same name, until the answer is another.
 #[utoipa::path(
@@ -223,6 +224,8 @@ async fn deposit(
             format!("a deposit has an amount above zero, and a name of at most {MAX_NAME_BYTES} bytes");
         return Err(Problem::bad_request("malformed", detail));
     }
+    // An id is one name, in capitals too.
+    let name = name.parse::<PaymentId>().map_or(name, |id| id.to_string());
     api.order(key, Order::Deposit(key, name, Amount(amount))).await
 }
 
@@ -323,14 +326,12 @@ impl Api {
         self.bank.status.borrow().has_started.then_some(()).ok_or_else(too_early)
     }
 
-    /// What the books lack, the operator may not have repeated yet.
     fn check_complete(&self) -> Result<(), Problem> {
-        let detail = "it was restored, and its operator has not yet said that its accounts are complete";
-        if self.bank.status.borrow().is_incomplete {
-            Err(Problem::unavailable("catching_up", detail))
-        } else {
-            Ok(())
-        }
+        self.bank
+            .status
+            .borrow()
+            .check_complete()
+            .map_err(|reason| Problem::unavailable("catching_up", reason))
     }
 
     /// An order is saved even while the bank catches up, so that a restore has its accounts back as soon as it can.
@@ -361,7 +362,7 @@ impl Api {
             Err(refused @ Refused::NotOpen) => {
                 is_complete.and(Err(Problem::not_found("unknown_account", refused)))
             }
-            Err(refused @ Refused::Conflict(_)) => {
+            Err(refused @ (Refused::Conflict(_) | Refused::PaidBack)) => {
                 Err(Problem::new(StatusCode::CONFLICT, "deposit_conflict", Retry::No, refused))
             }
             Err(refused @ Refused::TooLarge(_)) => {

@@ -8,7 +8,7 @@ use tallyline_protocol::{
     Timestamp,
 };
 use tallyline_service::api::archive::Feed;
-use tallyline_service::api::bank::{AccountState, Recovery};
+use tallyline_service::api::bank::{AccountState, PARTLY_RESTORED, Recovery};
 use tallyline_service::{ConfigError, NodeKeys, load_network};
 use tallyline_store::MirrorError;
 use tokio::sync::{Notify, watch};
@@ -41,6 +41,8 @@ pub struct Status {
     pub has_started: bool,
     /// Whether accounts and deposits may be missing, until the operator says that they are complete.
     pub is_incomplete: bool,
+    /// Whether any account is open.
+    pub has_accounts: bool,
     /// Whatever was confirmed before its highest marker was issued by this time.
     pub time: Timestamp,
     /// How many orders wait for a marker.
@@ -54,6 +56,15 @@ pub struct Status {
 }
 
 impl Status {
+    /// What the books lack, the operator may not have repeated yet.
+    pub fn check_complete(&self) -> Result<(), &'static str> {
+        match (self.is_incomplete, self.has_accounts) {
+            (false, _) => Ok(()),
+            (true, true) => Err(PARTLY_RESTORED),
+            (true, false) => Err("it was restored, and has no account until its operator repeats its orders"),
+        }
+    }
+
     pub fn recovery(&self) -> Recovery {
         let &Self { waiting_orders, missing_accounts, .. } = self;
         Recovery { restore: self.is_incomplete.then_some(self.restore.0), missing_accounts, waiting_orders }
@@ -211,7 +222,7 @@ impl Bank {
     fn replay(&self, journal: &Journal) -> Result<(), Error> {
         let mut entries = self.database.entries()?;
         if entries > journal.count() {
-            return Err(Error::Inconsistent("the books show entries that the journal has lost"));
+            return Err(Error::BooksAhead);
         }
         while entries < journal.count() {
             let (mut ledger, mut taken) = (self.ledger(), 0);
@@ -239,6 +250,7 @@ impl Bank {
             let status = Status {
                 has_started: self.signer.lock().is_up_to_date(),
                 is_incomplete: pending.anchor.is_incomplete,
+                has_accounts: pending.has_accounts,
                 time: pending.anchor.time() + MAX_ISSUED_AHEAD,
                 waiting_orders: pending.orders.len(),
                 missing_accounts: pending.missing_accounts,

@@ -18,6 +18,10 @@ pub enum Error {
         "the books are damaged: {0}; move the `books` folder aside and start again, and the bank rebuilds them from its journal and the archives"
     )]
     DamagedBooks(String),
+    #[error(
+        "the books show entries that the journal lacks; if a newer copy of the journal exists, put it in `mirror`; otherwise move the `books` folder aside, start again, and follow \"Restoring a bank\""
+    )]
+    BooksAhead,
     #[error("the journal, in `mirror` and in the `orders` folder of `data`, cannot be used: {0}")]
     Journal(MirrorError),
     #[error("the bank's disk cannot be trusted: {0}")]

@@ -133,6 +133,10 @@ impl Books for Counting<'_> {
         self.0.posting(credit)
     }
 
+    fn posting_by_id(&self, id: &PaymentId) -> Result<Option<(PublicKey, Posting)>, Infallible> {
+        self.0.posting_by_id(id)
+    }
+
     fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Infallible> {
         self.1.set(self.1.get() + 1);
         self.0.stretch(count, point)

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
 use tallyline_bank::ledger::{
-    Anchor, AnchorKey, Books, Changes, Credit, Finding, Ledger, Marker, Misdirected, News, Order, Posting,
-    Proved, Purpose, Refused, Signer,
+    Anchor, AnchorKey, Books, Changes, Credit, Finding, Incoming, Ledger, Marker, Misdirected, News, Order,
+    Posting, Proved, Purpose, Refused, Signer,
 };
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
@@ -457,6 +457,44 @@ fn after_markers_are_skipped_older_payments_are_held_and_later_ones_credited() {
     [payment(1), later].into_iter().for_each(|payment| world.hear(SHOP, payment));
     assert_eq!([payment(1), later].map(|it| world.posting(it).unwrap()), [Posting::Held, Posting::Credited]);
     assert!(world.anchor().is_incomplete && world.disk.books.totals[&SHOP].held == 7);
+}
+
+#[test]
+fn a_payment_and_a_deposit_under_its_id_count_once_on_whichever_disks_and_in_either_order() {
+    let make_good = |world: &mut World, payment: Misdirected| {
+        let order = Order::Deposit(SHOP, payment.credit.1.to_string(), payment.amount);
+        let answer = world.write(|ledger, _, _| ledger.handle_order(&order)).unwrap();
+        world.run();
+        answer.map(|_| world.disk.books.totals[&SHOP].limit().0)
+    };
+    let mut world = World::started();
+    world.hear(SHOP, payment(9));
+    world.run();
+    world.open(SHOP);
+    world.run();
+    world.hear(SHOP, payment(1));
+    let backup = world.disk.clone();
+    world.hear(SHOP, payment(2));
+
+    // The archives have lost all three. The backup has credited the first, and paid back the last.
+    world.restart_on(&backup);
+    assert_eq!(world.write(|ledger, signer, random| signer.skip(ledger, random)), Ok(true));
+    world.run();
+    let limits = [1, 2, 9].map(|number| make_good(&mut world, payment(number)));
+    assert_eq!(limits, [Ok(7), Ok(14), Err(Refused::PaidBack)]);
+
+    // Somebody posts the receipt of one that is never held, as a pay-back is not.
+    let Misdirected { payer, credit, amount } = payment(2);
+    world.tell(News::Paid(Incoming { credit, from: payer.bank, to: SHOP, amount }));
+    assert_eq!(world.disk.books.totals[&SHOP].limit(), Offset(14));
+
+    for disk in [backup, Disk::default()] {
+        world.restart_on(&disk);
+        world.write(|ledger, signer, random| signer.skip(ledger, random)).unwrap();
+        world.open(SHOP);
+        world.run();
+        assert_eq!([1, 2].map(|number| make_good(&mut world, payment(number))), [Ok(7), Ok(14)]);
+    }
 }
 
 /// How many go back before `victim`, while the bank hears of `more` for each that does.

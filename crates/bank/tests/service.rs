@@ -21,6 +21,7 @@ use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::gateway::{Confirmed, Submission};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, HttpConfig, NodeConfig, NodeKeys, Shutdown, SystemClock, write_private};
+use tallyline_store::drill::Snapshot;
 use tallyline_store::{Log, Options, RealDisk};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
@@ -270,6 +271,22 @@ async fn votes_that_no_archive_has_release_their_points_once_and_only_if_they_pr
 }
 
 #[tokio::test]
+async fn a_deposit_under_the_id_of_a_payment_counts_once_with_it() {
+    let mut rig = Rig::start().await;
+    let [first, second] = [(0, 30), (30, 5)].map(|(offset, amount)| rig.sample.payment(1, 0, offset, amount));
+    let [credited, lost] = [first, second].map(|it| it.id(&rig.sample.network).to_string());
+    rig.publish_payment(0, first, 5);
+    rig.until(0, |state| state.received == 30).await;
+    assert_eq!(rig.deposit(0, &credited, 30, TOKEN).await.unwrap().limit, 1030);
+    assert_eq!(rig.deposit(0, &lost.to_uppercase(), 5, TOKEN).await.unwrap().limit, 1035);
+    rig.publish_payment(0, second, 5);
+    rig.publish(0, (1, 0, 35, 100), 5);
+    assert_eq!(rig.until(0, |state| state.received >= 130).await.limit, 1135);
+    rig.restart_without(&[&rig.config.data.clone()]).await;
+    assert_eq!(rig.state(0).await.unwrap().limit, 1135);
+}
+
+#[tokio::test]
 async fn a_bad_item_holds_up_no_credit_and_is_asked_for_again() {
     let rig = Rig::start().await;
     rig.publish(0, (1, 0, 0, 500), 4);
@@ -321,6 +338,24 @@ async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_
         rig.restart_without(&[&books]).await;
         assert_eq!(rig.state(0).await.unwrap(), before);
     }
+}
+
+#[tokio::test]
+async fn a_bank_whose_books_are_ahead_of_its_journal_says_what_to_do_and_keeps_them() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let (mirror, orders) = (rig.config.mirror.clone(), rig.config.data.join("orders"));
+    let backups = [&mirror, &orders].map(|folder| Snapshot::take(folder));
+    rig.restart_without(&[]).await;
+    rig.deposit(0, "cash", 5, TOKEN).await.unwrap();
+    rig.stop().await;
+    let newer = Snapshot::take(&mirror);
+    backups.iter().for_each(|backup| backup.restore(&[]));
+    let refusal = tallyline_bank::run(rig.config.clone(), Shutdown::new()).await.unwrap_err().to_string();
+    assert!(refusal.contains("move the `books` folder aside"), "{refusal}");
+    newer.restore(&[]);
+    rig.restart_without(&[]).await;
+    assert_eq!(rig.state(0).await.unwrap().limit, 1005);
 }
 
 #[tokio::test]

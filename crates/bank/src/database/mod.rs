@@ -6,7 +6,7 @@ mod tests;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
-use tallyline_protocol::{Account, Amount, BankIndex, NetworkId, Offset, PublicKey, wire};
+use tallyline_protocol::{Account, Amount, BankIndex, NetworkId, Offset, PaymentId, PublicKey, wire};
 use tallyline_store::{Batch, Layout, Tables};
 
 use crate::Error;
@@ -25,6 +25,7 @@ const LAYOUT: Layout = Layout {
         "by payee",
         "by payer",
         "names",
+        "times",
     ],
     log_bytes: 16 << 20,
 };
@@ -39,6 +40,8 @@ const MISDIRECTED: u8 = 5;
 const UNCLAIMED_BY_PAYEE: u8 = 6;
 const UNCLAIMED_BY_PAYER: u8 = 7;
 const NAMES: u8 = 8;
+/// When each payment in `CREDITS` was issued, by its id.
+const TIMES: u8 = 9;
 /// No key is above this.
 const END: [u8; 128] = [0xff; 128];
 const ENTRIES_KEY: &[u8] = b"orders";
@@ -94,6 +97,7 @@ impl Database {
         }
         for (credit, posting) in &changes.credits {
             batch.insert(CREDITS, credit_key(credit), wire::encode(posting));
+            batch.insert(TIMES, credit.1.0, wire::encode(&credit.0));
         }
         for misdirected in &changes.misdirected {
             batch.insert(MISDIRECTED, misdirected_key(misdirected), wire::encode(misdirected));
@@ -179,6 +183,10 @@ impl Books for Database {
 
     fn posting(&self, credit: &Credit) -> Result<Option<(PublicKey, Posting)>, Error> {
         self.read(CREDITS, &credit_key(credit))
+    }
+
+    fn posting_by_id(&self, id: &PaymentId) -> Result<Option<(PublicKey, Posting)>, Error> {
+        self.read(TIMES, &id.0)?.map_or(Ok(None), |issued_at| self.posting(&(issued_at, *id)))
     }
 
     fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Error> {

@@ -118,7 +118,9 @@ impl Health {
             gauge.set(lag.as_secs() as i64);
             lag
         });
-        match self.check_caught_up() {
+        // A restored bank that has some accounts stays ready, so that their owners' requests still reach it.
+        let status = *self.status.borrow();
+        match self.check_caught_up().and(if status.has_accounts { Ok(()) } else { status.check_complete() }) {
             Err(reason) => self.monitor.set_not_ready(reason),
             Ok(()) if credits >= STALLED_AFTER => self.monitor.set_not_ready(
                 "it is not crediting every incoming payment: no archive has lately served its whole feed",

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Amount, Offset, PublicKey};
+use tallyline_protocol::{Account, Amount, Offset, PaymentId, PublicKey};
 
 use super::Order;
 use super::anchor::Anchor;
@@ -24,6 +24,8 @@ pub trait Books {
     fn deposit(&self, account: &PublicKey, name: &str) -> Result<Option<Amount>, Self::Error>;
     /// Whom a payment was for and what was done with it, if the bank has heard of it.
     fn posting(&self, credit: &Credit) -> Result<Option<(PublicKey, Posting)>, Self::Error>;
+    /// The same, by its id alone.
+    fn posting_by_id(&self, id: &PaymentId) -> Result<Option<(PublicKey, Posting)>, Self::Error>;
     /// The first stretch of a count that ends after `point`.
     fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Self::Error>;
     /// What is known of a name, if a marker or an opening has had it.
@@ -47,6 +49,8 @@ pub struct Pending {
     pub unclaimed: u64,
     /// How many accounts markers name that are not open.
     pub missing_accounts: u64,
+    /// Whether any account is open.
+    pub has_accounts: bool,
 }
 
 /// Writes to the books, to be made all together or not at all. Gathered from the beginning, they are books too.
@@ -104,6 +108,10 @@ impl Books for Changes {
 
     fn posting(&self, credit: &Credit) -> Result<Option<(PublicKey, Posting)>, Infallible> {
         Ok(self.credits.get(credit).copied())
+    }
+
+    fn posting_by_id(&self, id: &PaymentId) -> Result<Option<(PublicKey, Posting)>, Infallible> {
+        Ok(self.credits.iter().find(|((_, other), _)| other == id).map(|(_, posting)| *posting))
     }
 
     fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Infallible> {

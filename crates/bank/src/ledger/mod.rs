@@ -3,7 +3,8 @@
 //! An allowance is the sum of three things, and each is counted once by a name that is kept for ever: a
 //! deposit by the name that the operator gave it, a payment by its id, and a release by its points. The name is
 //! written together with the sum that it raised. So anything may be offered again, in any order, by anyone,
-//! after any crash, and the sums come out the same.
+//! after any crash, and the sums come out the same. A deposit whose name is a payment's id stands for that payment, which the
+//! bank may have lost. Whichever of the two comes second adds nothing.
 //!
 //! Only points below the limit are released. An allowance that these books never gave, from a leaked key or from before
 //! they were rolled back, can put void points above it, and releasing those would mint money. Each is released when the
@@ -106,6 +107,8 @@ pub enum Refused {
     Conflict(Amount),
     #[error("the account has room for deposits of only {0} more")]
     TooLarge(Amount),
+    #[error("the name is the id of a payment that went back to its payer")]
+    PaidBack,
 }
 
 /// The books as they will be once [`Ledger::into_changes`] has been written.
@@ -231,10 +234,10 @@ impl<'a, B: Books> Ledger<'a, B> {
         let Order::Deposit(_, name, amount) = order else {
             return Ok(Ok(if totals.open { Progress::Done } else { Progress::Waiting }));
         };
-        let Ok(unwritten) = self.changes.deposit(account, name);
-        Ok(match unwritten.or(self.books.deposit(account, name)?) {
+        Ok(match self.deposit(account, name)? {
             Some(made) if made != *amount => Err(Refused::Conflict(made)),
             Some(_) => Ok(Progress::Done),
+            None if self.posting_named(account, name)? == Some(Posting::PaidBack) => Err(Refused::PaidBack),
             None if totals.room_for_deposits() < *amount => {
                 Err(Refused::TooLarge(totals.room_for_deposits()))
             }
@@ -253,7 +256,9 @@ impl<'a, B: Books> Ledger<'a, B> {
                 Order::Open(account) => self.open(account)?,
                 Order::Deposit(account, name, amount) => {
                     self.changes.deposits.insert((*account, name.clone()), *amount);
-                    self.raise_limit(account, |totals| totals.deposited += u128::from(amount.0))?;
+                    if self.posting_named(account, name)? != Some(Posting::Credited) {
+                        self.raise_limit(account, |totals| totals.deposited += u128::from(amount.0))?;
+                    }
                 }
             }
         }
@@ -262,6 +267,7 @@ impl<'a, B: Books> Ledger<'a, B> {
 
     fn open(&mut self, account: &PublicKey) -> Result<(), B::Error> {
         self.totals_mut(account)?.open = true;
+        self.change(|pending| pending.has_accounts = true)?;
         self.note_name(Name::of(account), |named| named.is_open = true)?;
         let Ok(unwritten) = self.changes.unclaimed_by(account);
         // In one order however the writes were batched, since it decides what is held if the line has too little room.
@@ -355,7 +361,10 @@ impl<'a, B: Books> Ledger<'a, B> {
     }
 
     fn credit(&mut self, Incoming { credit, from, to, amount }: Incoming) -> Result<(), B::Error> {
-        let posting = self.raise_limit(&to, |totals| totals.receive(from, amount))?;
+        let posting = match self.deposit(&to, &credit.1.to_string())? {
+            Some(_) => Posting::Credited,
+            None => self.raise_limit(&to, |totals| totals.receive(from, amount))?,
+        };
         self.changes.credits.insert(credit, (to, posting));
         Ok(())
     }
@@ -369,6 +378,21 @@ impl<'a, B: Books> Ledger<'a, B> {
         let found =
             self.changes.credits.get(credit).map_or_else(|| self.books.posting(credit), |it| Ok(Some(*it)));
         Ok(found?.map(|(_, posting)| posting))
+    }
+
+    /// What was done with the payment to this account whose id is a deposit's name, if there is one.
+    fn posting_named(&self, account: &PublicKey, name: &str) -> Result<Option<Posting>, B::Error> {
+        let Ok(id) = name.parse() else { return Ok(None) };
+        let Ok(unwritten) = self.changes.posting_by_id(&id);
+        Ok(match unwritten.or(self.books.posting_by_id(&id)?) {
+            Some((_, Posting::Marked)) => Some(Posting::PaidBack),
+            found => found.filter(|(payee, _)| payee == account).map(|(_, posting)| posting),
+        })
+    }
+
+    fn deposit(&self, account: &PublicKey, name: &str) -> Result<Option<Amount>, B::Error> {
+        let Ok(unwritten) = self.changes.deposit(account, name);
+        Ok(unwritten.or(self.books.deposit(account, name)?))
     }
 
     fn count_void(

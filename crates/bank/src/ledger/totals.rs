@@ -43,7 +43,7 @@ pub type Credit = (Timestamp, PaymentId);
 /// What was done with a confirmed payment to one of the bank's accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Posting {
-    /// It raised the limit.
+    /// It raised the limit, or a deposit under its id had done so.
     Credited,
     /// The line had no room for it, or it may have gone back under a skipped marker.
     Held,

@@ -19,6 +19,7 @@ use tallyline_protocol::{
     ValidatorInfo,
 };
 use tallyline_service::amendments::Amendments;
+use tallyline_service::api::bank::PARTLY_RESTORED;
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::{Clock, SystemClock, load_network};
 use tokio::time::timeout;
@@ -192,20 +193,22 @@ async fn service(probe: &Probe, role: &'static str, index: usize, info: ServiceI
     row
 }
 
-/// A bank that has stopped crediting is not ready, but its customers can pay. So it is asked what a wallet would ask.
+/// A bank that has stopped crediting is not ready, but its customers can pay. One that is being restored may be ready, and
+/// lack most of its accounts. So it is asked what a wallet would ask.
 async fn bank(probe: &Probe, index: BankIndex, info: &BankInfo, http: &str) -> Row {
     let row = own_word(probe, Row::new("bank", index.as_usize(), &info.name), http).await;
     let ask = async {
         let url = format!("{http}/v1/accounts/{}", Account { bank: index, key: info.key });
         client::open(client::new()?.get(url).timeout(PROBE_TIMEOUT)).await
     };
-    let serving = !row.ready
-        && match ask.await {
-            Ok(_) => true,
-            Err(CallError::Refused(problem)) => problem.code == "unknown_account",
-            Err(_) => false,
-        };
-    Row { serving, ..row }
+    let serving = match ask.await {
+        Err(CallError::Refused(problem)) if problem.detail == PARTLY_RESTORED => {
+            return Row { ready: false, serving: true, reason: Some(problem.detail), ..row };
+        }
+        Err(CallError::Refused(problem)) => problem.code == "unknown_account",
+        answer => answer.is_ok(),
+    };
+    Row { serving: serving && !row.ready, ..row }
 }
 
 async fn own_word(probe: &Probe, row: Row, http: &str) -> Row {

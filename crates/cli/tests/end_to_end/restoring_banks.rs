@@ -111,6 +111,31 @@ fn a_bank_that_has_lost_both_disks_returns_no_sale_and_says_what_it_waits_for() 
 }
 
 #[test]
+fn status_says_that_a_restored_bank_waits_for_its_operator_and_whether_it_serves_anyone() {
+    let (mut rig, carol, _) = start();
+    let bank = rig.node(Bank.node(1)).clone();
+    let config = fs::read_to_string(&bank.config).unwrap();
+    fs::write(&bank.config, config.split("[[opening_deposits]]").next().unwrap()).unwrap();
+    while_stopped(&mut rig, "rm -r $0");
+    let shows = |rig: &Rig, reason: Option<&str>, serves: bool| {
+        eventually("status shows it", || {
+            let status = rig.run("status --network network.toml --json").stdout;
+            let status: serde_json::Value = serde_json::from_str(&status).ok()?;
+            let row = status["nodes"].as_array()?.last()?;
+            let fits = row["reason"].as_str().map(|it| reason.is_some_and(|reason| it.contains(reason)));
+            let is_serving = row["ready"] == true || row["serving"] == true;
+            (fits.unwrap_or(reason.is_none()) && is_serving == serves).then_some(())
+        })
+    };
+    shows(&rig, Some("has no account"), false);
+    assert!(rig.readiness(&bank).is_err());
+    open(&rig, carol);
+    shows(&rig, Some("has not yet said"), true);
+    complete(&rig);
+    shows(&rig, None, true);
+}
+
+#[test]
 fn an_operator_who_leaves_out_an_account_or_repeats_an_old_complete_makes_no_money() {
     let (mut rig, carol, nobody) = start();
     open(&rig, carol);

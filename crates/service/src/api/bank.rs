@@ -20,6 +20,10 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::text;
 
+/// The `detail` of the 503 with which a restored bank answers for an account that it lacks, while it serves others.
+pub const PARTLY_RESTORED: &str =
+    "it was restored, and its operator has not yet said that its accounts are complete";
+
 /// All that an account has ever been given, and the bank's signed word for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountState {
