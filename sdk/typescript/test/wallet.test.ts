@@ -244,7 +244,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
 
   test("does not let a payment that a gateway held be confirmed beside an old copy's", async (t) => {
     // From an empty journal, from just before and just after it said that it was busy, and from after the receipt that let it be.
-    for (const kept of [0, 2, 3, 5]) {
+    for (const kept of [0, 3, 4, 6]) {
       const [key, rent, lines, held] = [
         await devnet.customer(),
         bill(100n, "rent"),
@@ -348,8 +348,13 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const [key, lines] = [await devnet.customer(), [] as string[]];
     const wallet = await devnet.wallet(key, { journal: inMemory(lines), patienceMs: 1 });
     await Promise.allSettled([wallet.prepare(bill(5n)), wallet.prepare(bill(6n))]);
-    ok(lines[0]?.includes("busy"));
-    const killed = await devnet.wallet(key, { journal: inMemory(lines.slice(0, 1)) });
+    const [allowed = {}, busy = {}] = await new JournalWriter<object>(inMemory(lines)).read();
+    deepEqual(["limit" in allowed, "busy" in busy], [true, true]);
+    const copy: string[] = [];
+    const journal = new JournalWriter<object>(inMemory(copy));
+    await journal.read();
+    await journal.write(busy);
+    const killed = await devnet.wallet(key, { journal: inMemory(copy) });
     await killed.pay(bill(7n));
     equal(await killed.balance(), 993n);
   });
