@@ -9,7 +9,7 @@ use tallyline_protocol::{
 };
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, PARTLY_RESTORED, Recovery};
-use tallyline_service::{ConfigError, NodeKeys, load_network};
+use tallyline_service::{ConfigError, NodeKeys, Shutdown, load_network};
 use tallyline_store::MirrorError;
 use tokio::sync::{Notify, watch};
 
@@ -89,8 +89,9 @@ pub struct Bank {
 }
 
 impl Bank {
-    /// Opens the bank's disk, and takes every entry of the journal that the books do not show yet.
-    pub fn open(config: &Config) -> Result<Self, Error> {
+    /// Opens the bank's disk, and takes every entry of the journal that the books do not show yet. It gives up at
+    /// `shutdown`, and the next start goes on from there.
+    pub fn open(config: &Config, shutdown: &Shutdown) -> Result<Option<Self>, Error> {
         let network = Arc::new(load_network(&config.network)?);
         let key = NodeKeys::load(&config.keys)?.signing;
         let (index, _) = (network.banks().find(|(_, bank)| bank.key == key.public())).ok_or_else(|| {
@@ -103,11 +104,13 @@ impl Bank {
         let (anchor, signer) = (AnchorKey::new(index, &key), Mutex::new(Signer::new(config.pay_back)));
         let (journal, (status, has_work)) = (Mutex::new(Some(journal)), Default::default());
         let bank = Self { network, index, key, database, anchor, signer, status, has_work, journal };
-        bank.in_turn(|journal| bank.replay(journal))?;
+        if !bank.in_turn(|journal| bank.replay(journal, shutdown))? {
+            return Ok(None);
+        }
         bank.write(None, |ledger| {
             config.opening_deposits.iter().try_for_each(|deposit| make_opening(ledger, index, deposit))
         })?;
-        Ok(bank)
+        Ok(Some(bank))
     }
 
     /// Saves an order, unless it is saved already. It takes effect under the next marker.
@@ -219,12 +222,13 @@ impl Bank {
         Ok(Some((condition, pair.end())))
     }
 
-    fn replay(&self, journal: &Journal) -> Result<(), Error> {
+    /// Says whether it came to the end.
+    fn replay(&self, journal: &Journal, shutdown: &Shutdown) -> Result<bool, Error> {
         let mut entries = self.database.entries()?;
         if entries > journal.count() {
             return Err(Error::BooksAhead);
         }
-        while entries < journal.count() {
+        while entries < journal.count() && !shutdown.is_triggered() {
             let (mut ledger, mut taken) = (self.ledger(), 0);
             while entries < journal.count() && taken < REPLAY_BATCH {
                 for news in journal.read(entries)? {
@@ -235,7 +239,7 @@ impl Bank {
             }
             self.database.write(&ledger.into_changes().1, Position { entries, feed: None })?;
         }
-        Ok(())
+        Ok(entries == journal.count())
     }
 
     /// Makes whatever `decide` does to the ledger durable. Returns its outcome, and how many payments were credited.

@@ -49,7 +49,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         return Err(ConfigError::new(&config.operator_token, reason).into());
     }
     let server = Server::bind(config.http.clone()).await?;
-    let bank = Arc::new(spawn_blocking(move || Bank::open(&config)).await.map_err(std::io::Error::other)??);
+    let stop = shutdown.clone();
+    let opened =
+        spawn_blocking(move || Bank::open(&config, &stop)).await.map_err(std::io::Error::other)??;
+    let Some(bank) = opened.map(Arc::new) else { return Ok(()) };
     let server = server.allowing_bodies_of(Release::max_bytes(bank.network.quorum().validators()));
 
     let monitor = Monitor::new();

@@ -358,6 +358,24 @@ async fn a_bank_whose_books_are_ahead_of_its_journal_says_what_to_do_and_keeps_t
     assert_eq!(rig.state(0).await.unwrap().limit, 1005);
 }
 
+/// The last entry cannot be read, so a rebuild that comes to its end fails.
+#[tokio::test]
+async fn a_bank_that_is_told_to_stop_does_not_finish_rebuilding_its_books() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    std::fs::remove_dir_all(&rig.config.data).unwrap();
+    let disk = Arc::new(RealDisk::open(&rig.config.mirror).unwrap());
+    let mut mirror = Log::open(disk, Options { segment_bytes: 16 << 20 }).unwrap();
+    mirror.append(&[], &[b"?"]).unwrap();
+    mirror.sync().unwrap();
+    drop(mirror);
+    let stopped = Shutdown::new();
+    stopped.trigger();
+    tallyline_bank::run(rig.config.clone(), stopped).await.unwrap();
+    let outcome = tallyline_bank::run(rig.config.clone(), Shutdown::new()).await;
+    assert!(matches!(outcome, Err(Error::Inconsistent(_))), "{outcome:?}");
+}
+
 #[tokio::test]
 async fn a_bank_refuses_books_with_a_damaged_write_or_manifest_and_says_how_to_rebuild_them() {
     let mut rig = Rig::start().await;
