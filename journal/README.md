@@ -159,6 +159,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Changed fault tests](testing/changed-tests.md): each one against its original, and which are weaker.
 - [Money, by chance and by the book](testing/money-by-chance.md): a randomised test on real processes, and each recovery procedure under load.
 - [Attacks on the operator's procedures](testing/attacks-operators-procedures.md): backups, full disks, skips and new network files, each with a crash or a slip.
+- [Attacks on the archives' fixes for liars](testing/attacks-archive-fixes.md): a first record that names a predecessor, and forged copies that stall the writer.
 - [Self-tests that hold](testing/self-tests-that-hold.md): why the black box's own tests failed now and then.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 
