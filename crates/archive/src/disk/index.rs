@@ -50,8 +50,9 @@ pub(crate) struct Index {
     pub outgoing: Table<3, (Amount, Offset, Location)>,
     /// Payee, location in the outcome that confirms the payment.
     pub incoming: Table<2, ()>,
-    /// Reference, location in the outcome that confirms the payment. A payment with no reference has no row.
-    pub references: Table<2, ()>,
+    /// Reference, `issued_at`, id → any location that holds the payment. It is listed when it is listed under its payer, so
+    /// a search also meets what is pending. A payment with no reference has no row.
+    pub references: Table<3, Location>,
     /// Outcome → the banks whose feeds show it.
     pub outcomes: Table<1, Vec<BankIndex>>,
     /// The bundles that have ever been open when the review queue had no room for them.
@@ -93,6 +94,11 @@ fn awaited_keys(stored @ (_, vote): &(BundleRoot, Vote)) -> [[u64; 3]; 2] {
 
 fn outgoing_key(terms: &Terms, id: &PaymentId) -> [u64; 3] {
     [account_tag(&terms.payer), terms.range().end.0, id_tag(id)]
+}
+
+fn reference_key(terms: &Terms, id: &PaymentId) -> Option<[u64; 3]> {
+    (terms.reference != Reference::EMPTY)
+        .then(|| [reference_tag(&terms.reference), terms.issued_at.0, id_tag(id)])
 }
 
 fn locations(table: &Table<2, ()>, tag: u64) -> impl Iterator<Item = Result<Location>> {
@@ -299,13 +305,16 @@ impl Index {
             (outgoing_key(terms, &id(index)), (terms.amount, terms.floor, bundle.location(index)))
         };
         self.outgoing.scatter(news.listed.iter().map(row).collect::<Vec<_>>());
+        let row =
+            |index: usize| Some((reference_key(&payments[index].terms, &id(index))?, bundle.location(index)));
+        self.references.scatter(news.listed.iter().filter_map(row).collect::<Vec<_>>());
     }
 
     pub fn mark_checked(&self, bundle: Address, forged: &Bitmap) -> Result<Stamped> {
         Ok((bundle, self.tallies.update([bundle.0], |tally| tally.mark_checked(forged))?))
     }
 
-    /// Unlists a forged copy. Its row by payer stays for as long as any other copy may be valid.
+    /// Unlists a forged copy. Its rows by payer and by reference stay for as long as any other copy may be valid.
     pub fn remove_forgery(&self, copy: Location, terms: &Terms, id: &PaymentId) -> Result<()> {
         let key = outgoing_key(terms, id);
         if self.outgoing.scan(key..=key, Direction::Ascending, 1)?.is_empty() {
@@ -319,6 +328,7 @@ impl Index {
                 return Ok(());
             }
         }
+        reference_key(terms, id).map_or(Ok(()), |key| self.references.remove(key))?;
         self.outgoing.remove(key)
     }
 
@@ -431,12 +441,6 @@ impl Index {
         let rows =
             outcome.confirmed.iter().zip(&tags).map(|(index, &tag)| ([tag, address.location(index).0], ()));
         self.incoming.scatter(rows);
-        let row = |index: usize| {
-            let reference = &payments[index].terms.reference;
-            (*reference != Reference::EMPTY)
-                .then(|| ([reference_tag(reference), address.location(index).0], ()))
-        };
-        self.references.scatter(outcome.confirmed.iter().filter_map(row).collect::<Vec<_>>());
         let exception =
             |index: usize| ([payments[index].terms.payee.bank.0.into(), address.location(index).0], ());
         self.exceptions.insert(outcome.scattered.iter().map(exception));

@@ -24,7 +24,9 @@ use crate::writer::Input;
 
 const OCTET_STREAM: &str = "application/octet-stream";
 
-/// A page of the confirmed payments with a reference, newest first. Anyone may use any reference, so check the payee.
+/// A page of the confirmed payments with a reference, the last issued first. Anyone may use any reference, so check the payee.
+///
+/// A pending payment with that reference holds back the `caught_up_to` of its page. The least of all pages holds for the list.
 #[utoipa::path(get, path = "/v1/payments", operation_id = "search_payments", params(SearchQuery),
     responses((status = 200, body = History), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn search(

@@ -51,15 +51,39 @@ impl QueryContext<'_> {
         self.confirmed(&self.store.index.incoming, account_tag(payee), is_match, from, limit)
     }
 
-    /// The confirmed payments with a reference, newest first.
+    /// The confirmed payments with a reference, the last issued first.
+    ///
+    /// A till takes an empty list to mean that nobody paid. The logs that the archive holds need not be those of a payment's
+    /// voters, so they show only that every earlier payment has been *seen*. A page is therefore caught up no further than
+    /// the earliest timestamp that a pending payment on it can get. One that rivals or floors deny a quorum holds up nothing.
     pub fn with_reference(
         &mut self,
         reference: &Reference,
         from: HistoryCursor,
         limit: usize,
     ) -> Result<History> {
-        let is_match = |terms: &Terms| terms.reference == *reference;
-        self.confirmed(&self.store.index.references, reference_tag(reference), is_match, from, limit)
+        let tag = reference_tag(reference);
+        let horizon = self.horizon.max(self.store.recall.read().horizons.get(&tag).copied());
+        let (range, mut caught_up_to) = ([tag, 0, 0]..=[tag, from.0, from.1], self.caught_up_to);
+        let rows = self.store.index.references.scan(range, Direction::Descending, limit + 1)?;
+        let (mut payments, mut unread) = (Vec::new(), rows.iter());
+        for &(_, location) in unread.by_ref().take(limit) {
+            let terms = self.payment(location)?.terms;
+            if terms.reference == *reference
+                && let Some(known) = self.find(terms.id(&self.store.network))?
+            {
+                match self.judge(&known)?.fate {
+                    Fate::Confirmed => payments.push(self.status(&known, Fate::Confirmed)),
+                    Fate::Pending => caught_up_to = caught_up_to.min(self.status(&known, Fate::Pending).min),
+                    Fate::Contested | Fate::Dead => {}
+                }
+            }
+            if self.work >= PAGE_WORK {
+                break;
+            }
+        }
+        let next = unread.next().map(|&([_, issued_at, id], _)| HistoryCursor(issued_at, id).to_string());
+        Ok(History { payments, next, caught_up_to, horizon })
     }
 
     /// A page of the payments that a table lists under `tag`. Those that do not match only share the tag.

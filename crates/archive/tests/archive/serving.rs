@@ -52,7 +52,9 @@ async fn a_search_finds_each_confirmed_payment_with_a_reference_once_before_and_
     let rig = Rig::new().await;
     let (mut archive, sample) = (rig.start(0).await, &rig.committee.sample);
     let pay = |payer, reference: &[u8]| {
-        let terms = Terms { reference: Reference::new(reference).unwrap(), ..sample.terms(payer, 99, 0, 1) };
+        let mut terms =
+            Terms { reference: Reference::new(reference).unwrap(), ..sample.terms(payer, 99, 0, 1) };
+        terms.issued_at.0 += payer;
         terms.sign(rig.network(), &sample.wallet(payer))
     };
     let wanted: Vec<_> = (0..5).map(|payer| pay(payer, b"17")).collect();

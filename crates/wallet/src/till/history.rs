@@ -57,7 +57,7 @@ impl Archives {
         let expiry = Keep::of(None, &opened.reference).expect("it is a request's").reference();
         let mut backoff = Backoff::new();
         loop {
-            let (listed, first) = self.named(archive, opened.reference, is_right).await?;
+            let (listed, reach) = self.named(archive, opened.reference, is_right).await?;
             for id in listed.into_keys() {
                 if !findings.payments.iter().any(|paid| paid.confirmation.id() == id) {
                     let Proof { proof } =
@@ -67,8 +67,8 @@ impl Archives {
                     findings.payments.push(paid.filter(|it| it.confirmation.id() == id).ok_or(lie)?);
                 }
             }
-            findings.caught_up_to = first.caught_up_to;
-            findings.has_horizon = first.horizon.is_some_and(|it| it + MAX_ISSUED_AHEAD >= opened.opened_at);
+            findings.caught_up_to = reach.caught_up_to;
+            findings.has_horizon = reach.horizon.is_some_and(|it| it + MAX_ISSUED_AHEAD >= opened.opened_at);
             let is_own = |it: &Terms| it.payer == self.account && it.is_self_payment();
             let (keeps, _) = self.named(archive, expiry, is_own).await?;
             findings.was_expired = keeps.values().next().is_some_and(|it| it.verify(&self.network).is_ok());
@@ -79,7 +79,7 @@ impl Archives {
         }
     }
 
-    /// The wanted payments that an archive lists with a reference, unverified, and its first page, emptied.
+    /// The wanted payments that an archive lists with a reference, unverified, and an empty page that claims no more than any.
     async fn named(
         &self,
         archive: &str,
@@ -88,7 +88,7 @@ impl Archives {
     ) -> Result<(BTreeMap<PaymentId, Payment>, History), CallError> {
         let url =
             format!("{archive}/v1/payments?reference={}&limit={PAGE}", hex::encode(reference.as_bytes()));
-        let (mut listed, mut first, mut cursor) = (BTreeMap::new(), None, None::<String>);
+        let (mut listed, mut so_far, mut cursor) = (BTreeMap::new(), None, None::<String>);
         loop {
             let mut page: History = self.get(&url, &[("cursor", cursor)]).await?;
             for status in page.payments.drain(..) {
@@ -100,11 +100,14 @@ impl Archives {
                 listed.extend(is_wanted(&payment.terms).then(|| (payment.id(&self.network), payment)));
             }
             cursor = page.next.take();
-            let page = first.take().unwrap_or(page);
+            if let Some(History { caught_up_to, horizon, .. }) = so_far {
+                (page.caught_up_to, page.horizon) =
+                    (page.caught_up_to.min(caught_up_to), page.horizon.max(horizon));
+            }
             if cursor.is_none() {
                 return Ok((listed, page));
             }
-            first = Some(page);
+            so_far = Some(page);
         }
     }
 

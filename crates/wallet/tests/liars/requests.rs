@@ -17,6 +17,8 @@ struct Shown {
     receipts: Vec<Receipt>,
     caught_up_to: Option<Timestamp>,
     horizon: Option<Timestamp>,
+    /// If there is one, its list has a second page, which is caught up only to this.
+    pending_since: Option<Timestamp>,
 }
 
 /// Wallet 0's till, with two archives that are down until they are told otherwise. Only the till's folder is ever put back
@@ -46,8 +48,11 @@ impl Shop {
                 let named = |it: &&Payment| hex::encode(it.terms.reference.as_bytes()) == query["reference"];
                 let payments = shown.receipts.iter().map(Receipt::payment).filter(named);
                 let payments = payments.map(|it| disks::status(&own, it)).collect();
+                let pending_since = shown.pending_since.filter(|_| query.contains_key("cursor"));
+                let next = (shown.pending_since != pending_since).then(|| "1-1".to_owned());
                 let page = |caught_up_to| {
-                    Json(History { payments, next: None, caught_up_to, horizon: shown.horizon })
+                    let caught_up_to = pending_since.unwrap_or(caught_up_to);
+                    Json(History { payments, next, caught_up_to, horizon: shown.horizon })
                 };
                 shown.caught_up_to.map(page).ok_or(Problem::unavailable("catching_up", "later"))
             };
@@ -130,7 +135,7 @@ impl Shop {
 
     fn show(&self, archive: usize, receipts: &[&Receipt]) {
         let receipts = receipts.iter().copied().cloned().collect();
-        *self.archives[archive].lock() = Shown { receipts, caught_up_to: Some(FOREVER), horizon: None };
+        *self.archives[archive].lock() = Shown { receipts, caught_up_to: Some(FOREVER), ..Shown::default() };
     }
 
     fn file(&self, paid: &Paid) -> Vec<u8> {
@@ -160,6 +165,15 @@ async fn a_request_expires_only_once_an_archive_has_all_of_its_time() {
         shop.archives[0].lock().horizon = has_horizon.then_some(request.expires_at);
         assert_eq!(shop.state(&request).await, RequestState::Expired);
     }
+}
+
+#[tokio::test]
+async fn a_payment_that_is_pending_on_a_later_page_keeps_a_request_open() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    shop.show(0, &[]);
+    shop.archives[0].lock().pending_since = Some(Timestamp(request.expires_at.0 - 1));
+    assert_eq!(shop.state(&request).await, RequestState::Open);
 }
 
 #[tokio::test]

@@ -53,16 +53,15 @@ export function ask(till: Archives, request: Opened, upTo: number, patienceMs: n
   const isOwn = (terms: Terms) => terms.payer === account && isCancel(terms);
   const find = async (archive: string, findings: Findings, signal: AbortSignal) => {
     for (let failures = 0; !signal.aborted; await pause(backoffMs(failures++), signal)) {
-      const { listed, first } = await named(network, archive, reference, isRight, signal);
+      const { listed, caughtUpTo, horizon } = await named(network, archive, reference, isRight, signal);
       for (const id of [...listed.keys()].filter((id) => !findings.payments.some((it) => it.id === id))) {
         const { proof } = await get<{ proof: string }>(archive, `/v1/payments/${id}/receipt`, signal);
         const fate = verifyFate(network, id, fromBase64(proof));
         ensure(fate.verdict === "confirmed", "malformed", `${archive} has no receipt for what it lists`);
         findings.payments.push(fate);
       }
-      findings.caughtUpTo = Number(first.caught_up_to) || 0;
-      findings.hasHorizon =
-        typeof first.horizon === "number" && first.horizon + CLOCK_SLACK >= request.openedAt;
+      findings.caughtUpTo = caughtUpTo;
+      findings.hasHorizon = horizon + CLOCK_SLACK >= request.openedAt;
       const [keep] = (await named(network, archive, expiry, isOwn, signal)).listed.values();
       findings.wasExpired = !!keep && !!verifyPayment(network, keep);
       if (findings.wasExpired || findings.caughtUpTo >= upTo) return;
@@ -79,7 +78,7 @@ export function ask(till: Archives, request: Opened, upTo: number, patienceMs: n
   );
 }
 
-/** The wanted payments that an archive lists with a reference, unverified, and its first page. */
+/** The wanted payments that an archive lists with a reference, unverified, and the least that any of its pages claims. */
 async function named(
   network: Network,
   archive: string,
@@ -94,15 +93,17 @@ async function named(
       `/v1/payments?${new URLSearchParams({ reference, cursor, limit: String(PAGE) })}`,
       signal,
     );
-  const first = await read("");
-  for (let page = first; ; page = await read(page.next)) {
+  let [caughtUpTo, horizon] = [Infinity, -Infinity];
+  for (let page = await read(""); ; page = await read(page.next)) {
+    caughtUpTo = Math.min(caughtUpTo, Number(page.caught_up_to) || 0);
+    if (typeof page.horizon === "number") horizon = Math.max(horizon, page.horizon);
     for (const status of page.payments) {
       const payment = decode(Payment, fromBase64(status.payment));
       const fits = hex.encode(payment.terms.reference) === reference && listed.size < MAX_LISTED;
       ensure(fits, "malformed", `${archive} lists too much, or what was not asked for`);
       if (isWanted(payment.terms)) listed.set(paymentId(network, payment.terms), payment);
     }
-    if (page.next === null) return { listed, first };
+    if (page.next === null) return { listed, caughtUpTo, horizon };
   }
 }
 

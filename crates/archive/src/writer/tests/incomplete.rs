@@ -6,8 +6,8 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Answer, Refusal};
 use tallyline_protocol::{
-    Bundle, Evidence, LostBody, MAX_ISSUED_AHEAD, Offset, Part, Payment, Range, Receipt, Record, Stamp,
-    Timestamp, ValidatorIndex,
+    Bundle, Evidence, LostBody, MAX_ISSUED_AHEAD, Offset, Part, Payment, Range, Receipt, Record, Reference,
+    Stamp, Terms, Timestamp, ValidatorIndex,
 };
 use tallyline_reader::{Followed, Resend};
 use tallyline_store::FaultyDisk;
@@ -139,6 +139,24 @@ impl Stage {
         let refusals = vec![(0, Refusal::TooManyHoles(holes.collect()))];
         let answer = Answer { bundle: bundle.root(), vote: None, earlier: Vec::new(), refusals };
         self.writer.take(&[Followed::Answer(ValidatorIndex(validator), Box::new(answer))], self.now).unwrap();
+    }
+
+    /// A payment for an order, with the range from `offset` and this floor.
+    fn order(&self, reference: &[u8], offset: u64, floor: u64) -> Payment {
+        let (reference, floor) = (Reference::new(reference).unwrap(), Offset(floor));
+        Terms { reference, floor, ..self.sample.terms(0, 1, offset, 1) }
+            .sign(&self.sample.network, &self.sample.wallet(0))
+    }
+
+    /// How many payments a search lists, and whether it is caught up to the present, a minute later in these logs.
+    fn search_later(&mut self, logs: std::ops::Range<u16>, reference: &[u8]) -> (usize, bool) {
+        self.now += Duration::from_secs(60);
+        let heartbeats: Vec<_> = logs.map(|it| self.sign(it, Sample::EPOCH + self.now, Vec::new())).collect();
+        self.writer.take(&heartbeats, self.now).unwrap();
+        let (mut context, reference) =
+            (QueryContext::new(&self.writer.store), Reference::new(reference).unwrap());
+        let page = context.with_reference(&reference, Default::default(), 10).unwrap();
+        (page.payments.len(), page.caught_up_to == Sample::EPOCH + self.now)
     }
 
     fn horizon(&self) -> Option<Timestamp> {
@@ -395,4 +413,32 @@ fn a_posted_receipt_is_let_go_once_every_other_validator_has_ruled_its_payment_o
     stage.stamp([4], &[stage.sample.payment(0, 1, 0, 2)]);
     assert!(stage.wait().is_empty());
     assert_eq!(stage.writer.indexer.review_queue.len(), 0);
+}
+
+/// Validator 5 was away when the others voted, and validator 0 went away before the archive had read its vote.
+#[test]
+fn a_search_is_not_caught_up_past_a_payment_whose_last_vote_is_in_a_log_that_lags() {
+    for has_paid_on in [false, true] {
+        let mut stage = Stage::new();
+        let payment = stage.order(b"17", 0, 0);
+        stage.stamp(1..5, &[payment]);
+        if has_paid_on {
+            stage.stamp(1..6, &[stage.order(b"19", 1, 1)]);
+        }
+        assert_eq!(stage.search_later(1..6, b"17"), (0, false));
+        assert_eq!(stage.search_later(1..6, b"18"), (0, true));
+        // No review has joined the two bundles yet.
+        stage.stamp([0], &[payment, stage.sample.payment(2, 1, 0, 1)]);
+        assert_eq!(stage.search_later(1..6, b"17"), (1, true));
+    }
+}
+
+#[test]
+fn no_payment_that_cannot_get_a_quorum_and_no_liars_vote_holds_up_a_search() {
+    for (voters, opposed) in [(0..4, 4..6), (0..2, 2..6), (0..1, 0..0)] {
+        let mut stage = Stage::new();
+        stage.stamp(voters, &[stage.order(b"17", 0, 0)]);
+        stage.stamp(opposed, &[stage.order(b"a rival", 0, 0)]);
+        assert_eq!(stage.search_later(1..6, b"17"), (0, true));
+    }
 }

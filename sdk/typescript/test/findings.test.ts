@@ -1,0 +1,19 @@
+import { deepEqual } from "node:assert/strict";
+import { test } from "node:test";
+import { ask } from "../src/client/findings.js";
+import { liar, says } from "./liar.js";
+import { cases, network } from "./vectors.js";
+
+test("an archive has caught up only as far as the page that has a pending payment says", async (t) => {
+  const [{ terms }] = cases("payments.jsonl");
+  const archive = await liar(t, (response) => {
+    const page = response.req.url?.includes("cursor=1-1")
+      ? { next: null, caught_up_to: 5 }
+      : { next: "1-1", caught_up_to: 2 ** 52 };
+    says(200, { payments: [], horizon: null, ...page })(response);
+  });
+  const till = { network, account: terms.payee, archives: [archive], signal: t.signal };
+  const request = { reference: "tea.k3vq7zj2m5xwd", amount: "1", openedAt: 0, expiresAt: 9, candidates: [] };
+  const findings = await ask(till, request, 0, 60_000);
+  deepEqual(findings, [{ payments: [], wasExpired: false, caughtUpTo: 5, hasHorizon: false }]);
+});
