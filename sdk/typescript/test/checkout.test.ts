@@ -3,6 +3,7 @@ import { execFileSync } from "node:child_process";
 import { copyFileSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { after, before, describe, type TestContext, test } from "node:test";
 import {
+  accountOf,
   BankOperator,
   call,
   Network,
@@ -533,6 +534,47 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await eventually("it will try again", () => setbacks.includes("pay-backs"));
     await first.close().then(() => deceived.close());
     await open(await devnet.wallet(key));
+    await has(payer, 1000n);
+  });
+
+  test("pays back to another bank only once its own is resumed, and meanwhile pays within it", async (t) => {
+    const [key, neighbour] = await Promise.all([devnet.customer(1000n, 1), devnet.customer(1n, 1)]);
+    const [file, payer] = [`${devnet.dir}/network.toml`, await customer()];
+    const enact = (change: string) => {
+      const [draft, run] = [
+        `${devnet.dir}/draft${change}.json`,
+        (...words: string[]) => execFileSync(TALLYLINE, ["amendment", ...words], { stdio: "pipe" }),
+      ];
+      run("propose", "--network", file, change, "1", "--out", draft);
+      for (const index of [0, 1, 2, 3, 4])
+        run("sign", "--config", `${devnet.dir}/config/validator-${index}.toml`, draft);
+      run("publish", "--network", file, draft);
+    };
+    const [network, setbacks] = [Network.fromToml(readFileSync(file, "utf8")), [] as unknown[]];
+    const wallet = await devnet.wallet(key, { network, bank: 1 });
+    enact("--suspend");
+    for (const index of [0, 1]) {
+      const ask = () => call(devnet.node("archive", index).http, "/v1/amendments/1").catch(() => null);
+      await eventually("the archive has it", ask);
+    }
+    const till = await Till.open({
+      network,
+      account: wallet.account,
+      journal: await devnet.journal(`${key.publicKey}-till`),
+      wallet,
+      onSetback: (queue, error) => queue === "pay-backs" && setbacks.push(error),
+    });
+    t.after(() => till.close());
+    const wrong = await payer.pay({
+      ...(await till.request({ amount: 100n, reference: "tea" })),
+      amount: 1n,
+    });
+    await eventually("it will try again", () => setbacks.length > 0);
+    deepEqual(paidBack(wallet), []);
+    await has(wallet, 1001n);
+    await rejects(wallet.refund(wrong), { code: "suspended" });
+    await wallet.pay({ payee: accountOf(1, neighbour.publicKey), amount: 1n, reference: "wages" });
+    enact("--resume");
     await has(payer, 1000n);
   });
 

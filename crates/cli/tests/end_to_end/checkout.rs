@@ -241,7 +241,8 @@ fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
         reference(&cake)
     );
     rig.run(&late).expect(0);
-    assert_eq!(rig.wallet("bob", "accept late --timeout-s 0")[0]["disposition"], "undecided");
+    let accepted = rig.wallet("bob", "accept late --timeout-s 0").remove(0);
+    assert_eq!((&accepted["disposition"], &accepted["pays_request"]), (&json!("undecided"), &Value::Null));
     assert_eq!(rig.request("--reference tea").json()["state"], "paid");
 
     // Only an archive can show that the other was not paid in time.

@@ -26,6 +26,7 @@ use floor::Floor;
 use releases::Releases;
 pub use releases::SavedVotes;
 pub use replay::InvalidEntry;
+pub(crate) use spending::Planned;
 pub use spending::{Declined, Refund};
 use tallyline_protocol::{
     Account, Allowance, DeathProof, Endorsement, Network, Offset, Payment, PaymentId, Range, RangeSet,

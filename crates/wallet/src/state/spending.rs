@@ -68,6 +68,12 @@ impl Declined {
     }
 }
 
+/// The payment that a refund comes to.
+pub(crate) enum Planned {
+    Signed(PaymentId),
+    New(Amount, Reference),
+}
+
 impl WalletState {
     /// Signs a payment for the next free range.
     ///
@@ -102,6 +108,19 @@ impl WalletState {
         original: &Terms,
         refund: Refund,
     ) -> Result<PaymentId, Declined> {
+        match self.plan_pay_back(now, original, refund)? {
+            Planned::Signed(id) => Ok(id),
+            Planned::New(amount, reference) => self.pay_bill(now, original.payer, amount, reference),
+        }
+    }
+
+    /// Which payment [`Self::pay_back`] would give.
+    pub(crate) fn plan_pay_back(
+        &self,
+        now: Timestamp,
+        original: &Terms,
+        refund: Refund,
+    ) -> Result<Planned, Declined> {
         if original.payee != self.account() || !original.can_be_paid_back() {
             return Err(Declined::NotRefundable);
         }
@@ -123,7 +142,11 @@ impl WalletState {
         };
         if let Some((_, outgoing)) = earlier.iter().find(is_same) {
             let fits = refund.amount.is_none_or(|amount| amount == amount_of(outgoing));
-            return if fits { Ok(outgoing.id) } else { Err(Declined::ReferenceTaken(outgoing.id)) };
+            return if fits {
+                Ok(Planned::Signed(outgoing.id))
+            } else {
+                Err(Declined::ReferenceTaken(outgoing.id))
+            };
         }
         // It is signed once, for all that is left. If an unfinished refund then died, the payer would stay short.
         if refund.number == Some(PayBack::AUTOMATIC)
@@ -142,7 +165,7 @@ impl WalletState {
         if let Some(outgoing) = self.payment_for(original.payer, pay_back.reference()) {
             return Err(Declined::ReferenceTaken(outgoing.id));
         }
-        self.pay_bill(now, original.payer, amount, pay_back.reference())
+        Ok(Planned::New(amount, pay_back.reference()))
     }
 
     /// The pay-backs of a payment that are not dead, in the order of their numbers.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::PayBack;
+use tallyline_protocol::{PayBack, Terms};
 
 use super::Requests;
 use super::store::Saved;
@@ -24,8 +24,14 @@ impl PayBacks {
         // This ends its request, if that can be done.
         self.requests.disposition(paid).await?;
         let Some(refund) = self.requests.pay_back(paid).await? else { return Ok(()) };
-        // The wallet checks this too, but need not be opened for it.
+        // The wallet checks these too, but need not be opened for them.
         self.inquirer.credit(paid).await?;
+        let Terms { payer, payee, .. } = paid.receipt.payment().terms;
+        if payer.bank != payee.bank {
+            // Any stranger can cause a pay-back, so the network file is not trusted to know of a suspension.
+            self.inquirer.learn_amendments().await;
+            self.inquirer.clears(payee.bank, payer.bank).await.map_err(Error::BankRefused)?;
+        }
         let outcome = self.pay_back(paid, refund).await;
         outcome.inspect_err(|error| tracing::warn!(%id, %error, "a payment is not paid back yet"))
     }

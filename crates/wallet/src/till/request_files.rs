@@ -72,8 +72,11 @@ impl RequestFiles {
     pub fn set_mirror(&self, parent: &Path) -> Result<(), Error> {
         let name = self.home.file_name().expect("a till's folder has a name");
         let (mirror, note) = (parent.canonicalize().map_err(at(parent))?.join(name), self.home.join(MIRROR));
-        if self.folders().is_ok_and(|folders| folders.contains(&mirror)) {
-            return Ok(());
+        if fs::read(&note).is_ok_and(|noted| noted == mirror.as_os_str().as_bytes()) {
+            // If it is not there, one made now would hide a disk that is not mounted. An empty one replaces a lost disk.
+            self.folders()?;
+            let is_empty = fs::read_dir(&mirror).map_err(at(&mirror))?.next().is_none();
+            return if is_empty { self.mend() } else { Ok(()) };
         }
         create_folder_durably(&mirror).map_err(at(&mirror))?;
         self.lock()
@@ -119,7 +122,7 @@ impl RequestFiles {
             path => PathBuf::from(OsStr::from_bytes(&path.map_err(at(&note))?)),
         };
         if !mirror.is_dir() {
-            let advice = "the till's mirror is not there; mount it, or give the till a mirror again";
+            let advice = "the till's mirror is not there; mount its disk, or if that is lost, make this folder again or give the till another mirror";
             return Err(Error::File(mirror, io::Error::new(ErrorKind::NotFound, advice)));
         }
         Ok(vec![own, mirror])

@@ -24,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::inquiry::{Finding, Inquirer, patiently};
 use crate::queue::{Source, WorkQueue};
+use crate::state::Planned;
 use crate::{
     Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Identity, OutgoingPayment, Paid,
     PaymentState, Refund, Route, Wait, WaitingBill, WalletState,
@@ -52,7 +53,7 @@ pub struct Wallet {
 pub struct WalletOptions {
     /// The ways to the validators. Without any, the network file's gateways, and the validators themselves while none of those answers.
     pub routes: Vec<Route>,
-    /// Whether to send unsettled payments again on opening, and receipts to the archives. Turn it off to cancel one.
+    /// Whether to send unsettled payments again on opening. Turn it off to cancel one.
     pub resume: bool,
     /// How long a bill waits for its turn: for the votes of earlier payments, or for the wallet to catch up. After that it
     /// fails with [`Declined::Waiting`], and has not been signed.
@@ -116,7 +117,7 @@ impl Wallet {
             changed: Notify::new(),
         });
         let (progress, saved) = watch::channel(log.next());
-        let forwarding = options.resume.then(|| {
+        let forwarding = {
             let (log, network) = (log.reader(), shared.network.clone());
             let receipt =
                 move |number| Ok(storage::receipt(&log, &network, number)?.map(|it| (it, Source::Network)));
@@ -127,9 +128,9 @@ impl Wallet {
                 |done| Some(done.to_string()),
                 receipt,
             )
-        });
+        };
         Ok(Self {
-            forwarding: Arc::new(forwarding.unwrap_or_default()),
+            forwarding: Arc::new(forwarding),
             log: log.reader(),
             saved,
             patience: options.patience,
@@ -176,13 +177,26 @@ impl Wallet {
     }
 
     /// As [`Self::begin`], for paying back all or part of a payment to this account, once the bank has credited it.
+    /// It does not wait for money that it lacks.
     pub async fn begin_refund(&self, original: &Paid, refund: Refund) -> Result<PaymentId, Error> {
         let terms = original.receipt.payment().terms;
         if terms.payee != self.account() || !terms.can_be_paid_back() {
             return Err(Declined::NotRefundable.into());
         }
         self.await_credit(original).await?;
-        self.sign(|state, now| state.pay_back(now, &terms, refund)).await
+        // Every later bill and keep would wait for the votes of a payment that no validator will stamp.
+        let clears = self.shared.inquirer.clears(terms.payee.bank, terms.payer.bank).await;
+        let decide = |state: &mut WalletState, now| {
+            if let (Err(refusal), Planned::New(..)) = (clears, state.plan_pay_back(now, &terms, refund)?) {
+                return Ok(Err(Error::BankRefused(refusal)));
+            }
+            match state.pay_back(now, &terms, refund) {
+                // The allowance is fresh, and a till that waited here would keep other programs out of the wallet.
+                Err(lack @ Declined::Insufficient { .. }) => Ok(Err(lack.into())),
+                signed => signed.map(Ok),
+            }
+        };
+        self.sign(decide).await?
     }
 
     /// Has the validators record how a request ends, and returns its confirmed keep. That is `proposal`, unless some copy of the

@@ -100,10 +100,10 @@ impl Wallet {
     }
 
     /// Saves what `decide` signs, once it is that bill's turn.
-    pub(super) async fn sign(
+    pub(super) async fn sign<T>(
         &self,
-        decide: impl Fn(&mut WalletState, Timestamp) -> Result<PaymentId, Declined>,
-    ) -> Result<PaymentId, Error> {
+        decide: impl Fn(&mut WalletState, Timestamp) -> Result<T, Declined>,
+    ) -> Result<T, Error> {
         let signed = self.when_ready(decide).await;
         self.save().await.and(signed)
     }

@@ -131,3 +131,18 @@ async fn a_payer_gives_the_archives_its_receipts_once_they_are_back() {
         Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), Default::default()).await.unwrap();
     until_taken(&taken, [0]).await;
 }
+
+/// That is how `tallyline refund` opens its wallet.
+#[tokio::test]
+async fn a_wallet_that_resumes_nothing_still_hands_over_its_receipts() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let (info, archive) = blind_archive(&sample, &[]).await;
+    let network = Network::new(NetworkFile { archives: vec![info], ..with_bank(&sample, 0).await }).unwrap();
+    Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
+    let routes = vec![voting_gateway(sample.clone(), QUORUM).await];
+    let options = WalletOptions { routes, resume: false, ..WalletOptions::default() };
+    let wallet = Wallet::open(&folder, Arc::new(network), options).await.unwrap();
+    wallet.pay(sample.account(1), Amount(5), Reference::EMPTY).await.unwrap();
+    while !wallet.hand_over_receipts(PATIENCE).await {}
+    assert_eq!(archive.lock().taken, [0].into());
+}

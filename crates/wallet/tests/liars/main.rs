@@ -2,6 +2,7 @@
 
 mod disks;
 mod forwarding;
+mod pay_backs;
 mod releases;
 mod requests;
 

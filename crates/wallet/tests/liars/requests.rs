@@ -331,6 +331,26 @@ async fn a_till_that_cannot_write_a_request_takes_no_payment_for_it_and_stops() 
 }
 
 #[tokio::test]
+async fn a_mirror_whose_disk_is_not_mounted_is_not_made_anew() {
+    let (shop, [mount_point, disk]) = (Shop::new().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    shop.requests().mirror_to(mount_point.path()).unwrap();
+    let request = shop.open(PATIENCE).await;
+    std::fs::rename(&mount_point, &disk).unwrap();
+    std::fs::create_dir(&mount_point).unwrap();
+    let Err(Error::File(mirror, _)) = shop.requests().mirror_to(mount_point.path()) else {
+        panic!("it is made")
+    };
+    assert_eq!(mount_point.path().read_dir().unwrap().count(), 0);
+
+    // Its owner says that the disk is lost.
+    std::fs::create_dir(&mirror).unwrap();
+    shop.requests().mirror_to(mount_point.path()).unwrap();
+    std::fs::remove_dir_all(&shop.folder).unwrap();
+    shop.requests().mirror_to(mount_point.path()).unwrap();
+    assert_eq!(shop.requests().find("tea").await.unwrap(), request);
+}
+
+#[tokio::test]
 async fn no_outcome_changes_when_the_mirror_is_put_back_and_later_the_tills_own_folder_is_lost() {
     for is_in_the_backup in [false, true] {
         let (shop, [mirror, backup]) = (Shop::new().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));

@@ -496,9 +496,9 @@ export class WalletState {
       "expired",
       "the request has expired, and this wallet knows of no payment for it; ask for a new one",
     );
-    // A payment that no validator will stamp would hold its money until it was cancelled. A pay-back is owed anyway.
+    // A payment that no validator will stamp would hold its money until it was cancelled, and hold up every later bill.
     const refusal = this.network.refusal(parseAccount(this.account).bank, parseAccount(payee).bank);
-    if (refusal && !payBackOf({ reference: bytes })) throw refusal;
+    if (refusal) throw refusal;
     // Such a bill ends a burst, or others could go on being signed and its turn never come.
     if (bytes.length > 0) this.leader = undefined;
     if (!this.isWithinReach(this.#next + amount)) this.#ensureTurn(nowMs);

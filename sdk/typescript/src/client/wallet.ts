@@ -206,7 +206,7 @@ export class Wallet {
 
   /**
    * Pays back all or part of a payment to this account, given by its id or its receipt. It throws `not_credited` if
-   * the bank does not credit that within 3 s, and `too_much` if its pay-backs would exceed it.
+   * the bank does not credit that within 3 s, `too_much` if its pay-backs would exceed it, and `suspended` as `pay` does.
    */
   async refund(payment: Hex | Paid, refund: Refund = {}, waiting: Waiting = {}): Promise<Paid> {
     const [network, { signal }] = [this.#network, waiting];
@@ -215,6 +215,7 @@ export class Wallet {
     const isOurs = original.payment.terms.payee === this.account;
     ensure(isOurs, "wrong_payment", `payment ${original.id} was not to this account`);
     this.#allow(await soon(() => fetchCredit(network, original, signal), signal));
+    await this.#learnOfAmendments(original.payment.terms.payer, signal);
     const decide = () => this.#state.payBack(Date.now(), original.id, original.payment.terms, refund);
     const id = await this.#sign(decide, waiting, false);
     const fate = await this.fate(id, waiting);
@@ -496,10 +497,15 @@ export class Wallet {
     }
   }
 
-  async #prepare(bill: Bill, waiting: Waiting, isHeld: boolean): Promise<Hex> {
-    const banks = [parseAccount(this.account).bank, parseAccount(bill.payee).bank] as const;
+  /** The archives are asked only before saying no. */
+  async #learnOfAmendments(payee: Account, signal?: AbortSignal): Promise<void> {
+    const banks = [parseAccount(this.account).bank, parseAccount(payee).bank] as const;
     const clears = () => !this.#network.refusal(...banks);
-    if (!clears()) await fetchAmendments(this.#network, [...banks], waiting.signal, clears);
+    if (!clears()) await fetchAmendments(this.#network, [...banks], signal, clears);
+  }
+
+  async #prepare(bill: Bill, waiting: Waiting, isHeld: boolean): Promise<Hex> {
+    await this.#learnOfAmendments(bill.payee, waiting.signal);
     // An old journal would say that nothing was paid.
     const isExpired = bill.expiresAt !== undefined && BigInt(Date.now()) * 1000n >= bill.expiresAt;
     if (isExpired && !this.#state.paymentFor(bill)) await until(this.#list(GLANCE_MS), waiting.signal);
