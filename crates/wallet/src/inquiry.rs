@@ -69,14 +69,14 @@ impl Inquirer {
         tokio::select! {
             biased;
             () = known.wait_for(|network| network.clears(payer, payee).is_ok()).map(drop) => {}
-            () = self.learn_amendments() => {}
+            _ = self.learn_amendments() => {}
         }
         self.amendments.network().clears(payer, payee)
     }
 
-    /// Learns the amendments that the archives hold.
-    pub async fn learn_amendments(&self) {
-        self.amendments.catch_up().await;
+    /// Learns the amendments that the archives hold, and says whether any gave all that it has.
+    pub async fn learn_amendments(&self) -> bool {
+        self.amendments.catch_up().await
     }
 
     /// The account's current allowance.

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use tallyline_protocol::{PayBack, Terms};
+use tallyline_service::api::client::CallError;
 
 use super::Requests;
 use super::store::Saved;
@@ -29,7 +30,9 @@ impl PayBacks {
         let Terms { payer, payee, .. } = paid.receipt.payment().terms;
         if payer.bank != payee.bank {
             // Any stranger can cause a pay-back, so the network file is not trusted to know of a suspension.
-            self.inquirer.learn_amendments().await;
+            if !self.inquirer.learn_amendments().await {
+                return Err(Error::Archive(CallError::Malformed("none lists its amendments".to_owned())));
+            }
             self.inquirer.clears(payee.bank, payer.bank).await.map_err(Error::BankRefused)?;
         }
         let outcome = self.pay_back(paid, refund).await;

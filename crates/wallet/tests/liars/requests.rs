@@ -63,6 +63,7 @@ impl Shop {
                 Json(Proof { proof: Base64(ProofFile::Receipt(receipt.unwrap().clone()).encode(&network)) })
             };
             let routes = Router::new()
+                .route("/v1/amendments", axum::routing::get(async || "[]"))
                 .route("/v1/payments", axum::routing::get(list))
                 .route("/v1/payments/{id}/receipt", axum::routing::get(receipt));
             file.archives.push(archive_at(serve_routes(routes).await));

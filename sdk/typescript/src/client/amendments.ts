@@ -17,13 +17,19 @@ export async function fetchAmendments(
   banks: number[],
   signal?: AbortSignal,
   isEnough = () => false,
-): Promise<void> {
+): Promise<boolean> {
   const scope = new Scope(signal).endAfter(PATIENCE_MS);
   const ask = async (archive: string, bank: number) => {
     network.amend(await call<SignedAmendment>(archive, `/v1/amendments/${bank}`, { signal: scope.signal }));
     if (isEnough()) scope.end();
   };
-  await Promise.allSettled(network.archives.flatMap(({ http }) => banks.map((bank) => ask(http, bank))));
+  const answers = await Promise.allSettled(
+    network.archives.flatMap(({ http }) => banks.map((bank) => ask(http, bank))),
+  );
   scope.end();
   signal?.throwIfAborted();
+  // Whether there was an answer at all, or nobody to ask.
+  return (
+    !answers.length || answers.some((it) => it.status === "fulfilled" || it.reason?.code === "not_amended")
+  );
 }

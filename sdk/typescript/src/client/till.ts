@@ -15,7 +15,7 @@ import { type Account, isCancel, parseAccount } from "../protocol/payment.js";
 import { type Paid, verifyProof } from "../protocol/proof.js";
 import type { PaymentRequest } from "../protocol/request.js";
 import { fetchAmendments } from "./amendments.js";
-import { forward, PATIENCE_MS, type SavedReceipt } from "./archives.js";
+import { forward, noArchive, PATIENCE_MS, type SavedReceipt } from "./archives.js";
 import { events, fromBase64 } from "./http.js";
 import type { Disposition, Outcome } from "./outcome.js";
 import { type Progress, WorkQueue } from "./queue.js";
@@ -311,9 +311,10 @@ export class Till {
     const [{ network }, { payer, payee }] = [this.#options, paid.payment.terms];
     const [own, other] = [parseAccount(payee).bank, parseAccount(payer).bank];
     // Any stranger can cause a pay-back, so the network file is not trusted to know of a suspension.
-    if (own !== other) await fetchAmendments(network, [own, other], signal);
+    if (own !== other && !(await fetchAmendments(network, [own], signal))) throw noArchive();
     const refusal = network.refusal(own, other);
-    if (refusal) throw refusal;
+    // The wallet finds out about a bank that has been added.
+    if (refusal?.code === "suspended") throw refusal;
     const payBacks = (state: string) =>
       wallet.payments.filter((it) => it.state === state && payBackOf(it.payment.terms)?.original === paid.id);
     // One that has no receipt by then goes on by itself, and is asked after again.
