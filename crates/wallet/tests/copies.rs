@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -650,6 +651,26 @@ fn a_liars_vote_for_a_forged_copy_of_its_leader_does_not_end_a_batch() {
     assert_eq!((wallet.state.open().len(), world.spendable(&mut wallet)), (2, FUNDS - 30));
 }
 
+/// Its last vote may also never come, so the wait ends when its callers' does.
+#[test]
+fn a_slow_leader_keeps_its_batch_while_its_callers_wait() {
+    for gives_up in [false, true] {
+        let mut world = World { up: 0..4, ..World::new() };
+        let mut wallet = world.create();
+        let (leader, tickets) = world.begin_batch(&mut wallet, &["a", "b", "c"]);
+        world.deliver(&mut wallet, leader);
+        assert_eq!(wallet.state.wait(world.now), Some(Wait::Payment(leader)));
+        if gives_up {
+            tickets.into_iter().for_each(|it| wallet.state.handle_withdrawn(it));
+            assert_eq!(wallet.state.wait(world.now), Some(Wait::Sweep));
+        } else {
+            world.up = ALL;
+            world.deliver(&mut wallet, leader);
+            assert_eq!(wallet.state.balance(world.now).in_flight, Amount(20));
+        }
+    }
+}
+
 /// A copy that adopts the leader skips no further.
 #[test]
 fn a_batch_stays_within_its_leaders_reach() {
@@ -870,10 +891,45 @@ fn a_keep_that_is_released_with_no_receipt_is_repeated_and_costs_nothing() {
         world.up = up;
         let id = world.propose(&mut wallet, proposal, false).unwrap().id(&world.sample.network);
         world.deliver(&mut wallet, id);
+        world.now = world.now + Duration::from_secs(5);
         assert_eq!((world.spendable(&mut wallet), wallet.state.outgoing(id).unwrap().state), (FUNDS, state));
     }
     assert_eq!(world.keep(&mut wallet, expired, false), Ok(paid));
     assert!(wallet.state.pay_back(world.now, &world.sale(), Refund::default()).is_ok());
+}
+
+/// The bank has released the unit long before the fifth vote comes, and is asked every second.
+#[test]
+fn a_keep_outwaits_a_quorum_however_slow() {
+    for (delay_s, keeps) in [(3, 1), (8, 2), (600, 8)] {
+        let mut world = World { up: 0..4, ..World::new() };
+        let (mut wallet, paid) = (world.create(), world.verdict(Some(0)));
+        let is_kept = (0..3 * delay_s).any(|_| {
+            let answer = world.propose(&mut wallet, paid, false).map(|it| it.id(&world.sample.network));
+            world.now = world.now + Duration::from_secs(1);
+            for id in wallet.state.open() {
+                let keep = wallet.state.to_send(id).unwrap();
+                if world.now >= keep.terms.issued_at + Duration::from_secs(delay_s) {
+                    world.send(keep, 4..5);
+                }
+                world.deliver(&mut wallet, id);
+            }
+            answer.is_ok_and(|id| world.stamped[&id].1.len() == 5)
+        });
+        assert_eq!((is_kept, wallet.state.payments().len()), (true, keeps), "{delay_s} s");
+    }
+}
+
+/// Validators refuse it until tomorrow.
+#[test]
+fn a_keep_of_a_fast_clock_is_swept_once_the_clock_is_right() {
+    let mut world = World::new();
+    let (mut wallet, paid) = (world.create(), world.verdict(Some(0)));
+    wallet.state.keep(world.now + Duration::from_secs(86_400), paid, &[]).unwrap();
+    assert_eq!(world.propose(&mut wallet, paid, false), Err(Declined::Waiting(Wait::Sweep)));
+    let sweep = wallet.state.sweep(world.now).unwrap()[0];
+    world.deliver(&mut wallet, sweep);
+    assert_eq!(world.keep(&mut wallet, paid, false), Ok(paid));
 }
 
 /// Two copies propose different ends at one point. A third sees that the point is released, and not which of them has won.
@@ -936,6 +992,8 @@ fn all_confirmed_keeps_of_a_request_say_the_same() {
         let (mut copy, mut held) = (world.create(), Vec::<Payment>::new());
         let mut snapshots = vec![copy.snapshot()];
         for _ in 0..30 {
+            // Or no keep would be old enough to be repeated.
+            world.now = world.now + Duration::from_secs(60);
             let signed = match rng.random_range(0..9) {
                 0 => {
                     snapshots.push(copy.snapshot());

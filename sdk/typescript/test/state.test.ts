@@ -94,6 +94,24 @@ test("a keep waits for its turn, counts only with a receipt, and repeats one tha
   deepEqual([second === first, paymentId(network, last.terms), said(last)], [false, second, PAID]);
 });
 
+test("each keep of a request waits twice as long for its receipt as the one before", () => {
+  const { wallet, hold, vote } = funded();
+  let nowMs = 0;
+  for (const patienceMs of [5000, 10_000, 20_000]) {
+    const keep = vote(hold(wallet.keep(nowMs, PAID)), SURE);
+    [wallet.releasedByBank, nowMs] = [wallet.releasedTotal, nowMs + patienceMs];
+    deepEqual([wallet.released(nowMs - 1), wallet.released(nowMs)], [[], [wallet.get(keep)]]);
+    wallet.settle(keep, "released", nowMs);
+  }
+});
+
+test("a keep of a fast clock is swept once the clock is right", () => {
+  const { wallet, hold } = funded();
+  hold(wallet.keep(24 * HOUR_MS, PAID));
+  throws(() => wallet.keep(0, PAID), { wait: { for: "sweep" } });
+  equal(wallet.sweep(0).length, 1);
+});
+
 test("of two released keeps at one point, neither is repeated until the other is proved dead", () => {
   const { wallet, hold } = funded();
   const [paid = "", expired = ""] = [PAID, EXPIRED].map((it) => hold(funded().wallet.keep(0, it)));
@@ -191,6 +209,14 @@ test("a liar's vote for a forged copy of its leader does not end a batch", () =>
   deepEqual([wallet.lookForTwin(leader, votes), signRest().length], [undefined, 2]);
 });
 
+test("a slow leader keeps its batch while its callers wait", () => {
+  const { wallet, leader, payment } = inBatch(["a", "b", "c"]);
+  wallet.line.vote(leader, rangeOf(payment.terms), FATAL);
+  deepEqual(wallet.wait(0), { for: "payment", id: leader });
+  wallet.waiting.clear();
+  deepEqual(wallet.wait(0), { for: "sweep" });
+});
+
 test("a wallet spends its whole balance after a batch while its bank is down", () => {
   const { wallet, hold, pay, signRest } = inBatch(["a", "b", "c"]);
   for (const id of signRest().map(hold)) wallet.settle(id, "confirmed", 0);
@@ -270,12 +296,12 @@ test("a cancel that wins without a quorum needs no receipt", () => {
   const { wallet, hold, vote, pay } = funded();
   const [cancel = ""] = wallet.cancel(1, hold(pay(0))).map(hold);
   vote(cancel, FATAL.slice(1));
-  deepEqual(wallet.released, []);
+  deepEqual(wallet.released(1), []);
   vote(cancel);
   // One of those votes may be a liar's, and in no log.
-  for (wallet.releasedByBank of [undefined, 0n]) deepEqual(wallet.released, []);
+  for (wallet.releasedByBank of [undefined, 0n]) deepEqual(wallet.released(1), []);
   wallet.releasedByBank = 10n;
-  deepEqual(wallet.released, [wallet.get(cancel)]);
+  deepEqual(wallet.released(1), [wallet.get(cancel)]);
 });
 
 test("a cancel below a floor does not keep the wallet from asking for the rest", () => {

@@ -94,6 +94,14 @@ impl WalletState {
         }
     }
 
+    /// The leader whose receipt will have the plan's ranges used, so that they are not to be swept. It may never have one, so this
+    /// lasts only until it has a rival, or the callers in its plan have given up.
+    pub(super) fn awaited_leader(&self) -> Option<PaymentId> {
+        let Batch { leader, plan } = self.batch.as_ref()?;
+        let is_coming = self.open.contains_key(leader) && self.rivals(*leader).next().is_none();
+        (is_coming && plan.iter().any(|(ticket, _)| self.waiting.contains_key(ticket))).then_some(*leader)
+    }
+
     /// Signs the bills that this confirmed payment leads. The range of one that nobody waits for any more is swept.
     pub(super) fn sign_batch(&mut self, now: Timestamp, confirmed: PaymentId) {
         let Some(Batch { plan, .. }) = self.batch.take_if(|batch| batch.leader == confirmed) else { return };

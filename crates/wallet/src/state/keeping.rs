@@ -4,9 +4,15 @@
 //! repeats the highest. So once a keep is confirmed, every keep of that request above it says the same, and by the same
 //! argument no confirmed one below it differs.
 
+use std::time::Duration;
+
 use tallyline_protocol::{Keep, Offset, PayBack, PaymentId, Range, Timestamp};
 
+use super::turn::is_postdated_cancel;
 use super::{Declined, Entry, OutgoingPayment, PaymentState, Wait, WalletState};
+
+/// How long a request's first keep waits for its receipt before it may be repeated.
+const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 
 impl WalletState {
     /// The confirmed keep of the request that `proposal` is for, or else a new one, which is `proposal` only if no earlier one
@@ -27,7 +33,7 @@ impl WalletState {
             return Ok(confirmed.id);
         }
         let open = keeps.iter().find(|(_, it)| it.state.is_open()).map(|(_, it)| Wait::Payment(it.id));
-        if let Some(wait) = open.or_else(|| self.wait(now)) {
+        if let Some(wait) = self.wait(now).or(open) {
             // Or a burst could go on being signed, and its turn never come.
             self.leader = None;
             return Err(Declined::Waiting(wait));
@@ -52,6 +58,19 @@ impl WalletState {
         let payment = self.sign(now, self.account(), range, keep.reference())?;
         self.record(Entry::Added(Box::new(payment)), None);
         Ok(payment.id(&self.network))
+    }
+
+    /// Whether `cancel` is a keep that goes on being sent, though its unit is released. Only its receipt ends a request, and that takes
+    /// more votes. They may never come, so in the end it is repeated, which is always safe. Each repeat waits twice as long, so that
+    /// no quorum is too slow. One that has a rival does not wait, since the vote may be split.
+    pub(super) fn awaits_receipt(&self, now: Timestamp, cancel: &OutgoingPayment) -> bool {
+        let terms = &cancel.payment.terms;
+        let Some(keep) = Keep::from_terms(terms) else { return false };
+        let others = || self.outgoing.values().filter(|it| it.id != cancel.id).map(|it| &it.payment.terms);
+        let repeats = others().filter_map(Keep::from_terms).filter(|it| it.shares_request(keep)).count();
+        now < terms.issued_at + FIRST_PATIENCE * (1 << repeats.min(16))
+            && !is_postdated_cancel(cancel, now)
+            && !others().any(|other| other.overlaps(terms))
     }
 
     /// Money that the merchant has refunded before its request ended pays nothing.

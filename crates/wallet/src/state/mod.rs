@@ -332,7 +332,10 @@ impl WalletState {
         if !self.complete || self.returning().0 > 0 {
             return;
         }
-        let done: Vec<_> = self.open_cancels().filter(|id| covers(&self.released, self.open[id])).collect();
+        let is_done = |id: &PaymentId| {
+            covers(&self.released, self.open[id]) && !self.awaits_receipt(now, &self.outgoing[id])
+        };
+        let done: Vec<_> = self.open_cancels().filter(is_done).collect();
         done.into_iter().for_each(|id| self.record(Entry::Released(id, now), None));
     }
 }

@@ -109,6 +109,9 @@ impl WalletState {
         if !self.complete && !self.is_listed {
             return Some(Wait::History);
         }
+        if let Some(leader) = self.awaited_leader() {
+            return Some(Wait::Payment(leader));
+        }
         let Some(hole) = self.lowest_untaken() else {
             return (self.unsure().next().is_some() && !self.unclaimed(now).is_empty())
                 .then_some(Wait::Sweep);

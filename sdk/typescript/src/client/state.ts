@@ -23,6 +23,7 @@ import type { Network } from "../protocol/network.js";
 import {
   AUTOMATIC,
   canBePaidBack,
+  isKeep,
   isKeepLike,
   keepNames,
   payBackOf,
@@ -51,6 +52,8 @@ const FLOOR_AGE_MS = 3_600_000;
 const MAX_ISSUED_AHEAD_MS = 30_000;
 /** A sweep uses up the points that it covers. This bound lets a line last for millions of sweeps. */
 const MAX_REACH = 1n << 40n;
+/** How long a request's first keep waits for its receipt before it may be repeated. */
+const FIRST_KEEP_PATIENCE_MS = 5000;
 /** Fewer bills are as quick one after another. */
 const BATCH = { fewest: 3, most: 4096 };
 
@@ -217,9 +220,26 @@ export class WalletState {
   }
 
   /** The cancels that need no receipt any more. Only the bank can say so, since a liar's vote may be in no log. */
-  get released(): OutgoingPayment[] {
+  released(nowMs: number): OutgoingPayment[] {
     if (this.isBehind || this.releasedByBank === undefined || this.returning > 0n) return [];
-    return this.pending.filter((it) => isCancel(it.payment.terms) && covers(this.line.released, claimOf(it)));
+    return this.pending
+      .filter((it) => isCancel(it.payment.terms) && covers(this.line.released, claimOf(it)))
+      .filter((it) => !this.#awaitsReceipt(nowMs, it));
+  }
+
+  /**
+   * Whether a cancel is a keep that goes on being sent, though its unit is released. Only its receipt ends a request, and that takes
+   * more votes. They may never come, so in the end it is repeated, which is always safe. Each repeat waits twice as long, so that
+   * no quorum is too slow. One that has a rival does not wait, since the vote may be split.
+   */
+  #awaitsReceipt(nowMs: number, cancel: OutgoingPayment): boolean {
+    const { reference, issuedAt } = cancel.payment.terms;
+    const says = hex.encode(reference);
+    if (!isKeep(cancel.payment.terms) || isPostdatedCancel(cancel, nowMs)) return false;
+    const others = this.payments.filter((it) => it !== cancel);
+    const repeats = others.filter((it) => isKeepLike(it.payment.terms, says)).length;
+    const isYoung = nowMs < Number(issuedAt / 1000n) + FIRST_KEEP_PATIENCE_MS * 2 ** Math.min(repeats, 16);
+    return isYoung && !others.some((it) => overlap(claimOf(it), claimOf(cancel)));
   }
 
   has(id: Hex): boolean {
@@ -276,6 +296,8 @@ export class WalletState {
   /** What stands between the wallet and knowing that every point below its next bill is taken. */
   wait(nowMs: number): Wait | undefined {
     if (this.isBehind && !this.isListed) return { for: "history" };
+    const leader = this.#awaitedLeader();
+    if (leader) return { for: "payment", id: leader };
     const hole = this.untaken;
     if (!hole) return this.unclaimed(nowMs).length > 0 ? { for: "sweep" } : undefined;
     const point = { start: hole.start, end: hole.start + 1n };
@@ -364,6 +386,17 @@ export class WalletState {
     );
   }
 
+  /**
+   * The leader whose receipt will have the plan's ranges used, so that they are not to be swept. It may never have one, so this
+   * lasts only until it has a rival, or the callers in its plan have given up.
+   */
+  #awaitedLeader(): Hex | undefined {
+    const leader = this.#batch && this.#outgoing.get(this.#batch.leader);
+    if (leader?.state !== "pending" || !this.#batch?.plan.some(([bill]) => this.waiting.has(bill))) return;
+    const hasRival = this.pending.some((it) => it !== leader && overlap(claimOf(it), claimOf(leader)));
+    return hasRival ? undefined : leader.id;
+  }
+
   /** The same payment, or if enough other bills wait, one that leads them. */
   #leadBatch(nowMs: number, payment: Payment): Payment {
     const nameOf = ({ payee, reference = "" }: Bill) => `${payee} ${hex.encode(bytesOf(reference))}`;
@@ -448,8 +481,8 @@ export class WalletState {
     if (confirmed) return confirmed.payment;
     // Or a burst could go on being signed, and its turn never come.
     this.leader = undefined;
-    keeps.forEach(ensureSettled);
     this.#ensureTurn(nowMs);
+    keeps.forEach(ensureSettled);
     // The rest were released with no receipt here, but a lost copy of the wallet may have had one.
     const says = ({ payment }: OutgoingPayment) => hex.encode(payment.terms.reference);
     const highest = keeps.sort((a, b) => Number(claimOf(a).start - claimOf(b).start)).pop();

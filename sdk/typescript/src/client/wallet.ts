@@ -480,7 +480,7 @@ export class Wallet {
   /** Settles the cancels whose money is released. Once every point is taken, the wallet has caught up, and may be quiet. */
   #endWhatIsOver(): void {
     const state = this.#state;
-    for (const { id } of state.released) {
+    for (const { id } of state.released(Date.now())) {
       this.#note({ released: id, atMs: Date.now() });
       this.#deliveries.get(id)?.scope.end();
     }

@@ -48,8 +48,11 @@ export function keepNames(keep: Hex, sale: Hex | undefined): boolean {
   return (sale ?? "00".repeat(32)).startsWith(keep.slice(2 + 2 * NONCE));
 }
 
+export function isKeep(terms: Terms): boolean {
+  return isCancel(terms) && terms.reference.length === 36 && terms.reference[0] === 0xfd;
+}
+
 /** Whether a payment is a keep for the same request as the one with the reference `keep`. */
 export function isKeepLike(terms: Terms, keep: Hex): boolean {
-  const isKeep = isCancel(terms) && terms.reference.length === 36;
-  return isKeep && hex.encode(terms.reference).startsWith(keep.slice(0, 2 + 2 * NONCE));
+  return isKeep(terms) && hex.encode(terms.reference).startsWith(keep.slice(0, 2 + 2 * NONCE));
 }
