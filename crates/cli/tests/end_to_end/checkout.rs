@@ -541,15 +541,16 @@ fn a_till_whose_archives_are_away_at_the_expiry_gives_one_answer_when_they_are_b
 /// The two requests leave the same backup and the same kind of payments, and were given opposite answers.
 #[test]
 fn a_backup_gives_the_answers_that_the_lost_run_gave() {
-    let (mut rig, _, (liar, cake, [sale, unwanted])) = before_the_expiry(|rig, life| {
+    let (mut rig, _, (liar, cake, answer, [sale, unwanted])) = before_the_expiry(|rig, life| {
         let [tea, cake] = ["tea", "cake"].map(|it| rig.request(&format!("--reference {it} {life}")).json());
         rig.back_up_bob();
         let sale = rig.pay_bob(0, 100, reference(&tea));
-        assert_eq!(rig.answer("tea")["id"], sale);
+        let answer = rig.answer("tea");
         let liar = rig.leave_only_an_archive_that_lists_nothing();
         let unwanted = rig.pay_bob(100, 100, reference(&cake));
-        (tea, (liar, cake, [sale, unwanted]))
+        (tea, (liar, cake, answer, [sale, unwanted]))
     });
+    assert_eq!(answer["id"], sale);
     eventually("both have expired", || time_left(&cake).is_zero().then_some(()));
     assert_eq!(rig.answer("cake")["state"], "expired");
     drop(liar);
