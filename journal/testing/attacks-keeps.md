@@ -12,6 +12,9 @@ These runs used the programs of 8a66c20, on a machine with a load average of 50 
 | A shop that has paid out its balance ends only one request while its bank is down. | Rust | 2 of 2 | Both end if it has kept some money |
 | A keep that was signed under a clock a day fast holds its request open after the clock is put right, until something else sweeps. | Rust | 2 of 2 | Paid with a right clock |
 
+On later programs, in which a pending payment holds an archive's search back (67a3615), a stranger needs only one cancel while a validator is down. He has one validator stamp a rival, and four stamp the cancel.
+The request was open 25 s past its expiry, and expired once the validator was back, in 3 of 3 runs. With another reference it expired at once.
+
 No run showed a second answer, an unpaid request that was called paid, a sale that went back, or money that was made.
 
 ## What else was run
