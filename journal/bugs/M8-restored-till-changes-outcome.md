@@ -25,4 +25,4 @@ two tills of one account must not share labels. `request settle`, the request's 
 
 **What remains.** No second answer. A till from a backup says `open`, and not "paid", for as long as no archive shows the sale, or no quorum answers its wallet. Before the expiry it cannot say that it is behind, since
 a till that was never paid has the same disk and hears the same. A payment that comes meanwhile goes back as a duplicate. A request that only a lost disk had is unknown until its label is opened again, and a
-payment that the till takes before then is kept as `unrequested`. The mirror prevents that.
+payment that the till takes before then is `unrequested` [until it is](N-till-reopened-request-keeps-duplicate.md). The mirror prevents that.

@@ -98,7 +98,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
         else renameSync(`${file}.old`, file);
       }
     };
-    return { open, backUp, restore };
+    return { open, backUp, restore, tillJournal: `${devnet.dir}/${key.publicKey}-till.journal` };
   }
 
   /** A sale whose request is open in a backup, and has since expired. */
@@ -337,6 +337,25 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await till.accept(proof);
     deepEqual([await till.outcome("tea"), (await till.next()).disposition], [{ state: "expired" }, "late"]);
   });
+
+  for (const restarts of [false, true]) {
+    test(`pays back what came while a backup lacked it${restarts ? ", after a restart" : ""}`, async (t) => {
+      const [shop, payer] = await Promise.all([merchant(t), customer()]);
+      const [first, order] = [await shop.open(), { amount: 100n, reference: "tea", expiresInMs: 0 }];
+      shop.backUp();
+      const request = await first.till.request(order);
+      await first.close();
+      shop.restore(false);
+      await payer.pay({ ...billOf(request), amount: 7n });
+      let shown = await shop.open();
+      const isDone = () => /"pay-backs","done":1/.test(readFileSync(shop.tillJournal, "utf8"));
+      await eventually("the till has passed over it", isDone);
+      if (restarts) shown = await shown.close().then(() => shop.open());
+      await shown.till.request(order);
+      await eventually("it has gone back", () => paidBack(shown.wallet).length === 1);
+      await has(payer, 1000n);
+    });
+  }
 
   test("is paid still, when a backup lacks it and it is opened again", async (t) => {
     const [shop, payer] = await Promise.all([merchant(t), customer()]);

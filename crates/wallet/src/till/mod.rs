@@ -26,7 +26,7 @@ use std::sync::{Arc, Weak};
 pub use events::Events;
 pub use inbox::Inbox;
 pub use outcome::{Disposition, RequestState};
-use pay_backs::PayBacks;
+use pay_backs::{PayBackQueue, PayBacks};
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;
 use store::{Saved, TillStore};
@@ -73,7 +73,7 @@ pub struct Till {
     /// How many archives' streams have not failed since they were last opened.
     reachable: watch::Receiver<usize>,
     forwarding: Vec<WorkQueue>,
-    paying_back: Option<WorkQueue>,
+    paying_back: Option<PayBackQueue>,
     _tasks: JoinSet<()>,
 }
 
@@ -161,18 +161,22 @@ impl Till {
         self.requests.use_wallet(open);
         let pay_backs =
             Arc::new(PayBacks { requests: self.requests.clone(), inquirer: self.inquirer.clone() });
-        // Payments that named no request may name one of a new mirror's, so the note counts only beside this one.
-        let (takings, mirror) = (seal(&self.store), self.requests.files.mirror_mark());
-        let saved = Arc::downgrade(&self.store);
-        self.paying_back = Some(WorkQueue::start(
-            self.home.join(PAID_BACK),
-            self.count.clone(),
-            move |done| Some(takings(done)? + &mirror),
-            move |number| {
-                let (pay_backs, taking) = (pay_backs.clone(), read(&saved, number));
-                async move { pay_backs.settle(taking?).await }
-            },
-        ));
+        let (note, count, takings) = (self.home.join(PAID_BACK), self.count.clone(), seal(&self.store));
+        let (files, saved) = (self.requests.files.clone(), Arc::downgrade(&self.store));
+        self.paying_back = Some(PayBackQueue::start(files.clone(), move |reopened| {
+            // Payments that named no request may name one of a new mirror's, so the note counts only beside this one.
+            let (takings, marks) = (takings.clone(), files.mirror_mark() + &reopened);
+            let (pay_backs, saved) = (pay_backs.clone(), saved.clone());
+            WorkQueue::start(
+                note.clone(),
+                count.clone(),
+                move |done| Some(takings(done)? + &marks),
+                move |number| {
+                    let (pay_backs, taking) = (pay_backs.clone(), read(&saved, number));
+                    async move { pay_backs.settle(taking?).await }
+                },
+            )
+        }));
     }
 
     /// Its requests, which share its wallet.
@@ -216,7 +220,9 @@ impl Till {
 
     /// Waits until all that is to be paid back so far has been, if the till [pays back](Self::pay_back_with).
     pub async fn paid_back(&self) {
-        WorkQueue::finish_one(self.paying_back.as_slice()).await;
+        if let Some(queue) = &self.paying_back {
+            queue.finish().await;
+        }
     }
 
     /// Waits until the till can save no more, for a caller that does not read its takings.

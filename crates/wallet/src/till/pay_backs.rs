@@ -7,11 +7,54 @@ use std::sync::Arc;
 
 use tallyline_protocol::{PayBack, Terms};
 use tallyline_service::api::client::CallError;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::Requests;
+use super::request_files::RequestFiles;
 use super::store::Saved;
+use super::{Disposition, Requests};
 use crate::inquiry::PATIENCE;
+use crate::queue::WorkQueue;
+use crate::retry::PROMISED;
 use crate::{Declined, Error, Inquirer, OutgoingPayment, Paid, Refund};
+
+/// The queue of pay-backs. It starts from the first taking again when any process opens a request that an earlier payment named.
+pub(super) struct PayBackQueue {
+    files: Arc<RequestFiles>,
+    /// The queue, and the [mark](RequestFiles::reopened_mark) that it was started with.
+    current: watch::Receiver<(String, Arc<WorkQueue>)>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl PayBackQueue {
+    /// `start` is given the mark, which it must make part of the queue's seal.
+    pub fn start(files: Arc<RequestFiles>, start: impl Fn(String) -> WorkQueue + Send + 'static) -> Self {
+        let start = move |mark: String| (mark.clone(), Arc::new(start(mark)));
+        let ((replace, current), watched) = (watch::channel(start(files.reopened_mark())), files.clone());
+        let task = tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(PROMISED).await;
+                let mark = watched.reopened_mark();
+                if mark != replace.borrow().0 {
+                    replace.send_replace(start(mark));
+                }
+            }
+        });
+        Self { files, current, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Waits until it has done all its items so far.
+    pub async fn finish(&self) {
+        let mut current = self.current.clone();
+        loop {
+            let (mark, queue) = current.borrow_and_update().clone();
+            tokio::select! {
+                () = WorkQueue::finish_one(std::slice::from_ref(&queue)), if mark == self.files.reopened_mark() => return,
+                _ = current.changed() => {}
+            }
+        }
+    }
+}
 
 pub(super) struct PayBacks {
     pub requests: Requests,
@@ -23,7 +66,9 @@ impl PayBacks {
     pub async fn settle(&self, saved: Saved) -> Result<(), Error> {
         let (paid, id) = (&saved.paid, saved.paid.confirmation.id());
         // This ends its request, if that can be done.
-        self.requests.disposition(paid).await?;
+        if self.requests.disposition(paid).await? == Disposition::Unrequested {
+            self.requests.note_unrequested(paid).await?;
+        }
         let Some(refund) = self.requests.pay_back(paid).await? else { return Ok(()) };
         // The wallet checks these too, but need not be opened for them.
         self.inquirer.credit(paid).await?;

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use tallyline_protocol::wire;
+use tallyline_protocol::{Reference, wire};
 use tallyline_service::write_atomic;
 use tallyline_store::create_folder_durably;
 use tempfile::NamedTempFile;
@@ -21,6 +21,10 @@ const EXTENSION: &str = "request";
 const ACCOUNT_OPEN: &str = "account-open";
 /// It holds the path of the second folder, if there is one.
 const MIRROR: &str = "mirror";
+/// It has an empty file for each reference that a payment named while the till had no such request.
+const UNREQUESTED: &str = "unrequested";
+/// It changes whenever a request is opened with one of those references.
+const REOPENED: &str = "reopened";
 
 #[derive(Debug)]
 pub(super) struct RequestFiles {
@@ -54,6 +58,36 @@ impl RequestFiles {
             File::open(folder).and_then(|it| it.sync_all()).map_err(at(folder))?;
         }
         Ok(answer)
+    }
+
+    /// Saves a new request, unless its stem has one already, and returns the one that it has now.
+    pub fn insert(&self, stem: &[u8], new: Opened) -> Result<Opened, Error> {
+        self.update(stem, |opened| {
+            let (seen, mark) = (self.unrequested(new.reference), self.home.join(REOPENED));
+            // First, so that a crash can only have the pay-backs looked at once too often.
+            if opened.is_none() && seen.try_exists().map_err(at(&seen))? {
+                write_atomic(&mark, rand::random::<[u8; 16]>()).map_err(at(&mark))?;
+            }
+            Ok(opened.get_or_insert(new).clone())
+        })?
+    }
+
+    /// Notes that a payment named no request. Once this returns, either that request is there, or opening it will change
+    /// [`Self::reopened_mark`].
+    pub fn note_unrequested(&self, reference: Reference) -> Result<(), Error> {
+        let (_lock, folder) = (self.lock()?, self.home.join(UNREQUESTED));
+        create_folder_durably(&folder)
+            .and_then(|()| write_atomic(self.unrequested(reference), []))
+            .map_err(at(&folder))
+    }
+
+    /// Changes whenever a request is opened that an earlier payment named.
+    pub fn reopened_mark(&self) -> String {
+        hex::encode(fs::read(self.home.join(REOPENED)).unwrap_or_default())
+    }
+
+    fn unrequested(&self, reference: Reference) -> PathBuf {
+        self.home.join(UNREQUESTED).join(hex::encode(reference.as_bytes()))
     }
 
     /// Gives each folder what only the other has. Otherwise one that was put back would stay old until the other was lost too.

@@ -76,8 +76,7 @@ impl Requests {
                 let new =
                     Opened { reference, amount, opened_at, expires_at, candidates: Vec::new(), keep: None };
                 let stem = PaymentRequest::stem(&reference).expect("it was just made").to_vec();
-                let insert = move |opened: &mut Option<Opened>| opened.get_or_insert(new).clone();
-                self.request(&self.on_disk(move |it| it.files.update(&stem, insert)).await?)
+                self.request(&self.on_disk(move |it| it.files.insert(&stem, new)).await?)
             }
             first => first?,
         };
@@ -129,6 +128,15 @@ impl Requests {
             Disposition::Undecided => Err(Error::Undecided(paid.confirmation.id())),
             it => Ok(it.is_paid_back().then_some(Refund { amount: None, number: Some(PayBack::AUTOMATIC) })),
         }
+    }
+
+    /// The till has no request that `paid` names, but may have lost it, and be given it again.
+    pub(super) async fn note_unrequested(&self, paid: &Paid) -> Result<(), Error> {
+        let reference = paid.receipt.payment().terms.reference;
+        if PaymentRequest::stem(&reference).is_none() {
+            return Ok(());
+        }
+        self.on_disk(move |it| it.files.note_unrequested(reference)).await
     }
 
     /// Shows a payment to the request that it names, if any. It blocks.

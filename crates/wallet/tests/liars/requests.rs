@@ -408,6 +408,41 @@ async fn a_till_that_is_given_its_mirror_while_it_runs_drops_no_pay_back() {
     }
 }
 
+/// Another process opens the label, while the till runs or before it starts again.
+#[tokio::test]
+async fn a_payment_that_came_before_its_lost_request_was_opened_again_goes_back() {
+    for restarts in [false, true] {
+        let shop = Shop::new().await;
+        let put_back = shop.snapshot();
+        let late = shop.pay(&shop.open(Duration::ZERO).await, 0);
+        put_back();
+        let (asks, mut asked) = tokio::sync::mpsc::unbounded_channel();
+        let start = || {
+            let (mut till, asks) = (shop.till(), asks.clone());
+            till.pay_back_with(move || {
+                _ = asks.send(());
+                std::future::pending()
+            });
+            till
+        };
+        let mut till = start();
+        till.accept(&shop.file(&late)).await.unwrap();
+        till.paid_back().await;
+        if restarts {
+            till.close().await;
+            shop.open(Duration::ZERO).await;
+            till = start();
+        } else {
+            shop.open(Duration::ZERO).await;
+        }
+        shop.show(0, &[]);
+        tokio::select! {
+            () = till.paid_back() => panic!("it owes nothing"),
+            _ = asked.recv() => {}
+        }
+    }
+}
+
 #[tokio::test]
 async fn an_archive_that_repeats_a_receipt_adds_nothing_to_a_tills_folder() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());

@@ -50,12 +50,14 @@ export interface Order {
   expiresInMs?: number;
 }
 
-export type RequestEntry = { request: Opened } | { isAccountOpen: true };
+export type RequestEntry = { request: Opened } | { isAccountOpen: true } | { unrequested: string };
 
 export interface Surroundings extends Archives {
   /** The till's journal, and then its mirror. */
   writers: Pick<JournalWriter<RequestEntry>, "write" | "saved">[];
   onChange: () => void;
+  /** A request is about to be saved that an earlier payment named. */
+  onReopened: () => void;
   onSetback?: (server: string, error: unknown) => void;
   wallet?: Pick<Wallet, "keep" | "referenceFor">;
 }
@@ -64,6 +66,8 @@ export class Requests {
   /** By the stem of the reference. */
   readonly #opened = new Map<string, Opened>();
   readonly #asking = new Map<Opened, Promise<void>>();
+  /** The references that payments named while there was no such request. The till may have lost it, and be given it again. */
+  readonly #unrequested = new Set<string>();
   /** Requests that are opened from then on are fresh. */
   readonly #startedAt = now();
   #isAccountOpen = false;
@@ -74,6 +78,7 @@ export class Requests {
   async load(journals: RequestEntry[][]): Promise<boolean> {
     const held = journals.map((entries) => {
       this.#isAccountOpen ||= entries.some((entry) => "isAccountOpen" in entry);
+      for (const entry of entries) if ("unrequested" in entry) this.#unrequested.add(entry.unrequested);
       const requests = entries.flatMap((entry) => ("request" in entry ? [entry.request] : []));
       return new Map(requests.map((request) => [stemOf(request.reference), request]));
     });
@@ -115,6 +120,7 @@ export class Requests {
       const expiresAt = openedAt + Math.round(expiresInMs) * 1000;
       parseRequest(network, requestUri(network, { payee, amount, reference, expiresAt: BigInt(expiresAt) }));
       const request: Opened = { reference, amount: String(amount), openedAt, expiresAt, candidates: [] };
+      if (this.#unrequested.has(reference)) this.till.onReopened();
       this.#opened.set(stemOf(reference), request);
       this.#write({ request });
     }
@@ -160,6 +166,11 @@ export class Requests {
 
   /** The pay-back that a payment is owed, if any. It throws while that is undecided, and meanwhile tries to end its request. */
   async payBack(paid: Paid): Promise<Refund | undefined> {
+    const unrequested = referenceOf(paid);
+    if (!this.#namedBy(paid) && unrequested.at(-NONCE - 1) === "." && !this.#unrequested.has(unrequested)) {
+      this.#unrequested.add(unrequested);
+      this.#write({ unrequested });
+    }
     const [request, disposition] = [this.#namedBy(paid), await this.#durable(this.take(paid))];
     if (!request || disposition === "paid") return undefined;
     if (disposition !== "undecided") return { number: AUTOMATIC };
@@ -200,8 +211,8 @@ export class Requests {
     return this.#withReference(label) ?? this.#opened.get(stemOf(referenceFor(label, new Uint8Array(NONCE))));
   }
 
-  #namedBy({ payment }: Paid): Opened | undefined {
-    return this.#withReference(new TextDecoder("utf-8", { ignoreBOM: true }).decode(payment.terms.reference));
+  #namedBy(paid: Paid): Opened | undefined {
+    return this.#withReference(referenceOf(paid));
   }
 
   #withReference(reference: string): Opened | undefined {
@@ -229,5 +240,8 @@ export class Requests {
     return answer;
   }
 }
+
+const referenceOf = ({ payment }: Paid) =>
+  new TextDecoder("utf-8", { ignoreBOM: true }).decode(payment.terms.reference);
 
 const now = () => Date.now() * 1000;

@@ -116,6 +116,7 @@ export class Till {
       writers,
       signal,
       onChange,
+      onReopened: () => payingBack[0]?.rewind(),
       onSetback,
       wallet,
     });
@@ -237,7 +238,7 @@ export class Till {
     this.#next = [START, ...this.#takings.map(({ mark }) => mark)].findIndex((mark) => isAt(mark, from));
     const journals = this.#mirror ? [entries, await this.#mirror.read()] : [entries];
     const recorded = journals.map((it) =>
-      it.filter((entry) => "request" in entry || "isAccountOpen" in entry),
+      it.filter((entry) => "request" in entry || "isAccountOpen" in entry || "unrequested" in entry),
     );
     if (await this.#requests.load(recorded)) {
       // Payments that named no request may name one of the mirror's.
