@@ -23,6 +23,11 @@ use crate::tally::{Ballot, News, Tally, Trust};
 
 pub(crate) const TABLES: u8 = 20;
 
+#[cfg(test)]
+thread_local! {
+    pub(crate) static COPIES_WALKED: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 pub(crate) struct Index {
     disk: Arc<tallyline_store::Index>,
     /// Root → the bundle.
@@ -314,14 +319,16 @@ impl Index {
         Ok((bundle, self.tallies.update([bundle.0], |tally| tally.mark_checked(forged))?))
     }
 
-    /// Unlists a forged copy. Its rows by payer and by reference stay for as long as any other copy may be valid.
-    pub fn remove_forgery(&self, copy: Location, terms: &Terms, id: &PaymentId) -> Result<()> {
+    /// Unlists forged copies of one payment. Its rows by payer and by reference stay for as long as any other copy may be valid.
+    pub fn remove_forgeries(&self, copies: &[Location], terms: &Terms, id: &PaymentId) -> Result<()> {
         let key = outgoing_key(terms, id);
         if self.outgoing.scan(key..=key, Direction::Ascending, 1)?.is_empty() {
             return Ok(());
         }
-        self.unvoted.remove([id_tag(id), copy.0])?;
+        copies.iter().try_for_each(|copy| self.unvoted.remove([id_tag(id), copy.0]))?;
         for other in self.voted(id_tag(id)).chain(self.unvoted(id)) {
+            #[cfg(test)]
+            COPIES_WALKED.set(COPIES_WALKED.get() + 1);
             let other = other?;
             let is_forged = |tally: &Tally| tally.forged().is_some_and(|it| it.contains(other.index()));
             if !self.tally(other.address(), is_forged)? {

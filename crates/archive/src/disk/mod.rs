@@ -20,6 +20,8 @@ pub(crate) use checkpoint::Checkpoint;
 pub(crate) use damage::Damage;
 pub(crate) use entry::{Entry, Outcome, VoidReport};
 #[cfg(any(test, feature = "fuzzing"))]
+#[cfg(test)]
+pub(crate) use index::COPIES_WALKED;
 pub(crate) use index::TABLES;
 pub(crate) use index::{Index, Name, Stamped, account_tag, id_tag, reference_tag};
 #[cfg(any(test, feature = "fuzzing"))]

@@ -283,9 +283,13 @@ impl Indexer {
     /// Lists a bundle's valid payments, and unlists the `forged`.
     fn apply_check(&mut self, bundle: Address, contents: &Contents, forged: &Bitmap) -> Result<()> {
         self.apply_stamped(&self.store.index.mark_checked(bundle, forged)?)?;
-        forged.iter().try_for_each(|index| {
-            let (terms, id) = (&contents.payments()[index].terms, contents.id(index, &self.store.network));
-            self.store.index.remove_forgery(bundle.location(index), terms, &id)
+        // Each payment's other copies are walked once, however many forgeries of it the bundle has.
+        let mut by_id = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for index in forged.iter() {
+            by_id.entry(contents.id(index, &self.store.network)).or_default().push(bundle.location(index));
+        }
+        by_id.iter().try_for_each(|(id, copies)| {
+            self.store.index.remove_forgeries(copies, &contents.payments()[copies[0].index()].terms, id)
         })
     }
 

@@ -231,6 +231,20 @@ fn the_work_of_a_history_does_not_grow_with_a_liars_copies() {
     assert!(many <= 2 * few, "every copy is read: {many} rows for 200 copies, and {few} for 20");
 }
 
+/// The rivals use up the review before it can set the copies aside, and the valid copy is the last that a walk meets.
+#[test]
+fn a_bundle_of_forged_copies_costs_one_walk_and_not_one_for_each() {
+    let mut stage = Stage::new();
+    let own = stage.sample.payment(0, 1, 0, 1);
+    stage.stamp_but([5], &[stage.sample.payment(2, 1, 0, 1), own], 1..2);
+    let rivals = (1..=500).map(|amount| stage.sample.payment(3, 1, 0, amount));
+    let forged = (0..200).map(|byte| Payment { signature: Signature([byte; 64]), ..own });
+    stage.stamp([5], &Vec::from_iter(rivals.chain(forged)));
+    stage.wait();
+    let walked = crate::disk::COPIES_WALKED.get();
+    assert!((1..=400).contains(&walked), "{walked}");
+}
+
 /// Two of eleven validators lie, and each stays well within what its budget lets it send at once.
 #[test]
 fn liars_fresh_forgeries_do_not_lengthen_a_history() {
