@@ -17,7 +17,8 @@ pub(crate) struct Chain<'a> {
     validator: ValidatorIndex,
     head: Option<Seal>,
     next: Sequence,
-    /// What the next record must name as its predecessor, unless it comes after a hole.
+    /// What the next record must name as its predecessor, unless it comes after a hole or is the first. No evidence can show
+    /// that a first record names one, so readers and archives count its log, and an audit must too.
     link: Option<SealHash>,
     unchecked: Option<Records<'a>>,
     checked: std::vec::IntoIter<Result<VerifiedRecord, Fault>>,
@@ -31,7 +32,7 @@ impl<'a> Chain<'a> {
         validator: ValidatorIndex,
         head: Option<Seal>,
     ) -> Self {
-        let link = Some(head.map_or(SealHash::GENESIS, |head| head.header.hash(network)));
+        let link = head.map(|head| head.header.hash(network));
         let next = after(head.as_ref());
         Self {
             network,
@@ -116,9 +117,8 @@ impl<'a> Chain<'a> {
         if (header.validator, header.sequence) != (self.validator, self.next) {
             return Err(Fault::OutOfPlace(header.validator, header.sequence));
         }
-        if self.link.is_some_and(|link| header.previous != link) {
-            let evidence = self.head.map(|head| Box::new(Evidence::BrokenLink(head, record.seal)));
-            return Err(Fault::BrokenLink(evidence));
+        if let Some(head) = self.head.filter(|_| self.link != Some(header.previous)) {
+            return Err(Fault::BrokenLink(Box::new(Evidence::BrokenLink(head, record.seal))));
         }
         Ok(record)
     }

@@ -31,7 +31,7 @@ pub enum Fault {
     #[error("the record is missing or out of order: record {1} of validator {0} is in its place")]
     OutOfPlace(ValidatorIndex, Sequence),
     #[error("the record is signed, but does not follow the one before it")]
-    BrokenLink(Option<Box<Evidence>>),
+    BrokenLink(Box<Evidence>),
     #[error(
         "this validator has forked, and the source has a different branch from the one that the cut names"
     )]
@@ -107,7 +107,7 @@ impl Fault {
 impl Flaw {
     /// The evidence that it amounts to, if it is the validator's own doing.
     pub fn evidence(&self) -> Option<&Evidence> {
-        if let Fault::BrokenLink(evidence) = &self.fault { evidence.as_deref() } else { None }
+        if let Fault::BrokenLink(evidence) = &self.fault { Some(evidence) } else { None }
     }
 }
 

@@ -213,7 +213,7 @@ fn with_advice(error: anyhow::Error) -> anyhow::Error {
     }
     let Some(Error::Flaw(Flaw { validator, fault, .. })) = error.downcast_ref() else { return error };
     let why = match fault {
-        Fault::OtherBranch | Fault::BrokenLink(Some(_)) => "",
+        Fault::OtherBranch | Fault::BrokenLink(_) => "",
         Fault::Missing => {
             "The source may be behind or damaged, or may have stopped where the validator forked. "
         }

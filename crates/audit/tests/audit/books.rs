@@ -62,6 +62,18 @@ fn a_statement_that_was_drawn_up_and_lost_leaves_no_trace() {
     assert_eq!(second, transcript.settle(&[first], &transcript.cut(), &[]).unwrap());
 }
 
+/// Readers and archives count such a log, since nothing can convict its validator.
+#[test]
+fn a_log_counts_whatever_its_first_record_names_as_its_predecessor() {
+    let mut transcript = Transcript::new(6);
+    transcript.seal(5, Vec::new());
+    let mut header = transcript.logs[5][0].seal.header;
+    header.previous.0[0] = 1;
+    transcript.logs[5][0].seal = header.sign(transcript.network(), &transcript.sample.validators[5]);
+    transcript.submit(&[transcript.sample.payment(0, 1, 0, 10)], 1..6);
+    assert_eq!(transcript.audit().count(tallyline_protocol::Fate::Confirmed), 1);
+}
+
 #[test]
 fn books_do_not_follow_a_validator_onto_another_branch() {
     let mut transcript = Transcript::busy(2);
@@ -73,7 +85,7 @@ fn books_do_not_follow_a_validator_onto_another_branch() {
     transcript.seal(4, Vec::new());
     assert_eq!(next(&transcript), (4, 1, Fault::OtherBranch));
     transcript.confirm_more();
-    assert!(matches!(next(&transcript), (4, 2, Fault::BrokenLink(Some(_)))));
+    assert!(matches!(next(&transcript), (4, 2, Fault::BrokenLink(_))));
 }
 
 #[test]
