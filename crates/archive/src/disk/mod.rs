@@ -19,9 +19,9 @@ mod tests;
 pub(crate) use checkpoint::Checkpoint;
 pub(crate) use damage::Damage;
 pub(crate) use entry::{Entry, Outcome, VoidReport};
-#[cfg(any(test, feature = "fuzzing"))]
 #[cfg(test)]
 pub(crate) use index::COPIES_WALKED;
+#[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use index::TABLES;
 pub(crate) use index::{Index, Name, Stamped, account_tag, id_tag, reference_tag};
 #[cfg(any(test, feature = "fuzzing"))]

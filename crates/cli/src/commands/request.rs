@@ -46,6 +46,9 @@ pub struct Args {
     #[arg(long)]
     wait: bool,
     /// From now on, keep the till's requests in this folder too. On another disk, it keeps those that a backup would lack
+    // Gain: no request is forgotten when a disk goes back. Its cost was not measured. Off because it needs a second disk, and a
+    // till that has a mirror does not start without it. Turn it on for any shop that restores from backups or snapshots. See
+    // journal/bugs/M8-restored-till-changes-outcome.md.
     #[arg(long, value_name = "FOLDER")]
     mirror: Option<PathBuf>,
     /// Write the QR code to this file, as SVG

@@ -31,6 +31,9 @@ export interface TillOptions {
   /**
    * A second journal for the requests alone, best on another disk. Then either can be lost or put back from a backup, and
    * no request is forgotten. Give it every time. The till closes it.
+   *
+   * Its cost was not measured. It is off by default because it needs a second place to write. Turn it on for any shop that
+   * restores from backups or snapshots. See journal/bugs/M8-restored-till-changes-outcome.md.
    */
   mirror?: Journal;
   /**
