@@ -1,5 +1,6 @@
 //! An archive, as the source of every validator's log.
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
@@ -14,28 +15,57 @@ use crate::source::{Records, Source, Wanted};
 
 /// The validators' logs share this many links.
 const LINKS: usize = 8;
+/// How often a log's end is asked for again. Each stretch is far shorter than the last, unless the archive never catches up
+/// with what the validator has pruned, and then the audit must still end.
+const MOST_NEWER_ENDS: usize = 16;
 
-/// One archive, as it was when it was first asked.
+/// One archive. A log ends where it did when the archive was first asked, until more than that is wanted.
 pub struct Archive<'a> {
     info: &'a ServiceInfo,
     runtime: Handle,
     heads: OnceLock<Result<Vec<Option<Seal>>, Fault>>,
+    /// For each log whose end has been asked for again: the last answer, and how many there have been.
+    newer_ends: Mutex<BTreeMap<ValidatorIndex, (Sequence, usize)>>,
     calls: [Mutex<Option<Call>>; LINKS],
 }
 
 impl<'a> Archive<'a> {
     /// Connects only when it is needed. `runtime` must have worker threads.
     pub fn new(info: &'a ServiceInfo, runtime: Handle) -> Self {
-        Self { info, runtime, heads: OnceLock::new(), calls: Default::default() }
+        Self {
+            info,
+            runtime,
+            heads: OnceLock::new(),
+            newer_ends: Mutex::default(),
+            calls: Default::default(),
+        }
     }
 
     /// Asked once, so that an archive which is down costs one timeout, and all logs end at about one moment.
     fn heads(&self) -> Result<&[Option<Seal>], Fault> {
-        let exchange = |call: &mut Call| {
+        self.heads.get_or_init(|| self.ask_heads(ValidatorIndex(0))).as_deref().map_err(Fault::clone)
+    }
+
+    fn ask_heads(&self, about: ValidatorIndex) -> Result<Vec<Option<Seal>>, Fault> {
+        self.ask(about, |call| {
             call.send(&ToArchive::Heads)?;
             if let FromArchive::Heads(heads) = call.receive()? { Ok(heads) } else { Err(call.unexpected()) }
-        };
-        self.heads.get_or_init(|| self.ask(ValidatorIndex(0), exchange)).as_deref().map_err(Fault::clone)
+        })
+    }
+
+    /// Where a log that is read from `from` ends. While a long one was read, its validator may have pruned beyond the old end.
+    fn end(&self, validator: ValidatorIndex, from: Sequence) -> Result<Sequence, Fault> {
+        let end_in = |heads: &[Option<Seal>]| after(heads.get(validator.as_usize()).and_then(Option::as_ref));
+        let first = end_in(self.heads()?);
+        let (end, asked) = self.newer_ends.lock().get(&validator).copied().unwrap_or((first, 0));
+        if from < end || asked == MOST_NEWER_ENDS {
+            return Ok(end);
+        }
+        // If it has gone down since, that costs this log one timeout.
+        let newer = self.ask_heads(validator).map(|heads| end_in(&heads));
+        let known = newer.as_ref().map_or((end, MOST_NEWER_ENDS), |&newer| (newer, asked + 1));
+        self.newer_ends.lock().insert(validator, known);
+        newer
     }
 
     fn page(&self, validator: ValidatorIndex, from: Sequence) -> Result<Vec<Record>, Fault> {
@@ -58,7 +88,7 @@ impl<'a> Archive<'a> {
 
 impl Source for Archive<'_> {
     fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
-        let end = after(self.heads()?.get(validator.as_usize()).and_then(Option::as_ref));
+        let end = self.end(validator, from)?;
         let mut page = Vec::new().into_iter();
         let next = move |sequence| {
             if page.len() == 0 {

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tallyline_audit::{Archive, Source};
+use tallyline_audit::{Archive, Error, Export, Fault, Goal, Progress, Records, Source, Wanted};
 use tallyline_link::Listener;
 use tallyline_protocol::sample::{Sample, archive_at, key};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{Sequence, ServiceInfo, ValidatorIndex};
+use tallyline_protocol::{Body, Sequence, ServiceInfo, ValidatorIndex};
+
+use crate::transcript::Transcript;
 
 /// An hour's hole has hundreds of thousands of records, and a liar's can have no end.
 #[test]
@@ -38,4 +40,71 @@ fn the_far_side_of_a_hole_is_found_in_one_question_however_long_the_hole_is() {
     });
     let found = Archive::new(&info, runtime.handle().clone()).first_held(ValidatorIndex(0), Sequence(3));
     assert_eq!((found, questions.load(Relaxed)), (Ok(Some(FAR_SIDE)), 1));
+}
+
+/// Validators that have pruned every record below this one.
+struct Pruned<'a>(&'a Transcript, u64);
+
+impl Source for Pruned<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        if from.0 < self.1 { Err(Fault::Pruned) } else { self.0.records(validator, from) }
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        self.0.bodies(wanted)
+    }
+}
+
+/// Exports from validators that have pruned `pruned` records, and from an archive that holds `held(n)` of each log when it is
+/// asked for its heads for the nth time. Returns where each log ends.
+fn export_beside_a_growing_archive(
+    seals: u64,
+    pruned: u64,
+    held: fn(usize) -> usize,
+) -> Result<Vec<u64>, Error> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (identity, any) = (key(1, "archive-link", 0), "127.0.0.1:0".parse().unwrap());
+    let listener = runtime.block_on(Listener::bind(any, &identity, MAX_FRAME_BYTES)).unwrap();
+    let address = listener.local_addr().to_string();
+    let info = ServiceInfo { address, link_key: identity.public(), ..archive_at(String::new()) };
+    let transcript = Transcript::busy(seals);
+    let shared = Arc::new((transcript.logs.clone(), AtomicUsize::new(0)));
+    runtime.spawn(async move {
+        loop {
+            let ((mut requests, mut answers), shared) = (listener.accept().await.split(), shared.clone());
+            tokio::spawn(async move {
+                let (logs, asked) = &*shared;
+                while let Ok(request) = requests.next().await {
+                    let answer = match request {
+                        ToArchive::Heads => {
+                            let last = held(asked.fetch_add(1, Relaxed) + 1).min(seals as usize) - 1;
+                            FromArchive::Heads(logs.iter().map(|log| Some(log[last].seal)).collect())
+                        }
+                        ToArchive::Records(validator, from) => {
+                            FromArchive::Records(logs[validator.as_usize()][from.0 as usize..].to_vec())
+                        }
+                        _ => return,
+                    };
+                    answers.send(&answer).await.unwrap();
+                }
+            });
+        }
+    });
+    let (network, folder) = (transcript.network(), tempfile::tempdir().unwrap());
+    let (validators, archive) = (Pruned(&transcript, pruned), Archive::new(&info, runtime.handle().clone()));
+    let mut export = Export::open_or_create(network, folder.path()).unwrap();
+    export.extend(network, &[&validators, &archive], Goal::Newest, &Progress::default())?;
+    Ok(network.validators().map(|(validator, _)| export.cut().end(validator).0).collect())
+}
+
+#[test]
+fn what_validators_prune_while_an_archive_is_being_read_comes_from_that_archive() {
+    let held = |asked| if asked == 1 { 4 } else { 10 };
+    assert_eq!(export_beside_a_growing_archive(12, 8, held).unwrap(), [12; 6]);
+}
+
+#[test]
+fn an_archive_that_grows_and_never_reaches_the_validators_is_not_followed_for_ever() {
+    let ends = export_beside_a_growing_archive(120, 120, |asked| asked);
+    assert!(matches!(ends, Err(Error::TooFewLogs { read: 0, .. })), "{ends:?}");
 }
