@@ -89,7 +89,9 @@ async fn submit(
 ) -> Result<Response, Problem> {
     let receipt = match api.relay.confirm_from(api.origin(client.ip()), attempt, payment).await {
         Ok(batch) => batch.receipt_file(&api.network, &batch.entries[0], payment),
-        Err(Failure::Overlaps) => api.receipt_from_archives(&payment).await?.encode(&api.network),
+        Err(failure) if api.may_be_forgotten(&failure) => {
+            api.receipt_from_archives(&payment, &failure).await?.encode(&api.network)
+        }
         Err(Failure::Busy { retry_after_ms }) if attempt == Attempt::Backlog => {
             let retry_after_ms = retry_after_ms.max(api.refusals.lock().book(Instant::now()));
             return Err(problem(&Failure::Busy { retry_after_ms }));
@@ -142,7 +144,22 @@ impl Api {
         Origin(self.origins.hash_one(tallyline_link::source(address)) | 1 << 63)
     }
 
-    async fn receipt_from_archives(&self, payment: &Payment) -> Result<ProofFile, Problem> {
+    /// A few validators that have forgotten a payment, with a few that are down, leave it short of votes and yet are too few
+    /// to say that it overlaps. In an outage every payment is short of votes, and the archives are spared those.
+    fn may_be_forgotten(&self, failure: &Failure) -> bool {
+        match failure {
+            Failure::Overlaps => true,
+            Failure::NoQuorum => *self.relay.watch_answering().borrow() >= self.network.quorum().size(),
+            _ => false,
+        }
+    }
+
+    /// If they have no proof, the answer is `failure`.
+    async fn receipt_from_archives(
+        &self,
+        payment: &Payment,
+        failure: &Failure,
+    ) -> Result<ProofFile, Problem> {
         match self
             .archives
             .proof(payment)
@@ -155,7 +172,7 @@ impl Api {
                 Err(problem.with("proof", Base64(death.encode(&self.network))))
             }
             Some(receipt) => Ok(receipt),
-            None => Err(problem(&Failure::Overlaps)),
+            None => Err(problem(failure)),
         }
     }
 }

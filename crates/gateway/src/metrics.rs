@@ -85,15 +85,21 @@ impl Metrics {
     }
 }
 
-/// Keeps the gateway ready while it has links to a quorum.
+/// Keeps the gateway ready while a quorum answers on its links.
 pub(crate) async fn report_readiness(monitor: &Monitor, quorum: Quorum, relay: &Relay) {
     let gauge = monitor.gauge("gateway_connected_validators", "Validators that have a link");
-    let mut changes = relay.watch_connected();
+    // The count of those that answer is sent again whenever a link begins or ends.
+    let (links, mut changes) = (relay.watch_connected(), relay.watch_answering());
     loop {
-        let (connected, needed) = (*changes.borrow_and_update(), quorum.size());
+        let (answering, needed) = (*changes.borrow_and_update(), quorum.size());
+        let connected = *links.borrow();
         gauge.set(connected as i64);
-        if connected >= needed {
+        if answering >= needed {
             monitor.set_ready();
+        } else if connected >= needed {
+            monitor.set_not_ready(format!(
+                "{answering} of the {connected} connected validators answer, and a quorum is {needed}"
+            ));
         } else {
             monitor.set_not_ready(format!("{connected} validators are connected, and a quorum is {needed}"));
         }

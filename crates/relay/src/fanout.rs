@@ -77,6 +77,11 @@ impl FanOut {
         self.peers[validator.as_usize()].link.is_some()
     }
 
+    /// Whether it has no link, or has owed an answer for longer than a stall.
+    pub fn is_silent(&self, now: Timestamp, validator: ValidatorIndex) -> bool {
+        self.peers[validator.as_usize()].link.as_ref().is_none_or(|link| link.is_silent(now))
+    }
+
     /// Whether there is no reason to expect an answer soon.
     pub fn is_away(&self, now: Timestamp, validator: usize) -> bool {
         self.peers[validator].link.as_ref().is_none_or(|link| link.is_behind(now))

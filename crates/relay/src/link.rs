@@ -51,6 +51,8 @@ pub(crate) struct Link {
     late_since: Option<Timestamp>,
     /// When anything last passed, either way.
     quiet_since: Timestamp,
+    /// Since when it has owed an answer and given none. Sending a bundle again does not move this.
+    owes_since: Option<Timestamp>,
 }
 
 impl Link {
@@ -65,6 +67,7 @@ impl Link {
             took: Duration::ZERO,
             late_since: None,
             quiet_since: now,
+            owes_since: None,
         }
     }
 
@@ -104,15 +107,22 @@ impl Link {
         self.unanswered.front().is_some_and(|oldest| self.busy_with(oldest, now) > MEMORY)
     }
 
+    /// Whether it has answered nothing for longer than a stall, however often it was probed.
+    pub fn is_silent(&self, now: Timestamp) -> bool {
+        self.owes_since.is_some_and(|since| now.since(since) > MEMORY)
+    }
+
     pub fn handle_sent(&mut self, now: Timestamp, bundle: BundleRoot, cost: usize, is_stale: bool) {
         let (ahead, forecast) = (self.unanswered.len(), self.forecast(now).unwrap_or(LATE));
         self.unanswered.push_back(Sent { bundle, at: now, cost, is_stale, ahead, forecast });
         self.load += cost;
+        self.owes_since.get_or_insert(now);
         self.quiet_since = now;
     }
 
     /// Learns from an answer, and returns when its bundle left.
     pub fn handle_answered(&mut self, now: Timestamp, bundle: BundleRoot) -> Option<Timestamp> {
+        self.owes_since = self.unanswered.iter().any(|sent| sent.bundle != bundle).then_some(now);
         let sent = self.remove(self.unanswered.iter().position(|sent| sent.bundle == bundle)?)?;
         let took = now.since(sent.at);
         // Sparing empties the link, and so shows whether the validator is slow or only far away.

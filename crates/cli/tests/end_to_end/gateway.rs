@@ -11,6 +11,8 @@ use tallyline_protocol::wire::{Attempt, Failure, FromGateway, ToGateway};
 use tallyline_protocol::{Invalid, Payment, ProofFile, Verdict};
 use tallyline_relay::Relay;
 use tallyline_service::Problem;
+use tallyline_service::api::archive::Proof;
+use tallyline_service::api::client::{self, call};
 use tallyline_service::api::gateway::{Confirmed, NetworkDescription, Submission};
 use tokio::time::timeout;
 
@@ -142,4 +144,54 @@ fn the_http_api_speaks_json_and_describes_itself() {
     let described: NetworkDescription = serde_json::from_value(get("/v1/network")).unwrap();
     assert_eq!((described.id, &described.file), (network.id(), network.file()));
     assert!(get("/openapi.json")["paths"]["/v1/payments"]["post"]["responses"]["409"].is_object());
+}
+
+/// A validator that has forgotten a payment refuses it just as one that has stamped a rival does.
+#[test]
+fn a_confirmed_payment_gets_its_receipt_while_one_validator_is_down_and_another_refuses_it() {
+    let mut rig = Rig::without_banks();
+    let (payment, rival) = (rig.payment(0, 1), rig.payment(0, 1));
+    // Or they might pass the rival on.
+    rig.kill(Role::Archive, 0..2);
+    rig.stamp_at(5..6, rival);
+    rig.submit(0, &payment).unwrap();
+    rig.restart(Role::Archive, 0..2);
+    let (network, http) = (rig.devnet.network(), client::new().unwrap());
+    for archive in &network.file().archives {
+        let url = format!("{}/v1/payments/{}/receipt", archive.http, payment.id(network));
+        let _: Proof =
+            eventually("the archive has it", || rig.runtime.block_on(call(http.get(&url), PATIENCE)).ok());
+    }
+    rig.kill(Role::Validator, 0..1);
+    rig.submit(1, &payment).unwrap();
+}
+
+#[test]
+fn a_gateway_is_not_ready_while_too_many_of_its_validators_are_silent() {
+    let mut rig = Rig::bare();
+    let gateways = [0, 1].map(|index| rig.node(Role::Gateway.node(index)).clone());
+    let becomes_unready = |rig: &Rig, gateway| {
+        eventually("the gateway says that validators are silent", || {
+            rig.readiness(gateway).err().filter(|why| why.contains("validators answer"))
+        })
+    };
+    let set_paused = |rig: &mut Rig, role: Role, is_paused| {
+        for node in (0..2).map(|index| role.node(index)) {
+            if is_paused { rig.processes.pause(node) } else { rig.processes.resume(node) }.unwrap();
+        }
+    };
+
+    set_paused(&mut rig, Role::Validator, true);
+    gateways.iter().for_each(|gateway| _ = becomes_unready(&rig, gateway));
+    set_paused(&mut rig, Role::Validator, false);
+    rig.wait_ready();
+
+    // These validators still talk, and only a payment shows that they cannot vote.
+    set_paused(&mut rig, Role::Witness, true);
+    let payment = rig.payment(0, 1);
+    rig.runtime.block_on(rig.post(0, &payment)).unwrap_err();
+    becomes_unready(&rig, &gateways[0]);
+    set_paused(&mut rig, Role::Witness, false);
+    rig.wait_ready();
+    rig.submit(0, &payment).unwrap();
 }

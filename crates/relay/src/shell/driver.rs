@@ -2,13 +2,15 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tallyline_link::Outbox;
-use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex};
+use tallyline_protocol::wire::{self, PlacesWanted, ToValidator};
+use tallyline_protocol::{BundleRoot, Network, SecretKey, Timestamp, ValidatorIndex};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use super::session::{Sessions, Submission};
 use super::validator_link::{Event, ValidatorLink};
@@ -19,12 +21,19 @@ const QUEUED_EVENTS: usize = 512;
 const TURN: usize = 64;
 /// Where the dispatcher's clock starts. It takes zero for long ago.
 const START: Timestamp = Timestamp(1 << 32);
+/// A gateway sends a keepalive on each link that has been quiet for a whole interval.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A validator that has said nothing for this many is silent. That changes only what the gateway reports of itself.
+const SILENT_AFTER_INTERVALS: u8 = 4;
 
 pub(super) struct Driver {
     network: watch::Receiver<Arc<Network>>,
     dispatcher: Dispatcher,
     sessions: Sessions,
     connected: watch::Sender<usize>,
+    answering: watch::Sender<usize>,
+    /// By validator: how many keepalive intervals have begun since it was last heard.
+    quiet_for: Vec<u8>,
     measured: Box<dyn FnMut(Measure) + Send>,
     /// By validator. Dropping one ends its link.
     outboxes: Vec<Option<Outbox>>,
@@ -38,6 +47,7 @@ impl Driver {
         dispatcher: Dispatcher,
         sessions: Sessions,
         connected: watch::Sender<usize>,
+        answering: watch::Sender<usize>,
         measured: Box<dyn FnMut(Measure) + Send>,
     ) -> Self {
         let outboxes = vec![None; network.borrow().quorum().validators()];
@@ -46,6 +56,8 @@ impl Driver {
             dispatcher,
             sessions,
             connected,
+            answering,
+            quiet_for: vec![0; outboxes.len()],
             measured,
             outboxes,
             jobs: JoinSet::new(),
@@ -65,6 +77,8 @@ impl Driver {
         }
         let (mut events, mut submissions) = (Vec::new(), Vec::new());
         let mut timer = pin!(sleep_until(self.epoch));
+        let mut keepalives = interval(KEEPALIVE_INTERVAL);
+        keepalives.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let timeout = self.dispatcher.poll_timeout().map(|at| self.epoch + at.since(START));
             if let Some(at) = timeout.filter(|&at| at != timer.deadline()) {
@@ -88,12 +102,15 @@ impl Driver {
                     }
                 }
                 () = &mut timer, if timeout.is_some() => self.dispatcher.handle_timeout(self.now()),
+                // A wallet's idle link must stay idle, so that a validator can give its place to another.
+                _ = keepalives.tick(), if identity.is_some() => self.send_keepalives(),
             }
             self.carry_out();
         }
     }
 
     fn take(&mut self, validator: ValidatorIndex, event: Event) {
+        self.quiet_for[validator.as_usize()] = 0;
         match event {
             Event::Message(message) => return self.dispatcher.handle_message(self.now(), validator, message),
             Event::Up(outbox) => {
@@ -106,6 +123,29 @@ impl Driver {
             }
         }
         self.connected.send_replace(self.dispatcher.connected());
+        self.count_answering();
+    }
+
+    /// A paused validator keeps its link open. The keepalive asks for no places, which it answers without its disk.
+    fn send_keepalives(&mut self) {
+        let nothing = PlacesWanted { bundle: BundleRoot([0; 32]), ids: Vec::new(), stamps: Vec::new() };
+        let keepalive = wire::encode(&ToValidator::GetPlaces(Box::new(nothing)));
+        for validator in (0..self.quiet_for.len() as u16).map(ValidatorIndex) {
+            let quiet_for = &mut self.quiet_for[validator.as_usize()];
+            *quiet_for = quiet_for.saturating_add(1);
+            if *quiet_for == 2 {
+                self.send(validator, keepalive.clone());
+            }
+        }
+        self.count_answering();
+    }
+
+    fn count_answering(&self) {
+        let now = self.now();
+        let answers = |&(validator, &quiet_for): &(ValidatorIndex, &u8)| {
+            quiet_for <= SILENT_AFTER_INTERVALS && !self.dispatcher.is_silent(now, validator)
+        };
+        self.answering.send_replace((0..).map(ValidatorIndex).zip(&self.quiet_for).filter(answers).count());
     }
 
     fn carry_out(&mut self) {

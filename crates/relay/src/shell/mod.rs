@@ -31,6 +31,7 @@ pub struct Relay {
     submissions: mpsc::Sender<Submission>,
     sessions: session::Sessions,
     connected: watch::Receiver<usize>,
+    answering: watch::Receiver<usize>,
 }
 
 impl Relay {
@@ -48,11 +49,13 @@ impl Relay {
         let network = amended.borrow().clone();
         let (submissions, submitted) = mpsc::channel(QUEUED_SUBMISSIONS);
         let (count, connected) = watch::channel(0);
+        let (count_answering, answering) = watch::channel(0);
         let sessions = session::Sessions::default();
         let dispatcher = Dispatcher::new(network.clone());
-        let driver = Driver::new(amended, dispatcher, sessions.clone(), count, Box::new(measured));
+        let driver =
+            Driver::new(amended, dispatcher, sessions.clone(), count, count_answering, Box::new(measured));
         tokio::spawn(driver.run(identity, submitted));
-        Self { network, submissions, sessions, connected }
+        Self { network, submissions, sessions, connected, answering }
     }
 
     /// A stream of payments in and replies out, which takes its own turn among the relay's clients.
@@ -87,6 +90,11 @@ impl Relay {
     /// How many validators have a link, as that changes.
     pub fn watch_connected(&self) -> watch::Receiver<usize> {
         self.connected.clone()
+    }
+
+    /// How many of those have not fallen silent. Only a relay with an identity finds that out, within a few seconds.
+    pub fn watch_answering(&self) -> watch::Receiver<usize> {
+        self.answering.clone()
     }
 
     fn session_from(&self, origin: Option<Origin>) -> (Submitter, Replies) {
