@@ -28,6 +28,19 @@ Retention was 1 to 10 s, with small files and checkpoints. Payments were hedged,
 
 The machine was heavily loaded, so no time was judged. No link was cut, and no validator lied in these runs.
 
+## More readers than places
+
+A developer later tried the lead below about readers, with `follow` processes on one loaded machine, six validators and ten payments.
+
+| Readers | Links that one validator saw end | Confirmations reported | Slowest, after the receipt |
+|---|---|---|---|
+| 100 | 4 | 1,000 of 1,000 | 0.03 s |
+| 160 | 4,238 | 1,600 of 1,600 | 0.51 s |
+| 300 | 14,503 | 3,000 of 3,000 | 1.67 s |
+
+So they do evict each other, but each dials again and goes on where it was, which costs only time. Audits passed each time. With 300 readers one found no place at one validator, and warned of that.
+Nothing was changed: if readers kept their places, the 129th, and every auditor and direct wallet, would be shut out for good. The README names the limit. It was not tried at the peak load.
+
 ## Only read
 
 - `/v1/evidence` and `/v1/amendments` do not ask whether the archive is ready either.
