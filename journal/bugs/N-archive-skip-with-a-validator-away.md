@@ -1,6 +1,6 @@
 # After skipping lost history, archives never read the log of a validator that was away
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** A tester of the operator's tools.
 
@@ -12,13 +12,16 @@ lost for good after the skip, an archive on a new disk never copied its log past
 
 **Fix.** A log that has not got past the archive's horizon may be skipped without the option, since the operator has given up that time already. The horizon follows from
 the journal, so nothing new is stored. Every other archive must still answer first, and the leave does not hold during a salvage, which is a new loss.
-A log is also skipped without its validator's word if every other archive holds a later part of it and none holds the next record. Any honest one among them has that hole
-only because it was allowed to skip it. `tallyline_archive_stuck_logs`, a warning and the alert `ArchiveLogStuck` show a log that cannot go on.
+`tallyline_archive_stuck_logs`, a warning and the alert `ArchiveLogStuck` show a log that cannot go on.
 
-**Tests.** `the_log_of_a_validator_that_was_away_for_the_skip_is_read_once_it_returns`, `the_log_of_a_validator_that_is_gone_is_copied_past_the_hole_that_the_other_archive_has`
+**Tests.** `the_log_of_a_validator_that_was_away_for_the_skip_is_read_once_it_returns`
 and `a_ready_archive_shows_a_log_that_it_may_not_skip`. The script is `money/skip-with-a-validator-away`.
 
 **Cost.** None while no history is lost.
 
-**What remains.** If no more than β logs were skipped there is no horizon, so a further log needs the option again, and the alert says so. If two archives both lack all
-of a lost validator's log beyond a hole, each waits for the other until one is taken out of the other's network file.
+**What remains.** If no more than β logs were skipped there is no horizon, so a further log needs the option again, and the alert says so.
+
+The log of a validator that is gone for good is not copied past a hole, which `money/refill-with-a-validator-gone` shows. The first fix skipped it when every other archive
+held only a later part. That [let a lying archive make holes](N-archive-lying-archive-makes-a-hole.md), which was worse, and it was undone. An archive cannot tell an honest
+hole and a validator that is gone from a lie and a validator that is slow, so a fix needs the operator to name that validator. Until then the archive raises `ArchiveLogStuck`,
+and the operator starts it on a copy of another archive's data folder.

@@ -2,9 +2,6 @@
 meanwhile, so its log is not skipped. The archives turn ready, and the option is taken out. The validator returns, and no archive ever
 reads its log. When another validator is then down, payments get receipts, and no archive confirms them and no bank credits them.
 With --control the validator is back before the skip.
-
-With --gone the validator is there for the skip, and is later lost for good. An archive whose disk is then replaced never gets that log from
-the others, even with the option.
 """
 
 import random
@@ -46,25 +43,17 @@ def story() -> str:
 
     begin(keep_logs_moving)
     net.outlast_retention()
-    if not is_control and "--gone" not in sys.argv:
+    if not is_control:
         away.stop()
     replace(net.archives)
     need(lambda: all(map(is_whole, net.archives)), "the archives do not skip")
-    if is_control or "--gone" in sys.argv:
+    if is_control:
         need(lambda: all(it["whole_since"] for it in call("GET", f"{net.archives[0].http}/v1/status")[1]["validators"]), "no hole")
     for archive in net.archives:
         archive.stop(signal.SIGTERM)
         archive.configure(skip_lost_history=None)
         archive.start()
         need(lambda: is_whole(archive), "an archive does not restart")
-
-    if "--gone" in sys.argv:
-        is_control or away.stop()
-        replace(archives := net.archives[:1])
-        if not until(lambda: is_whole(archives[0]), 60):
-            logs = [call("GET", f"{it.http}/v1/status")[1]["validators"][5] for it in net.archives[:2]]
-            raise Bug(f"after 60 s the new archive has not copied the others (ready: {archives[0].is_ready()}): {logs}")
-        return "the new archive has copied the others"
 
     away.process or away.start()
     need(away.is_ready, "the validator does not return")

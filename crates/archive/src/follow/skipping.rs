@@ -3,6 +3,9 @@
 //! A log skips only as far as the lowest record that its validator or any other archive offers, and only once every other
 //! archive has answered. So one hole never costs what comes after it, and nobody's silence makes a hole.
 //!
+//! Another archive's word can only shorten a skip. What allows one is the validator's word that it has pruned, or damage to
+//! this archive's own journal. A validator that is out of reach may have all that a lying archive calls lost.
+//!
 //! The option is set for one start, and some validator is nearly always away then. So it also holds, from then on, for a log
 //! that has yet to get past the archive's horizon: the operator has given up that time already.
 
@@ -10,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{FromArchive, ToArchive};
-use tallyline_protocol::{Network, Seal, SealHeader, SecretKey, Sequence, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Network, Seal, SecretKey, Sequence, Timestamp, ValidatorIndex};
 use tallyline_reader::Follower;
 use tokio::task::JoinHandle;
 
@@ -23,16 +26,8 @@ use crate::store::Store;
 const STANDSTILL: Duration = Duration::from_secs(2);
 const NOWHERE: Sequence = Sequence(u64::MAX);
 
-/// What the other archives hold of one log, from the record that was `asked` about on.
-#[derive(Clone, Copy)]
-struct Offer {
-    asked: Sequence,
-    lowest: Sequence,
-    /// Whether each of them holds something.
-    is_from_all: bool,
-}
-
-type Offers = Vec<Offer>;
+/// For each log, the record that was asked about, and the lowest from there on that another archive holds.
+type Offers = Vec<(Sequence, Sequence)>;
 
 pub(super) struct Skipping {
     network: Arc<Network>,
@@ -52,10 +47,22 @@ struct Log {
     next: Sequence,
     since: Timestamp,
     retained_from: Sequence,
-    /// The farthest that another archive has said that it has got.
+    /// The farthest that another archive has shown a seal for. It only raises the alarm.
     held_elsewhere: Sequence,
     /// Whether it stands still, though later records exist.
     is_stuck: bool,
+}
+
+impl Log {
+    /// Where to go on from, if the other archives hold nothing before `offered`.
+    fn target(&self, offered: Sequence, is_damaged: bool) -> Option<Sequence> {
+        let target = if self.next < self.retained_from {
+            Some(offered.min(self.retained_from))
+        } else {
+            is_damaged.then_some(offered)
+        };
+        target.filter(|&target| target > self.next)
+    }
 }
 
 impl Skipping {
@@ -76,9 +83,13 @@ impl Skipping {
     }
 
     pub fn handle_heads(&mut self, heads: &[Seal]) {
-        for SealHeader { validator, sequence, .. } in heads.iter().map(|seal| seal.header) {
-            if let Some(log) = self.logs.get_mut(validator.as_usize()) {
-                log.held_elsewhere = log.held_elsewhere.max(sequence.next());
+        for seal in heads {
+            let next = seal.header.sequence.next();
+            if let Some(log) = self.logs.get_mut(seal.header.validator.as_usize())
+                && next > log.next.max(log.held_elsewhere)
+                && seal.verify(&self.network).is_ok()
+            {
+                log.held_elsewhere = next;
             }
         }
     }
@@ -105,10 +116,10 @@ impl Skipping {
             if next > log.next {
                 (log.next, log.since) = (next, now);
             }
-            let lacks =
-                log.next < log.retained_from.max(log.held_elsewhere) || stalls.has_more(validator, log.next);
+            let may_be_lost = log.next < log.retained_from || stalls.has_more(validator, log.next);
+            let lacks = may_be_lost || log.next < log.held_elsewhere;
             let was_stuck = std::mem::replace(&mut log.is_stuck, lacks && now.since(log.since) >= STANDSTILL);
-            if log.is_stuck && (self.plan.is_some() || Some(time) <= given_up) {
+            if log.is_stuck && may_be_lost && (self.plan.is_some() || Some(time) <= given_up) {
                 stuck.push(validator);
             } else if log.is_stuck && !was_stuck && is_ready {
                 tracing::warn!(%validator, record = log.next.0, "a log is stuck at a record that nobody gives");
@@ -129,25 +140,18 @@ impl Skipping {
         let (mut skip_until, mut needs_pass) = (self.plan.as_ref().map(|plan| plan.skip_until.lock()), false);
         for validator in stuck {
             let index = validator.as_usize();
-            let (log, Offer { asked, lowest, is_from_all }) = (&mut self.logs[index], offers[index]);
-            let target = if log.next < log.retained_from {
-                lowest.min(log.retained_from)
-            } else if is_from_all || stalls.has_more(validator, log.next) {
-                lowest
-            } else {
-                // Its validator may have the record, and only a lying archive the hole.
+            let (log, (asked, offered)) = (&mut self.logs[index], offers[index]);
+            let is_damaged = stalls.has_more(validator, log.next);
+            let Some(target) = log.target(offered, is_damaged).filter(|_| asked == log.next) else {
                 continue;
             };
-            if asked != log.next || target <= log.next {
-                continue;
-            }
             if let Some(skip_until) = &mut skip_until
-                && stalls.has_more(validator, log.next)
+                && is_damaged
                 && skip_until.get(&validator) < Some(&target)
             {
                 skip_until.insert(validator, target);
                 needs_pass = true;
-            } else if target != NOWHERE {
+            } else if target <= log.retained_from || stalls.has_more(validator, target) {
                 tracing::warn!(%validator, from = log.next.0, to = target.0, "skipping records that nobody has");
                 follower.skip_to(validator, target, now);
                 (log.next, log.since) = (target, now);
@@ -159,8 +163,7 @@ impl Skipping {
 
 /// Fails with the name of an archive that did not answer.
 async fn offers(network: Arc<Network>, identity: SecretKey, from: Vec<Sequence>) -> Result<Offers, String> {
-    let mut offers: Offers =
-        from.iter().map(|&asked| Offer { asked, lowest: NOWHERE, is_from_all: true }).collect();
+    let mut offers: Offers = from.iter().map(|&from| (from, NOWHERE)).collect();
     for info in peer::others(&network, &identity) {
         let ask = async {
             match Peer::connect(info, &identity).await?.ask(&ToArchive::FirstHeld(from.clone())).await? {
@@ -172,10 +175,40 @@ async fn offers(network: Arc<Network>, identity: SecretKey, from: Vec<Sequence>)
             tracing::warn!(archive = info.name, %error, "nothing is skipped until this archive says what it holds");
             info.name.clone()
         })?;
-        for (offer, held) in offers.iter_mut().zip(held) {
-            offer.lowest = held.unwrap_or(NOWHERE).min(offer.lowest);
-            offer.is_from_all &= held.is_some();
+        for ((_, lowest), held) in offers.iter_mut().zip(held) {
+            *lowest = held.unwrap_or(NOWHERE).min(*lowest);
         }
     }
     Ok(offers)
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::sample::{Sample, key};
+
+    use super::*;
+
+    fn skipping(sample: &Sample) -> Skipping {
+        Skipping::new(Arc::new(sample.network.clone()), key(1, "archive", 0), None, Sample::EPOCH)
+    }
+
+    #[test]
+    fn another_archives_word_only_shortens_a_skip() {
+        let mut skipping = skipping(&Sample::new(1, 6));
+        assert_eq!(skipping.logs[5].target(Sequence(1 << 40), false), None);
+        skipping.handle_pruned(ValidatorIndex(5), Sequence(9));
+        let targets = [1 << 40, 4, 0].map(|offered| skipping.logs[5].target(Sequence(offered), false));
+        assert_eq!(targets, [Some(Sequence(9)), Some(Sequence(4)), None]);
+    }
+
+    #[test]
+    fn a_head_that_its_validator_did_not_sign_raises_no_alarm() {
+        let sample = Sample::new(1, 6);
+        let (mut skipping, seal) =
+            (skipping(&sample), sample.record(5, None, Sample::EPOCH, Vec::new()).seal);
+        let mut forged = seal;
+        forged.header.sequence = Sequence(1 << 40);
+        skipping.handle_heads(&[forged, seal]);
+        assert_eq!(skipping.logs[5].held_elsewhere, Sequence(1));
+    }
 }
