@@ -1,6 +1,6 @@
 // What the page asks of the archive that served it. None of this is verified; proofs are.
 
-import { call, type NetworkFile } from "@tallyline/sdk";
+import { call, type NetworkFile, type TallylineError } from "@tallyline/sdk";
 import { useEffect, useState } from "preact/hooks";
 
 export interface Validator {
@@ -47,6 +47,12 @@ export interface Page {
   horizon: number | null;
 }
 
+interface Accusation {
+  validator: number;
+  kind: string;
+  proof: string;
+}
+
 const PAGE_SIZE = "10";
 
 const get = <T>(path: string) => call<T>("", `/v1/${path}`);
@@ -55,7 +61,12 @@ export const archive = {
   network: () => get<{ file: NetworkFile }>("network"),
   status: () => get<Status>("status"),
   positions: () => get<{ banks: Position[]; horizon: number | null }>("positions"),
-  evidence: () => get<{ validator: number; kind: string; proof: string }[]>("evidence"),
+  /** An archive that may lack some gives the rest with its refusal. Each piece proves itself. */
+  evidence: () =>
+    get<Accusation[]>("evidence").catch((error: TallylineError) => {
+      if (!Array.isArray(error.members.held)) throw error;
+      return error.members.held as Accusation[];
+    }),
   history: (address: string, direction: "incoming" | "outgoing", cursor: string) =>
     get<Page>(`accounts/${address}/payments?${new URLSearchParams({ direction, cursor, limit: PAGE_SIZE })}`),
   withReference: (reference: string, cursor: string) =>

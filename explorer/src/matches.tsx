@@ -1,6 +1,6 @@
 // The payments of an address, or with a reference. The list is the archive's word; a payment is verified when it is opened.
 
-import { decode, fromBase64, type Network, Payment, paymentId } from "@tallyline/sdk";
+import { decode, fromBase64, type Network, Payment, paymentId, TallylineError } from "@tallyline/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { archive, type Page } from "./archive.js";
 import { bankOf, incomplete, money, purpose, referenceInHex, short } from "./format.js";
@@ -35,7 +35,7 @@ function List({ title, network, ask }: ListProps) {
   const [next, setNext] = useState<string | null>();
   const [failure, setFailure] = useState("");
   const [horizon, setHorizon] = useState<number>();
-  const read = async (cursor: string) => {
+  const read = async (cursor: string): Promise<void> => {
     setNext(undefined);
     try {
       const page = await ask(cursor);
@@ -48,6 +48,12 @@ function List({ title, network, ask }: ListProps) {
       setNext(page.next);
       setFailure("");
     } catch (error) {
+      // The archive's journal has been replaced, and the new one may list them in another order.
+      if (cursor && error instanceof TallylineError && error.members.status === 400) {
+        setRows([]);
+        setHorizon(undefined);
+        return read("");
+      }
       setNext(cursor);
       setFailure((error as Error).message);
     }

@@ -9,6 +9,7 @@ import {
   fromBase64,
   LogRecord,
   type Paid,
+  Payment,
   type Wallet,
 } from "@tallyline/sdk";
 import { buildSync } from "esbuild";
@@ -158,6 +159,42 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await page.reload();
     await page.getByRole("region", { name: "With this reference" }).locator(`a[href="#${sale.id}"]`).click();
     await shows("Payment", "Receipt verified");
+  });
+
+  test("starts a list again when its cursor is refused", async () => {
+    const payments = [
+      { state: "confirmed", payment: Buffer.from(encode(Payment, paid.payment)).toString("base64") },
+    ];
+    let next: string | null = "old";
+    await page.route("**/v1/payments?*", (route) => {
+      if (!new URL(route.request().url()).searchParams.get("cursor"))
+        return route.fulfill({ json: { payments, next, horizon: next ? null : 1 } });
+      next = null;
+      return route.fulfill({ status: 400, json: { status: 400, code: "malformed", detail: "start again" } });
+    });
+    await page.goto(`${home}/#tea`);
+    await page.getByRole("button", { name: "More" }).click();
+    await shows("With this reference", /incomplete|start again/);
+    const list = page.getByRole("region", { name: "With this reference" });
+    deepEqual([await list.getByRole("listitem").count(), await list.getByRole("button").count()], [1, 0]);
+  });
+
+  test("verifies evidence that an archive holds while it is catching up", async () => {
+    const { bytes } = cases("proofs.jsonl").find((proof) => proof.name === "fork: two seals");
+    const held = [{ validator: 3, kind: "fork", proof: Buffer.from(bytes, "hex").toString("base64") }];
+    await rewrite("network", () => ({ file: parse(read("network.toml")) }));
+    await rewrite("status", (status: Status) => ({
+      ...status,
+      validators: status.validators.map((it) => ({ ...it, evidence: it.index === 3 ? ["fork"] : [] })),
+    }));
+    await page.route("**/v1/evidence", (route) =>
+      route.fulfill({ status: 503, json: { status: 503, code: "catching_up", detail: "behind", held } }),
+    );
+    await page.goto(home);
+    await page.getByTitle("validator-3:").click();
+    await page.getByRole("button", { name: "Verify fork" }).click();
+    await shows("Payment", /broke the rules|proves nothing/);
+    equal(await page.getByText("proves nothing").count(), 0);
   });
 
   test("verifies a dropped receipt with no network, and refuses it with one bit changed", async () => {

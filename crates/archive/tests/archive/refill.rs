@@ -1,10 +1,12 @@
 //! An archive on a new disk gets back all that the others have, and until then says that it is catching up.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use tallyline_protocol::{ProofFile, Receipt, Timestamp, wire};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Accusation, History, PaymentStatus, Proof, State, Status};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
@@ -65,8 +67,9 @@ async fn a_ready_archive_shows_a_log_that_it_may_not_skip() {
     assert_eq!(rig.get::<Status>("/v1/status").await.unwrap().validators[5].next.0, 0);
 }
 
+/// The other archive's hole is real here, but a liar's looks the same.
 #[tokio::test]
-async fn the_log_of_a_validator_that_is_gone_is_copied_past_the_hole_that_the_other_archive_has() {
+async fn a_log_is_not_skipped_on_another_archives_word_while_its_validator_is_away() {
     let rig = Rig::new().await;
     let archive = rig.start(0).await;
     pay(&rig, 0);
@@ -81,6 +84,12 @@ async fn the_log_of_a_validator_that_is_gone_is_copied_past_the_hole_that_the_ot
 
     rig.committee.logs[5].go_away();
     let _archive = rig.replace_disk(0, archive).await;
+    stuck_logs_become(&rig, 1).await;
+    // Time enough for a skip. On a slow machine this shows less, and does not fail.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(rig.get::<Status>("/v1/status").await.unwrap().validators[5].next.0, 0);
+
+    rig.committee.logs[5].come_back();
     has_copied(&rig, 0).await;
     assert_eq!(rig.state(&payment).await, State::Confirmed);
     let (_, in_the_hole) = answer(&rig, "/v1/validators/5/log?from=0").await;
@@ -180,6 +189,12 @@ async fn a_ready_archive_does_not_call_whole_what_an_absent_archive_or_validator
         assert_eq!((status, &problem["held"]), (503, &json!([])), "{path}");
     }
     assert_eq!(answer(&rig, "/v1/amendments/1").await.0, 503);
+    let client = Amendments::new(Arc::new(rig.network().clone()));
+    let is_whole = eventually("a client takes what it holds", async || {
+        let is_whole = client.catch_up().await;
+        client.has_heard(&rig.network().file().archives[0].http).then_some(is_whole)
+    });
+    assert!(!is_whole.await);
     assert!(answer(&rig, "/v1/validators/5/log").await.1["horizon"].is_u64());
     assert!(answer(&rig, "/v1/validators/4/log").await.1["horizon"].is_null());
 
@@ -187,6 +202,7 @@ async fn a_ready_archive_does_not_call_whole_what_an_absent_archive_or_validator
     for (path, status) in [("/v1/evidence", 200), ("/v1/amendments", 200), ("/v1/amendments/1", 404)] {
         eventually("it answers", async || (answer(&rig, path).await.0 == status).then_some(())).await;
     }
+    eventually("a client has them all", async || client.catch_up().await.then_some(())).await;
 }
 
 #[tokio::test]

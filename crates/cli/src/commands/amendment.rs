@@ -130,9 +130,13 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
         }
         Step::Fetch { network: path } => {
             let amendments = Amendments::new(Arc::new(load_network(&path)?));
-            ensure!(amendments.catch_up().await, "no archive gave its amendments");
+            let is_whole = amendments.catch_up().await;
             write_atomic(&path, amendments.network().to_toml())
                 .with_context(|| path.display().to_string())?;
+            ensure!(
+                is_whole,
+                "no archive gave its amendments in full, so the file may lack some: each is out of reach or catching up"
+            );
             super::network::show(&path, json)
         }
     }
@@ -141,7 +145,7 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
 async fn latest(network: &Path) -> Result<Arc<Network>> {
     let amendments = Amendments::new(Arc::new(load_network(network)?));
     if !amendments.catch_up().await {
-        eprintln!("No archive gave its amendments, so there may be later ones than are known here.");
+        eprintln!("No archive gave its amendments in full, so there may be later ones than are known here.");
     }
     Ok(amendments.network())
 }

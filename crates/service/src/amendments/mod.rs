@@ -202,11 +202,11 @@ impl Amendments {
         is_saved_there.then_some(()).ok_or(ExchangeError::UnsavedThere)
     }
 
-    /// Asks every archive at once. Returns whether any gave all that it has.
+    /// Asks every archive at once. Returns whether any gave all that it has, and did not say that it may lack some.
     pub async fn catch_up(&self) -> bool {
         let network = self.network();
         let asked = join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http))).await;
-        asked.iter().any(Result::is_ok)
+        asked.iter().any(|is_whole| matches!(is_whole, Ok(true)))
     }
 
     /// Asks one archive after another, for ever.
@@ -221,8 +221,11 @@ impl Amendments {
         std::future::pending().await
     }
 
-    async fn ask(&self, archive: &str) -> Result<(), CallError> {
-        let listed: Vec<Amended> = match self.get(format!("{archive}/v1/amendments")).await {
+    /// Takes what an archive holds. Returns false if it says that it may lack some.
+    async fn ask(&self, archive: &str) -> Result<bool, CallError> {
+        let answer = self.get(format!("{archive}/v1/amendments")).await;
+        let is_whole = answer.is_ok();
+        let listed: Vec<Amended> = match answer {
             // An archive that is catching up may wait for this very node, and what it holds proves itself.
             Err(CallError::Refused(ref problem)) if let Some(held) = problem.extensions.get("held") => {
                 Vec::deserialize(held).map_err(|error| CallError::Malformed(error.to_string()))?
@@ -242,7 +245,7 @@ impl Amendments {
             }
         }
         self.0.heard.lock().insert(archive.to_owned());
-        Ok(())
+        Ok(is_whole)
     }
 
     async fn get<T: DeserializeOwned>(&self, url: String) -> Result<T, CallError> {
