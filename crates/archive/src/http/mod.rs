@@ -126,7 +126,7 @@ fn parse_cursor<T: FromStr<Err: Display> + Default>(text: Option<&str>) -> Answe
     text.filter(|text| !text.is_empty()).map_or_else(|| Ok(T::default()), |text| parse("cursor", text))
 }
 
-/// For a list of confirmed payments, whose order is the journal's.
+/// For a list of incoming payments, whose order is the journal's.
 fn check_cursor(frontend: &Frontend, cursor: HistoryCursor) -> Answer<()> {
     let detail = "the cursor is not from this archive's journal, which may have been replaced; start again without one";
     let fits = cursor.fits(&frontend.store.summary.read().runs);

@@ -15,7 +15,7 @@ use tallyline_service::api::archive::{
 use tallyline_service::api::text::Base64;
 use tokio::sync::oneshot;
 
-use super::{Answer, check_cursor, page_size, parse, parse_cursor};
+use super::{Answer, page_size, parse, parse_cursor};
 use crate::error::Result;
 use crate::frontend::{Frontend, Pool};
 use crate::known_payment::KnownPayment;
@@ -38,7 +38,6 @@ pub(super) async fn search(
         return Err(Problem::bad_request("malformed", "the reference is empty"));
     }
     frontend.require_ready()?;
-    check_cursor(&frontend, from)?;
     frontend
         .query(Pool::Proofs, |context| context.with_reference(&query.reference, from, limit))
         .await
