@@ -17,8 +17,6 @@ mod table;
 mod tills;
 mod wallets;
 
-use std::process::ExitCode;
-
 use clap::Parser;
 
 #[global_allocator]
@@ -41,12 +39,10 @@ struct Cli {
     command: commands::Command,
 }
 
-fn main() -> ExitCode {
+fn main() {
     let cli = Cli::parse();
     tallyline_service::logging::init_at(cli.command.log_level());
     tallyline_service::raise_descriptor_limit();
-    cli.command
-        .run()
-        .and_then(|()| output::check())
-        .map_or_else(|error| exit::report(&error), |()| ExitCode::SUCCESS)
+    let outcome = cli.command.run().and_then(|()| output::check());
+    exit::now(outcome.map_or_else(|error| exit::report(&error), |()| 0))
 }

@@ -57,6 +57,24 @@ fn an_empty_reference_is_refused_and_not_taken_for_none() {
     assert!(ran.stderr.contains("it is empty"), "{}", ran.stderr);
 }
 
+/// The library here stands for the TLS library, whose destructor aborts any thread that is still shaking hands.
+#[test]
+fn no_librarys_destructor_can_change_the_exit_code() {
+    let folder = tempfile::tempdir().unwrap();
+    let source = "#include <stdlib.h>\n__attribute__((destructor)) static void end(void) { abort(); }\n";
+    std::fs::write(folder.path().join("end.c"), source).unwrap();
+    let exit_code = |program: &str, line: &str, preload: &str| {
+        let mut command = std::process::Command::new(program);
+        command.args(line.split(' ')).current_dir(folder.path()).env("LD_PRELOAD", preload);
+        crate::program::finish(command).code
+    };
+    assert_eq!(exit_code("cc", "-shared -fPIC end.c -o end.so", ""), Some(0));
+    assert_eq!(
+        exit_code(env!("CARGO_BIN_EXE_tallyline"), "archive --config missing.toml", "./end.so"),
+        Some(2)
+    );
+}
+
 #[test]
 fn garbage_on_any_link_ends_only_that_link() {
     let mut rig = Rig::whole();
