@@ -17,3 +17,20 @@ test("an archive has caught up only as far as the page that has a pending paymen
   const findings = await ask(till, request, 0, 60_000);
   deepEqual(findings, [{ payments: [], wasExpired: false, caughtUpTo: 5, hasHorizon: false }]);
 });
+
+test("a till asks only for the right payments and its own keeps", async (t) => {
+  const [{ terms }] = cases("payments.jsonl");
+  const asked: (string | null)[][] = [];
+  const archive = await liar(t, (response) => {
+    const query = new URLSearchParams(response.req.url?.split("?")[1]);
+    asked.push(["payee", "amount", "cancels_of"].map((name) => query.get(name)));
+    says(200, { payments: [], horizon: null, next: null, caught_up_to: 5 })(response);
+  });
+  const till = { network, account: terms.payee, archives: [archive], signal: t.signal };
+  const request = { reference: "tea.k3vq7zj2m5xwd", amount: "7", openedAt: 0, expiresAt: 9, candidates: [] };
+  await ask(till, request, 0, 60_000);
+  deepEqual(asked, [
+    [terms.payee, "7", null],
+    [null, null, terms.payee],
+  ]);
+});

@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Quorum, Record, Reference,
-    SealHeader, Sequence, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorSet, Vote, wire,
+    Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Quorum, Record, SealHeader,
+    Sequence, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorSet, Vote, wire,
 };
 use tallyline_store::{Disk, RealDisk};
 
 use super::losses::Losses;
 use super::table::{Layered, Table};
-use super::{Checkpoint, Direction, Outcome, VoidReport};
+use super::{Checkpoint, Direction, Outcome, Search, VoidReport};
 use crate::address::{Address, Bitmap, Location, without};
 use crate::error::{Error, Result};
 use crate::tally::{Ballot, News, Tally, Trust};
@@ -55,7 +55,7 @@ pub(crate) struct Index {
     pub outgoing: Table<3, (Amount, Offset, Location)>,
     /// Payee, location in the outcome that confirms the payment.
     pub incoming: Table<2, ()>,
-    /// Reference, `issued_at`, id → any location that holds the payment. It is listed when it is listed under its payer, so
+    /// [`Search`], `issued_at`, id → any location that holds the payment. It is listed when it is listed under its payer, so
     /// a search also meets what is pending. A payment with no reference has no row.
     pub references: Table<3, Location>,
     /// Outcome → the banks whose feeds show it.
@@ -83,8 +83,8 @@ pub(crate) fn account_tag(account: &Account) -> u64 {
     words(&Domain::Account.hash(account).0)[0]
 }
 
-pub(crate) fn reference_tag(reference: &Reference) -> u64 {
-    words(&Domain::Payment.hash(reference).0)[0]
+pub(crate) fn search_tag(search: &Search) -> u64 {
+    words(&Domain::Payment.hash(search).0)[0]
 }
 
 pub(crate) fn id_tag(id: &PaymentId) -> u64 {
@@ -101,9 +101,9 @@ fn outgoing_key(terms: &Terms, id: &PaymentId) -> [u64; 3] {
     [account_tag(&terms.payer), terms.range().end.0, id_tag(id)]
 }
 
-fn reference_key(terms: &Terms, id: &PaymentId) -> Option<[u64; 3]> {
-    (terms.reference != Reference::EMPTY)
-        .then(|| [reference_tag(&terms.reference), terms.issued_at.0, id_tag(id)])
+fn reference_keys(terms: &Terms, id: &PaymentId) -> impl Iterator<Item = [u64; 3]> + use<> {
+    let (issued_at, id) = (terms.issued_at.0, id_tag(id));
+    Search::of(terms).map(move |search| [search_tag(&search), issued_at, id])
 }
 
 fn locations(table: &Table<2, ()>, tag: u64) -> impl Iterator<Item = Result<Location>> {
@@ -310,9 +310,10 @@ impl Index {
             (outgoing_key(terms, &id(index)), (terms.amount, terms.floor, bundle.location(index)))
         };
         self.outgoing.scatter(news.listed.iter().map(row).collect::<Vec<_>>());
-        let row =
-            |index: usize| Some((reference_key(&payments[index].terms, &id(index))?, bundle.location(index)));
-        self.references.scatter(news.listed.iter().filter_map(row).collect::<Vec<_>>());
+        let rows = |index: usize| {
+            reference_keys(&payments[index].terms, &id(index)).map(move |key| (key, bundle.location(index)))
+        };
+        self.references.scatter(news.listed.iter().flat_map(rows).collect::<Vec<_>>());
     }
 
     pub fn mark_checked(&self, bundle: Address, forged: &Bitmap) -> Result<Stamped> {
@@ -335,7 +336,7 @@ impl Index {
                 return Ok(());
             }
         }
-        reference_key(terms, id).map_or(Ok(()), |key| self.references.remove(key))?;
+        reference_keys(terms, id).try_for_each(|key| self.references.remove(key))?;
         self.outgoing.remove(key)
     }
 

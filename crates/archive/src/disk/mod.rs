@@ -11,6 +11,7 @@ mod index;
 mod journal;
 mod layer;
 mod losses;
+mod search;
 pub(crate) mod summary;
 mod table;
 #[cfg(test)]
@@ -23,9 +24,10 @@ pub(crate) use entry::{Entry, Outcome, VoidReport};
 pub(crate) use index::COPIES_WALKED;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use index::TABLES;
-pub(crate) use index::{Index, Name, Stamped, account_tag, id_tag, reference_tag};
+pub(crate) use index::{Index, Name, Stamped, account_tag, id_tag, search_tag};
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use journal::header_of;
 pub(crate) use journal::{Appender, Journal};
+pub(crate) use search::Search;
 pub(crate) use table::Table;
 pub(crate) use tallyline_store::Direction;

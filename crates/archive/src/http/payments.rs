@@ -16,6 +16,7 @@ use tallyline_service::api::text::Base64;
 use tokio::sync::oneshot;
 
 use super::{Answer, page_size, parse, parse_cursor};
+use crate::disk::Search;
 use crate::error::Result;
 use crate::frontend::{Frontend, Pool};
 use crate::known_payment::KnownPayment;
@@ -24,9 +25,11 @@ use crate::writer::Input;
 
 const OCTET_STREAM: &str = "application/octet-stream";
 
-/// A page of the confirmed payments with a reference, the last issued first. Anyone may use any reference, so check the payee.
+/// A page of the confirmed payments with a reference, the last issued first.
 ///
-/// A pending payment with that reference holds back the `caught_up_to` of its page. The least of all pages holds for the list.
+/// Anyone may use any reference, so a till names itself: with `payee` and `amount`, or with `cancels_of`.
+///
+/// A pending payment that fits the search holds back the `caught_up_to` of its page. The least of all pages holds for the list.
 #[utoipa::path(get, path = "/v1/payments", operation_id = "search_payments", params(SearchQuery),
     responses((status = 200, body = History), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn search(
@@ -37,11 +40,19 @@ pub(super) async fn search(
     if query.reference == Reference::EMPTY {
         return Err(Problem::bad_request("malformed", "the reference is empty"));
     }
+    let search = match (query.payee, query.amount, query.cancels_of) {
+        (None, None, None) => Search::All(query.reference),
+        (Some(payee), Some(amount), None) => Search::Paying(query.reference, payee, amount),
+        (None, None, Some(account)) => Search::Cancels(query.reference, account),
+        _ => {
+            return Err(Problem::bad_request(
+                "malformed",
+                "give payee and amount, or cancels_of, or none of them",
+            ));
+        }
+    };
     frontend.require_ready()?;
-    frontend
-        .query(Pool::Proofs, |context| context.with_reference(&query.reference, from, limit))
-        .await
-        .map(Json)
+    frontend.query(Pool::Proofs, |context| context.with_reference(search, from, limit)).await.map(Json)
 }
 
 /// Where a payment stands.

@@ -3,13 +3,13 @@
 use std::fmt;
 use std::str::FromStr;
 
-use tallyline_protocol::{Account, Fate, Payment, Reference, Terms};
+use tallyline_protocol::{Account, Fate, Payment, Terms};
 use tallyline_service::api::archive::{History, Incoming};
 
 use super::QueryContext;
 use crate::address::Location;
 use crate::cursor::{BadCursor, Cursor, Runs, parse_pair};
-use crate::disk::{Direction, Table, account_tag, reference_tag};
+use crate::disk::{Direction, Search, Table, account_tag, search_tag};
 use crate::error::Result;
 
 /// Each has a receipt of its own, which bounds what a slow stream holds to about a megabyte.
@@ -51,25 +51,20 @@ impl QueryContext<'_> {
         self.confirmed(&self.store.index.incoming, account_tag(payee), is_match, from, limit)
     }
 
-    /// The confirmed payments with a reference, the last issued first.
+    /// The confirmed payments of one list by reference, the last issued first.
     ///
     /// A till takes an empty list to mean that nobody paid. The logs that the archive holds need not be those of a payment's
     /// voters, so they show only that every earlier payment has been *seen*. A page is therefore caught up no further than
     /// the earliest timestamp that a pending payment on it can get. One that rivals or floors deny a quorum holds up nothing.
-    pub fn with_reference(
-        &mut self,
-        reference: &Reference,
-        from: HistoryCursor,
-        limit: usize,
-    ) -> Result<History> {
-        let tag = reference_tag(reference);
+    pub fn with_reference(&mut self, search: Search, from: HistoryCursor, limit: usize) -> Result<History> {
+        let tag = search_tag(&search);
         let horizon = self.horizon.max(self.store.recall.read().horizons.get(&tag).copied());
         let (range, mut caught_up_to) = ([tag, 0, 0]..=[tag, from.0, from.1], self.caught_up_to);
         let rows = self.store.index.references.scan(range, Direction::Descending, limit + 1)?;
         let (mut payments, mut unread) = (Vec::new(), rows.iter());
         for &(_, location) in unread.by_ref().take(limit) {
             let terms = self.payment(location)?.terms;
-            if terms.reference == *reference
+            if Search::of(&terms).any(|it| it == search)
                 && let Some(known) = self.find(terms.id(&self.store.network))?
             {
                 match self.judge(&known)?.fate {

@@ -33,7 +33,7 @@ pub(crate) struct Recall {
     pub has_quorum: bool,
     /// Whether the archive may call itself ready.
     pub may_answer: bool,
-    /// For each list that may lack a payment, by the tag of its payee or reference or the number of its bank, when the
+    /// For each list that may lack a payment, by the tag of its payee or search or the number of its bank, when the
     /// latest such was issued.
     pub horizons: HashMap<u64, Timestamp>,
 }

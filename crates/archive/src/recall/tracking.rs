@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::Unheard;
 use super::copying::{Copier, Report};
 use crate::address::Address;
-use crate::disk::{account_tag, reference_tag};
+use crate::disk::{Search, account_tag, search_tag};
 use crate::error::Result;
 use crate::frontend::Frontend;
 use crate::peer;
@@ -112,7 +112,8 @@ fn update_horizons(store: &Store, open: &mut Vec<PaymentId>) -> Result<()> {
     for id in std::mem::take(open) {
         let Some(known) = context.find(id)?.filter(|known| context.may_be_unlisted(known)) else { continue };
         let terms = known.payment.terms;
-        for tag in [account_tag(&terms.payee), reference_tag(&terms.reference), terms.payee.bank.0.into()] {
+        let searches = Search::of(&terms).map(|search| search_tag(&search));
+        for tag in searches.chain([account_tag(&terms.payee), terms.payee.bank.0.into()]) {
             let horizon = horizons.entry(tag).or_insert(terms.issued_at);
             *horizon = terms.issued_at.max(*horizon);
         }

@@ -82,6 +82,37 @@ async fn a_search_finds_each_confirmed_payment_with_a_reference_once_before_and_
 }
 
 #[tokio::test]
+async fn what_a_stranger_pays_with_a_shops_reference_neither_lengthens_nor_holds_back_its_searches() {
+    let rig = Rig::new().await;
+    let (_archive, sample) = (rig.start(0).await, &rig.committee.sample);
+    let pay = |payer, payee, offset, amount| {
+        Terms { reference: Reference::new(b"17").unwrap(), ..sample.terms(payer, payee, offset, amount) }
+            .sign(rig.network(), &sample.wallet(payer))
+    };
+    // A cancel, a payment to someone else, and one of another amount.
+    let others = |offset| [pay(2, 2, offset, 5), pay(3, 4, offset, 5), pay(4, 0, offset, 1)];
+    let (sale, keep) = (pay(1, 0, 0, 5), pay(0, 0, 0, 5));
+    rig.stamp(&others(5), 0..3, &[]);
+    rig.stamp(&[&others(0)[..], &[sale, keep]].concat(), 0..6, &[]);
+    eventually("they are announced", async || (rig.catch_up(0).await.confirmed == 5).then_some(())).await;
+
+    let search = async |query: &str| {
+        rig.get::<History>(&format!("/v1/payments?reference=3137&{query}")).await.unwrap()
+    };
+    let (all, shop) = (search("").await, rig.account(0));
+    assert_eq!(all.payments.len(), 5);
+    for (query, wanted) in [(format!("payee={shop}&amount=5"), sale), (format!("cancels_of={shop}"), keep)] {
+        let page = search(&format!("{query}&limit=1")).await;
+        assert_eq!(
+            (Vec::from_iter(page.payments.iter().map(|it| it.id)), page.next),
+            (vec![rig.id(&wanted)], None)
+        );
+        assert!(page.caught_up_to > all.caught_up_to);
+    }
+    assert_eq!(search(&format!("payee={shop}&amount=1")).await.caught_up_to, all.caught_up_to);
+}
+
+#[tokio::test]
 async fn a_feed_longer_than_a_page_has_each_payment_once() {
     let rig = Rig::new().await;
     let payments: Vec<_> = (0..5000).map(|offset| rig.payment(0, 1, offset, 1)).collect();
@@ -145,6 +176,7 @@ async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
         ("/v1/payments", "malformed", false),
         ("/v1/payments?reference=", "malformed", false),
         ("/v1/payments?reference=order", "malformed", false),
+        ("/v1/payments?reference=3137&amount=5", "malformed", false),
         (&format!("/v1/payments?reference={zeros}{zeros}"), "malformed", false),
         ("/v1/accounts/alice/payments", "malformed", false),
         ("/v1/banks/0/feed?cursor=tomorrow", "malformed", false),

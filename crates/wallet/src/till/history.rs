@@ -55,9 +55,12 @@ impl Archives {
         let is_right =
             |it: &Terms| (it.payee, it.amount) == (self.account, opened.amount) && !it.is_self_payment();
         let expiry = Keep::of(None, &opened.reference).expect("it is a request's").reference();
+        // Anyone may use these references, and what the till does not want must not lengthen a search or hold it back.
+        let right = format!("payee={}&amount={}", self.account, opened.amount.0);
+        let own = format!("cancels_of={}", self.account);
         let mut backoff = Backoff::new();
         loop {
-            let (listed, reach) = self.named(archive, opened.reference, is_right).await?;
+            let (listed, reach) = self.named(archive, opened.reference, &right, is_right).await?;
             for id in listed.into_keys() {
                 if !findings.payments.iter().any(|paid| paid.confirmation.id() == id) {
                     let Proof { proof } =
@@ -70,7 +73,7 @@ impl Archives {
             findings.caught_up_to = reach.caught_up_to;
             findings.has_horizon = reach.horizon.is_some_and(|it| it + MAX_ISSUED_AHEAD >= opened.opened_at);
             let is_own = |it: &Terms| it.payer == self.account && it.is_self_payment();
-            let (keeps, _) = self.named(archive, expiry, is_own).await?;
+            let (keeps, _) = self.named(archive, expiry, &own, is_own).await?;
             findings.was_expired = keeps.values().next().is_some_and(|it| it.verify(&self.network).is_ok());
             if findings.was_expired || findings.caught_up_to >= up_to {
                 return Ok(());
@@ -84,10 +87,13 @@ impl Archives {
         &self,
         archive: &str,
         reference: Reference,
+        narrowing: &str,
         is_wanted: impl Fn(&Terms) -> bool,
     ) -> Result<(BTreeMap<PaymentId, Payment>, History), CallError> {
-        let url =
-            format!("{archive}/v1/payments?reference={}&limit={PAGE}", hex::encode(reference.as_bytes()));
+        let url = format!(
+            "{archive}/v1/payments?reference={}&{narrowing}&limit={PAGE}",
+            hex::encode(reference.as_bytes())
+        );
         let (mut listed, mut so_far, mut cursor) = (BTreeMap::new(), None, None::<String>);
         loop {
             let mut page: History = self.get(&url, &[("cursor", cursor)]).await?;

@@ -19,6 +19,8 @@ struct Shown {
     horizon: Option<Timestamp>,
     /// If there is one, its list has a second page, which is caught up only to this.
     pending_since: Option<Timestamp>,
+    /// The queries that it has been asked, without their references and pages.
+    asked: Vec<String>,
 }
 
 /// Wallet 0's till, with two archives that are down until they are told otherwise. Only the till's folder is ever put back
@@ -44,7 +46,11 @@ impl Shop {
         for shown in &archives {
             let (own, listed) = (sample.clone(), shown.clone());
             let list = async move |Query(query): Query<std::collections::HashMap<String, String>>| {
-                let shown = listed.lock();
+                let mut shown = listed.lock();
+                let part = |name| Some(format!("{name}={}", query.get(name)?));
+                shown.asked.push(
+                    Vec::from_iter(["payee", "amount", "cancels_of"].into_iter().filter_map(part)).join("&"),
+                );
                 let named = |it: &&Payment| hex::encode(it.terms.reference.as_bytes()) == query["reference"];
                 let payments = shown.receipts.iter().map(Receipt::payment).filter(named);
                 let payments = payments.map(|it| disks::status(&own, it)).collect();
@@ -175,6 +181,16 @@ async fn a_payment_that_is_pending_on_a_later_page_keeps_a_request_open() {
     shop.show(0, &[]);
     shop.archives[0].lock().pending_since = Some(Timestamp(request.expires_at.0 - 1));
     assert_eq!(shop.state(&request).await, RequestState::Open);
+}
+
+#[tokio::test]
+async fn a_till_asks_only_for_the_right_payments_and_its_own_keeps() {
+    let shop = Shop::new().await;
+    let (request, account) = (shop.open(Duration::ZERO).await, shop.sample.account(0));
+    shop.show(0, &[]);
+    assert_eq!(shop.state(&request).await, RequestState::Expired);
+    let asked = std::collections::BTreeSet::from_iter(shop.archives[0].lock().asked.clone());
+    assert_eq!(asked, [format!("payee={account}&amount=5"), format!("cancels_of={account}")].into());
 }
 
 #[tokio::test]

@@ -51,9 +51,12 @@ export function ask(till: Archives, request: Opened, upTo: number, patienceMs: n
   const isRight = (terms: Terms) =>
     terms.payee === account && String(terms.amount) === request.amount && !isCancel(terms);
   const isOwn = (terms: Terms) => terms.payer === account && isCancel(terms);
+  // Anyone may use these references, and what the till does not want must not lengthen a search or hold it back.
+  const right = { query: { payee: account, amount: request.amount }, isWanted: isRight };
+  const own = { query: { cancels_of: account }, isWanted: isOwn };
   const find = async (archive: string, findings: Findings, signal: AbortSignal) => {
     for (let failures = 0; !signal.aborted; await pause(backoffMs(failures++), signal)) {
-      const { listed, caughtUpTo, horizon } = await named(network, archive, reference, isRight, signal);
+      const { listed, caughtUpTo, horizon } = await named(network, archive, reference, right, signal);
       for (const id of [...listed.keys()].filter((id) => !findings.payments.some((it) => it.id === id))) {
         const { proof } = await get<{ proof: string }>(archive, `/v1/payments/${id}/receipt`, signal);
         const fate = verifyFate(network, id, fromBase64(proof));
@@ -62,7 +65,7 @@ export function ask(till: Archives, request: Opened, upTo: number, patienceMs: n
       }
       findings.caughtUpTo = caughtUpTo;
       findings.hasHorizon = horizon + CLOCK_SLACK >= request.openedAt;
-      const [keep] = (await named(network, archive, expiry, isOwn, signal)).listed.values();
+      const [keep] = (await named(network, archive, expiry, own, signal)).listed.values();
       findings.wasExpired = !!keep && !!verifyPayment(network, keep);
       if (findings.wasExpired || findings.caughtUpTo >= upTo) return;
     }
@@ -83,14 +86,14 @@ async function named(
   network: Network,
   archive: string,
   bytes: Uint8Array,
-  isWanted: (terms: Terms) => boolean,
+  { query, isWanted }: { query: Record<string, string>; isWanted: (terms: Terms) => boolean },
   signal: AbortSignal,
 ) {
   const [reference, listed] = [hex.encode(bytes), new Map<Hex, Payment>()];
   const read = (cursor: string) =>
     get<Page>(
       archive,
-      `/v1/payments?${new URLSearchParams({ reference, cursor, limit: String(PAGE) })}`,
+      `/v1/payments?${new URLSearchParams({ reference, ...query, cursor, limit: String(PAGE) })}`,
       signal,
     );
   let [caughtUpTo, horizon] = [Infinity, -Infinity];

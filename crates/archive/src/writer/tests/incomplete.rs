@@ -13,6 +13,7 @@ use tallyline_reader::{Followed, Resend};
 use tallyline_store::FaultyDisk;
 
 use crate::config::DEFAULT_CHECKPOINT_KIB;
+use crate::disk::Search;
 use crate::query::QueryContext;
 use crate::writer::Writer;
 
@@ -155,7 +156,7 @@ impl Stage {
         self.writer.take(&heartbeats, self.now).unwrap();
         let (mut context, reference) =
             (QueryContext::new(&self.writer.store), Reference::new(reference).unwrap());
-        let page = context.with_reference(&reference, Default::default(), 10).unwrap();
+        let page = context.with_reference(Search::All(reference), Default::default(), 10).unwrap();
         (page.payments.len(), page.caught_up_to == Sample::EPOCH + self.now)
     }
 

@@ -1,7 +1,7 @@
 //! One account: its history, and the stream of what it is paid.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{PaymentId, Reference, Timestamp};
+use tallyline_protocol::{Account, Amount, PaymentId, Reference, Timestamp};
 use utoipa::{IntoParams, ToSchema};
 
 use super::PaymentStatus;
@@ -40,6 +40,15 @@ pub struct SearchQuery {
     /// All its bytes, in hex.
     #[param(value_type = String, pattern = "^([0-9a-fA-F]{2}){1,36}$")]
     pub reference: Reference,
+    /// Lists only what other accounts pay to this one. It needs `amount`.
+    #[param(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub payee: Option<Account>,
+    /// Lists only payments of exactly this amount. It needs `payee`.
+    #[param(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
+    pub amount: Option<Amount>,
+    /// Lists only this account's cancels. It goes with neither `payee` nor `amount`.
+    #[param(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub cancels_of: Option<Account>,
     /// The `next` of the page before.
     #[param(pattern = "^([0-9a-f]{1,16}-[0-9a-f]{1,16})?$")]
     pub cursor: Option<String>,
@@ -55,8 +64,8 @@ pub struct History {
     pub payments: Vec<PaymentStatus>,
     /// The cursor of the next page, or null after the last.
     pub next: Option<String>,
-    /// See the archive's status. In a search, it is no later than the earliest timestamp that a pending payment with that
-    /// reference, which belongs on this page, can get.
+    /// See the archive's status. In a search, it is no later than the earliest timestamp that a pending payment
+    /// which belongs on this page can get.
     #[schema(value_type = u64)]
     pub caught_up_to: Timestamp,
     /// If not null, the archive has lost history, and this may be incomplete. See its status.
