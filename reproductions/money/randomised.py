@@ -51,10 +51,14 @@ class Faults:
         snapshot = rng.choice(self.snapshots[folder][-rng.choice([2, 4, 12]) :])
         with wallet.killed():
             self.do(folder.name, fault, snapshot)
+            mirrors = [it for it in folder.iterdir() if it.is_dir() and folder == wallet.mirror]
             if fault == "key":
                 wallet.lose_all_but_the_key() if folder == wallet.folder else empty(folder)
             elif fault != "killed":
                 snapshot.put_back(silently=fault == "snapshot")
+            # A till never makes its mirror again by itself. The merchant makes the empty folder, as docs/operations.md says.
+            for mirror in mirrors:
+                mirror.mkdir(exist_ok=True)
             if fault != "killed":
                 self.last_lost[wallet] = folder
             self.rest(rng.choice([0, 0, 1, 4]))
