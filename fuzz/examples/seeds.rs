@@ -134,6 +134,7 @@ fn write_wallet() {
         limit: limit.0,
         signature,
         horizon: None,
+        paid_back_until: None,
     };
     let status = |index: usize| {
         json!({

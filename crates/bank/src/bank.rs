@@ -205,8 +205,18 @@ impl Bank {
         Ok(totals.open.then(|| {
             let Allowance { limit, signature } =
                 Allowance::issue(&self.network, &self.key, &account, totals.limit());
-            let Totals { deposited, received, held, released, .. } = totals;
-            AccountState { account, deposited, received, held, released, limit: limit.0, signature, horizon }
+            let Totals { deposited, received, held, released, paid_back_until, .. } = totals;
+            AccountState {
+                account,
+                deposited,
+                received,
+                held,
+                released,
+                limit: limit.0,
+                signature,
+                horizon,
+                paid_back_until,
+            }
         }))
     }
 

@@ -673,6 +673,7 @@ proptest! {
         let (mut world, mut disks, mut signed) = (World::new(), vec![Disk::default()], Vec::<Marker>::new());
         let (account, mut opened) = (|number: u8| PublicKey([number % 3 + 1; 32]), BTreeSet::new());
         let (mut credited, mut returned, mut has_skipped) = (BTreeSet::new(), BTreeSet::new(), false);
+        let mut told = BTreeSet::new();
         for event in events {
             let found = match event {
                 Harsher::Event(Event::Open(number)) => { world.open(account(number)); None }
@@ -716,6 +717,12 @@ proptest! {
                 returned.extend(matches!(posting, Posting::PaidBack | Posting::Marked).then_some(*credit));
             }
             prop_assert!(credited.is_disjoint(&returned));
+            // Whatever a till was ever told, by any disk, covers all that ever goes back.
+            told.extend(world.disk.books.totals.iter().filter(|(_, it)| it.open).map(|(key, it)| (*key, it.paid_back_until)));
+            for number in (1..7).filter(|number| returned.contains(&payment(*number).credit)) {
+                let issued_at = Some(payment(number).credit.0);
+                prop_assert!(told.iter().all(|(key, until)| *key != account(number) || issued_at <= *until));
+            }
         }
     }
 }

@@ -511,6 +511,31 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     deepEqual(paidBack(wallet), [second.id]);
   });
 
+  test("does not show as received what the bank has paid back", async () => {
+    const [payer, account] = [await customer(), accountOf(0, SecretKey.generate().publicKey)];
+    const dispositions = async (count: number, network = devnet.network) => {
+      const till = await Till.open({ network, account, journal: await devnet.journal(account) });
+      const seen = [];
+      while (seen.length < count) seen.push((await till.next()).disposition);
+      await till.close();
+      return seen;
+    };
+    await payer.pay({ payee: account, amount: 1n });
+    await has(payer, 1000n);
+    deepEqual(await dispositions(1), ["doubtful"]);
+
+    const bank = new BankOperator(devnet.network, readFileSync(`${devnet.dir}/keys/bank-0.token`, "utf8"));
+    await bank.openAccount(account);
+    await payer.pay({ payee: account, amount: 2n });
+    await eventually("the bank has answered", async () => {
+      const [early, late] = await dispositions(2);
+      equal(early, "doubtful");
+      return late === "unrequested";
+    });
+    // What was issued later needs no bank.
+    deepEqual(await dispositions(2, withBankAt(NOWHERE)), ["doubtful", "unrequested"]);
+  });
+
   test("goes on and ends with one archive down", async (t) => {
     const [shop, payer] = await Promise.all([merchant(t), customer()]);
     const first = await shop.open({ archives: [NOWHERE] });

@@ -29,6 +29,8 @@ pub struct Anchor {
     pub kept_until: Option<Timestamp>,
     /// A payment issued by this time may have gone back under a marker that was skipped.
     pub skipped_until: Option<Timestamp>,
+    /// No marker that the bank has signed or found sends back a payment that was issued after this time.
+    pub sent_back_until: Option<Timestamp>,
 }
 
 impl Anchor {
@@ -53,6 +55,7 @@ impl Anchor {
 
     /// Only a marker that skips takes the place of another, which can still be confirmed.
     pub(super) fn handle_signed(&mut self, marker: Marker) {
+        self.note(&marker);
         let replaced = self.signed.replace(marker);
         self.undecided.extend(replaced.filter(|it| it.purpose == Purpose::Back).map(|it| (it, false)));
     }
@@ -74,6 +77,7 @@ impl Anchor {
         let here = self.undecided.iter().filter(|(marker, _)| marker.offset == first.offset);
         let decided = here.filter_map(|(marker, _)| marker.sends_back()).collect();
         for &(marker, proved) in markers {
+            self.note(&marker);
             self.undecided.retain_mut(|(other, is_unrivalled)| match proved {
                 _ if other.offset != marker.offset => true,
                 Proved::Signed => true,
@@ -96,6 +100,10 @@ impl Anchor {
         if std::mem::take(&mut self.is_incomplete) && self.skipped_until.is_some() {
             self.kept_until = self.kept_until.max(Some(self.time() + MAX_ISSUED_AHEAD));
         }
+    }
+
+    fn note(&mut self, marker: &Marker) {
+        self.sent_back_until = self.sent_back_until.max(marker.sends_back().map(|(issued_at, _)| issued_at));
     }
 
     fn lack_orders_up_to(&mut self, marker: &Marker) {

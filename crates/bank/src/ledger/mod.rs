@@ -266,7 +266,10 @@ impl<'a, B: Books> Ledger<'a, B> {
     }
 
     fn open(&mut self, account: &PublicKey) -> Result<(), B::Error> {
-        self.totals_mut(account)?.open = true;
+        // The bank knows every marker below the one that opens the account, and none above it sends back a payment to it.
+        let Anchor { sent_back_until, skipped_until, .. } = self.pending()?.anchor;
+        let totals = self.totals_mut(account)?;
+        (totals.open, totals.paid_back_until) = (true, sent_back_until.max(skipped_until));
         self.change(|pending| pending.has_accounts = true)?;
         self.note_name(Name::of(account), |named| named.is_open = true)?;
         let Ok(unwritten) = self.changes.unclaimed_by(account);

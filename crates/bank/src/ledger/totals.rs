@@ -23,6 +23,8 @@ const RESERVE: u64 = 1 << 47;
 pub struct Totals {
     /// Whether the operator has opened it. Until then it gets no allowance.
     pub open: bool,
+    /// Once it is open, only a payment that was issued by this time can have gone back.
+    pub paid_back_until: Option<Timestamp>,
     /// Deposits.
     pub deposited: u128,
     /// Confirmed payments from others that have been credited.

@@ -170,6 +170,41 @@ fn a_new_customer_is_funded_and_keeps_the_deposit_when_the_banks_disk_is_lost() 
 }
 
 #[test]
+fn a_till_does_not_show_as_received_what_the_bank_has_paid_back() {
+    let mut rig = Rig::exactly(&Plan::default());
+    let carol = rig.wallet("carol", "create --bank 1").remove(0)["account"].take();
+    let (carol, bank) = (carol.as_str().unwrap(), rig.node(Role::Bank.node(1)).http.clone());
+    // It is issued before the payment that goes back, and sent only once the account is open.
+    let slow = Terms { payee: carol.parse().unwrap(), ..rig.terms(0, 2) };
+    let pay = |amount| format!("pay --dir . --from alice --to {carol} --amount {amount} --receipt r{amount}");
+    rig.run(&pay(1)).expect(0);
+    rig.assert_spendable("alice", START);
+    let accept =
+        |rig: &Rig, file| rig.wallet("carol", &format!("accept {file}")).remove(0)["disposition"].take();
+    assert_eq!(accept(&rig, "r1"), "doubtful");
+
+    let (http, token) = (client::new().unwrap(), rig.devnet.operator_token(1).unwrap());
+    let open = || http.put(format!("{bank}/v1/accounts/{carol}")).bearer_auth(&token);
+    eventually("it opens", || {
+        rig.runtime.block_on(async { call::<AccountState>(open(), PATIENCE).await }).ok()
+    });
+    rig.submit(0, &slow.sign(rig.devnet.network(), &crate::client::payer())).unwrap();
+    rig.run(&pay(3)).expect(0);
+    rig.assert_spendable("carol", 5);
+    eventually("the bank has answered for both", || {
+        let takings = rig.wallet("carol", "watch --count 3");
+        assert_eq!(takings[0]["disposition"], "doubtful");
+        takings[1..].iter().all(|it| it["disposition"] == "unrequested").then_some(())
+    });
+    let shown = rig.run("wallet accept r1 --dir . --name carol").expect(0).stdout;
+    assert!(!shown.contains("received") && !shown.contains("final"), "{shown}");
+
+    // What was issued later needs no bank.
+    rig.kill(Role::Bank, 1..2);
+    assert_eq!([accept(&rig, "r1"), accept(&rig, "r3")], ["doubtful", "unrequested"]);
+}
+
+#[test]
 fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and_restores() {
     const PAYMENTS: u64 = 20;
     let mut rig = Rig::exactly(&Plan::default());

@@ -63,6 +63,11 @@ pub struct AccountState {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
+    /// Only a payment whose `issued_at` is at most this can have been paid back for coming before the account was opened. If
+    /// it is absent, none can. One answer holds for good.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub paid_back_until: Option<Timestamp>,
 }
 
 /// The rest of a payment's name, beside its id.

@@ -53,7 +53,7 @@ pub struct Taking {
     pub mark: Mark,
     /// The payment and its verified receipt.
     pub paid: Paid,
-    /// Whether it pays a request, or is to be paid back. If it is undecided, [`Requests::disposition`] tells more later.
+    /// Whether it pays a request, or is to be paid back. If it is undecided or doubtful, [`Requests::disposition`] tells more later.
     pub disposition: Disposition,
 }
 
@@ -132,6 +132,9 @@ impl Till {
             counted,
         };
         tasks.spawn(recorder.run(failed));
+        // Asked now, so that the first payment need not wait for the bank.
+        let early = requests.clone();
+        tasks.spawn(async move { _ = early.paid_back_until().await });
         let (saved, inquirer) = (Arc::downgrade(&store), Arc::new(Inquirer::new(network)));
         let receipt = move |number| read(&saved, number).map(|it| Some((it.paid.receipt, it.source)));
         let forwarding = WorkQueue::forwarding(&home, &inquirer, &count, seal(&store), receipt);

@@ -29,11 +29,14 @@ pub enum RequestState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Disposition {
-    /// It names no request.
+    /// It names no request, and the bank does not pay it back.
     Unrequested,
+    /// It names no request, and the bank has not ruled out that it went back for coming before the account was opened.
+    /// Deliver nothing for it. It gives way to `Unrequested` if the bank does so later.
+    Doubtful,
     /// It pays the request that it names.
     Paid,
-    /// Its request has not ended. This is the only disposition that gives way to another.
+    /// Its request has not ended. It gives way to another disposition when that has.
     Undecided,
     /// Its request has expired.
     Late,

@@ -66,7 +66,7 @@ impl PayBacks {
     pub async fn settle(&self, saved: Saved) -> Result<(), Error> {
         let (paid, id) = (&saved.paid, saved.paid.confirmation.id());
         // This ends its request, if that can be done.
-        if self.requests.disposition(paid).await? == Disposition::Unrequested {
+        if self.requests.decide(paid).await? == Disposition::Unrequested {
             self.requests.note_unrequested(paid).await?;
         }
         let Some(refund) = self.requests.pay_back(paid).await? else { return Ok(()) };

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use tallyline_protocol::{Reference, wire};
+use tallyline_protocol::{Reference, Timestamp, wire};
 use tallyline_service::write_atomic;
 use tallyline_store::create_folder_durably;
 use tempfile::NamedTempFile;
@@ -19,6 +19,7 @@ use crate::Error;
 const EXTENSION: &str = "request";
 /// It is there once the bank has said that the account is open, and holds what nonces are made from.
 const ACCOUNT_OPEN: &str = "account-open";
+const PAID_BACK_UNTIL: &str = "paid-back-until";
 /// It holds the path of the second folder, if there is one.
 const MIRROR: &str = "mirror";
 /// It has an empty file for each reference that a payment named while the till had no such request.
@@ -116,6 +117,17 @@ impl RequestFiles {
         self.lock()
             .and_then(|_lock| write_atomic(&note, mirror.as_os_str().as_bytes()).map_err(at(&note)))?;
         self.mend()
+    }
+
+    /// What the bank has said of the payments that came before the account was opened, if that is saved and whole.
+    pub fn paid_back_until(&self) -> Option<Option<Timestamp>> {
+        serde_json::from_slice(checked(&fs::read(self.home.join(PAID_BACK_UNTIL)).ok()?)?).ok()
+    }
+
+    /// Saves it.
+    pub fn set_paid_back_until(&self, time: Option<Timestamp>) -> Result<(), Error> {
+        let (note, text) = (self.home.join(PAID_BACK_UNTIL), serde_json::json!(time).to_string());
+        self.lock().and_then(|_lock| write_atomic(&note, with_checksum(text.as_bytes())).map_err(at(&note)))
     }
 
     /// What nonces are made from, if the bank has ever said that the account is open.

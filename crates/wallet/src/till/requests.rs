@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_link::Backoff;
-use tallyline_protocol::{Account, Amount, Network, PayBack, PaymentRequest, Reference, Timestamp};
+use tallyline_protocol::{
+    Account, Allowance, Amount, Network, PayBack, PaymentRequest, Reference, Timestamp,
+};
 use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, SystemClock};
 use tokio::task::spawn_blocking;
@@ -28,6 +30,7 @@ pub struct Requests {
     pub(super) files: Arc<RequestFiles>,
     pub(super) wallet: Arc<SharedWallet>,
     archives: Arc<Archives>,
+    inquirer: Arc<Inquirer>,
     /// Requests that are opened from then on are fresh.
     started_at: Timestamp,
 }
@@ -37,7 +40,16 @@ impl Requests {
     pub fn new(folder: impl AsRef<Path>, network: Arc<Network>, account: Account) -> Self {
         let files = Arc::new(RequestFiles { home: super::home(folder.as_ref(), &network, account) });
         let archives = Arc::new(Archives { network: network.clone(), account, http: Default::default() });
-        Self { network, account, files, wallet: Arc::default(), archives, started_at: SystemClock.now() }
+        let inquirer = Arc::new(Inquirer::new(network.clone()));
+        Self {
+            network,
+            account,
+            files,
+            wallet: Arc::default(),
+            archives,
+            inquirer,
+            started_at: SystemClock.now(),
+        }
     }
 
     /// `open` gives the account's wallet, which is kept only while it is needed. Only the first call counts.
@@ -114,8 +126,39 @@ impl Requests {
         }
     }
 
-    /// What a payment is to the till. If its request has not ended, this tries to end it.
+    /// What a payment is to the till. If its request has not ended, this tries to end it. If it names none, this may ask the bank.
     pub async fn disposition(&self, paid: &Paid) -> Result<Disposition, Error> {
+        Ok(match self.decide(paid).await? {
+            Disposition::Unrequested if !self.stays(paid).await => Disposition::Doubtful,
+            disposition => disposition,
+        })
+    }
+
+    /// Whether the bank has ruled out that it pays this payment back. Both times that are compared are some payment's own
+    /// `issued_at`, so it does not matter whose clock is wrong.
+    async fn stays(&self, paid: &Paid) -> bool {
+        let Ok(until) = self.paid_back_until().await else { return false };
+        Some(paid.receipt.payment().terms.issued_at) > until || self.inquirer.credit(paid).await.is_ok()
+    }
+
+    /// The latest `issued_at` of a payment that can have gone back. The bank is asked only until it has once answered.
+    pub(super) async fn paid_back_until(&self) -> Result<Option<Timestamp>, Error> {
+        match self.on_disk(|it| Ok(it.files.paid_back_until())).await? {
+            Some(until) => Ok(until),
+            None => Ok(self.ask_bank().await?.1),
+        }
+    }
+
+    async fn ask_bank(&self) -> Result<(Allowance, Option<Timestamp>), Error> {
+        let (allowance, state) = self.inquirer.ask_bank(&self.account, "").await?;
+        let until = state.paid_back_until;
+        // If it cannot be saved, the bank is asked again.
+        _ = self.on_disk(move |it| it.files.set_paid_back_until(until)).await;
+        Ok((allowance, until))
+    }
+
+    /// What a payment is to the request that it names, if any, which this tries to end.
+    pub(super) async fn decide(&self, paid: &Paid) -> Result<Disposition, Error> {
         if self.look(paid).await? == Disposition::Undecided {
             self.state(paid.receipt.payment().terms.reference).await?;
         }
@@ -197,8 +240,8 @@ impl Requests {
         if let Some(secret) = self.on_disk(|it| Ok(it.files.secret())).await? {
             return Ok(secret);
         }
-        match Inquirer::new(self.network.clone()).allowance(&self.account).await {
-            Ok(allowance) => {
+        match self.ask_bank().await {
+            Ok((allowance, _)) => {
                 let secret = self.wallet.get().await?.prepare_for_requests(allowance).await?;
                 self.on_disk(move |it| it.files.set_secret(secret)).await.map(|()| secret)
             }

@@ -95,6 +95,7 @@ fn account_state(sample: &Sample, funded: u64) -> AccountState {
         limit,
         signature,
         horizon: None,
+        paid_back_until: None,
     }
 }
 

@@ -35,7 +35,13 @@ export function handToBank(network: Network, votes: VoidVotes, signal?: AbortSig
   return askTotals(network, votes.endorsement.payment.terms.payer, "/releases", { body, signal });
 }
 
-type Totals = { allowance: Allowance; released: bigint; horizon: bigint | undefined };
+type Totals = {
+  allowance: Allowance;
+  released: bigint;
+  horizon: bigint | undefined;
+  /** Only a payment issued by this time can have gone back for coming before the account was opened. If none can, it is -1. */
+  paidBackUntil: number;
+};
 
 /** The allowance of a payment's payee, if that includes the payment. It throws `not_credited` until it does. */
 export async function fetchCredit(
@@ -106,11 +112,13 @@ async function askTotals(
 ): Promise<Totals> {
   const { http, name } = network.bank(parseAccount(account).bank);
   ensure(http, "no_bank_api", `the network file gives no address for ${name}`);
-  const answer = await call<{ limit: string; signature: string; released: string; horizon?: number }>(
-    http,
-    `/v1/accounts/${account}${path}`,
-    request,
-  );
+  const answer = await call<{
+    limit: string;
+    signature: string;
+    released: string;
+    horizon?: number;
+    paid_back_until?: number;
+  }>(http, `/v1/accounts/${account}${path}`, request);
   const shaped = /^[0-9]{1,20}$/.test(answer?.limit) && /^[0-9a-f]{128}$/.test(answer.signature);
   ensure(shaped, "malformed", "the bank's answer is not an allowance");
   const allowance = { limit: BigInt(answer.limit), signature: answer.signature };
@@ -118,5 +126,7 @@ async function askTotals(
   const released = /^[0-9]{1,39}$/.test(answer.released) ? BigInt(answer.released) : 0n;
   const horizon = answer.horizon ?? undefined;
   ensure(horizon === undefined || Number.isInteger(horizon), "malformed", "the bank's horizon is not a time");
-  return { allowance, released, horizon: horizon === undefined ? undefined : BigInt(horizon) };
+  const paidBackUntil = answer.paid_back_until ?? -1;
+  ensure(Number.isInteger(paidBackUntil), "malformed", "the bank's paid_back_until is not a time");
+  return { allowance, released, horizon: horizon === undefined ? undefined : BigInt(horizon), paidBackUntil };
 }

@@ -16,8 +16,12 @@ const IN_FLIGHT = 1_000_000;
 
 export type Outcome = { state: "paid"; id: Hex } | { state: "expired" };
 
-/** What a payment is to a till. The last three are paid back. It is `undecided` until its request has ended. */
-export type Disposition = "unrequested" | "paid" | "undecided" | "late" | "duplicate" | "wrong_amount";
+/**
+ * What a payment is to a till. The last three are paid back. It is `undecided` until its request has ended. One that names no
+ * request is `doubtful` until the bank has ruled out that it went back for coming before the account was opened.
+ */
+export type Disposition =
+  "unrequested" | "doubtful" | "paid" | "undecided" | "late" | "duplicate" | "wrong_amount";
 
 /** A request, as a journal holds it. Times are in microseconds. */
 export interface Opened {

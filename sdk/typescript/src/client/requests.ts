@@ -16,7 +16,7 @@ import {
   stemOf,
 } from "../protocol/request.js";
 import { PATIENCE_MS } from "./archives.js";
-import { fetchAllowance } from "./bank.js";
+import { fetchCredit, fetchTotals } from "./bank.js";
 import { type Archives, ask } from "./findings.js";
 import {
   type Disposition,
@@ -50,7 +50,7 @@ export interface Order {
   expiresInMs?: number;
 }
 
-export type RequestEntry = { request: Opened } | { isAccountOpen: true } | { unrequested: string };
+export type RequestEntry = { request: Opened } | { paidBackUntil: number } | { unrequested: string };
 
 export interface Surroundings extends Archives {
   /** The till's journal, and then its mirror. */
@@ -70,14 +70,15 @@ export class Requests {
   readonly #unrequested = new Set<string>();
   /** Requests that are opened from then on are fresh. */
   readonly #startedAt = now();
-  #isAccountOpen = false;
+  /** The latest `issuedAt` of a payment that can have gone back, once the bank has said that the account is open. */
+  #paidBackUntil: number | undefined;
 
   constructor(private readonly till: Surroundings) {}
 
   /** Takes the further record of each request, and gives it to any journal that lacks it. Returns whether the first lacked one. */
   async load(journals: RequestEntry[][]): Promise<boolean> {
     const held = journals.map((entries) => {
-      this.#isAccountOpen ||= entries.some((entry) => "isAccountOpen" in entry);
+      this.#paidBackUntil ??= entries.find((entry) => "paidBackUntil" in entry)?.paidBackUntil;
       for (const entry of entries) if ("unrequested" in entry) this.#unrequested.add(entry.unrequested);
       const requests = entries.flatMap((entry) => ("request" in entry ? [entry.request] : []));
       return new Map(requests.map((request) => [stemOf(request.reference), request]));
@@ -109,12 +110,8 @@ export class Requests {
   }: Order): Promise<PaymentRequest & { uri: string }> {
     const { network, account: payee, wallet } = this.till;
     ensure(wallet, "no_wallet", "a till needs its account's wallet to open and end requests");
-    if (!this.#find(label) && !this.#isAccountOpen) {
-      // A bank pays back whatever comes to an account that it has not opened.
-      await fetchAllowance(network, payee, AbortSignal.timeout(PATIENCE_MS));
-      this.#isAccountOpen = true;
-      this.#write({ isAccountOpen: true });
-    }
+    // A bank pays back whatever comes to an account that it has not opened.
+    if (!this.#find(label)) await this.paidBackUntil();
     if (!this.#find(label)) {
       const [reference, openedAt] = [wallet.referenceFor(label, amount), now()];
       const expiresAt = openedAt + Math.round(expiresInMs) * 1000;
@@ -155,13 +152,27 @@ export class Requests {
     return this.#change(request, () => handlePayment(request, this.till.network.quorum, paid));
   }
 
-  /** What a payment is to the till. If its request has not ended, this tries to end it. */
+  /** What a payment is to the till. If its request has not ended, this tries to end it. If it names none, this may ask the bank. */
   async dispose(paid: Paid): Promise<Disposition> {
     const request = this.#namedBy(paid);
+    const stays = !!request || (await this.#stays(paid));
     // An attempt that was under way may not have known of this payment.
     if (request && this.take(paid) === "undecided") await this.#asking.get(request);
     if (request && this.take(paid) === "undecided") await this.outcome(request);
-    return this.#durable(this.take(paid));
+    const disposition = await this.#durable(this.take(paid));
+    return disposition === "unrequested" && !stays ? "doubtful" : disposition;
+  }
+
+  /** It throws unless the bank has said, now or before, that the account is open. */
+  async paidBackUntil(): Promise<number> {
+    if (this.#paidBackUntil !== undefined) return this.#paidBackUntil;
+    const { network, account, signal } = this.till;
+    const scope = new Scope(signal).endAfter(PATIENCE_MS);
+    const { paidBackUntil } = await fetchTotals(network, account, scope.signal).finally(scope.end);
+    ensure(!signal.aborted, "closed", "the till is closed");
+    if (this.#paidBackUntil === undefined) this.#write({ paidBackUntil });
+    this.#paidBackUntil ??= paidBackUntil;
+    return this.#paidBackUntil;
   }
 
   /** The pay-back that a payment is owed, if any. It throws while that is undecided, and meanwhile tries to end its request. */
@@ -181,6 +192,21 @@ export class Requests {
   /** Resolves once all that has been written is durable. */
   async saved(): Promise<void> {
     await Promise.all(this.till.writers.map((writer) => writer.saved()));
+  }
+
+  /**
+   * Whether the bank has ruled out that it pays this payment back. Both times that are compared are some payment's own
+   * `issuedAt`, so it does not matter whose clock is wrong.
+   */
+  async #stays(paid: Paid): Promise<boolean> {
+    try {
+      if (paid.payment.terms.issuedAt > (await this.paidBackUntil())) return true;
+      const scope = new Scope(this.till.signal).endAfter(PATIENCE_MS);
+      await fetchCredit(this.till.network, paid, scope.signal).finally(scope.end);
+      return true;
+    } catch {
+      return false;
+    }
   }
 
   async #advance(request: Opened): Promise<void> {

@@ -59,7 +59,7 @@ export interface Taking extends Paid {
    * crashes too, and an old copy of the journal is refused.
    */
   mark: string;
-  /** If it is `undecided`, the request's `outcome` tells more later. */
+  /** If it is `undecided`, the request's `outcome` tells more later. Deliver nothing for a `doubtful` one: reading it again asks the bank again. */
   disposition: Disposition;
 }
 
@@ -241,7 +241,7 @@ export class Till {
     this.#next = [START, ...this.#takings.map(({ mark }) => mark)].findIndex((mark) => isAt(mark, from));
     const journals = this.#mirror ? [entries, await this.#mirror.read()] : [entries];
     const recorded = journals.map((it) =>
-      it.filter((entry) => "request" in entry || "isAccountOpen" in entry || "unrequested" in entry),
+      it.filter((entry) => "request" in entry || "paidBackUntil" in entry || "unrequested" in entry),
     );
     if (await this.#requests.load(recorded)) {
       // Payments that named no request may name one of the mirror's.
@@ -251,6 +251,8 @@ export class Till {
     }
     const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
     ensure(this.#next >= 0, "other_till", `the journal does not lead to ${from}: ${advice}`);
+    // Asked now, so that the first payment need not wait for the bank.
+    this.#requests.paidBackUntil().catch(() => {});
     for (const archive of this.#archives) void this.#follow(archive);
     for (const queue of this.#queues) void queue.run(0);
   }

@@ -14,6 +14,7 @@ use crate::tills;
 use crate::wallets::LOCK_WAIT;
 
 const UNDECIDED: &str = "\n  That request has not ended yet. `tallyline request` tells how it does.";
+const DOUBTFUL: &str = "\n  Deliver nothing for it. The bank pays back what comes before an account is opened, and has not ruled that out.\n  `tallyline wallet accept` or `watch` asks it again.";
 
 pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration) -> Result<()> {
     let (folder, network) = (common.location.till(), common.location.network()?);
@@ -38,7 +39,7 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
     let (mut json, requests) = (describe(id, terms), tills::requests(&common.location, &network)?);
     let disposition = requests.disposition(&paid).await?;
     let (pays_request, remark) = match disposition {
-        Disposition::Unrequested => (None, ""),
+        Disposition::Unrequested | Disposition::Doubtful => (None, ""),
         Disposition::Undecided => (None, UNDECIDED),
         Disposition::Paid => (Some(true), "\n  It pays that request."),
         _ => (
@@ -48,7 +49,7 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
     };
     json["pays_request"] = json!(pays_request);
     json["disposition"] = json!(disposition);
-    common.print(json, format!("{id}\n  {}{remark}", received(network.currency(), terms)));
+    common.print(json, format!("{id}\n  {}{remark}", received(network.currency(), terms, disposition)));
     Ok(())
 }
 
@@ -70,7 +71,7 @@ pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) 
         json["timestamp"] = taking.paid.confirmation.timestamp().0.into();
         json["disposition"] = json!(taking.disposition);
         let remark = match taking.disposition {
-            Disposition::Unrequested => "",
+            Disposition::Unrequested | Disposition::Doubtful => "",
             Disposition::Paid => "\n  It pays that request.",
             Disposition::Undecided => UNDECIDED,
             Disposition::Late => "\n  That request had expired, so the till pays it back.",
@@ -79,7 +80,11 @@ pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) 
         };
         common.print(
             json,
-            format!("{id}\n  #{}: {}{remark}", taking.number, received(network.currency(), terms)),
+            format!(
+                "{id}\n  #{}: {}{remark}",
+                taking.number,
+                received(network.currency(), terms, taking.disposition)
+            ),
         );
         crate::output::check()?;
     }
@@ -87,11 +92,10 @@ pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) 
     Ok(())
 }
 
-fn received(currency: &Currency, terms: &Terms) -> String {
-    format!(
-        "received {} from {}{}, and it is final",
-        currency.format(terms.amount),
-        terms.payer,
-        purpose(terms)
-    )
+fn received(currency: &Currency, terms: &Terms, disposition: Disposition) -> String {
+    let payment = format!("{} from {}{}", currency.format(terms.amount), terms.payer, purpose(terms));
+    match disposition {
+        Disposition::Doubtful => format!("doubtful: {payment}{DOUBTFUL}"),
+        _ => format!("received {payment}, and it is final"),
+    }
 }
