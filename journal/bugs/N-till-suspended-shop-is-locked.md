@@ -15,7 +15,7 @@ amendments, since the network file may be old. The pay-back stays in the till's 
 **Tests.** `a_suspended_banks_customer_signs_a_refund_only_within_its_bank` and `a_till_pays_back_to_another_bank_only_once_its_own_is_resumed` in the wallet, the SDK's
 "pays back to another bank only once its own is resumed", and `wallet/suspended-shop-is-locked`.
 
-**Cost.** A pay-back to another bank needs an answer from some archive, and waits a second or two for one that hangs.
+**Cost.** A pay-back to another bank needs an answer from some archive, and waits a second for one that hangs, or three in the SDK.
 
 **What remains.** A pay-back that is signed just as the suspension takes effect, or on the word of archives that have yet to hear of it, waits like any payment that was on its way. It can now be cancelled,
 since the till does not sign it again once it has heard of the suspension.

@@ -69,7 +69,7 @@ impl Inquirer {
         tokio::select! {
             biased;
             () = known.wait_for(|network| network.clears(payer, payee).is_ok()).map(drop) => {}
-            _ = self.learn_amendments() => {}
+            _ = self.await_amendments() => {}
         }
         self.amendments.network().clears(payer, payee)
     }
@@ -77,6 +77,11 @@ impl Inquirer {
     /// Learns the amendments that the archives hold, and says whether any gave all that it has.
     pub async fn learn_amendments(&self) -> bool {
         self.amendments.catch_up().await
+    }
+
+    /// The same, but if none answers promptly they get as long as for any other question. So one that hangs costs a second.
+    pub(crate) async fn await_amendments(&self) -> bool {
+        self.learn_amendments().await || self.amendments.catch_up_with(PATIENCE).await
     }
 
     /// The account's current allowance.

@@ -204,8 +204,14 @@ impl Amendments {
 
     /// Asks every archive at once. Returns whether any gave all that it has, and did not say that it may lack some.
     pub async fn catch_up(&self) -> bool {
+        self.catch_up_with(INTERVAL).await
+    }
+
+    /// The same, with this much `patience` for each answer.
+    pub async fn catch_up_with(&self, patience: Duration) -> bool {
         let network = self.network();
-        let asked = join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http))).await;
+        let asked =
+            join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http, patience))).await;
         asked.iter().any(|is_whole| matches!(is_whole, Ok(true)))
     }
 
@@ -213,7 +219,7 @@ impl Amendments {
     pub async fn follow(&self) -> Infallible {
         let network = self.network();
         for archive in network.file().archives.iter().cycle() {
-            if let Err(error) = self.ask(&archive.http).await {
+            if let Err(error) = self.ask(&archive.http, INTERVAL).await {
                 tracing::debug!(archive = archive.name, %error, "no amendments came");
             }
             tokio::time::sleep(INTERVAL).await;
@@ -222,8 +228,8 @@ impl Amendments {
     }
 
     /// Takes what an archive holds. Returns false if it says that it may lack some.
-    async fn ask(&self, archive: &str) -> Result<bool, CallError> {
-        let answer = self.get(format!("{archive}/v1/amendments")).await;
+    async fn ask(&self, archive: &str, patience: Duration) -> Result<bool, CallError> {
+        let answer = self.get(format!("{archive}/v1/amendments"), patience).await;
         let is_whole = answer.is_ok();
         let listed: Vec<Amended> = match answer {
             // An archive that is catching up may wait for this very node, and what it holds proves itself.
@@ -236,7 +242,9 @@ impl Amendments {
             if version <= self.network().version_of(bank) {
                 continue;
             }
-            if let Err(error) = self.take(self.get(format!("{archive}/v1/amendments/{bank}")).await?).await {
+            if let Err(error) =
+                self.take(self.get(format!("{archive}/v1/amendments/{bank}"), patience).await?).await
+            {
                 tracing::warn!(archive, %error, "an archive's amendment was not taken");
             }
             // So a liar wastes one check for each time that it is asked.
@@ -248,12 +256,12 @@ impl Amendments {
         Ok(is_whole)
     }
 
-    async fn get<T: DeserializeOwned>(&self, url: String) -> Result<T, CallError> {
+    async fn get<T: DeserializeOwned>(&self, url: String, patience: Duration) -> Result<T, CallError> {
         // Making a client reads the system's certificates.
         let make = async || {
             spawn_blocking(client::new).await.map_err(|error| CallError::Malformed(error.to_string()))?
         };
-        let answer = self.0.http.get_or_try_init(make).await?.get(url).timeout(INTERVAL).send().await?;
+        let answer = self.0.http.get_or_try_init(make).await?.get(url).timeout(patience).send().await?;
         client::read(client::successful(answer).await?, MAX_ANSWER_BYTES).await
     }
 }

@@ -75,7 +75,8 @@ impl PayBacks {
         let Terms { payer, payee, .. } = paid.receipt.payment().terms;
         if payer.bank != payee.bank {
             // Any stranger can cause a pay-back, so the network file is not trusted to know of a suspension.
-            if !self.inquirer.learn_amendments().await {
+            if !self.inquirer.await_amendments().await {
+                tracing::warn!(%id, "a payment is not paid back yet, since no archive lists its amendments");
                 return Err(Error::Archive(CallError::Malformed("none lists its amendments".to_owned())));
             }
             self.inquirer.clears(payee.bank, payer.bank).await.map_err(Error::BankRefused)?;

@@ -191,11 +191,21 @@ impl Wallet {
                 return Ok(Err(Error::BankRefused(refusal)));
             }
             match state.pay_back(now, &terms, refund) {
-                // The allowance is fresh, and a till that waited here would keep other programs out of the wallet.
+                // A till that waited here would keep other programs out of the wallet.
                 Err(lack @ Declined::Insufficient { .. }) => Ok(Err(lack.into())),
                 signed => signed.map(Ok),
             }
         };
+        // The allowance may lack what the wallet has cancelled. One answer says what the bank still owes, and the next
+        // brings that if it was given back meanwhile.
+        for _ in 0..2 {
+            match self.sign(decide).await? {
+                Err(Error::Declined(Declined::Insufficient { .. }))
+                    if self.shared.state.lock().released().0 > 0 => {}
+                decided => return decided,
+            }
+            self.ask_bank().await?;
+        }
         self.sign(decide).await?
     }
 

@@ -227,7 +227,7 @@ impl Wallet {
         self.shared.changed.notify_one();
     }
 
-    async fn ask_bank(&self) -> Result<(), Error> {
+    pub(super) async fn ask_bank(&self) -> Result<(), Error> {
         let (allowance, answer) = self.shared.inquirer.ask_bank(&self.account(), "").await?;
         let mut state = self.shared.state.lock();
         state.handle_allowance(allowance);

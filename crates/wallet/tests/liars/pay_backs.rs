@@ -2,9 +2,9 @@
 
 use axum::Json;
 use parking_lot::Mutex;
-use tallyline_protocol::{BankIndex, SignedAmendment};
+use tallyline_protocol::{Allowance, BankIndex, Offset, SignedAmendment};
 use tallyline_service::api::archive::Amended;
-use tallyline_wallet::{Declined, Paid, Refund};
+use tallyline_wallet::{Declined, Entry, Paid, Refund};
 
 use super::*;
 
@@ -85,4 +85,52 @@ async fn a_refund_that_the_wallet_cannot_afford_does_not_wait_for_money() {
     let refund = wallet.begin_refund(&paid(&sample, sample.terms(1, 0, 0, 5), 1), Refund::default()).await;
     assert!(matches!(refund, Err(Error::Declined(Declined::Insufficient { spendable: Amount(4) }))));
     assert_eq!(asked.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_till_pays_back_to_another_bank_though_its_archive_takes_over_a_second() {
+    let (sample, [purse, folder]) = (Sample::new(1, 6), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let list = async || {
+        tokio::time::sleep(Duration::from_millis(1200)).await;
+        "[]"
+    };
+    let mut file = with_bank(&sample, 0).await;
+    let wallet = shop(&sample, purse.path(), file.clone()).await;
+    let routes = Router::new().route("/v1/amendments", axum::routing::get(list));
+    file.archives.push(archive_at(serve_routes(routes).await));
+    let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(0), 0).unwrap();
+    let own = wallet.clone();
+    till.pay_back_with(move || std::future::ready(Ok(own.clone())));
+    let reference = till.requests().open(Amount(5), "tea", PATIENCE).await.unwrap().reference;
+    let wrong = paid(&sample, Terms { reference, ..sample.terms(1, 0, 0, 1) }, 1);
+    till.accept(&ProofFile::Receipt(wrong.receipt).encode(&sample.network)).await.unwrap();
+    timeout(PATIENCE, till.paid_back()).await.unwrap();
+    assert_eq!(wallet.payments().len(), 1);
+}
+
+/// Its log has a cancel of its whole allowance, which the bank gives back only at its third answer.
+#[tokio::test]
+async fn a_refund_waits_for_what_the_wallet_has_cancelled() {
+    let (sample, folder, asked) =
+        (Sample::new(1, 6), tempfile::tempdir().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let (network, cancel) = (&sample.network, sample.payment(0, 0, 0, Sample::LIMIT.0));
+    Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
+    let disk = Arc::new(RealDisk::open(folder.path().join("log")).unwrap());
+    let mut log = Log::open(disk, Default::default()).unwrap();
+    let proof = ProofFile::Receipt(receipt(&sample, cancel, QUORUM)).encode(network);
+    log.append(&wire::encode(&Entry::Added(cancel.into())), &[&[]]).unwrap();
+    log.append(&wire::encode(&Entry::Confirmed(cancel.id(network), Sample::EPOCH)), &[&proof]).unwrap();
+    log.sync().unwrap();
+    drop(log);
+
+    let (before, limit) = (account_state(&sample, 0), 2 * Sample::LIMIT.0);
+    let signature = Allowance::issue(network, &sample.banks[0], &sample.account(0), Offset(limit)).signature;
+    let after = AccountState { released: Sample::LIMIT.0.into(), limit, signature, ..before.clone() };
+    let answer = async move || Json(if asked.fetch_add(1, Ordering::Relaxed) < 2 { before } else { after });
+    let mut file = network.file().clone();
+    file.banks[0].http = Some(serve_routes(Router::new().fallback(answer)).await);
+    let routes = vec![voting_gateway(sample.clone(), QUORUM).await];
+    let options = WalletOptions { routes, patience: PATIENCE, ..WalletOptions::default() };
+    let wallet = Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
+    wallet.begin_refund(&paid(&sample, sample.terms(1, 0, 0, 5), 1), Refund::default()).await.unwrap();
 }

@@ -2,11 +2,9 @@
 
 import type { SignedAmendment } from "../protocol/amendment.js";
 import type { Network } from "../protocol/network.js";
+import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
 import { Scope } from "./time.js";
-
-/** An archive that takes longer than this has not answered. */
-const PATIENCE_MS = 2000;
 
 /**
  * Takes into `network` the newest amendment of each of these banks that any archive can prove. It waits for no more
