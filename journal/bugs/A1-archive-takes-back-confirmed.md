@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** An archive came back on an empty disk while one validator was paused, and called a payment pending that it had called
 confirmed. The black box's `an_archive_takes_nothing_back` failed this way in about one run of three.
 

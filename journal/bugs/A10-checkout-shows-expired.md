@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A double click opened two requests. When the unseen one expired, it wrote "Expired" over "Paid, and final".
 
 **Cause.** Every order that was waiting wrote to the one screen.

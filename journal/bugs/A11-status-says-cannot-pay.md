@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With the archives down for 15 s, it exited with 1 for want of a bank, while a new wallet got an allowance and paid.
 
 **Cause.** It took a bank's `/ready` for whether the bank gives allowances. A bank whose credits have stopped is not ready, and goes on

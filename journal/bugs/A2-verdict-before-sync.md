@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Both archives said confirmed, lost power, and then said pending for good, because the last vote was a liar's who showed
 another log afterwards. A payee that hears "confirmed" stops offering its receipt.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With `--memory-mib 16` and 16 s of load, a payment that `follow` had confirmed was sent to a validator that had missed it.
 `follow` listed it as pending, and confirmed it again with a wider range. The documents admitted this, and three checkers excused it.
 

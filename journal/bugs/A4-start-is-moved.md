@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** `follow --from` its last past-perfect time, or with no `--from`, never listed payments that both archives held, and reported past-perfect times beyond them.
 
 **Cause.** The start was moved up to what all but f validators retained.

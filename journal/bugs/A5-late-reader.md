@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A reader started with `--from newest`. A validator that had missed an older payment then stamped it. The reader fetched its receipt, and confirmed it 3 s below its past-perfect time.
 
 **Cause.** A reader answers only for payments first stamped after its start, but put the others in its log when it met them.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A liar stamped a copy of a payment whose payer's signature was garbage, and four honest validators stamped the true one.
 Readers and archives called it confirmed, so nobody sent it on. The audit called it pending for ever, and a statement at that cut left it out.
 

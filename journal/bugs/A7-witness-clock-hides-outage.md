@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With its witness's clock a minute behind, a validator that was down for 35 s declared a gap of 0.7 s. It signed seals dated inside the outage, and said that it was ready.
 
 **Cause.** It took the time that had passed for a leap of its own clock, and went on from its last seal.

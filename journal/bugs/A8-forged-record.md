@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Refused payments spelled out records of the log. When the header before them rotted, the search for the next header found those, and the validator signed a stranger's seal.
 
 **Cause.** A header's checksum had no secret in it.

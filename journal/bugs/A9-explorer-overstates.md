@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** "Lately stamped" listed a payment that every validator had refused. After a hole, a shop that had been paid had received "nothing".
 
 **Cause.** The page ignored a stamp's exclusions, and the `horizon` of positions and lists.

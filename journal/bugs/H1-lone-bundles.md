@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** For 14 s a customer gave each of six validators its own padded bundles. Archives then confirmed an honest payment 30 s late, and `follow` a minute late.
 
 **Cause.** Two budgets disagreed. Readers fetched 256 KiB a second for each log of bundles that few had stamped, and 8 MiB for all together. Each validator logged 5 MB a second for strangers.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A validator or an archive gave one true record every 8 s, or answered each question after 9 s, and there was no result in a minute. One liar and one slow honest validator
 made every settlement fail, and none kept its progress.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A liar's first seal named a predecessor, or it lost one bundle under five seals, of which archives serve four notices. `audit` and `settle` from any archive then failed, blaming the archive.
 
 **Cause.** Any flaw without evidence was taken for the archive's fault.

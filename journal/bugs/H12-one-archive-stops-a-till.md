@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With one archive of two down, a payment that came just before its request kept the till from reporting any later one, and that
 request never ended. A lying archive could also keep the SDK's till busy with one receipt. The wallet's part of this bug has its own entry.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With one of two archives down, refunds, pay-backs and restores failed. An archive that repeated itself held up the SDK's
 payment for over 45 s. This entry is about the paying side.
 

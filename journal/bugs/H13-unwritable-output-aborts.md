@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A node aborted at its next log line once its log's disk was full. `pay > /dev/full` paid, and aborted before it wrote the
 receipt. One node's answer of 70,000 characters aborted `status`.
 

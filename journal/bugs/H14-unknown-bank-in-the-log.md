@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A stranger with no account posted payments from an unknown bank, and the archives kept them for ever.
 
 **Cause.** A gateway packed them with honest payments. Validators refused them, stamped the rest, and kept the whole body.

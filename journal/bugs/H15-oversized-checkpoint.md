@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Seven accounts of one shard, each with all the holes that it may have, made a slice of 51 MB. The witness takes frames of 48 MiB, so the validator never signed again.
 
 **Cause.** Holes were limited for each account, but a slice of the checkpoint is a whole shard.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Both of a bank's clocks leapt a day forward and were corrected. Nothing after the leap was pruned.
 
 **Cause.** An entry's age was measured by seals' timestamps, which stand still until real time catches up.

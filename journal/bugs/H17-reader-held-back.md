@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** 29 liars' false signatures put past-perfect time 40 s behind. One liar's payments delayed the recovery of a final payment by up to 24 s. One archive made a starting reader replay the whole history.
 
 **Cause.** The reader went on checking the bundles of convicted forgers, and held past-perfect time for them. Payments to send again, and to ask archives about, were served in order of arrival. A log was opened with the first record that anyone gave.

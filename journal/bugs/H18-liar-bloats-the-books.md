@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A statement of one payment left 398 MB of a liar's padding in the books. Bundles that a liar stamped one payment at a time cost an audit fifty times the usual.
 
 **Cause.** Only time limited what was copied of a log. The audit decoded all of a bundle's stamps for each of its payments.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 This is one of the three bugs under H19.
 
 **How it showed.** Behind 50 payments of one cent a second, from ascending keys, a mistaken 700 had not gone back after 45 s.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** An archive that repeated one receipt made a till append and sync 21 GB a day. The gateway's and the bank's parts of this bug have
 their own entries.
 

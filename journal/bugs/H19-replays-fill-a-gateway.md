@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A customer who replayed 800 payments from fat bundles took a gateway from 17 MiB to over 600.
 
 **Cause.** The weight of what is in flight leaves out the earlier bundles that validators cite, and fetched bodies are bounded by their

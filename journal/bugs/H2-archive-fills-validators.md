@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With one archive switched off, no validator pruned, and all stopped stamping. Heartbeats then used up the reserve, and each start ended at its first write, even with the archive back.
 
 **Cause.** Pruning waited for every archive, and a validator wrote seals whatever the room.

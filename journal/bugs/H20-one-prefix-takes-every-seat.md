@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With 256 links to each validator, one from each address of a /24, `pay --direct` was not confirmed in 10 s. Listed
 gateways and archives are not affected.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** After a crash, a dead holder's process id was in use again, and every start was refused. Two containers both opened one
 journal.
 

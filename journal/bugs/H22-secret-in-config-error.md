@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A key file or a token, given in place of a config or a network file, was quoted on stderr.
 
 **Cause.** The TOML parser's message quotes the offending line.

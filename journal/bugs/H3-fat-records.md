@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A page of the feed came to 80 MB, which the bank would not read, and it asked for that page for ever.
 
 **Cause.** A page was bounded in records, and preferred the validators with the lowest indexes, whatever their records' size.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A few megabytes of repeated stamps delayed every credit by 20 s. After 18,000 copies of one payment, a half-delivered payment
 was not completed in 30 s. Padded records filled the journal at 70 MB a second.
 

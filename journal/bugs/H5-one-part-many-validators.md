@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** One of six parts held 25 of 30 validators, and escapes in a name redrew the screen to show the six that were expected.
 
 **Cause.** `network assemble` took any number of entries from a part, and printed names as they were.

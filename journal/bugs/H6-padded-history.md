@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Three liars stamped 129,024 forgeries in one account's name, and its restore gave up among the empty pages.
 
 **Cause.** A payment was listed under its payer before it is checked. Forgeries were dropped only at a checkpoint, which might be 256 MiB away.

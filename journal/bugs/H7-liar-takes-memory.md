@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** 70 MB of answers pinned a gigabyte in `follow` and in an archive. Large records took `follow --memory-mib 64` to 1,500 MiB in half a minute.
 
 **Cause.** Queues counted messages, after decoding, and some lists decode to 16 or 190 times their length. A record was charged to its first bundle, without its exclusions, and kept by its last.

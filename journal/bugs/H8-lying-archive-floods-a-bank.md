@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Pages of empty strings took a bank to over 4 GB. So did pages that repeated one real record and one place, which also started ever more threads.
 
 **Cause.** A page could have 64 MiB and any number of items. Checking an extract took records times places. A check went on after its cursor was dropped, and the next one began.

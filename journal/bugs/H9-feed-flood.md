@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Requests for a feed from its start filled the queue that all banks share. Unread pages took gigabytes. Forged amendments took
 hundreds of threads.
 

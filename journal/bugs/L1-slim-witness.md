@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With the archives down and default settings, validators' disks were replaced one at a time. Over 20,000 of 240,000 confirmed
 payments were then on no disk. One lost disk also stranded honest payments while f other validators were down.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With its last kilobyte zeroed, a till's paid sale expired and was paid back. With one bit of an id flipped, one payment
 was counted twice.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A till with 17,600 receipts of a network of 150 validators failed to open with `ERR_STRING_TOO_LONG`.
 
 **Cause.** The whole file was made into one string.

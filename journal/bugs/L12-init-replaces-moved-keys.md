@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** After the witness's and the bank's keys had gone to their own machines, as the instructions say, a second run made new
 ones and published them. The validator never reached its witness again.
 

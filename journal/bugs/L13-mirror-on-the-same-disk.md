@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** `member init` put both folders under one, and `member check` passed. One lost disk lost every deposit.
 
 **Cause.** The mirror had a default, and a shared disk was only logged.

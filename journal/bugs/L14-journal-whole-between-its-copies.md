@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With one bit flipped in a header of one copy, and one in a later record of the other, the bank said that the record was damaged in both. Putting
 back an older backup, as documented, failed in the same way.
 

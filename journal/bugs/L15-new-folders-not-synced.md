@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** In a simulated power cut, `member init` lost its keys, and a `FileJournal` in a new folder lost its lines.
 
 **Cause.** The files and their folder were synced, but not the folder above, which holds the new folder's name.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With the archives down, a validator's disk was replaced, and once it was ready its witness's. Signed seals were then on neither disk.
 The archives stuck at that point of the log, and a payment with a receipt was never credited.
 

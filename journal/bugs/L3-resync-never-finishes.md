@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A witness on an empty disk asked twice a second for entries that its validator had just pruned, and got none of the rest. When the validator's disk was replaced 20 s later, signed seals were lost.
 
 **Cause.** Older entries were left to the scrubber, which moved on by one entry for each refusal, more slowly than pruning did.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Both archives had skipped one damaged bundle. After one new disk at a time, neither had any of 20 later sales.
 
 **Cause.** A refill waited at the other archive's hole. `skip_lost_history` then jumped to what the validators retained, and asked no archive.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** One bit flipped at one archive, unnoticed. When the other's disk was replaced, a final payment was lost.
 
 **Cause.** Nothing reread old entries of the journal.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A receipt with a liar's hidden vote was posted to both archives. After one new disk at a time, both said pending.
 
 **Cause.** An archive refilled logs and bodies from the others, and never asked them for receipts.

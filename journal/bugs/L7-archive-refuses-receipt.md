@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 This is the archive's part of the bug.
 
 **How it showed.** More than β of a receipt's votes were on a bundle that nobody had. Both archives answered 503 without end, and the payee

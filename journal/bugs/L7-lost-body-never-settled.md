@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 This is the part of `audit` and `settle`.
 
 **How it showed.** Every validator that had stamped a bundle lost it before an archive had read it. A payee held a good receipt. Three statements left the payment

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Both archives lost one bundle after the validators had pruned it, and skipped it as the operations guide says. Banks went on crediting, and
 every later `settle` and `audit` failed with "only 0 validators' logs could be read to their end".
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A validator lost 14 full bundles. Its later votes counted in no statement, and with one other validator down there was no statement at all.
 
 **Cause.** Every statement carried every notice so far, so notices had a limit for all time. A run that failed also kept nothing.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With both disks lost, a bank refused 783 orders to reopen a shop's account while it caught up, and meanwhile paid back
 48 of the shop's 145 confirmed sales. Nobody lied.
 

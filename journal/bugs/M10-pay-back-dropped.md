@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** In three ways: after the takings were made anew, after the documented cure for a damaged till, and after one false `too_much` from
 a bank's endpoint.
 

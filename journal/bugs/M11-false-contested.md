@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A lying archive called a payment contested during an outage. An hour later the wallet's floor passed it, and validators
 refused both the payment and its cancel.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A draft that added a bank stuck one signature short. The bank joined at another index, and was later suspended. A liar
 then completed the old draft, and the bank's key funded a final payment under the first index.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** The range of a payment that was never sent had no id to cancel. `balance()` gave 1,000,000 for an account with 1,000.
 
 **Cause.** The SDK could not reclaim, and `balance` asked only the bank.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A payment had two votes and its cancel four. The bank released the money, but the cancel stayed in flight for ever.
 
 **Cause.** Such a cancel never has a receipt or a proof of death, and only those settled a payment.

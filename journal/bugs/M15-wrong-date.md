@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A payment and its cancel were signed with the clock a year ahead. With the clock put right, `cancel` only returned that
 same cancel.
 

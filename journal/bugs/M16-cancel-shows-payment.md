@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A lying archive passed on a payment that was only prepared and then cancelled, and it was confirmed. With the archives
 down, `cancel` never ended.
 

@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Two devices with one key paid on either side of a short partition. Four validators of six stamped one payment and two the
 other. The first is neither paid nor released, for good.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** 700 was made from nothing in five ways: one start before the disks were mounted, a new journal under a slow clock, a gateway
 that held a signed pay-back until after a restore, archives that had skipped history, and a snapshot of both disks.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With its folders copied to new disks and one of two archives down, a bank answered 503 for as long as it was watched. A payment to an
 account that was not open, made during the move, was credited to nobody and never went back.
 

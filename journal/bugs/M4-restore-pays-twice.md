@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With honest archives that lagged or had a hole, `wallet restore` succeeded, the rent was paid again, and 1,000 was
 refunded of a sale of 500.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A disk was rolled back while the archives were out of reach. The wallet signed a new bill, which took the rent's range,
 and then the rent above it.
 

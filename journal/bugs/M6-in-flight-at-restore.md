@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A gateway held two payments while their wallet was restored. The second was signed again on a lower range, and both were
 confirmed.
 

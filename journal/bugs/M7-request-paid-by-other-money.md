@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A payment that the bank had returned, that the merchant had refunded, or that had bought something else paid a request which was
 opened later with its reference. A request was also opened, and paid, for an account that was not open, if the bank was out of reach.
 

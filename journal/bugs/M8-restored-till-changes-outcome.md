@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** After a backup was put back, an expired request became paid. With a slow clock, a paid one became expired and its sale went back.
 
 **Cause.** The till decided by its own clock, and after a restore guessed from the archives what it had decided. A till that saw a payment in time and

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** The disk filled between saving a payment and saving its request's outcome. Later the request expired, and the sale went back.
 
 **Cause.** They were two writes, the second's failure was dropped, and the next attempt used the time then.

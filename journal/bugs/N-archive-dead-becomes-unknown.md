@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** One validator voted for a payment, and five for its rival. The archive called it dead. That validator went away, the archive's disk
 was replaced, and no other archive was up. Asked by id, the archive was ready and answered 404 `unknown_payment`.
 

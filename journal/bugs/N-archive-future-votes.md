@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** By reading, and then in a test of the writer. A validator signs vote after vote for one confirmed payment, each for another seal far ahead of its log, and
 posts each in a receipt. After 200 the journal still grows. No answer is wrong, but the disk fills as fast as the archive takes receipts.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** It was found by reading. After a failed sync Linux may keep the lost pages in its cache and call them clean. The next
 start would read them, sync nothing, and tell the validators that they could prune.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** Files that were already in `DIR/index` were gone after `settle --statements DIR`.
 
 **Cause.** An index removes whatever it does not know from its folder, and `index` is a name that an operator may well have used.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** By reading. A starting bank does not wait long for an archive that is down. If the other hid payments, the bank answered without them and with no `horizon`.
 
 **Cause.** Only an archive's own word could set the horizon.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The promise check.
+
 **How it showed.** In `late-readers` of [the check](../testing/check-after-first-fixes.md), two validators lied while two more were paused. A wallet's
 payment and a bank's marker got receipts. Every reader confirmed them and the statements counted them, but the audit of the last cut called both pending,
 with 8 votes of the 9 needed.

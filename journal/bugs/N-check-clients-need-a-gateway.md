@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by.** The promise check.
+
 **How it showed.** In the four snapshot scenarios of [the check](../testing/check-after-second-fixes.md), every gateway was frozen for 3 s and every validator was up. The lab's wallets waited
 up to 3.3 s. `tallyline pay` had its receipt within 560 ms.
 

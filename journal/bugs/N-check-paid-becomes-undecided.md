@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The promise check.
+
 **How it showed.** In `till-snapshots-unmirrored` of [the check](../testing/check-after-second-fixes.md), three requests that had been `paid` were `undecided` after the till's disk went
 back. In the one that was traced, the snapshot had the request, the payment was in time, and every archive was honest and up. [The first check](../testing/check-after-first-fixes.md) saw the same.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The promise check.
+
 **How it showed.** In six runs of [the check](../testing/check-after-second-fixes.md), `pay` exited after 1,001 to 1,074 ms while an archive hung. It had its receipt after 450 to 560 ms.
 In four of them every gateway was frozen too, so it had gone to the validators.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The promise check.
+
 **How it showed.** In `late-readers` of [the check](../testing/check-after-first-fixes.md), three validators' clocks were 2 s fast and three 2 s slow. Three
 requests were paid within half a second after their expiry. They stayed `undecided`, and the money was neither counted nor paid back. No disk was lost or old.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** A test of amendments once failed on a busy machine, with `tls handshake eof` from the witness. It was not seen again, and the cause was found by reading.
 
 **Cause.** Handshakes had a thread of their own, but their sockets were watched by the runtime that would use the link. A witness has one thread, which stands still during each fsync. So a few slow ones used up

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** `money/lost-history` followed "Restoring a bank" with a skip, and deposited each held payment under its id. Five late or duplicate
 payments were then neither a sale nor returned. A refund waits for the same answer.
 

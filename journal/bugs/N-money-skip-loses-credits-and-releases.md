@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** `money/lost-history` followed it to the letter, and deposited the 547 payments that the bank logged as held. Ten accounts were still
 short, one shop by 13,275. A wallet whose cancel was in the lost history failed every `restore`, waiting for its bank.
 

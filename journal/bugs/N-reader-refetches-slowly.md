@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** In `control` of [the check](../testing/check-after-first-fixes.md), on an overloaded machine, a reader with 16 MiB forgot undecided payments, and fetched their
 receipts at about 900 a second. It still lacked 30,222 of 322,506 over two minutes after the last receipt.
 

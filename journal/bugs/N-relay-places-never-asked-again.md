@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** By reading, and then in tests with scripted validators. A liar makes the β + 1st citation of an earlier bundle, is asked for the body, and sends a false one. A payment that needed
 an honest vote on that bundle then got no receipt from that flight. It had to wait for its wallet's retry.
 

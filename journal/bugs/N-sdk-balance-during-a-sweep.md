@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** The test "stays paid, with a mirror, when a backup is put back as new files after the expiry" failed once in CI. Its output was lost, and 42 more runs
 passed. Reading it found two ways to fail. One was the test's own race against a request's life of 8 s. The other was this wrong answer.
 

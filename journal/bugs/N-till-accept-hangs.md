@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** A new test of a till that cannot write hung on a busy machine.
 
 **Cause.** `Till::accept` kept the error of a failed send, which held the channel that it then waited on.

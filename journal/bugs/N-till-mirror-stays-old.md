@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** By reading, and then in two tests. The mirror was put back from a backup, and some time later the till's own folder was lost. A paid
 request was then gone, and its label opened anew. And a till that had lost its folder started without its mirror, took a late payment for a gift, and
 was given the mirror while it ran. That payment never went back.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** By reading, and then in a test of the wallet's state. The shop spends its whole balance, the sale's money included, before its till has ended the request. The wallet
 then refuses the keep for lack of money, and the request stays open. The SDK has the same rule. Nothing is lost, and no answer is wrong.
 

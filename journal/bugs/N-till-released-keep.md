@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** By reading, and then in a test of two copies. One signs a keep, which splits the vote with the other's cancel and is released with no receipt. The other never hears of it, and
 pays the payment back. The first then answered with that keep for every other payment of the request, so the till turned from one payment to the other until the merchant settled it.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** Both disks of a validator were rolled back, and it was started while the archives were paused. It signed a fork, and was stopped when they answered.
 It then counts as one of the β liars, so no payment is wrong unless more than β do this or lie.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** In a test of the wallet's state. After a batch, a bill for all that is left waits for the bank. So does the last of five bills
 that are asked for together and add up to the whole balance. With the bank down it is not signed, and the wallet says so. Nothing is lost.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** In a test of the wallet's state. A restored wallet's sweep reached two honest validators of six. The wallet was also shown a
 liar's vote, which was in no log. It called the sweep `released` and stopped sending it. The bank saw two votes, and the whole balance was stuck.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** In two ways. An SDK wallet that was killed just after saving that it was busy failed every `pay` with `unfunded`. And a restored
 wallet, in either language, waited for ever for a cancel that lay below a floor.
 

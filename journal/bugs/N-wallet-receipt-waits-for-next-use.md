@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** By reading. It matters when a liar's vote in the receipt is in no log, since the payee's bank may then need the
 receipt.
 

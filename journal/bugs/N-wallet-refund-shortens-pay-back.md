@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** By reading. A till's pay-back is for all that is left of a payment, and is signed once. If a refund of part was in flight
 and then died, the payer stayed short.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** A developer or a tester, while the first list was being fixed. The record does not say which.
+
 **How it showed.** In a test of the wallet's state. Two copies signed the same bill, on the same range and with the same `issued_at`, and so made
 the very same payment. One had other bills waiting, and the receipt let it sign them at once. The other did not skip to the reach. Both paid the rent.
 A busy process that is cloned with its memory, as by a snapshot of a running machine, did the same.

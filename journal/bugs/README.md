@@ -35,7 +35,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 | M5 | [A wallet on a snapshot paid a bill twice](M5-snapshot-pays-twice.md) | fixed |
 | M6 | [A payment in flight at a restore was confirmed beside the new one](M6-in-flight-at-restore.md) | fixed |
 | M7 | [A request was paid by money that had gone back, or was for something else](M7-request-paid-by-other-money.md) | fixed |
-| M8 | [A restored till changed outcomes, and paid back a sale](M8-restored-till-changes-outcome.md) | partly fixed |
+| M8 | [A restored till changed outcomes, and paid back a sale](M8-restored-till-changes-outcome.md) | fixed |
 | M9 | [A payment that was saved in time expired, and was paid back](M9-saved-in-time-but-expired.md) | fixed |
 | M10 | [A pay-back was dropped for good](M10-pay-back-dropped.md) | fixed |
 | M11 | [One archive's false "contested" stranded a payment](M11-false-contested.md) | fixed |
@@ -83,9 +83,9 @@ The scripts that they name are in [reproductions/](../../reproductions).
 | H1 | [One customer stalled every reader, archive and bank with bundles of its own for each validator](H1-lone-bundles.md) | fixed |
 | H2 | [One archive that was down filled every validator's disk, and a full validator never started again](H2-archive-fills-validators.md) | fixed |
 | H3 | [One liar wedged a bank's feed for good, with padded records](H3-fat-records.md) | fixed |
-| H4 | [One liar stalled or filled every archive, with repeated stamps or copies](H4-repeated-stamps-and-copies.md) | partly fixed |
+| H4 | [One liar stalled or filled every archive, with repeated stamps or copies](H4-repeated-stamps-and-copies.md) | fixed |
 | H5 | [One member's public part could hold a whole quorum, and hide that](H5-one-part-many-validators.md) | fixed |
-| H6 | [Liars' forgeries stopped an account's restores and refunds](H6-padded-history.md) | partly fixed |
+| H6 | [Liars' forgeries stopped an account's restores and refunds](H6-padded-history.md) | fixed |
 | H7 | [One liar took gigabytes of every reader's and archive's memory](H7-liar-takes-memory.md) | fixed |
 | H8 | [One lying archive takes gigabytes of a bank's memory](H8-lying-archive-floods-a-bank.md) | fixed |
 | H9 | [One address delayed all credits, or took an archive's memory or threads](H9-feed-flood.md) | fixed |
@@ -101,7 +101,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 | H18 | [One liar bloated the books, and made audits quadratic](H18-liar-bloats-the-books.md) | fixed |
 | H19 | [Another bank keeps a payer from being paid back](H19-pay-backs-starved.md) | fixed |
 | H19 | [An archive's repeats filled a till's disk](H19-repeats-fill-a-till.md) | fixed |
-| H19 | [Replayed payments fill a gateway's memory](H19-replays-fill-a-gateway.md) | partly fixed |
+| H19 | [Replayed payments fill a gateway's memory](H19-replays-fill-a-gateway.md) | fixed |
 | H20 | [One /24 keeps all strangers from the validators](H20-one-prefix-takes-every-seat.md) | fixed |
 | H21 | [The SDK's lock blocked for ever, or admitted two processes](H21-sdk-journal-lock.md) | fixed |
 | H22 | [A config error printed a whole secret](H22-secret-in-config-error.md) | fixed |
@@ -111,31 +111,77 @@ The scripts that they name are in [reproductions/](../../reproductions).
 | | Bug | Status |
 |---|---|---|
 |  | [After a lost disk, an archive called a dead payment unknown](N-archive-dead-becomes-unknown.md) | fixed |
-|  | [A liar's votes for future seals fill an archive's journal](N-archive-future-votes.md) | open |
-|  | [A restarted archive believed pages whose sync had failed](N-archive-page-cache.md) | fixed |
+|  | [Replacing the archives' disks in turn lost the evidence against a liar](N-archive-evidence-not-refilled.md) | fixed |
+|  | [An archive that started on a fast clock stayed unready after the clock was corrected](N-archive-fast-clock.md) | fixed |
+|  | [A liar's forged copies of one payment slow an archive's writer](N-archive-forged-copies-stall-the-writer.md) | fixed |
+|  | [A liar's votes for future seals fill an archive's journal](N-archive-future-votes.md) | fixed |
+|  | [A history that was paged across an archive's refill lacked payments, or doubled them](N-archive-history-pages-across-refill.md) | fixed |
+|  | [One lying archive made an honest one skip history that validators still had](N-archive-lying-archive-makes-a-hole.md) | fixed |
+|  | [N. A restarted archive believed pages whose sync had failed](N-archive-page-cache.md) | fixed |
+|  | [A refilling archive answered with an empty log, no evidence and no amendments](N-archive-refilling-answers-less.md) | fixed |
+|  | [Damage in the last record of a stopped log stopped an archive at every start](N-archive-rot-in-a-stopped-log.md) | fixed |
+|  | [An archive ignored SIGTERM while it rebuilt its index or salvaged a journal](N-archive-sigterm-while-rebuilding.md) | fixed |
+|  | [After skipping lost history, archives never read the log of a validator that was away](N-archive-skip-with-a-validator-away.md) | partly fixed |
+|  | [A liar's first record keeps its log out of audits, and out of nothing else](N-audit-first-record-names-a-predecessor.md) | fixed |
 |  | [`settle` deleted other files in its `index` folder](N-audit-settle-deletes-other-files.md) | fixed |
+|  | [An audit fails although its sources together have every record](N-audit-sources-not-joined.md) | fixed |
 |  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | fixed |
 |  | [An audit lacked an honest payment whose receipt was handed in](N-check-audit-lacks-handed-in.md) | fixed |
 |  | [With every gateway down, only Rust wallets can pay](N-check-clients-need-a-gateway.md) | open |
-|  | [A forker's later votes keep a payment from the validators that missed it](N-check-forkers-votes-stop-resending.md) | open |
-|  | [A paid request is undecided after a backup, though nobody lies](N-check-paid-becomes-undecided.md) | open |
-|  | [`pay` exits after the second while an archive hangs](N-check-pay-exits-late.md) | open |
-|  | [With skewed clocks a request never ends](N-check-request-never-ends.md) | partly fixed |
+|  | [A forker's later votes keep a payment from the validators that missed it](N-check-forkers-votes-stop-resending.md) | fixed |
+|  | [A lost payment that had been deposited was credited again when its receipt came back](N-check-lost-history-makes-money.md) | fixed |
+|  | [A final payment with lost votes and one vote left is never settled](N-check-lost-votes-with-one-left.md) | fixed |
+|  | [A paid request is undecided after a backup, though nobody lies](N-check-paid-becomes-undecided.md) | fixed |
+|  | [`pay` exits after the second while an archive hangs](N-check-pay-exits-late.md) | fixed |
+|  | [With skewed clocks a request never ends](N-check-request-never-ends.md) | fixed |
+|  | [`pay --reference ""` pays again on every run](N-cli-empty-reference.md) | fixed |
+|  | [A node that is stopped during a handshake aborts](N-cli-exit-aborts-a-handshake.md) | fixed |
+|  | [Wallets dropped the bank's horizon, and showed too low a balance as final](N-clients-balance-ignores-horizon.md) | fixed |
+|  | [Three clients mishandled an archive's new refusals](N-clients-new-refusals.md) | fixed |
+|  | [A long audit failed, because it asked an archive for its heads only once](N-core-audit-asks-for-heads-once.md) | fixed |
+|  | [A gateway stayed ready while its validators were paused](N-core-gateway-ready-with-silent-validators.md) | fixed |
+|  | [A gateway answered `no_quorum` for a payment that the archives had confirmed](N-core-no-quorum-for-a-confirmed-payment.md) | fixed |
+|  | [Two gateways that are cut off from the validators cost a payment up to 9 s](N-gateway-cut-off-holds-payments.md) | fixed |
+|  | [A gateway refuses a confirmed payment for good while the archives are slow](N-gateway-overlaps-is-final.md) | fixed |
 |  | [`amendment sign` failed while the witness's disk was slow](N-link-handshake-waits-for-a-disk.md) | fixed |
 |  | [A bank refuses to start, and no procedure says what to do](N-money-copies-gone-different-ways.md) | fixed |
 |  | [After a skip, no earlier sale can be refunded, and tills return nothing](N-money-held-payment-never-goes-back.md) | fixed |
-|  | [The procedure for a skip left customers without what the archives had lost](N-money-skip-loses-credits-and-releases.md) | partly fixed |
+|  | [The procedure for a skip left customers without what the archives had lost](N-money-skip-loses-credits-and-releases.md) | fixed |
+|  | [A bank did not stop on SIGTERM while it rebuilt its books](N-operator-bank-ignores-sigterm.md) | fixed |
+|  | [A bank refused a backup that was taken while it ran, in words that no procedure had](N-operator-books-ahead-of-the-journal.md) | fixed |
+|  | [`compose.yaml` had both copies of a bank's journal on one disk](N-operator-compose-has-one-disk.md) | fixed |
+|  | [A validator that had signed an amendment did not start while its witness's disk was full](N-operator-full-witness-after-an-amendment.md) | fixed |
+|  | [A second `damaged-9` stopped an archive](N-operator-second-backup-stops-an-archive.md) | fixed |
+|  | [The procedure for a skip made money when the bank started on a backup](N-operator-skip-on-a-backup.md) | fixed |
+|  | [`status` and `/ready` called a bank ready that answered 503 for every account](N-operator-status-of-a-restored-bank.md) | fixed |
 |  | [A small reader took minutes to fetch what it had to forget](N-reader-refetches-slowly.md) | fixed |
 |  | [A liar could keep a gateway from using an honest validator's earlier vote](N-relay-places-never-asked-again.md) | fixed |
+|  | [A hung archive delays the SDK's first payment to an added bank](N-sdk-added-bank-waits.md) | fixed |
 |  | [The SDK's balance left out what had just been swept](N-sdk-balance-during-a-sweep.md) | fixed |
-|  | [Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
+|  | [`wallet accept` said that a payment had not paid the request that it then paid](N-till-accept-denies-a-sale.md) | fixed |
+|  | [N. Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
+|  | [A stranger keeps a request from expiring with dead payments of the right amount](N-till-dead-flood.md) | open |
+|  | [A shop with no money ends only one request while its bank is down](N-till-empty-shop-needs-its-bank.md) | open |
+|  | [A keep that was signed under a fast clock held its request open](N-till-keep-of-a-fast-clock.md) | fixed |
+|  | [While a quorum was slow no request ended, and the shop signed keep after keep](N-till-keeps-outrun-a-slow-quorum.md) | fixed |
+|  | [`request --mirror` made a new mirror where a disk was not mounted](N-till-mirror-made-on-a-mount-point.md) | fixed |
 |  | [A till's mirror that was put back stayed old, and a late mirror dropped pay-backs](N-till-mirror-stays-old.md) | fixed |
-|  | [A shop that has spent everything cannot sign a keep](N-till-no-unit-for-a-keep.md) | open |
+|  | [A shop that has spent everything cannot sign a keep](N-till-no-unit-for-a-keep.md) | fixed |
+|  | [A request that was paid in time expired, and the till paid the sale back](N-till-paid-in-time-but-expired.md) | fixed |
+|  | [A pay-back that the shop could not afford made each of its payments take 2.5 s](N-till-pay-backs-hold-the-wallet.md) | fixed |
+|  | [A till shows as received a payment that the bank has paid back](N-till-received-though-paid-back.md) | fixed |
+|  | [A stranger kept a request from expiring with payments to someone else](N-till-reference-flood.md) | fixed |
 |  | [A released keep of a returned payment held its request open](N-till-released-keep.md) | fixed |
+|  | [A till called a payment a duplicate, and never paid it back](N-till-reopened-request-keeps-duplicate.md) | fixed |
+|  | [A till paid nothing back to another bank while its archives took over a second to answer](N-till-slow-archives-stop-pay-backs.md) | fixed |
+|  | [At a suspended bank, one cent from a stranger stopped a shop's wallet](N-till-suspended-shop-is-locked.md) | fixed |
 |  | [A validator with two old disks signs before a slow archive can stop it](N-validator-signs-before-a-slow-archive.md) | fixed |
-|  | [A wallet whose bank is down cannot spend the units that led its batches](N-wallet-batch-holds-a-unit.md) | open |
-|  | [A liar's hidden vote ended a cancel that the bank never released](N-wallet-hidden-vote-ends-a-cancel.md) | partly fixed |
+|  | [A wallet whose bank is down cannot spend the units that led its batches](N-wallet-batch-holds-a-unit.md) | fixed |
+|  | [A liar's hidden vote ended a cancel that the bank never released](N-wallet-hidden-vote-ends-a-cancel.md) | fixed |
 |  | [A wallet did not ask for what it lacked, and paid nothing more](N-wallet-never-catches-up.md) | fixed |
 |  | [`pay` may exit before the archives have its receipt](N-wallet-receipt-waits-for-next-use.md) | fixed |
+|  | [`refund` from a restored wallet said that it lacked money which it had](N-wallet-refund-from-a-backup.md) | fixed |
+|  | [`refund` handed its receipt to no archive](N-wallet-refund-keeps-its-receipt.md) | fixed |
 |  | [An unfinished refund shortened a pay-back](N-wallet-refund-shortens-pay-back.md) | fixed |
 |  | [Two copies that sign one bill at the same instant can pay another twice](N-wallet-same-instant.md) | fixed |
+|  | [A batch was cancelled because its leader was slow](N-wallet-slow-leader-cancels-batch.md) | fixed |

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With f validators down and one more 400 ms late, or with a slow disk, payments took up to 8 s at 3% of capacity.
 
 **Cause.** A gateway took any bundle over 350 ms for a queue, and shrank its one window on every round trip, whatever the load. A first

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** With every validator back and a quarter of the capacity spare, new payments took 6 s, and at the peak up to 19.
 
 **Cause.** There were four. After a stall the window was only what the path had been offered before it, and the held bundles filled that, so new

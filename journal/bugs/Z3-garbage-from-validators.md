@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Six liars of 31 sent answers to no bundle, of a megabyte each. At 200 payments a second, half of the payments took over 1 s.
 
 **Cause.** All of a relay's links share one thread, which read and decoded whatever came, with no budget.

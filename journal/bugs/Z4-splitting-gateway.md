@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** A gateway passes each payment on in a padded bundle that differs for each validator, and keeps the receipt. At 20 payments a second, a
 third took over 1 s.
 

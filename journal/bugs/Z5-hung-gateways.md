@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** Over HTTP, with two neighbouring gateways frozen, a payment took 1.2 s. With no gateway, `pay` timed out although `--direct` worked at once.
 
 **Cause.** The retry rule gave each gateway 600 ms, and HTTP has no signs of life. A wallet went to the validators only when it was told to.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** When every payment is an HTTP request of its own, new ones took 4 to 11 s after an outage. At full size they never recovered.
 
 **Cause.** There are two. The lab put a new payment that found all its sockets taken behind its own whole backlog, which no real wallet does. And there is a queue in front of the

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** After an outage, gateways refused nothing while 140,000 payments sat in the courier, whose timers ran up to 11 s late.
 
 **Cause.** The courier tried to send its whole backlog whenever it was due, and its only back-pressure was that the task which kept time starved. Each

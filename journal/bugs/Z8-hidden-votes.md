@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** While f validators voted for gateways and kept those votes from their logs' readers, and two honest ones had slow disks, a reader took up to 2.2 s to confirm a payment.
 
 **Cause.** A reader then needs every honest validator's vote, and a gateway spares a validator that is behind once it has its quorum. A slow disk is a longer path and not a queue, but the

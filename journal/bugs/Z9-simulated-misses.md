@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by.** The review of 0.1.0 that made the first list of bugs.
+
 **How it showed.** They were marked as ignored, so nothing ran them. None shows a broken promise: they have over f validators out, a load beyond capacity,
 or limits well under a second.
 
