@@ -17,7 +17,7 @@ such list too. The amount is part of the search because a till pays a wrong amou
 **Tests.** `what_a_stranger_pays_with_a_shops_reference_neither_lengthens_nor_holds_back_its_searches` in the archive, `a_till_asks_only_for_the_right_payments_and_its_own_keeps`
 in the wallet and in the SDK's `findings.test.ts`, `wallet/reference-flood` and `wallet/pending-payment-holds-a-request`.
 
-**Cost.** An archive hashes and stores one more index row for each payment that has a reference. The effect on its speed was not measured. The index's format has changed.
+**Cost.** An archive hashes and stores one more index row for each payment that has a reference. With the other late changes to its index, it took 13.4 to 13.8 µs a payment, against 12.8 to 14.6. The index's format has changed.
 
 **What remains.** Payments with the request's own payee and amount still count. A pending one holds the request open, [as it must](N-till-paid-in-time-but-expired.md), and
 [thousands of dead ones](N-till-dead-flood.md) still make the search too long.

@@ -10,7 +10,7 @@ It began with the scenarios that [the last check](check-after-second-fixes.md) h
 2. **`money/lost-history` failed in 12 runs of 12.** In 11, an SDK wallet that nobody had asked to cancel was short, by 1 to 4 units and once by 691, and `balance` failed. That looks like
    [the lost cancel](../bugs/N-money-skip-loses-credits-and-releases.md), now brought about by [the unit that leads each batch](../bugs/N-wallet-batch-holds-a-unit.md). There was no control.
 3. **In the twelfth, two accounts could spend 582 and 727 more than they owned.** It did not repeat, and was not traced. The script deposits lost pay-backs, where the procedure prefers their receipts, so it may be the script's fault.
-4. **`local/floods` missed the second by far.** From `forged-bundles` on, 695 of 1,967 payments were late, `pay` took up to 7.8 s, and a credit 74 s. Nothing was wrong or stuck. The attackers shared the nodes' ten cores. A repeat, at a load average of over 1,000, was far worse, and its background loads ended without all their receipts. The machine has not been ruled out.
+4. **`local/floods` missed the second by far.** From `forged-bundles` on, 695 of 1,967 payments were late, `pay` took up to 7.8 s, and a credit 74 s. Nothing was wrong or stuck. The attackers shared the nodes' ten cores. A repeat, at a load average of over 1,000, was far worse, and its background loads ended without all their receipts. The machine has not been ruled out. A third run, of the same programs at a load average of about 200, held every promise.
 
 ## A second judge
 

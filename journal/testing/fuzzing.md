@@ -110,3 +110,6 @@ would have made it do, and refuses a resync that would skip everything. 28 milli
 
 On the released code, `3e542cb`, all 32 ran for 75 s each, and one failed. `archive_files` took one page of a log for the whole of it, though a page stops short of damage and the next one
 reports that. It now reads to the end, and requires every record or an error. Somebody who had not written the change judged it as strict. That input then passed, and so did 60 s more.
+
+At `9f54a98`, all 32 ran for four minutes each, at the lowest priority on an overloaded machine. None found a fault. Four ended early, on an input that took over 30 s: `wallet_files`, `tables`, `bank_files`
+and `archive_rows`. Run again alone, each of those inputs passed within 2.3 s. Later commits, which change the archive's, bank's and wallet's files, have not been fuzzed.
