@@ -15,6 +15,6 @@ saves what it has learnt and fails, `propose` and `sign` warn, and a Rust till w
 **Tests.** `a_ready_archive_does_not_call_whole_what_an_absent_archive_or_validator_may_add_to`, and the explorer's "starts a list again when its cursor is refused" and "verifies
 evidence that an archive holds while it is catching up". The scripts are `bank/explorer-withholds-evidence`, `storage/fetch-hides-catching-up` and `storage/explorer-keeps-a-refused-cursor`.
 
-**Cost.** If every archive that is up has restarted since another went down, `fetch` fails and those pay-backs wait, until that one returns or is taken out of the archives' network files.
+**Cost.** If every archive that is up has restarted since another went down, `fetch` fails, until that one returns or is taken out of the archives' network files. Pay-backs waited too, [at first](N-till-absent-archive-stops-pay-backs.md).
 
 **What remains.** Nothing that is known.

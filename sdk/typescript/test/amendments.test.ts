@@ -14,3 +14,11 @@ test("an archive has as long for its amendments as for any other answer", async 
   const network = { archives: [{ http: "http://slow" }], amend: () => true } as unknown as Network;
   equal(await fetchAmendments(network, [0]), true);
 });
+
+test("an archive that waits for another has still answered", async (t) => {
+  t.mock.method(globalThis, "fetch", async () =>
+    Response.json({ code: "catching_up", retry: true }, { status: 503 }),
+  );
+  const network = { archives: [{ http: "http://restarted" }] } as unknown as Network;
+  equal(await fetchAmendments(network, [0]), true);
+});

@@ -204,15 +204,18 @@ impl Amendments {
 
     /// Asks every archive at once. Returns whether any gave all that it has, and did not say that it may lack some.
     pub async fn catch_up(&self) -> bool {
-        self.catch_up_with(INTERVAL).await
+        self.ask_all(INTERVAL).await.iter().any(|is_whole| matches!(is_whole, Ok(true)))
     }
 
-    /// The same, with this much `patience` for each answer.
+    /// The same, with this much `patience` for each answer, and content with an archive that may lack some. One says that for
+    /// as long as another is away.
     pub async fn catch_up_with(&self, patience: Duration) -> bool {
+        self.ask_all(patience).await.iter().any(Result::is_ok)
+    }
+
+    async fn ask_all(&self, patience: Duration) -> Vec<Result<bool, CallError>> {
         let network = self.network();
-        let asked =
-            join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http, patience))).await;
-        asked.iter().any(|is_whole| matches!(is_whole, Ok(true)))
+        join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http, patience))).await
     }
 
     /// Asks one archive after another, for ever.

@@ -89,14 +89,23 @@ async fn a_refund_that_the_wallet_cannot_afford_does_not_wait_for_money() {
 
 #[tokio::test]
 async fn a_till_pays_back_to_another_bank_though_its_archive_takes_over_a_second() {
-    let (sample, [purse, folder]) = (Sample::new(1, 6), [(); 2].map(|()| tempfile::tempdir().unwrap()));
     let list = async || {
         tokio::time::sleep(Duration::from_millis(1200)).await;
         "[]"
     };
+    pays_back_to_another_bank(Router::new().route("/v1/amendments", axum::routing::get(list))).await;
+}
+
+#[tokio::test]
+async fn a_till_pays_back_to_another_bank_though_its_archive_waits_for_another() {
+    let list = async || tallyline_service::Problem::unavailable("catching_up", "later").with("held", [0; 0]);
+    pays_back_to_another_bank(Router::new().route("/v1/amendments", axum::routing::get(list))).await;
+}
+
+async fn pays_back_to_another_bank(routes: Router) {
+    let (sample, [purse, folder]) = (Sample::new(1, 6), [(); 2].map(|()| tempfile::tempdir().unwrap()));
     let mut file = with_bank(&sample, 0).await;
     let wallet = shop(&sample, purse.path(), file.clone()).await;
-    let routes = Router::new().route("/v1/amendments", axum::routing::get(list));
     file.archives.push(archive_at(serve_routes(routes).await));
     let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(0), 0).unwrap();
     let own = wallet.clone();

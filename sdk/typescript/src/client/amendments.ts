@@ -26,8 +26,8 @@ export async function fetchAmendments(
   );
   scope.end();
   signal?.throwIfAborted();
-  // Whether there was an answer at all, or nobody to ask.
-  return (
-    !answers.length || answers.some((it) => it.status === "fulfilled" || it.reason?.code === "not_amended")
-  );
+  // Whether there was an answer at all, or nobody to ask. An archive says `catching_up` for as long as another is away.
+  const hasNone = (error?: { code?: string }) =>
+    error?.code === "not_amended" || error?.code === "catching_up";
+  return !answers.length || answers.some((it) => it.status === "fulfilled" || hasNone(it.reason));
 }
