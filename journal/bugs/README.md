@@ -158,6 +158,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A liar could keep a gateway from using an honest validator's earlier vote](N-relay-places-never-asked-again.md) | fixed |
 |  | [A hung archive delays the SDK's first payment to an added bank](N-sdk-added-bank-waits.md) | fixed |
 |  | [The SDK's balance left out what had just been swept](N-sdk-balance-during-a-sweep.md) | fixed |
+|  | [With one archive down and the other restarted, nothing went back to another bank](N-till-absent-archive-stops-pay-backs.md) | fixed |
 |  | [`wallet accept` said that a payment had not paid the request that it then paid](N-till-accept-denies-a-sale.md) | fixed |
 |  | [N. Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
 |  | [A stranger keeps a request from expiring with dead payments of the right amount](N-till-dead-flood.md) | open |
@@ -175,6 +176,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A till called a payment a duplicate, and never paid it back](N-till-reopened-request-keeps-duplicate.md) | fixed |
 |  | [A till paid nothing back to another bank while its archives took over a second to answer](N-till-slow-archives-stop-pay-backs.md) | fixed |
 |  | [At a suspended bank, one cent from a stranger stopped a shop's wallet](N-till-suspended-shop-is-locked.md) | fixed |
+|  | [A half-stamped payment from a suspended bank keeps a request open](N-till-suspension-keeps-a-request-open.md) | partly fixed |
 |  | [A validator with two old disks signs before a slow archive can stop it](N-validator-signs-before-a-slow-archive.md) | fixed |
 |  | [A wallet whose bank is down cannot spend the units that led its batches](N-wallet-batch-holds-a-unit.md) | fixed |
 |  | [A liar's hidden vote ended a cancel that the bank never released](N-wallet-hidden-vote-ends-a-cancel.md) | fixed |

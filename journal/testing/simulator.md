@@ -59,6 +59,9 @@ Before the first release, with 1 to 11 validators:
 | `48542cb` | 100,000 | 1 | 1,728,259 | 1,427,296 | 141,196 | 42,537 | 32 million |
 | `5f0f180` | 100,000 | 0 | 1,728,334 | 1,427,326 | 141,198 | 42,538 | 32 million |
 | `3e542cb` | 100,000 | 0 | 1,728,791 | 1,427,121 | 141,154 | 42,560 | 32 million |
+| `ecccf1f`, after the fixes | 100,000 | 0 | 1,729,275 | 1,427,197 | 141,205 | 42,575 | 32 million |
+
+At `ecccf1f`, seeds 500,000 to 507,999 passed too. At `9f54a98`, so did 3,000 each with `--disks`, `--holes` and `--amendments`.
 
 At `5f0f180`, 3,000 seeds with `--amendments` and 3,000 with `--holes` also passed. The 1,000 seeds with 150 validators were not repeated.
 
