@@ -74,9 +74,13 @@ def a_tills_requests(town: Town, net: Net):
                 snapshot = shop.snapshot(folder)
                 let_payments_pass(town)
                 with shop.killed():
+                    mirrors = [it for it in shop.mirror.iterdir() if it.is_dir()]
                     snapshot.put_back(silently=False) if is_put_back else shop.lose_all_but_the_key() if folder == shop.folder else empty(
                         folder
                     )
+                    # A till never makes its mirror again by itself.
+                    for mirror in mirrors:
+                        mirror.mkdir(exist_ok=True)
                 if folder == shop.folder:
                     expect(lambda: "error" not in shop.ask("restore", 30), f"{shop.name} is restored")
                 expect(lambda: shop.wake() or shop.has_run_till, "the till has started")
