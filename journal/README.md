@@ -143,6 +143,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [The independent check](testing/independent-check.md): each promise against what clients got, here and beside the peak load, and the misses.
 - [The check after the first fixes](testing/check-after-first-fixes.md): each promise of the list, as held, broken or not checked.
 - [The check after the second fixes](testing/check-after-second-fixes.md): the same, with four new bugs.
+- [The check after the third fixes](testing/check-after-third-fixes.md): the same, with no new bug.
 - [One black box](testing/one-black-box.md): two checks under one command, what became stricter, and the first runs of the new scenarios.
 - [The black box's changed tests, reviewed](testing/attacks-second-blackbox.md): nine places tightened, and three changes not shown to be as strict.
 - [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
