@@ -30,7 +30,7 @@ They are as strict as before, with one remark. The SDK's "pays after a kill just
 
 ## Leads, from reading only
 
-- A deposit under the id of a held payment leaves it in the account's `held`, so that sum shows money that is also in the limit.
+- A deposit under the id of a held payment leaves it in the account's `held`, so that sum shows money that is also in the limit. [Since fixed](../bugs/N-bank-held-after-a-deposit.md).
 - An account at its limit of holes might keep a payment pending for ever with no fault at all, and so keep a request open.
 - A search judges each unconfirmed payment with no bound on the rows that it reads. One that lies below a long history may make every search for its reference slow.
 - The SDK pays back one payment at a time, and waits 2 s for a hung archive before each that goes to another bank.

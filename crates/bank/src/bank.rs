@@ -282,7 +282,7 @@ impl Bank {
             let mut credited = 0;
             for ((_, id), (payee, posting)) in &changes.credits {
                 credited += usize::from(*posting == Posting::Credited);
-                if *posting == Posting::Held {
+                if matches!(posting, Posting::Held(_)) {
                     tracing::error!(%id, %payee, "holding a payment that is too large for its payee's line, or older than markers that were skipped");
                 }
             }

@@ -455,7 +455,10 @@ fn after_markers_are_skipped_older_payments_are_held_and_later_ones_credited() {
     world.run();
     let later = Misdirected { credit: (Timestamp(2 * NOW.0), PaymentId([2; 32])), ..payment(2) };
     [payment(1), later].into_iter().for_each(|payment| world.hear(SHOP, payment));
-    assert_eq!([payment(1), later].map(|it| world.posting(it).unwrap()), [Posting::Held, Posting::Credited]);
+    assert_eq!(
+        [payment(1), later].map(|it| world.posting(it).unwrap()),
+        [Posting::Held(Amount(7)), Posting::Credited]
+    );
     assert!(world.anchor().is_incomplete && world.disk.books.totals[&SHOP].held == 7);
 }
 
@@ -495,6 +498,23 @@ fn a_payment_and_a_deposit_under_its_id_count_once_on_whichever_disks_and_in_eit
         world.run();
         assert_eq!([1, 2].map(|number| make_good(&mut world, payment(number))), [Ok(7), Ok(14)]);
     }
+}
+
+#[test]
+fn a_payment_that_a_deposit_makes_good_is_not_shown_as_held_whichever_comes_first() {
+    let mut world = World::new();
+    world.open(SHOP);
+    assert_eq!(world.write(|ledger, signer, random| signer.skip(ledger, random)), Ok(true));
+    world.run();
+    [1, 2].into_iter().for_each(|number| world.hear(SHOP, payment(number)));
+    for number in [1, 3, 1] {
+        let order = Order::Deposit(SHOP, payment(number).credit.1.to_string(), Amount(7));
+        world.write(|ledger, _, _| ledger.handle_order(&order)).unwrap().unwrap();
+        world.run();
+    }
+    (1..=3).for_each(|number| world.hear(SHOP, payment(number)));
+    let totals = &world.disk.books.totals[&SHOP];
+    assert_eq!((totals.limit(), totals.held), (Offset(14), 7));
 }
 
 /// How many go back before `victim`, while the bank hears of `more` for each that does.

@@ -685,7 +685,8 @@ async fn a_bank_whose_markers_are_lost_waits_for_its_operator_and_then_holds_wha
     let held = sample.payment(1, 3, 0, 7);
     assert_eq!(code(rig.credit(3, &held).await), "not_credited");
     rig.deposit(3, &held.id(&sample.network).to_string(), 7, TOKEN).await.unwrap();
-    assert_eq!(rig.credit(3, &held).await.unwrap().limit, 27);
+    let state = rig.credit(3, &held).await.unwrap();
+    assert_eq!((state.limit, state.held), (27, 0));
     assert_eq!(code(rig.credit(0, &held).await), "not_credited");
 }
 

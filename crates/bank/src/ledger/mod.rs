@@ -38,7 +38,7 @@ pub use pay_back::{Misdirected, Unclaimed};
 use serde::{Deserialize, Serialize};
 pub use signer::Signer;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, Network, Offset, Payment, PublicKey, Range, ValidatorSet,
+    Account, Amount, BankIndex, Network, Offset, Payment, PaymentId, PublicKey, Range, ValidatorSet,
 };
 use tallyline_service::api::archive::Feed;
 pub use totals::{Credit, Posting, Totals};
@@ -256,7 +256,11 @@ impl<'a, B: Books> Ledger<'a, B> {
                 Order::Open(account) => self.open(account)?,
                 Order::Deposit(account, name, amount) => {
                     self.changes.deposits.insert((*account, name.clone()), *amount);
-                    if self.posting_named(account, name)? != Some(Posting::Credited) {
+                    let posting = self.posting_named(account, name)?;
+                    if let Some(Posting::Held(held)) = posting {
+                        self.totals_mut(account)?.held -= u128::from(held.0);
+                    }
+                    if posting != Some(Posting::Credited) {
                         self.raise_limit(account, |totals| totals.deposited += u128::from(amount.0))?;
                     }
                 }
@@ -344,11 +348,14 @@ impl<'a, B: Books> Ledger<'a, B> {
         let Some(Posting::Waiting(Unclaimed { to, payer, amount, .. })) = self.posting(credit)? else {
             return Ok(());
         };
-        if self.is_claimed(&to, credit)? {
+        if !self.totals(&to)?.open || self.pending()?.anchor.may_send_back(credit) {
+            return Ok(());
+        }
+        if self.is_claimed(&to, credit)? || self.deposit(&to, &credit.1.to_string())?.is_some() {
             self.credit(Incoming { credit: *credit, from: payer.bank, to, amount })?;
-        } else if self.totals(&to)?.open && !self.pending()?.anchor.may_send_back(credit) {
+        } else {
             self.totals_mut(&to)?.held += u128::from(amount.0);
-            self.changes.credits.insert(*credit, (to, Posting::Held));
+            self.changes.credits.insert(*credit, (to, Posting::Held(amount)));
         }
         Ok(())
     }
@@ -385,7 +392,10 @@ impl<'a, B: Books> Ledger<'a, B> {
 
     /// What was done with the payment to this account whose id is a deposit's name, if there is one.
     fn posting_named(&self, account: &PublicKey, name: &str) -> Result<Option<Posting>, B::Error> {
-        let Ok(id) = name.parse() else { return Ok(None) };
+        // In one spelling only, or two deposits could stand for one payment.
+        let Some(id) = name.parse().ok().filter(|id: &PaymentId| id.to_string() == name) else {
+            return Ok(None);
+        };
         let Ok(unwritten) = self.changes.posting_by_id(&id);
         Ok(match unwritten.or(self.books.posting_by_id(&id)?) {
             Some((_, Posting::Marked)) => Some(Posting::PaidBack),

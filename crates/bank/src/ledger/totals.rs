@@ -29,7 +29,8 @@ pub struct Totals {
     pub deposited: u128,
     /// Confirmed payments from others that have been credited.
     pub received: u128,
-    /// Confirmed payments from others for which the line had no room, or which may have gone back under a skipped marker.
+    /// Confirmed payments from others for which the line had no room, or which may have gone back under a skipped marker. Those
+    /// that a deposit has made good are left out.
     pub held: u128,
     /// The points below its limit that can never reach anyone else.
     pub released: u128,
@@ -47,8 +48,8 @@ pub type Credit = (Timestamp, PaymentId);
 pub enum Posting {
     /// It raised the limit, or a deposit under its id had done so.
     Credited,
-    /// The line had no room for it, or it may have gone back under a skipped marker.
-    Held,
+    /// The line had no room for it, or it may have gone back under a skipped marker. A later deposit under its id leaves this as it is.
+    Held(Amount),
     /// The account was not open, so it goes back to its payer.
     PaidBack,
     /// Nothing yet: the account is not open, or a marker that would send it back is undecided.
@@ -77,7 +78,7 @@ impl Totals {
         if self.received - in_reserves + u128::from(amount) > COMMON_CREDITS {
             if amount > RESERVE - self.reserves.get(&from).unwrap_or(&0) {
                 self.held += u128::from(amount);
-                return Posting::Held;
+                return Posting::Held(Amount(amount));
             }
             *self.reserves.entry(from).or_default() += amount;
         }

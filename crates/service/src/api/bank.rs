@@ -39,7 +39,8 @@ pub struct AccountState {
     #[schema(value_type = String)]
     pub received: u128,
     /// The sum of the confirmed payments to it that were too large for what is left of its line, or that are older than markers
-    /// which the bank had to skip. They are not in `received` or the limit, and the operator has to make them good.
+    /// which the bank had to skip. They are not in `received` or the limit, and the operator has to make them good. A deposit under
+    /// a payment's id takes it out of this sum.
     #[serde(default, with = "text")]
     #[schema(value_type = String)]
     pub held: u128,
