@@ -53,7 +53,7 @@ Reasoned, and not run:
 - The end of the time in which a bank holds payments comes from one receipt's timestamp. Another receipt for the same skip may give another, so a later restore could credit a payment that was deposited.
 - The list for a skip comes from `audit --from books/log`, which ends at the last statement and does not count the statements' receipts.
 - A validator keeps an archive's last word while that archive is away, so it may prune on the word of a disk that is lost.
-- `amendment sign`, run as root for the first draft, leaves a folder that the validator cannot write, and its next start may wait as with a full witness.
+- `amendment sign`, run as root for the first draft, leaves a folder that the validator cannot write, and its next start may wait as with a full witness. [Since fixed](../bugs/N-operator-signing-as-root.md).
 - A bank or an archive does not act on SIGTERM while it rebuilds its books or index.
 - `compose.yaml` has a bank's two volumes on one disk, which the bank refuses. Its health checks and `prometheus.yml` use plain HTTP, where the page sets up TLS.
 

@@ -33,6 +33,8 @@ On the SDK, with 5 to 40 bills always waiting, every `balance` answered, the slo
 
 ## Leads
 
-- The route checks one request at a time, in order, for anyone. A flood of long proofs at 150 validators might keep honest wallets' votes waiting past their patience.
+- The route checks one request at a time, in order, for anyone. A flood of long proofs at 150 validators might keep honest wallets' votes waiting past their patience. [It did, at 16, and is fixed](../bugs/N-bank-releases-flood.md).
 - A liar and one customer can add a stretch to a bank's books with each request, at the rate of its disk. No quota was seen in the code that counts them.
+  That was then run. 5,000 such requests, one after another, added 277 bytes each to the bank's data, at 73 a second, and released nothing. One cancel over all of them took 19 ms.
+  The same customer with no liar added 203 bytes with each payment of one unit, at 3,100 a second. So the route gives no new power, and it has no quota. The README lists the growth as a known limit.
 - Rust wallets were not run as twins, or with a slow leader.

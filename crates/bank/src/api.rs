@@ -1,10 +1,11 @@
 //! The bank's HTTP API. An allowance is no secret, since every payment carries one; orders need the token.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{Json, Path, Query, Request, State};
+use axum::extract::{ConnectInfo, Json, Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
@@ -23,6 +24,7 @@ use crate::Error;
 use crate::bank::Bank;
 use crate::feed::Follower;
 use crate::ledger::{Order, Progress, Refused};
+use crate::turns::Turns;
 
 const MAX_NAME_BYTES: usize = 64;
 /// How many requests may be at the disk at once, each on a thread.
@@ -39,7 +41,7 @@ struct Api {
     token_hash: [u8; 32],
     at_disk: Arc<Semaphore>,
     /// Anyone may hand in votes, so they are checked one request at a time.
-    checking: Arc<Semaphore>,
+    checking: Turns,
     failures: mpsc::Sender<Error>,
 }
 
@@ -63,8 +65,7 @@ impl Modify for OperatorToken {
 /// The routes. A failure of the disk is sent to `failures`, whose owner stops the bank.
 pub fn router(bank: Arc<Bank>, follower: Follower, token: &str, failures: mpsc::Sender<Error>) -> Router {
     let (token_hash, at_disk) = (Sha256::digest(token).into(), Arc::new(Semaphore::new(MAX_AT_DISK)));
-    let checking = Arc::new(Semaphore::new(1));
-    let api = Arc::new(Api { bank, follower, token_hash, at_disk, checking, failures });
+    let api = Arc::new(Api { bank, follower, token_hash, at_disk, checking: Turns::default(), failures });
     let authorize = axum::middleware::map_request_with_state(api.clone(), authorize);
     Router::new()
         .route("/v1/accounts/{account}", put(open).route_layer(authorize.clone()).merge(get(state)))
@@ -149,6 +150,7 @@ async fn credit(
 async fn release(
     State(api): State<Arc<Api>>,
     Path(account): Path<String>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
     Json(Release { votes }): Json<Release>,
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
@@ -160,7 +162,7 @@ async fn release(
     api.check_caught_up()?;
     api.check_not_missing(key).await?;
     let _is_open = api.state(key).await?;
-    let turn = api.checking.clone().acquire_owned().await;
+    let turn = api.checking.take(client.ip()).await;
     let count = move |bank: &Bank| {
         let _turn = turn;
         let take = |void| bank.take_feed(&Feed { confirmed: Vec::new(), void: vec![void] }, None);

@@ -19,6 +19,7 @@ pub mod ledger;
 mod markers;
 mod pay_backs;
 mod scrub;
+mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -3,6 +3,7 @@
 //! Anyone proposes a file, each validator's operator signs a copy, and anyone publishes the copies.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -111,6 +112,7 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
         }
         Step::Sign { config, draft, out } => {
             let config = tallyline_validator::Config::load(&config)?;
+            check_user(&config)?;
             let network = latest(&config.network).await?;
             let mut signed = read(&network, &draft)?;
             let signing = timeout(
@@ -139,6 +141,19 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
             );
             super::network::show(&path, json)
         }
+    }
+}
+
+/// Signing writes in the validator's folder, and what root makes there the validator's own user cannot change, or even read.
+fn check_user(config: &tallyline_validator::Config) -> Result<()> {
+    let found =
+        [&config.data, &config.keys].into_iter().find_map(|path| Some((path, path.metadata().ok()?.uid())));
+    match found {
+        Some((path, owner)) if owner != 0 && rustix::process::geteuid().is_root() => bail!(Usage(format!(
+            "{} belongs to user {owner}, who could not use the files that root would leave; sign as that user, with `sudo -u '#{owner}'`",
+            path.display()
+        ))),
+        _ => Ok(()),
     }
 }
 

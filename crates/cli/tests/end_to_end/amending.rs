@@ -299,6 +299,20 @@ fn with_no_archive_a_suspension_outlasts_the_loss_of_each_disk_in_turn() {
     rig.assert_audit(0);
 }
 
+/// Only root can try this, or give a folder away.
+#[test]
+fn root_signs_nothing_in_the_folder_of_a_validator_that_runs_as_another_user() {
+    let rig = Rig::bare();
+    let data = &rig.node(Validator.node(0)).data;
+    propose(&rig, "--suspend 1", "draft");
+    if !rustix::process::geteuid().is_root() || std::os::unix::fs::chown(data, Some(65534), None).is_err() {
+        return;
+    }
+    assert!(sign(&rig, 0, "draft").expect(2).stderr.contains("sign as that user"));
+    assert!(!data.join("amendments").exists());
+    sign(&rig, 1, "draft").expect(0);
+}
+
 /// A folder in the place of the file stands for a full disk: the write fails, and nothing else does.
 #[test]
 fn a_validator_starts_with_an_amendment_that_it_or_its_witness_cannot_save() {
