@@ -10,6 +10,8 @@ use crate::shell::{command, root, run};
 
 /// A bug that survives this many seeds counts as missed.
 const SEEDS: u32 = 20_000;
+/// The kinds of scenario take turns of this many seeds, since some bugs show in only one kind.
+const ROUND: usize = 1_000;
 
 /// Plants the named bugs, or all of them.
 pub fn plant(only: &[String]) -> Result<()> {
@@ -31,7 +33,7 @@ pub fn plant(only: &[String]) -> Result<()> {
     Ok(())
 }
 
-/// The failure of the lowest seed that catches the bug.
+/// The failure of the first seed that catches the bug.
 fn hunt(copy: &Path, file: &Path, right: &str, wrong: &str) -> Result<Option<String>> {
     let source = fs::read_to_string(file)?;
     ensure!(source.matches(right).count() == 1, "`{right}` must occur once in {}", file.display());
@@ -43,13 +45,14 @@ fn hunt(copy: &Path, file: &Path, right: &str, wrong: &str) -> Result<Option<Str
     built?;
 
     let seed_of = |line: &str| line.strip_prefix("seed ")?.split(' ').next()?.parse::<u64>().ok();
-    for scenarios in [None, Some("--disks"), Some("--holes"), Some("--amendments")] {
+    let kinds = [None, Some("--disks"), Some("--holes"), Some("--amendments")];
+    for (first, scenarios) in (0..SEEDS).step_by(ROUND).flat_map(|first| kinds.map(|kind| (first, kind))) {
         let mut seeds = std::process::Command::new(copy.join("target/sim/examples/seeds"));
-        let output =
-            seeds.args(["--max-failures", "1", "--count", &SEEDS.to_string()]).args(scenarios).output()?;
+        seeds.args(["--max-failures", "1", "--first", &first.to_string(), "--count", &ROUND.to_string()]);
+        let output = seeds.args(scenarios).output()?;
         let text = String::from_utf8(output.stdout)?;
         if let Some((_, failure)) = text.lines().filter_map(|line| Some((seed_of(line)?, line))).min() {
-            return Ok(Some(failure.to_owned()));
+            return Ok(Some(scenarios.map_or(failure.to_owned(), |kind| format!("{kind} {failure}"))));
         }
     }
     Ok(None)
