@@ -19,13 +19,12 @@ from .misled import Misled
 from .newcomer import Newcomer
 from .observers import Observers
 from .second_thoughts import SecondThoughts
-from .session import Session
+from .session import PATIENCE_S, Session
 from .stories import Stories
 from .tills import Tills
 from .wallets import Wallets
 
 # How long after the end everything may take to be answered, and then to reach every reader, archive and bank.
-PATIENCE_S = 30
 CONVERGE_S = 5
 LOOKUPS_AT_ONCE = 16
 # What a recording does only if it is asked to.

@@ -12,7 +12,7 @@ from ..protocol.payment import Payment, pay_back_reference
 from .customer import Customer
 from .http import call
 from .purse import FUNDS, Purse
-from .session import Session
+from .session import PATIENCE_S, Session
 
 PRICE, OPEN_S = 100, 4
 ENDED = ("paid", "expired")
@@ -101,11 +101,14 @@ class Shop:
             if all(request["state"] in ENDED for request in self.requests.values()):
                 if all(await asyncio.gather(*map(self._has_gone_back, unwanted))):
                     break
-            # In the end it is left alone for long enough, however slow the machine.
-            await self.purse.wallet("watch", timeout_s=self.session.random.uniform(0.2, max(2, attempt / 2)))
+            await self.purse.wallet("watch", timeout_s=self.session.random.uniform(0.2, self.longest_life_s(attempt)))
             await self._ask_all()
         await self.purse.wallet("watch", timeout_s=1)
         await self._ask_all()
+
+    def longest_life_s(self, attempt: int) -> float:
+        """Once the story is overdue anyway, a till is left alone for long enough, however slow the machine."""
+        return max(2, attempt / 2) if now() > self.session.until + PATIENCE_S * SECOND else 2
 
     async def _ask_all(self) -> None:
         for order in ORDERS:

@@ -16,6 +16,8 @@ from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
 from .http import Answer, call
 
+# How long the clients have to open their accounts, and to finish after the recording's end.
+PATIENCE_S = 30
 HEDGE_AFTER_S = 0.25
 RETRY_AFTER_S = 0.25
 # By then readers have sent a pending payment to the validators that lacked it.

@@ -16,8 +16,8 @@ from ..heavy.record import Record
 from ..heavy.scenarios import SCENARIOS
 from ..journal import OVERTIME_S, SECOND
 from ..local.rig import Rig
-from ..record.checkouts import Checkouts
-from ..record.session import Session
+from ..record.checkouts import Checkouts, Shop
+from ..record.session import PATIENCE_S, Session
 
 
 class Overdue(unittest.TestCase):
@@ -61,6 +61,10 @@ class Overdue(unittest.TestCase):
             with patch("blackbox.record.checkouts.Shop", return_value=Fake(refund_codes={0, 1}, run=AsyncMock())):
                 asyncio.run(checkouts.run())
             self.assertEqual(self.events(), expected)
+
+    def test_a_till_lives_longer_than_two_seconds_only_once_its_story_is_overdue(self):
+        shop = Fake(session=Fake(until=-PATIENCE_S * SECOND))
+        self.assertEqual([Shop.longest_life_s(shop, 100) for _ in range(2)], [2, 50])
 
 
 class Excuses(unittest.TestCase):

@@ -25,7 +25,7 @@ other copies once for each forgery, and the rivals use up the review's work befo
 ## Changed tests
 
 Those of `disputes.rs`, `paying.rs`, the black box's overload check and the double voter's test in `greedy.rs` are as strict as before. The other changes to `greedy.rs` were not read.
-`forgeries_in_the_name_of_a_pay_back_…` no longer shows the bank a page of forgeries, so it tests less. It would not notice a bank that began to read histories again and stopped at an empty page.
+`forgeries_in_the_name_of_a_pay_back_…` no longer shows the bank a page of forgeries, so it tests less. It would not notice a bank that began to read histories again and stopped at an empty page. A proxy now pads every history that the bank might ask for.
 
 ## Leads, from reading only
 

@@ -30,7 +30,7 @@ Each overrun below is a `SLOW` finding, so no self-test can fail by it. `blackbo
 | Change | Was the old one wrong? | Verdict |
 |---|---|---|
 | Overruns are `SLOW`, and `STUCK` two minutes later | In the self-tests, yes: it judged the machine. | The limits are the same, and any `SLOW` finding fails `local` and breaks its promise in the table. Nothing tested that the recorder notes an overrun. Now something does. |
-| `test_beside` waits 120 s | Yes, likewise. | Every other run of `bench/machines.py` has the patience that it had. But `promises` makes no record of this kind, so only a run with `record=1` enforces those limits. |
+| `test_beside` waits 120 s | Yes, likewise. | Every other run of `bench/machines.py` has the patience that it had. But `promises` makes no record of this kind, so only a run with `record=1` enforces those limits. `promises/beside-a-load` now is one. |
 | A wallet is restored once the archives have heard | Yes. It slept 1 s. | No archive fails in those scenarios, and D29 still times the archives in the same record. |
 | The spoilers | Yes. They counted on who was quicker. | The same checks must catch them. Most are as fine or finer. The stamp for a bank that has not joined is now further from the boundary. |
 | A wallet's funds include what was paid back; the forgery for another network | Yes. | As strict. Only confirmed pay-backs count, and another check bounds them. |
@@ -54,6 +54,6 @@ The [four findings that were the check's own](one-black-box.md) were judged from
 
 - **`overload/courier-timers-starve`.** Its control now needs 1.43 times the load, so where it failed it now says that it cannot judge. It passed at `RATE=6500`, about a quarter of its rate.
   The reason is sound, but the code with [the bug](../bugs/Z7-courier-backlog.md) has not been run at that rate, so nothing shows that the script can still fail. The wallet's own test of the window does.
-- **A till in `checkouts`** may live longer than 2 s after four tries. No promise says that 2 s is enough, and the limit on the whole story stays. But a till that needs longer now passes.
+- **A till in `checkouts`** may live longer than 2 s after four tries. No promise says that 2 s is enough, and the limit on the whole story stays. But a till that needs longer now passes. It has since been given longer only once the story is overdue.
 - **The SDK's two tests of a burst** now fill it with payments that have no reference, rightly, since bills no longer go in bursts. Bills go in batches, and only Rust has a test that
   an old copy from any moment of a batch pays none of them twice. The SDK has one for twins.

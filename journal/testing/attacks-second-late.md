@@ -28,7 +28,7 @@ Those who attacked the second fixes changed code and tests too. Someone who wrot
 |---|---|
 | A full disk's payment is looked for in the log; an archive that lags by just under a second expires nothing | Stricter |
 | Set-up moved into functions, in the relay's replays, `copies.rs` and `liars`; `with_no_way_to_pay` waits for readiness | The same assertions |
-| The archive's refusals are read past `catching_up`; `status` is repeated until it blames the link | The same answer and exit code. They no longer show that it is the first answer, which is not promised. |
+| The archive's refusals are read past `catching_up`; `status` is repeated until it blames the link | The same answer and exit code. They no longer show that it is the first answer, which is not promised. The archive's tests now do again, once it has every log, and `promises/first-status` does for `status`. |
 | The checkout tests leave out released keeps | A second confirmed keep still fails the Rust one. Needless released ones do not, but `copies.rs` pins when one is signed again. |
 | `snapshot-pays-twice` pauses the validators too | The same judge, and the story that it had before wallets went to validators |
 | The SDK's `customer` repeats retryable orders | Set-up only |

@@ -138,6 +138,7 @@ async fn a_forged_copy_is_not_reported_and_does_not_hide_the_real_payment() {
     let (payment, _archive) = (rig.payment(0, 1, 0, 70), rig.start(0).await);
     rig.stamp(&[Payment { signature: Signature([9; 64]), ..payment }], [5], &[]);
     rig.catch_up(0).await;
+    rig.has_every_log().await;
     let unknown = rig.problem(&format!("/v1/payments/{}", rig.id(&payment))).await;
     assert_eq!(unknown.code, "unknown_payment");
     assert_eq!(accusations(&rig, 1).await, [(5, "invalid_vote".to_owned())]);

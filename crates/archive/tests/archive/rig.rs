@@ -188,12 +188,17 @@ impl Rig {
         read(self.request(path).send().await.unwrap()).await
     }
 
-    /// The archive's refusal, once it is more than `catching_up`. One that is ready may still lack the last validator's log.
-    pub async fn problem(&self, path: &str) -> Problem {
+    /// Waits until the archive denies an id that no test uses. One that is ready may still lack the last validator's log.
+    pub async fn has_every_log(&self) {
+        let path = format!("/v1/payments/{}", "f".repeat(64));
         eventually("it has every log", async || {
-            Some(self.get::<PaymentStatus>(path).await.unwrap_err()).filter(|it| it.code != "catching_up")
+            (self.problem(&path).await.code != "catching_up").then_some(())
         })
-        .await
+        .await;
+    }
+
+    pub async fn problem(&self, path: &str) -> Problem {
+        self.get::<PaymentStatus>(path).await.unwrap_err()
     }
 
     /// Posts again while the writer's queue is full, as the API asks.

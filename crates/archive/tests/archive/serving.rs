@@ -168,6 +168,7 @@ async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
     // While another is away, it cannot rule out an amendment that adds a bank.
     rig.write_off(1);
     let (_archive, zeros) = (rig.start(0).await, "0".repeat(64));
+    rig.has_every_log().await;
     for (path, code, retry) in [
         ("/v1/payments/xyz", "malformed", false),
         (&format!("/v1/payments/{zeros}"), "unknown_payment", true),

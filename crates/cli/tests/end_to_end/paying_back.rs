@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use axum::body::Bytes;
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use serde_json::{Value, json};
 use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator};
 use tallyline_devnet::{OPENING_DEPOSIT, Plan};
@@ -12,6 +14,7 @@ use tallyline_protocol::{Account, Allowance, Amount, Bundle, Offset, SecretKey, 
 use tallyline_service::api::archive::{Accusation, History};
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::client::{self, call};
+use tokio::runtime::Runtime;
 
 use crate::amending::keep_paying;
 use crate::client::payer;
@@ -149,7 +152,36 @@ fn forgeries_in_the_name_of_a_pay_back_do_not_stop_a_bank_that_has_lost_its_jour
     rig.run("pay --dir . --from alice --to bob --amount 3").expect(0);
     rig.wipe(Bank, 1..2);
     fs::remove_dir_all(rig.devnet.dir().join("mirrors/bank-1")).unwrap();
+    let (_padders, passed_on) = pad_the_second_banks_histories(&rig);
     rig.restart(Bank, 1..2);
     rig.assert_spendable("bob", OPENING_DEPOSIT.0 + 3);
     assert_eq!(eventually("the account opens", || open(&rig, nobody)), 0);
+    assert!(passed_on.load(Ordering::Relaxed), "the bank went round the padding");
+}
+
+/// Archives now keep forgeries out of a history, except for a moment. So this stands between them and the bank, and makes every
+/// history one empty page after another, as forgeries did. It says whether it has passed any other request on.
+fn pad_the_second_banks_histories(rig: &Rig) -> (Runtime, Arc<AtomicBool>) {
+    let (runtime, passed_on) = (Runtime::new().unwrap(), Arc::new(AtomicBool::new(false)));
+    let mut file = rig.devnet.network().file().clone();
+    for archive in &mut file.archives {
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let real = std::mem::replace(&mut archive.http, format!("http://{}", listener.local_addr().unwrap()));
+        let page = json!({"payments": [], "next": "on", "caught_up_to": u64::MAX >> 12, "horizon": null});
+        let (passed_on, http) = (passed_on.clone(), client::new().unwrap());
+        let pass_on = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+            passed_on.store(true, Ordering::Relaxed);
+            let request = http.request(method, format!("{real}{uri}")).headers(headers).body(body);
+            let answer = request.send().await.map_err(|_| StatusCode::BAD_GATEWAY)?;
+            let (status, headers) = (answer.status(), answer.headers().clone());
+            answer.bytes().await.map(|body| (status, headers, body)).map_err(|_| StatusCode::BAD_GATEWAY)
+        };
+        let padding = axum::routing::get(async move || axum::Json(page));
+        let router = axum::Router::new().route("/v1/accounts/{account}/payments", padding).fallback(pass_on);
+        runtime.spawn(async { axum::serve(listener, router).await });
+    }
+    fs::write(rig.devnet.dir().join("padded.toml"), toml::to_string(&file).unwrap()).unwrap();
+    let config = &rig.node(Bank.node(1)).config;
+    fs::write(config, fs::read_to_string(config).unwrap().replace("network.toml", "padded.toml")).unwrap();
+    (runtime, passed_on)
 }
