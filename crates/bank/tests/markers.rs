@@ -220,15 +220,15 @@ fn a_restored_bank_pays_nothing_back_until_its_accounts_are_complete() {
     for disk in [snapshot, Disk::default()] {
         world.restart_on(&disk);
         world.hear(SHOP, payment(1));
+        // No marker names this account, so only the wait for the operator keeps its payment.
+        world.hear(PublicKey([2; 32]), payment(2));
         world.run();
         // Nor after another start, when the markers are no longer news.
         world.restart_on(&world.disk.clone());
         world.run();
-        assert!(
-            world.anchor().is_incomplete && matches!(world.posting(payment(1)), Some(Posting::Waiting(_)))
-        );
+        assert!(world.anchor().is_incomplete);
+        assert!([1, 2].iter().all(|it| matches!(world.posting(payment(*it)), Some(Posting::Waiting(_)))));
     }
-    world.hear(PublicKey([2; 32]), payment(2));
     world.open(SHOP);
     world.tell(News::Complete);
     world.run();
@@ -357,6 +357,20 @@ fn a_receipt_opens_nothing_once_a_higher_marker_is_known_or_for_orders_that_came
     world.learn(marker);
     assert_eq!(world.poll().unwrap().purpose, Purpose::Orders);
     assert_eq!([1, 2, 3].map(|key| world.is_open(PublicKey([key; 32]))), [true, true, false]);
+}
+
+#[test]
+fn a_receipt_opens_nothing_below_a_marker_that_may_yet_be_confirmed() {
+    let mut world = World::started();
+    world.open(SHOP);
+    let first = world.poll().unwrap();
+    let higher = Marker { offset: Offset(first.offset.0 + 1), purpose: Purpose::Start, ..first };
+    world.stamp(first, EVERYONE);
+    world.stamp(higher, 0..4);
+    [first, higher].into_iter().for_each(|marker| world.learn(marker));
+    assert!(world.poll().is_some() && !world.is_open(SHOP));
+    world.run();
+    assert!(world.is_open(SHOP));
 }
 
 #[test]
