@@ -289,6 +289,23 @@ fn pruning_waits_for_archives_and_a_pruned_witness_restores_the_ranges() {
 }
 
 #[test]
+fn what_archives_said_before_they_lost_their_disks_prunes_nothing() {
+    let validator = toml::toml! { retention_s = 5  tuning = { segment_kib = 1, checkpoint_cycle_kib = 4 } };
+    let tuning = [(Validator, validator)].into();
+    let mut rig = Rig::start(&Plan { banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    let grow = |rig: &Rig, seals| {
+        let end = extent(rig).1.0 + seals;
+        eventually("the log has grown", || Some(extent(rig)).filter(|(_, next)| next.0 >= end)).0
+    };
+    eventually("it prunes", || (extent(&rig).0 > Sequence(0)).then_some(()));
+    rig.kill(Archive, 0..2);
+    rig.wipe(Archive, 0..2);
+    // A round of pruning may have been under way. The validator has the only copy of what is left after that.
+    let first = grow(&rig, 15);
+    assert_eq!(grow(&rig, 50), first);
+}
+
+#[test]
 fn one_of_three_archives_does_not_hold_up_pruning_and_is_filled_by_the_others() {
     let validator = toml::toml! { retention_s = 0  tuning = { segment_kib = 4, checkpoint_cycle_kib = 4 } };
     let tuning = [(Validator, validator)].into();

@@ -108,6 +108,7 @@ impl Connection {
         let (follow, starts) = watch::channel(None);
         let (ask, requests) = mpsc::channel(BODY_REQUESTS);
         let listen = async {
+            let open = Arc::new(());
             loop {
                 let frame = receiver.frame().await?;
                 match wire::decode(&frame).map_err(Hangup::malformed)? {
@@ -125,7 +126,9 @@ impl Connection {
                         drop(ask.send(Request::Bodies(wanted)).await)
                     }
                     ToValidator::GetPlaces(wanted) => drop(ask.send(Request::Places(wanted)).await),
-                    ToValidator::Archived(next) => self.shared.pruning.handle_archived(self.peer, next),
+                    ToValidator::Archived(next) => {
+                        self.shared.pruning.handle_archived(self.peer, next, &open)
+                    }
                     ToValidator::Greeting(_)
                     | ToValidator::Describe
                     | ToValidator::Amend(_)

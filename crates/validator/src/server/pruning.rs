@@ -1,7 +1,7 @@
 //! Drops the part of the log that is past its retention time, behind the checkpoint, and in a majority of the archives.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,7 +21,15 @@ pub(super) struct Pruning {
     retention: Mutex<Retention>,
     reserve_bytes: u64,
     /// How far each archive has said it holds. They say it again after a restart, so it need not be saved.
-    archived: Mutex<BTreeMap<PublicKey, Sequence>>,
+    archived: Mutex<BTreeMap<PublicKey, Word>>,
+}
+
+/// What an archive last said that it holds. It allows pruning only while the link that brought it is open, since an archive that is
+/// away may have lost its disk.
+#[derive(Default)]
+struct Word {
+    next: Sequence,
+    link: Weak<()>,
 }
 
 /// The outcome of one round.
@@ -45,14 +53,18 @@ impl Pruning {
             disk,
             retention: Mutex::new(Retention::new(Duration::from_secs(config.retention_s))),
             reserve_bytes: config.tuning.reserve_mib << 20,
-            archived: Mutex::new(archives.iter().map(|&key| (key, Sequence(0))).collect()),
+            archived: Mutex::new(archives.iter().map(|&key| (key, Word::default())).collect()),
         }
     }
 
-    /// The latest word counts even if it is lower: an archive that has lost its disk needs the log again.
-    pub(super) fn handle_archived(&self, peer: Option<PublicKey>, next: Sequence) {
+    /// The latest word counts even if it is lower: an archive that has lost its disk needs the log again. It counts until
+    /// `link` is dropped.
+    pub(super) fn handle_archived(&self, peer: Option<PublicKey>, next: Sequence, link: &Arc<()>) {
         if let Some(key) = peer {
-            self.archived.lock().entry(key).and_modify(|held| *held = next);
+            self.archived
+                .lock()
+                .entry(key)
+                .and_modify(|word| *word = Word { next, link: Arc::downgrade(link) });
         }
     }
 
@@ -67,7 +79,10 @@ impl Pruning {
         uptime: Duration,
         short_of_room: bool,
     ) -> Result<Pruned, Error> {
-        let archived = archived(self.archived.lock().values().copied());
+        // The gauge goes by the last words, so that an archive's restart raises no alarm.
+        let last_said = archived(self.archived.lock().values().map(|word| word.next));
+        let standing = |word: &Word| word.link.upgrade().map_or(Sequence(0), |_| word.next);
+        let archived = archived(self.archived.lock().values().map(standing));
         let before =
             match self.retention.lock().prunable(&self.history, released, uptime, archived, short_of_room) {
                 Err(error) if self.scrubber.note(&error) => Sequence(0),
@@ -76,7 +91,7 @@ impl Pruning {
         self.pruner.prune(before.0)?;
         self.scrubber.step()?;
         let free_bytes = self.disk.free_bytes()?;
-        let unarchived = archived.map_or(0, |archived| released.0.saturating_sub(archived.0));
+        let unarchived = last_said.map_or(0, |said| released.0.saturating_sub(said.0));
         let needed =
             self.history.head_if_whole(Sequence(released.0 - 1))?.map_or(released, |it| it.replay_from);
         let waits_for_archives = archived.is_some_and(|archived| archived < needed);
