@@ -77,9 +77,11 @@ impl FanOut {
         self.peers[validator.as_usize()].link.is_some()
     }
 
-    /// Whether it has no link, or has owed an answer for longer than a stall.
+    /// Whether it has no link, or has owed an answer for longer than a stall while some bundle is unfinished. Nothing is sent
+    /// again for a finished one, so an idle relay would never be rid of that debt.
     pub fn is_silent(&self, now: Timestamp, validator: ValidatorIndex) -> bool {
-        self.peers[validator.as_usize()].link.as_ref().is_none_or(|link| link.is_silent(now))
+        let link = self.peers[validator.as_usize()].link.as_ref();
+        link.is_none_or(|link| !self.unfinished.is_empty() && link.is_silent(now))
     }
 
     /// Whether there is no reason to expect an answer soon.
@@ -280,5 +282,30 @@ impl Peer {
         );
         bundle.voters += 1;
         Output::Send(self.index, bundle.frame.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::sample::Sample;
+
+    use super::*;
+
+    #[test]
+    fn an_answer_that_never_comes_counts_only_while_some_bundle_is_unfinished() {
+        let (mut fanout, now) = (FanOut::new(Sample::new(1, 6).network.quorum()), Sample::EPOCH);
+        let all = || (0..6).map(ValidatorIndex);
+        let silent = |fanout: &FanOut| all().filter(|&it| fanout.is_silent(now + 10 * MEMORY, it)).count();
+        all().for_each(|validator| fanout.handle_link(now, validator, true));
+        // Each bundle is rejected by another validator, and gets its quorum from the rest.
+        for number in 0..2 {
+            let (root, rejecter) = (BundleRoot([number; 32]), ValidatorIndex(number.into()));
+            fanout.handle_bundle(now, FlightId(number.into()), root, Bytes::new(), 1);
+            assert_eq!(silent(&fanout), 6);
+            fanout.handle_rejected(rejecter, root);
+            all().filter(|&it| it != rejecter).for_each(|it| fanout.handle_answer(now, it, root, true));
+            fanout.handle_finished(FlightId(number.into()));
+        }
+        assert_eq!(silent(&fanout), 0);
     }
 }
