@@ -16,6 +16,6 @@ only shorten a skip. Its heads are verified, and only raise the alarm.
 **Tests.** `another_archives_word_only_shortens_a_skip`, `a_head_that_its_validator_did_not_sign_raises_no_alarm` and
 `a_log_is_not_skipped_on_another_archives_word_while_its_validator_is_away`. The script is `storage/lying-archive-makes-a-hole`, also with `--no-option`.
 
-**Cost.** The log of a validator that is gone for good is again not copied past a hole, which is a known issue. An archive checks one signature for each head that is ahead of its own.
+**Cost.** The log of a validator that is gone for good is copied past a hole only [once the operator names it](N-archive-skip-with-a-validator-away.md). An archive checks one signature for each head that is ahead of its own.
 
-**What remains.** A salvage with the option still gives up a damaged record without its validator's word, if that validator is away and no other archive offers the record.
+**What remains.** Nothing. A salvage still gave up a damaged record without its validator's word, which was [fixed later](N-archive-salvage-skips-an-absent-validator.md).

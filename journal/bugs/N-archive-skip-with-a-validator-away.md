@@ -1,6 +1,6 @@
 # After skipping lost history, archives never read the log of a validator that was away
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** A tester of the operator's tools.
 
@@ -21,7 +21,11 @@ and `a_ready_archive_shows_a_log_that_it_may_not_skip`. The script is `money/ski
 
 **What remains.** If no more than β logs were skipped there is no horizon, so a further log needs the option again, and the alert says so.
 
-The log of a validator that is gone for good is not copied past a hole, which `money/refill-with-a-validator-gone` shows. The first fix skipped it when every other archive
-held only a later part. That [let a lying archive make holes](N-archive-lying-archive-makes-a-hole.md), which was worse, and it was undone. An archive cannot tell an honest
-hole and a validator that is gone from a lie and a validator that is slow, so a fix needs the operator to name that validator. Until then the archive raises `ArchiveLogStuck`,
-and the operator starts it on a copy of another archive's data folder.
+**A validator that is gone for good.** The first fix skipped its log when every other archive held only a later part. That
+[let a lying archive make holes](N-archive-lying-archive-makes-a-hole.md), and was undone. An archive cannot tell an honest hole and a validator that is gone from a lie and a
+validator that is slow, so the operator now says which it is: `skip_lost_history = [5]` means `true`, and that validator 5 is not waited for. Its log goes on from the lowest record
+that any other archive offers, once all have answered, and only if a seal of that validator shows that the log goes so far. The tests are
+`the_log_of_a_validator_that_is_named_as_gone_is_copied_past_a_hole`, `the_log_of_a_validator_that_is_gone_is_skipped_only_up_to_what_it_has_signed` and
+`money/refill-with-a-validator-gone`, which now names the validator.
+
+If the only other archive lies, it can lengthen the hole in that one log, of which it has the only copy anyway. Naming a validator that later returns can lose what only it had.

@@ -1,5 +1,5 @@
 """D20. History is skipped, and a validator is later lost for good. An archive whose disk is then replaced never gets that log from the others,
-even with the option. With --control the validator stays.
+even with the option, which names that validator as the guide says. With --control the validator stays.
 """
 
 import random
@@ -19,12 +19,12 @@ def is_whole(archive) -> bool:
     return archive.is_ready() and archive.metric("archive_peers_not_copied") == 0
 
 
-def replace(archives) -> None:
+def replace(archives, leave=True) -> None:
     for archive in archives:
         archive.stop()
     for archive in archives:
         empty(archive.data)
-        archive.configure(skip_lost_history=True)
+        archive.configure(skip_lost_history=leave)
         archive.start()
 
 
@@ -43,7 +43,7 @@ def story() -> str:
     need(lambda: all(map(is_whole, net.archives)), "the archives do not skip")
     need(lambda: all(it["whole_since"] for it in call("GET", f"{net.archives[0].http}/v1/status")[1]["validators"]), "no hole")
     is_control or away.stop()
-    replace(archives := net.archives[:1])
+    replace(archives := net.archives[:1], is_control or [5])
     if not until(lambda: is_whole(archives[0]), 30):
         logs = [call("GET", f"{it.http}/v1/status")[1]["validators"][5] for it in net.archives[:2]]
         raise Bug(f"after 30 s the new archive has not copied the others (ready: {archives[0].is_ready()}): {logs}")

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use tallyline_protocol::ValidatorIndex;
 use tallyline_service::{HttpConfig, NodeConfig};
 
 /// Where an archive keeps its things and serves them.
@@ -22,16 +23,43 @@ pub struct Config {
     /// Its public API.
     pub http: HttpConfig,
     /// Whether to go on past a part of a log that neither its validator nor any other archive has. They are all asked
-    /// first, and must all answer. The hole is never filled, so restore any backup before you set it.
+    /// first, and must all answer. The hole is never filled, so restore any backup before you set it. In place of `true`, give
+    /// the indexes of validators that are gone for good, such as `[5]`, and those are not waited for.
     // Gain: the archive follows a log again, where it would wait at the hole for ever. That was not measured. Off because
     // the payments in the hole are then missing from its answers for good. Turn it on only when no validator, archive or
     // backup has that part. See journal/bugs/L4-refill-stops-at-a-hole.md.
     #[serde(default)]
-    pub skip_lost_history: bool,
+    pub skip_lost_history: SkipLostHistory,
     /// The index goes to disk whenever the journal has grown by this much. It bounds the archive's memory, and how much a
     /// restart replays.
     #[serde(default = "default_checkpoint_kib")]
     pub checkpoint_kib: u64,
+}
+
+/// The operator's word on [lost history](Config::skip_lost_history).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(untagged, expecting = "give true, false, or the indexes of the validators that are gone for good")]
+pub enum SkipLostHistory {
+    /// Whether it may be skipped.
+    Allowed(bool),
+    /// It may, and these validators will never say what they have.
+    Gone(#[schemars(with = "Vec<u16>")] Vec<ValidatorIndex>),
+}
+
+impl SkipLostHistory {
+    /// If skipping is allowed, the validators that are gone for good.
+    pub(crate) fn gone(&self) -> Option<&[ValidatorIndex]> {
+        match self {
+            Self::Allowed(is_allowed) => is_allowed.then_some(&[]),
+            Self::Gone(validators) => Some(validators),
+        }
+    }
+}
+
+impl Default for SkipLostHistory {
+    fn default() -> Self {
+        Self::Allowed(false)
+    }
 }
 
 /// The default of [`Config::checkpoint_kib`].

@@ -40,6 +40,6 @@ mod store;
 mod tally;
 mod writer;
 
-pub use config::{Config, DEFAULT_CHECKPOINT_KIB};
+pub use config::{Config, DEFAULT_CHECKPOINT_KIB, SkipLostHistory};
 pub use error::Error;
 pub use node::{THREADS, run};

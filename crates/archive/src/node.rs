@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::disk::Index;
 use crate::error::{Error, Result};
 use crate::folder::SalvagePlan;
-use crate::follow::Following;
+use crate::follow::{Following, Leave};
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
 use crate::writer::{Stall, Writer};
@@ -33,6 +33,10 @@ const LAST_READ_POLL: Duration = Duration::from_millis(2);
 /// Runs an archive until `shutdown`, after which the process must exit. The runtime must be of the multi-threaded kind.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let network = Arc::new(load_network(&config.network)?);
+    let gone = config.skip_lost_history.gone().unwrap_or_default();
+    if let Some(&unknown) = gone.iter().find(|it| it.as_usize() >= network.quorum().validators()) {
+        return Err(Error::NoSuchValidator(unknown));
+    }
     let identity = NodeKeys::load(&config.keys)?.link;
     let server = Server::bind(config.http.clone()).await?;
     // A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.
@@ -104,10 +108,10 @@ impl Node {
 
         let following = on_thread("follow", {
             let (store, metrics, stop) = (writer.store.clone(), metrics.clone(), stop.clone());
-            let (identity, skips) =
-                (self.identity.clone(), self.config.skip_lost_history.then(|| self.plan.clone()));
+            let leave = |gone: &[_]| Leave { gone: gone.iter().copied().collect(), plan: self.plan.clone() };
+            let (identity, leave) = (self.identity.clone(), self.config.skip_lost_history.gone().map(leave));
             let follow = async move {
-                Following::start(store, metrics, &identity, skips, stalls, (inputs, resent)).run().await
+                Following::start(store, metrics, &identity, leave, stalls, (inputs, resent)).run().await
             };
             move || block_on(follow, &stop)
         });

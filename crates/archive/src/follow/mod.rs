@@ -23,10 +23,10 @@ use tallyline_service::{Clock, SystemClock};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
+pub(crate) use self::skipping::Leave;
 use self::skipping::Skipping;
 use self::stalls::Stalls;
 use crate::error::{Error, Result};
-use crate::folder::SalvagePlan;
 use crate::metrics::{Contact, Metrics};
 use crate::store::Store;
 use crate::writer::{Input, Stall};
@@ -57,12 +57,12 @@ pub(crate) struct Following {
 }
 
 impl Following {
-    /// Needs a Tokio runtime. If the operator allows lost history to be skipped, `skips` gives a plan to note that in.
+    /// Needs a Tokio runtime.
     pub fn start(
         store: Arc<Store>,
         metrics: Arc<Metrics>,
         identity: &SecretKey,
-        skips: Option<Arc<SalvagePlan>>,
+        leave: Option<Leave>,
         stalls: Vec<Stall>,
         (writer, resends): (SyncSender<Input>, mpsc::Receiver<Resend>),
     ) -> Self {
@@ -74,7 +74,7 @@ impl Following {
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
             stalls: Stalls::new(stalls, links.now()),
-            skipping: Skipping::new(network.clone(), identity.clone(), skips, links.now()),
+            skipping: Skipping::new(network.clone(), identity.clone(), leave, links.now()),
             contacts: vec![Contact::default(); network.quorum().validators()],
             began: Instant::now(),
             started: links.now(),
@@ -231,13 +231,10 @@ impl Following {
         if self.metrics.is_ready() {
             return;
         }
-        if let Some(archive) = &self.skipping.waits_for
+        if let Some(awaited) = &self.skipping.waits_for
             && !self.store.recall.read().may_answer
         {
-            self.metrics.monitor.set_not_ready(format!(
-                "catching up: nothing is skipped until {archive} says what it holds (if it is gone for good, take it \
-                 out of the network file)"
-            ));
+            self.metrics.monitor.set_not_ready(format!("catching up: {awaited}"));
         } else if let stalled @ 1.. = self.stalls.len() {
             // It once answered from those logs, and must take nothing back.
             self.metrics.monitor.set_not_ready(format!(

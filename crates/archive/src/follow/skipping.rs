@@ -3,17 +3,19 @@
 //! A log skips only as far as the lowest record that its validator or any other archive offers, and only once every other
 //! archive has answered. So one hole never costs what comes after it, and nobody's silence makes a hole.
 //!
-//! Another archive's word can only shorten a skip. What allows one is the validator's word that it has pruned, or damage to
-//! this archive's own journal. A validator that is out of reach may have all that a lying archive calls lost.
+//! Another archive's word can only shorten a skip. What allows one is the validator's word that it has pruned, or the
+//! operator's that the validator is gone for good. One that is only out of reach may have all that a lying archive calls lost,
+//! and all that this archive's own journal has lost.
 //!
 //! The option is set for one start, and some validator is nearly always away then. So it also holds, from then on, for a log
 //! that has yet to get past the archive's horizon: the operator has given up that time already.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{FromArchive, ToArchive};
-use tallyline_protocol::{Network, Seal, SecretKey, Sequence, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Network, Seal, SecretKey, Sequence, Timestamp, ValidatorIndex, ValidatorSet};
 use tallyline_reader::Follower;
 use tokio::task::JoinHandle;
 
@@ -29,26 +31,54 @@ const NOWHERE: Sequence = Sequence(u64::MAX);
 /// For each log, the record that was asked about, and the lowest from there on that another archive holds.
 type Offers = Vec<(Sequence, Sequence)>;
 
+/// The operator has set the option.
+pub(crate) struct Leave {
+    /// The validators that it names as gone for good.
+    pub gone: ValidatorSet,
+    /// Where to note what a salvage may leave out.
+    pub plan: Arc<SalvagePlan>,
+}
+
+/// Who must answer before a skip.
+pub(super) enum Awaited {
+    Archive(String),
+    Validator(ValidatorIndex),
+}
+
+impl fmt::Display for Awaited {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Archive(name) => write!(
+                f,
+                "nothing is skipped until {name} says what it holds (if it is gone for good, take it out of the network file)"
+            ),
+            Self::Validator(ValidatorIndex(index)) => write!(
+                f,
+                "its log is not skipped until validator {index} says what it has pruned (if it is gone for good, name it: \
+                 `skip_lost_history = [{index}]`)"
+            ),
+        }
+    }
+}
+
 pub(super) struct Skipping {
     network: Arc<Network>,
     identity: SecretKey,
-    /// Given if the operator has set the option.
     plan: Option<Arc<SalvagePlan>>,
     logs: Vec<Log>,
     asking: Option<JoinHandle<Result<Offers, String>>>,
     ask_at: Timestamp,
-    /// The archive that did not answer when they were last asked.
-    pub waits_for: Option<String>,
+    pub waits_for: Option<Awaited>,
 }
 
-#[derive(Clone)]
 struct Log {
     /// The record that is needed next, and since when.
     next: Sequence,
     since: Timestamp,
     retained_from: Sequence,
-    /// The farthest that another archive has shown a seal for. It only raises the alarm.
+    /// The farthest that another archive has shown a seal for. It only raises the alarm, unless the validator is gone.
     held_elsewhere: Sequence,
+    is_gone: bool,
     /// Whether it stands still, though later records exist.
     is_stuck: bool,
 }
@@ -59,22 +89,20 @@ impl Log {
         let target = if self.next < self.retained_from {
             Some(offered.min(self.retained_from))
         } else {
-            is_damaged.then_some(offered)
+            (self.is_gone && (is_damaged || offered < self.held_elsewhere)).then_some(offered)
         };
         target.filter(|&target| target > self.next)
     }
 }
 
 impl Skipping {
-    pub fn new(
-        network: Arc<Network>,
-        identity: SecretKey,
-        plan: Option<Arc<SalvagePlan>>,
-        now: Timestamp,
-    ) -> Self {
+    pub fn new(network: Arc<Network>, identity: SecretKey, leave: Option<Leave>, now: Timestamp) -> Self {
         let (next, retained_from, held_elsewhere) = Default::default();
-        let log = Log { next, since: now, retained_from, held_elsewhere, is_stuck: false };
-        let logs = vec![log; network.quorum().validators()];
+        let log = |(validator, _)| {
+            let is_gone = leave.as_ref().is_some_and(|leave| leave.gone.contains(validator));
+            Log { next, since: now, retained_from, held_elsewhere, is_gone, is_stuck: false }
+        };
+        let (logs, plan) = (network.validators().map(log).collect(), leave.map(|leave| leave.plan));
         Self { network, identity, plan, logs, asking: None, ask_at: now, waits_for: None }
     }
 
@@ -119,7 +147,8 @@ impl Skipping {
             let may_be_lost = log.next < log.retained_from || stalls.has_more(validator, log.next);
             let lacks = may_be_lost || log.next < log.held_elsewhere;
             let was_stuck = std::mem::replace(&mut log.is_stuck, lacks && now.since(log.since) >= STANDSTILL);
-            if log.is_stuck && may_be_lost && (self.plan.is_some() || Some(time) <= given_up) {
+            if log.is_stuck && (may_be_lost || log.is_gone) && (self.plan.is_some() || Some(time) <= given_up)
+            {
                 stuck.push(validator);
             } else if log.is_stuck && !was_stuck && is_ready {
                 tracing::warn!(%validator, record = log.next.0, "a log is stuck at a record that nobody gives");
@@ -134,7 +163,8 @@ impl Skipping {
         }
         let Some(asked) = self.asking.take_if(|asking| asking.is_finished()) else { return false };
         let offers = asked.await.expect("asking does not panic");
-        (self.ask_at, self.waits_for) = (now + STANDSTILL / 2, offers.as_ref().err().cloned());
+        (self.ask_at, self.waits_for) =
+            (now + STANDSTILL / 2, offers.as_ref().err().cloned().map(Awaited::Archive));
         let Ok(offers) = offers else { return false };
 
         let (mut skip_until, mut needs_pass) = (self.plan.as_ref().map(|plan| plan.skip_until.lock()), false);
@@ -143,6 +173,9 @@ impl Skipping {
             let (log, (asked, offered)) = (&mut self.logs[index], offers[index]);
             let is_damaged = stalls.has_more(validator, log.next);
             let Some(target) = log.target(offered, is_damaged).filter(|_| asked == log.next) else {
+                if asked == log.next && offered > log.next && !log.is_gone {
+                    self.waits_for = Some(Awaited::Validator(validator));
+                }
                 continue;
             };
             if let Some(skip_until) = &mut skip_until
@@ -151,7 +184,7 @@ impl Skipping {
             {
                 skip_until.insert(validator, target);
                 needs_pass = true;
-            } else if target <= log.retained_from || stalls.has_more(validator, target) {
+            } else if target <= log.retained_from || !is_damaged || stalls.has_more(validator, target) {
                 tracing::warn!(%validator, from = log.next.0, to = target.0, "skipping records that nobody has");
                 follower.skip_to(validator, target, now);
                 (log.next, log.since) = (target, now);
@@ -199,6 +232,16 @@ mod tests {
         skipping.handle_pruned(ValidatorIndex(5), Sequence(9));
         let targets = [1 << 40, 4, 0].map(|offered| skipping.logs[5].target(Sequence(offered), false));
         assert_eq!(targets, [Some(Sequence(9)), Some(Sequence(4)), None]);
+    }
+
+    #[test]
+    fn the_log_of_a_validator_that_is_gone_is_skipped_only_up_to_what_it_has_signed() {
+        let log = &mut skipping(&Sample::new(1, 6)).logs[5];
+        log.held_elsewhere = Sequence(9);
+        assert_eq!([false, true].map(|is_damaged| log.target(Sequence(4), is_damaged)), [None; 2]);
+        log.is_gone = true;
+        let targets = [1 << 40, 4, 0].map(|offered| log.target(Sequence(offered), false));
+        assert_eq!(targets, [None, Some(Sequence(4)), None]);
     }
 
     #[test]

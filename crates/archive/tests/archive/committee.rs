@@ -78,7 +78,7 @@ fn configure(folder: &Path, index: usize, checkpoint_kib: u64) -> (PathBuf, Serv
         data: folder.join(&name),
         listen: free_port(),
         http: HttpConfig { requests_per_second: 0, ..HttpConfig::new(free_port()) },
-        skip_lost_history: false,
+        skip_lost_history: Default::default(),
         checkpoint_kib,
     };
     keys.save(&config.keys).unwrap();

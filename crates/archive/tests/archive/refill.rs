@@ -97,6 +97,29 @@ async fn a_log_is_not_skipped_on_another_archives_word_while_its_validator_is_aw
 }
 
 #[tokio::test]
+async fn the_log_of_a_validator_that_is_named_as_gone_is_copied_past_a_hole() {
+    let rig = Rig::new().await;
+    let archive = rig.start(0).await;
+    pay(&rig, 0);
+    acknowledged_and_pruned(&rig).await;
+    drop(archive);
+    fs::remove_dir_all(rig.data(0)).unwrap();
+    (0..2).for_each(|archive| rig.allow_skipping(archive));
+    let [archive, _other] = [rig.spawn(0), rig.spawn(1)];
+    let payment = rig.payment(0, 1, 0, 1);
+    rig.stamp(&[payment], 1..6, &[]);
+    let theirs = rig.catch_up(1).await.validators[5].whole_since;
+
+    rig.committee.logs[5].go_away();
+    rig.skip_lost_history(0, "[5]");
+    let _archive = rig.replace_disk(0, archive).await;
+    has_copied(&rig, 0).await;
+    assert_eq!(rig.get::<Status>("/v1/status").await.unwrap().validators[5].whole_since, theirs);
+    let status: PaymentStatus = rig.get(&format!("/v1/payments/{}", rig.id(&payment))).await.unwrap();
+    assert_eq!(status.state, State::Confirmed);
+}
+
+#[tokio::test]
 async fn evidence_and_votes_that_may_become_evidence_outlive_each_archives_disk_in_turn() {
     let rig = Rig::silent().await;
     rig.start_heartbeats(0..5);

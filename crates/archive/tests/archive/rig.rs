@@ -118,9 +118,14 @@ impl Rig {
 
     /// From its next start on.
     pub fn allow_skipping(&self, archive: usize) {
-        let config = &self.committee.configs[archive];
-        let skipping = std::fs::read_to_string(config).unwrap().replace("history = false", "history = true");
-        std::fs::write(config, skipping).unwrap();
+        self.skip_lost_history(archive, "true");
+    }
+
+    pub fn skip_lost_history(&self, archive: usize, value: &str) {
+        let path = &self.committee.configs[archive];
+        let mut config: toml::Table = std::fs::read_to_string(path).unwrap().parse().unwrap();
+        config["skip_lost_history"] = value.parse().unwrap();
+        std::fs::write(path, config.to_string()).unwrap();
     }
 
     /// Takes an archive out of the network file, from the others' next start on.

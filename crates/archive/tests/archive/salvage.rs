@@ -155,6 +155,48 @@ async fn the_only_archive_waits_and_when_told_to_skip_loses_only_what_was_damage
     assert!(fs::read(rig.data(0).join("salvaged-1").join(FILE)).unwrap() == damaged);
 }
 
+/// The only archive has lost a bundle that only the last validator stamped. That has not pruned it, and is away.
+async fn salvage_with_a_validator_away() -> (Rig, Payment) {
+    let rig = Rig::new().await;
+    rig.write_off(1);
+    let (archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 1));
+    let bundle = rig.stamp(&[payment], 5..6, &[]);
+    rig.committee.seal(5, Vec::new());
+    rig.catch_up(0).await;
+    archive.stop();
+    damage_body(&rig, 0, &bundle);
+    remove_index(&rig, 0);
+    rig.committee.logs[5].go_away();
+    (rig, payment)
+}
+
+#[tokio::test]
+async fn a_salvage_that_may_skip_waits_for_a_validator_that_is_away() {
+    let (rig, payment) = salvage_with_a_validator_away().await;
+    rig.allow_skipping(0);
+    let _archive = rig.spawn(0);
+    eventually("it has skipped, or chosen to wait", async || {
+        let response = rig.request("/ready").send().await.ok()?;
+        let is_ready = response.status().is_success();
+        (is_ready || response.text().await.ok()?.contains("until validator 5 says")).then_some(())
+    })
+    .await;
+    rig.committee.logs[5].come_back();
+    assert_eq!(rig.catch_up(0).await.validators[5].whole_since, None);
+    assert_eq!(rig.state(&payment).await, State::Pending);
+}
+
+#[tokio::test]
+async fn a_salvage_skips_the_damaged_record_of_a_validator_that_is_named_as_gone() {
+    let (rig, _) = salvage_with_a_validator_away().await;
+    rig.skip_lost_history(0, "[5]");
+    let _archive = rig.spawn(0);
+    let status = eventually("it is ready", async || {
+        rig.request("/v1/status").send().await.ok()?.json::<Status>().await.ok().filter(|it| it.ready)
+    });
+    assert!(status.await.validators[5].whole_since.is_some());
+}
+
 async fn alarm_becomes(rig: &Rig, archive: usize, value: u8) {
     let url = format!("{}/metrics", rig.committee.url(archive));
     eventually("the alarm changes", async || {

@@ -52,6 +52,9 @@ fn kind(key: &Value) -> String {
             .collect::<Vec<_>>()
             .join(" or ");
     }
+    if let Some(kinds) = key["anyOf"].as_array() {
+        return kinds.iter().map(kind).collect::<Vec<_>>().join(" or ");
+    }
     // An optional key has the types `[T, "null"]`.
     match key["type"].get(0).unwrap_or(&key["type"]).as_str().expect("every key has a type") {
         "array" => format!("list of {}s", kind(&key["items"])),
