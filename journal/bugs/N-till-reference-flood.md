@@ -20,4 +20,4 @@ in the wallet and in the SDK's `findings.test.ts`, `wallet/reference-flood` and 
 **Cost.** An archive hashes and stores one more index row for each payment that has a reference. With the other late changes to its index, it took 13.4 to 13.8 µs a payment, against 12.8 to 14.6. The index's format has changed.
 
 **What remains.** Payments with the request's own payee and amount still count. A pending one holds the request open, [as it must](N-till-paid-in-time-but-expired.md), and
-[thousands of dead ones](N-till-dead-flood.md) still make the search too long.
+[thousands of dead ones](N-till-dead-flood.md) made the search too long until a later fix.

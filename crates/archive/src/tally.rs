@@ -51,6 +51,8 @@ pub(crate) struct Verdicts {
     pub reported: BTreeMap<usize, usize>,
     /// Payments that are confirmed, but perhaps not in a cut: by an imported receipt, or with the vote of a forker.
     pub awaits_logs: Bitmap,
+    /// Payments that were found dead or contested, and have gained no vote here since.
+    pub ruled_out: Bitmap,
 }
 
 /// Liars can forge payments in anyone's name. So a payment is listed under its payer when it is known to be valid, or before
@@ -86,6 +88,8 @@ pub(crate) struct News {
     pub listed: Bitmap,
     /// Those of the listed that have no vote.
     pub unvoted: Bitmap,
+    /// The payments that a search by reference must now meet: see [`Tally::unsearchable`].
+    pub searchable: Bitmap,
 }
 
 impl Ballot {
@@ -134,6 +138,7 @@ impl Tally {
         }
         if (0..self.size).any(|index| ballot.covers(index)) {
             self.unvoted.intersect(&ballot.exclusions);
+            self.verdicts.ruled_out.intersect(&ballot.exclusions);
             self.voters.insert(ballot.validator.as_usize());
             self.ballots.push(ballot);
         }
@@ -141,6 +146,31 @@ impl Tally {
 
     /// Adds ballots, and says what they mean for the index.
     pub fn add_all(&mut self, ballots: Vec<Ballot>, trust: Trust) -> News {
+        self.noting_searchable(|tally| tally.count(ballots, trust))
+    }
+
+    /// All the payments are known to be valid, except the `forged`.
+    pub fn mark_checked(&mut self, forged: &Bitmap) -> News {
+        self.noting_searchable(|tally| tally.list_all_but(forged))
+    }
+
+    fn noting_searchable(&mut self, change: impl FnOnce(&mut Self) -> News) -> News {
+        let (before, news) = (self.unsearchable(), change(self));
+        News { searchable: without(&before, &self.unsearchable()), ..news }
+    }
+
+    /// A search by reference meets only the listed payments that have a vote and are not ruled out. A stranger can make any
+    /// number of the others for nothing.
+    fn unsearchable(&self) -> Bitmap {
+        let mut all = self.unlisted();
+        [&self.unvoted, &self.verdicts.ruled_out]
+            .into_iter()
+            .chain(self.forged())
+            .for_each(|it| all.unite(it));
+        all
+    }
+
+    fn count(&mut self, ballots: Vec<Ballot>, trust: Trust) -> News {
         let (unvoted, mut left) = (self.unvoted.clone(), self.unlisted());
         for ballot in ballots {
             if !trust.forgers.contains(ballot.validator) {
@@ -150,7 +180,7 @@ impl Tally {
         }
         let voted = without(&unvoted, &self.unvoted);
         if self.is_vouched_for(trust.quorum) {
-            return News { voted, ..self.mark_checked(&Bitmap::default()) };
+            return News { voted, ..self.list_all_but(&Bitmap::default()) };
         }
         if matches!(self.validity, Validity::Checked { .. }) {
             return News { voted, ..News::default() };
@@ -159,8 +189,7 @@ impl Tally {
         News { voted, ..self.list(unlisted.clone(), Validity::Unchecked { unlisted }) }
     }
 
-    /// All the payments are known to be valid, except the `forged`.
-    pub fn mark_checked(&mut self, forged: &Bitmap) -> News {
+    fn list_all_but(&mut self, forged: &Bitmap) -> News {
         if self.forged().is_some() {
             return News::default();
         }

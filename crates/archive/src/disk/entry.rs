@@ -39,6 +39,8 @@ pub(crate) enum Entry<'a> {
     /// These confirmed payments of a bundle or a receipt have a quorum in logs that never forked, or nobody is left to vote
     /// for them.
     Logged(Address, Bitmap),
+    /// These payments of a bundle are dead or contested. No search by reference meets them again, unless they gain a vote.
+    RuledOut(Address, Bitmap),
 }
 
 /// A dead payment, or a cancel without a quorum, has votes that its bank should add up.

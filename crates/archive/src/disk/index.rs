@@ -22,6 +22,9 @@ use crate::error::{Error, Result};
 use crate::tally::{Ballot, News, Tally, Trust};
 
 pub(crate) const TABLES: u8 = 20;
+/// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
+/// checkpoint, or the rule for which rows exist changes.
+const LAYOUT: &[u8] = b"archive index 1\n";
 
 #[cfg(test)]
 thread_local! {
@@ -55,8 +58,8 @@ pub(crate) struct Index {
     pub outgoing: Table<3, (Amount, Offset, Location)>,
     /// Payee, location in the outcome that confirms the payment.
     pub incoming: Table<2, ()>,
-    /// [`Search`], `issued_at`, id → any location that holds the payment. It is listed when it is listed under its payer, so
-    /// a search also meets what is pending. A payment with no reference has no row.
+    /// [`Search`], `issued_at`, id → any location that holds the payment. It is listed from its first vote, so a search
+    /// also meets what is pending, and unlisted while it is [ruled out](Self::rule_out). A payment with no reference has no row.
     pub references: Table<3, Location>,
     /// Outcome → the banks whose feeds show it.
     pub outcomes: Table<1, Vec<BankIndex>>,
@@ -120,14 +123,14 @@ impl Index {
         Ok(Self::new(tallyline_store::Index::create(Arc::new(RealDisk::open(folder)?), TABLES)?))
     }
 
-    /// The index in `folder` and the checkpoint that it shows, unless there has been none.
+    /// The index in `folder` and the checkpoint that it shows, unless there has been none of this [`LAYOUT`].
     pub fn open(folder: &Path) -> Result<Option<(Self, Checkpoint)>> {
         let disk = RealDisk::open(folder)?;
         if disk.list()?.is_empty() {
             return Ok(None);
         }
         let disk = tallyline_store::Index::open(Arc::new(disk), TABLES)?;
-        let checkpoint = wire::decode(disk.view().note()).ok();
+        let checkpoint = disk.view().note().strip_prefix(LAYOUT).and_then(|note| wire::decode(note).ok());
         Ok(checkpoint.map(|checkpoint| (Self::new(disk), checkpoint)))
     }
 
@@ -313,31 +316,57 @@ impl Index {
         let rows = |index: usize| {
             reference_keys(&payments[index].terms, &id(index)).map(move |key| (key, bundle.location(index)))
         };
-        self.references.scatter(news.listed.iter().flat_map(rows).collect::<Vec<_>>());
+        self.references.scatter(news.searchable.iter().flat_map(rows).collect::<Vec<_>>());
     }
 
     pub fn mark_checked(&self, bundle: Address, forged: &Bitmap) -> Result<Stamped> {
         Ok((bundle, self.tallies.update([bundle.0], |tally| tally.mark_checked(forged))?))
     }
 
-    /// Unlists forged copies of one payment. Its rows by payer and by reference stay for as long as any other copy may be valid.
+    /// Whether a search by reference meets the payment.
+    pub fn is_searchable(&self, terms: &Terms, id: &PaymentId) -> Result<bool> {
+        let Some(key) = reference_keys(terms, id).next() else { return Ok(false) };
+        Ok(!self.references.scan(key..=key, Direction::Ascending, 1)?.is_empty())
+    }
+
+    /// Takes a dead or contested payment out of searches. Only a new vote for it could make it pending or confirmed, and any
+    /// new vote, in any copy, lists it again.
+    pub fn rule_out(&self, terms: &Terms, id: &PaymentId) -> Result<()> {
+        for copy in self.voted(id_tag(id)) {
+            let copy = copy?;
+            self.tallies.update([copy.address().0], |tally| tally.verdicts.ruled_out.insert(copy.index()))?;
+        }
+        reference_keys(terms, id).try_for_each(|key| self.references.remove(key))
+    }
+
+    /// Unlists forged copies of one payment. Its row by payer stays for as long as any other copy may be valid, and its rows by
+    /// reference if that copy has a vote.
     pub fn remove_forgeries(&self, copies: &[Location], terms: &Terms, id: &PaymentId) -> Result<()> {
         let key = outgoing_key(terms, id);
         if self.outgoing.scan(key..=key, Direction::Ascending, 1)?.is_empty() {
             return Ok(());
         }
         copies.iter().try_for_each(|copy| self.unvoted.remove([id_tag(id), copy.0]))?;
-        for other in self.voted(id_tag(id)).chain(self.unvoted(id)) {
+        if self.are_all_forged(self.voted(id_tag(id)))? {
+            reference_keys(terms, id).try_for_each(|key| self.references.remove(key))?;
+            if self.are_all_forged(self.unvoted(id))? {
+                self.outgoing.remove(key)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn are_all_forged(&self, copies: impl Iterator<Item = Result<Location>>) -> Result<bool> {
+        for other in copies {
             #[cfg(test)]
             COPIES_WALKED.set(COPIES_WALKED.get() + 1);
             let other = other?;
             let is_forged = |tally: &Tally| tally.forged().is_some_and(|it| it.contains(other.index()));
             if !self.tally(other.address(), is_forged)? {
-                return Ok(());
+                return Ok(false);
             }
         }
-        reference_keys(terms, id).try_for_each(|key| self.references.remove(key))?;
-        self.outgoing.remove(key)
+        Ok(true)
     }
 
     pub fn add_awaited(&self, address: Address, id: &PaymentId, votes: &[(BundleRoot, Vote)]) {
@@ -466,7 +495,7 @@ impl Index {
     pub fn save(&self, checkpoint: &Checkpoint) -> Result<()> {
         let mut load = self.disk.load()?;
         self.tables().into_iter().try_for_each(|table| table.add_frozen(&mut load))?;
-        load.commit(&wire::encode(checkpoint))?;
+        load.commit(&[LAYOUT, &wire::encode(checkpoint)].concat())?;
         self.tables().into_iter().for_each(Layered::drop_frozen);
         Ok(())
     }

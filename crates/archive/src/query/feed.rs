@@ -91,7 +91,7 @@ impl QueryContext<'_> {
                 // That copy may be a liar's, with the right terms and a wrong signature.
                 let id = self.payment(report.copy)?.id(&self.store.network);
                 let known = self.find(id)?.ok_or(Error::DamagedIndex)?;
-                let rivals = Judgement::against(self, &known, &report.rivals)?.rivals;
+                let rivals = Judgement::against(self, &known, &report.rivals, Default::default())?.rivals;
                 let votes = self.void_votes(&known, &rivals)?;
                 page.proof_bytes += votes.0.len();
                 page.void.push(votes);

@@ -10,13 +10,15 @@ use super::QueryContext;
 use crate::address::Location;
 use crate::cursor::{BadCursor, Cursor, Runs, parse_pair};
 use crate::disk::{Direction, Search, Table, account_tag, search_tag};
-use crate::error::Result;
+use crate::error::{Error, Result};
 
 /// Each has a receipt of its own, which bounds what a slow stream holds to about a megabyte.
 const STREAM_PAYMENTS: usize = 32;
 
 /// A page ends early once it has read this much, which takes about a tenth of a second.
 const PAGE_WORK: usize = 1 << 16;
+/// How far a search by reference looks for what is in one payment's way.
+const MAX_RIVAL_ROWS: usize = 1024;
 
 /// The last two words of the highest key that a page of outgoing payments may have. For confirmed payments, which are
 /// listed in the journal's order, it is a run and the highest location in that run's journal.
@@ -56,7 +58,10 @@ impl QueryContext<'_> {
     /// A till takes an empty list to mean that nobody paid. The logs that the archive holds need not be those of a payment's
     /// voters, so they show only that every earlier payment has been *seen*. A page is therefore caught up no further than
     /// the earliest timestamp that a pending payment on it can get. One that rivals or floors deny a quorum holds up nothing.
+    ///
+    /// No long search is made here. Such a payment counts as pending until the writer's own search has ruled it out.
     pub fn with_reference(&mut self, search: Search, from: HistoryCursor, limit: usize) -> Result<History> {
+        self.max_rows = self.max_rows.min(MAX_RIVAL_ROWS);
         let tag = search_tag(&search);
         let horizon = self.horizon.max(self.store.recall.read().horizons.get(&tag).copied());
         let (range, mut caught_up_to) = ([tag, 0, 0]..=[tag, from.0, from.1], self.caught_up_to);
@@ -67,7 +72,11 @@ impl QueryContext<'_> {
             if Search::of(&terms).any(|it| it == search)
                 && let Some(known) = self.find(terms.id(&self.store.network))?
             {
-                match self.judge(&known)?.fate {
+                let fate = match self.judge(&known) {
+                    Err(Error::LongSearch) => Fate::Pending,
+                    judged => judged?.fate,
+                };
+                match fate {
                     Fate::Confirmed => payments.push(self.status(&known, Fate::Confirmed)),
                     Fate::Pending => caught_up_to = caught_up_to.min(self.status(&known, Fate::Pending).min),
                     Fate::Contested | Fate::Dead => {}

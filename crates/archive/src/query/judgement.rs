@@ -27,11 +27,18 @@ pub(crate) struct Judgement {
 }
 
 impl Judgement {
-    /// The judgement of a payment if these are all its rivals, and no floor is in its way.
-    pub fn against(context: &mut QueryContext, known: &KnownPayment, rivals: &[PaymentId]) -> Result<Self> {
+    /// The judgement of a payment if these are all its rivals, and only `floors` have stamped a floor above it.
+    pub fn against(
+        context: &mut QueryContext,
+        known: &KnownPayment,
+        rivals: &[PaymentId],
+        floors: ValidatorSet,
+    ) -> Result<Self> {
         let find = |&id| context.find(id)?.ok_or(Error::DamagedIndex);
-        let (rivals, mut opposition) =
-            (rivals.iter().map(find).collect::<Result<Vec<_>>>()?, Opposition::default());
+        let (rivals, mut opposition) = (
+            rivals.iter().map(find).collect::<Result<Vec<_>>>()?,
+            Opposition { floors, ..Opposition::default() },
+        );
         rivals.iter().for_each(|rival| opposition.add(Obstacle::Rival, rival.voters()));
         let fate = Fate::of(context.quorum, known.voters(), &opposition);
         Ok(Self { fate, opposition, rivals, is_recorded: false })
@@ -46,7 +53,7 @@ impl QueryContext<'_> {
     /// Fails with [`Error::LongSearch`] if it would have to read more than [`Self::max_rows`].
     pub fn judge(&mut self, known: &KnownPayment) -> Result<Judgement> {
         if known.is_confirmed(self.quorum) {
-            return Judgement::against(self, known, &[]);
+            return Judgement::against(self, known, &[], ValidatorSet::default());
         }
         self.recorded_death(known)?.map_or_else(|| self.search(known), Ok)
     }
@@ -71,7 +78,7 @@ impl QueryContext<'_> {
             if self.payment(report.copy)?.id(&self.store.network) == known.id {
                 return Ok(Some(Judgement {
                     is_recorded: true,
-                    ..Judgement::against(self, known, &report.rivals)?
+                    ..Judgement::against(self, known, &report.rivals, ValidatorSet::default())?
                 }));
             }
         }

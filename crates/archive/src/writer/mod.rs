@@ -181,6 +181,13 @@ impl Indexer {
                 self.store.index.mark_logged(*bundle, logged)?;
                 self.touched.insert(*bundle);
             }
+            Entry::RuledOut(bundle, positions) => {
+                let contents = self.store.contents(*bundle)?;
+                for index in positions.iter() {
+                    let payment = contents.payments().get(index).ok_or(Error::DamagedJournal(address.0))?;
+                    self.store.index.rule_out(&payment.terms, &contents.id(index, &self.store.network))?;
+                }
+            }
             Entry::Outcome(outcome) => {
                 let contents = self.store.contents(outcome.bundle)?;
                 if !outcome.fits(contents.payments()) {
@@ -262,8 +269,10 @@ impl Indexer {
 
     fn apply_stamped(&mut self, stamped @ (bundle, news): &Stamped) -> Result<()> {
         self.touched.insert(*bundle);
-        if let Some(last) =
-            [&news.voted, &news.unvoted, &news.listed].into_iter().flat_map(Bitmap::iter).max()
+        if let Some(last) = [&news.voted, &news.unvoted, &news.listed, &news.searchable]
+            .into_iter()
+            .flat_map(Bitmap::iter)
+            .max()
         {
             let contents = self.store.contents(*bundle)?;
             contents.payments().get(last).ok_or(Error::DamagedIndex)?;
@@ -321,7 +330,7 @@ impl Indexer {
         let id = receipt.payment().id(&self.store.network);
         self.store.index.add_tally(source, tally);
         let only: Bitmap = [0].into_iter().collect();
-        let news = News { voted: only.clone(), listed: only, ..News::default() };
+        let news = News { voted: only.clone(), listed: only.clone(), searchable: only, ..News::default() };
         self.store.index.add_payments(&(source, news), &[*receipt.payment()], |_| id);
         let place = |part: &Part| Some((part.place.bundle(&id).ok()?, part.place.index()));
         self.store.index.add_imported(source, receipt.0.parts.iter().filter_map(place));

@@ -13,7 +13,7 @@ use tallyline_protocol::{
     Evidence, Fate, Opposition, Part, Payment, PaymentId, PaymentVote, ValidatorIndex, ValidatorSet,
 };
 
-use super::searches::Searches;
+use super::searches::{Found, Searches};
 use crate::address::{Address, Bitmap, Location};
 use crate::disk::{Outcome, VoidReport, account_tag};
 use crate::error::{Error, Result};
@@ -35,8 +35,8 @@ pub(super) struct Review<'a> {
     context: QueryContext<'a>,
     splits: &'a Splits,
     searches: &'a Searches,
-    /// The rivals of the one payment that is reviewed, if a long search has found them.
-    found: Option<&'a [PaymentId]>,
+    /// What stands in the way of the one payment that is reviewed, if a long search has found that.
+    found: Option<&'a Found>,
     /// Whether to look up the payments that may need a forker's vote. There can be very many.
     is_completing: bool,
     findings: Findings,
@@ -57,6 +57,8 @@ pub(super) struct Findings {
     pub forked: Vec<(Location, ValidatorSet)>,
     /// The payments that awaited the logs, and need not be sent to anybody any more.
     pub logged: Bitmap,
+    /// The payments that are dead or contested, and that searches by reference may still meet.
+    pub ruled_out: Bitmap,
 }
 
 impl<'a> Review<'a> {
@@ -67,8 +69,8 @@ impl<'a> Review<'a> {
         Self { context, splits, searches, found: None, is_completing: false, findings }
     }
 
-    pub fn with_rivals(self, rivals: &'a [PaymentId]) -> Self {
-        Self { found: Some(rivals), ..self }
+    pub fn with_found(self, found: &'a Found) -> Self {
+        Self { found: Some(found), ..self }
     }
 
     pub fn completing(self, is_completing: bool) -> Self {
@@ -119,6 +121,9 @@ impl<'a> Review<'a> {
             self.set_aside_repeats(&mut known)?;
             if is_valid && known.copies.iter().any(|copy| copy.location.address() == bundle) {
                 self.decide(index, &known)?;
+            } else if self.context.recorded_death(&known)?.is_some_and(|it| it.fate == Fate::Dead) {
+                // A liar's vote has listed it again, and no other copy will be reviewed.
+                self.rule_out(index, &known)?;
             }
         }
         let (quorum, forkers) = (self.context.quorum, self.context.store.summary.read().forkers());
@@ -215,6 +220,9 @@ impl<'a> Review<'a> {
             }
             if judged.fate != Fate::Confirmed {
                 self.report_if_void(known, &judged);
+                if judged.fate != Fate::Pending {
+                    self.rule_out(index, known)?;
+                }
                 if judged.fate != Fate::Dead {
                     self.note_undecided(index, known, &judged.opposition);
                 }
@@ -226,6 +234,15 @@ impl<'a> Review<'a> {
             }
         }
         self.mark_copies(known)
+    }
+
+    fn rule_out(&mut self, index: usize, KnownPayment { id, payment, .. }: &KnownPayment) -> Result<()> {
+        // A check that this review has made may be about to list it.
+        let is_checked = self.findings.outcome.forged.is_some();
+        if is_checked || self.context.store.index.is_searchable(&payment.terms, id)? {
+            self.findings.ruled_out.insert(index);
+        }
+        Ok(())
     }
 
     /// Marks every copy that could otherwise reach a quorum alone, and announce the payment again.
@@ -259,13 +276,12 @@ impl<'a> Review<'a> {
     fn judge(&mut self, index: usize, known: &KnownPayment) -> Result<Judgement> {
         match self.context.judge(known) {
             Err(Error::LongSearch) => {
-                if self.found.is_none() {
-                    self.searches.push(
-                        account_tag(&known.payment.terms.payer),
-                        self.findings.outcome.bundle.location(index),
-                    );
+                if let Some(Found { rivals, floors, .. }) = self.found {
+                    return Judgement::against(&mut self.context, known, rivals, *floors);
                 }
-                Judgement::against(&mut self.context, known, self.found.unwrap_or_default())
+                let copy = self.findings.outcome.bundle.location(index);
+                self.searches.push(account_tag(&known.payment.terms.payer), copy);
+                Judgement::against(&mut self.context, known, &[], ValidatorSet::default())
             }
             judged => judged,
         }

@@ -101,13 +101,13 @@ impl Writer {
         self.record(findings, resend)
     }
 
-    /// Reviews a payment again, with the rivals that a long search has found.
-    pub fn handle_found(&mut self, Found { copy, rivals }: Found) -> Result<()> {
-        if rivals.is_empty() {
+    /// Reviews a payment again, with what a long search has found.
+    pub fn handle_found(&mut self, found @ Found { copy, .. }: Found) -> Result<()> {
+        if found.rivals.is_empty() && found.floors.is_empty() {
             return Ok(());
         }
         let review = self.start_review(copy.address());
-        let findings = review.with_rivals(&rivals).run(Some(&[copy.index()].into_iter().collect()))?;
+        let findings = review.with_found(&found).run(Some(&[copy.index()].into_iter().collect()))?;
         self.record(findings, false)
     }
 
@@ -117,7 +117,7 @@ impl Writer {
 
     fn record(
         &mut self,
-        Findings { outcome, void, evidence, unfinished, logged, .. }: Findings,
+        Findings { outcome, void, evidence, unfinished, logged, ruled_out, .. }: Findings,
         resend: bool,
     ) -> Result<()> {
         let (store, bundle) = (self.store.clone(), outcome.bundle);
@@ -130,7 +130,9 @@ impl Writer {
         evidence.iter().try_for_each(|evidence| self.accuse(evidence))?;
         let outcome = (!outcome.is_empty()).then_some(Entry::Outcome(Cow::Owned(outcome)));
         let logged = (!logged.is_empty()).then_some(Entry::Logged(bundle, logged));
-        let rest = void.into_iter().map(Entry::Void).chain(logged);
+        // A report of a death closes its copy, so it comes after.
+        let ruled_out = (!ruled_out.is_empty()).then_some(Entry::RuledOut(bundle, ruled_out));
+        let rest = ruled_out.into_iter().chain(void.into_iter().map(Entry::Void)).chain(logged);
         self.commit(&Vec::from_iter(outcome.into_iter().chain(rest)))?;
         for bundle in std::mem::take(&mut self.indexer.touched).into_iter().chain([bundle]) {
             if !store.index.tally(bundle, Tally::needs_review)? {

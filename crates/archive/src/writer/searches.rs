@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use parking_lot::Mutex;
-use tallyline_protocol::PaymentId;
+use tallyline_protocol::{PaymentId, ValidatorSet};
 
 use crate::address::Location;
 use crate::error::Result;
@@ -20,6 +20,8 @@ const MAX_WAITING: usize = 1 << 16;
 pub(crate) struct Found {
     pub copy: Location,
     pub rivals: Vec<PaymentId>,
+    /// The validators that have stamped a floor above it.
+    pub floors: ValidatorSet,
 }
 
 #[derive(Default)]
@@ -49,7 +51,8 @@ impl Searches {
         let mut context = QueryContext::new(store);
         let payment = context.payment(copy)?;
         let known = context.with_votes(payment)?;
-        Ok(Some(Found { copy, rivals: context.judge(&known)?.rival_ids() }))
+        let judged = context.judge(&known)?;
+        Ok(Some(Found { copy, rivals: judged.rival_ids(), floors: judged.opposition.floors }))
     }
 
     pub fn len(&self) -> usize {

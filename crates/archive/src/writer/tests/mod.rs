@@ -6,6 +6,7 @@ mod greedy;
 mod hedging;
 mod incomplete;
 mod salvage;
+mod searching;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -112,6 +113,30 @@ fn another_networks_folder_is_refused_with_or_without_a_checkpoint() {
     assert!(matches!(open(&ours, &disk, folder.path()), Err(Error::WrongNetwork(_))));
     open(&theirs, &disk, folder.path()).unwrap().close().unwrap();
     assert!(matches!(open(&ours, &disk, folder.path()), Err(Error::WrongNetwork(_))));
+}
+
+#[test]
+fn an_index_of_another_layout_is_built_again() {
+    use crate::disk::{Checkpoint, TABLES};
+
+    let sample = Sample::new(1, 6);
+    let bundle = Arc::new(Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, 1)]));
+    for layout in [&b""[..], b"archive index 0\n"] {
+        let (disk, folder) = (FaultyDisk::new(), tempfile::tempdir().unwrap());
+        let mut writer = open(&sample, &disk, folder.path()).unwrap();
+        (0..5).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&bundle]));
+        let summary = writer.store.summary.read().clone();
+        writer.close().unwrap();
+
+        // It is as far on, and has none of the rows that this program looks for.
+        let checkpoint = Checkpoint { network: sample.network.id(), summary, open: Vec::new() };
+        let files = Arc::new(tallyline_store::RealDisk::open(folder.path()).unwrap());
+        let note = [layout, &tallyline_protocol::wire::encode(&checkpoint)].concat();
+        tallyline_store::Index::create(files, TABLES).unwrap().load().unwrap().commit(&note).unwrap();
+
+        let writer = open(&sample, &disk, folder.path()).unwrap();
+        assert!(QueryContext::new(&writer.store).find(bundle.ids()[0]).unwrap().is_some());
+    }
 }
 
 #[test]

@@ -1,0 +1,119 @@
+//! A stranger tries to make a till's search long with payments that move no money. Work is counted, and never timed.
+
+use tallyline_protocol::{Offset, Payment, Reference, Signature, Terms};
+
+use super::incomplete::Stage;
+use crate::disk::Search;
+use crate::query::QueryContext;
+
+fn reference() -> Reference {
+    Reference::new(b"17").unwrap()
+}
+
+/// Payments with one `offset` and different `amount`s are rivals.
+fn pay(stage: &Stage, offset: u64, amount: u64) -> Payment {
+    let terms = Terms { reference: reference(), ..stage.sample.terms(0, 1, offset, amount) };
+    terms.sign(&stage.sample.network, &stage.sample.wallet(0))
+}
+
+/// How many payments the search lists, whether any holds it back, and its work.
+fn search(stage: &Stage) -> (usize, bool, usize) {
+    let mut context = QueryContext::new(&stage.writer.store);
+    let page = context.with_reference(Search::All(reference()), Default::default(), 10).unwrap();
+    assert_eq!(page.next, None);
+    (page.payments.len(), page.caught_up_to < context.caught_up_to, context.work)
+}
+
+fn review(stage: &mut Stage) {
+    stage.wait();
+    while let Some(found) = stage.writer.searches.run_next(&stage.writer.store).unwrap() {
+        stage.writer.handle_found(found).unwrap();
+    }
+}
+
+/// A payment of the same account that rules out all below it.
+fn floor(stage: &Stage, offset: u64) -> Payment {
+    let terms = Terms { floor: Offset(offset), ..stage.sample.terms(0, 2, offset, 1) };
+    terms.sign(&stage.sample.network, &stage.sample.wallet(0))
+}
+
+#[test]
+fn a_payment_costs_a_search_nothing_until_it_has_a_vote() {
+    let mut stage = Stage::new();
+    let payments: Vec<_> = (0..100).map(|offset| pay(&stage, offset, 1)).collect();
+    stage.stamp_but(0..6, &payments, 0..100);
+    review(&mut stage);
+    assert_eq!(search(&stage), (0, false, 0));
+
+    stage.stamp_but(0..2, &payments, 1..100);
+    review(&mut stage);
+    assert!(matches!(search(&stage), (0, true, _)));
+    stage.stamp_but(2..5, &payments, 1..100);
+    assert!(matches!(search(&stage), (1, false, _)));
+}
+
+#[test]
+fn dead_payments_cost_a_search_nothing_whatever_a_liar_votes_for_afterwards() {
+    let mut stage = Stage::new();
+    let dead: Vec<_> = (1..50).map(|amount| pay(&stage, 0, amount)).collect();
+    stage.stamp([5], &dead);
+    stage = stage.restart();
+    stage.stamp(0..5, &[stage.sample.payment(0, 0, 0, 1)]);
+    review(&mut stage);
+    assert_eq!(search(&stage), (0, false, 0));
+
+    let forged = dead.iter().map(|&payment| Payment { signature: Signature([1; 64]), ..payment });
+    for copies in [dead.clone(), dead[1..].to_vec(), forged.collect()] {
+        stage.stamp([5], &copies);
+        review(&mut stage);
+        assert_eq!(search(&stage), (0, false, 0));
+    }
+    assert_eq!(search(&stage.restart()), (0, false, 0));
+}
+
+#[test]
+fn forged_copies_of_payments_without_a_vote_cost_a_search_nothing() {
+    let mut stage = Stage::new();
+    let payments: Vec<_> = (0..50).map(|offset| pay(&stage, offset, 1)).collect();
+    stage.stamp_but(0..6, &payments, 0..50);
+    let forged = payments.iter().map(|&payment| Payment { signature: Signature([1; 64]), ..payment });
+    stage.stamp([5], &Vec::from_iter(forged));
+    review(&mut stage);
+    assert_eq!(search(&stage), (0, false, 0));
+}
+
+/// The last two cases take more liars than the network allows.
+#[test]
+fn a_payment_that_was_ruled_out_is_listed_once_it_is_confirmed_after_all() {
+    for (opposed, is_same_bundle) in [(4..6, true), (4..6, false), (3..6, true), (3..6, false)] {
+        let mut stage = Stage::new();
+        let (payment, other) = (pay(&stage, 0, 1), stage.sample.payment(2, 1, 0, 1));
+        stage.stamp(0..opposed.start, &[payment]);
+        stage.stamp(opposed.clone(), &[stage.sample.payment(0, 0, 0, 1)]);
+        review(&mut stage);
+        assert_eq!(search(&stage), (0, false, 0));
+
+        stage = stage.restart();
+        stage.stamp(opposed.start..5, &[payment, other][..if is_same_bundle { 1 } else { 2 }]);
+        review(&mut stage);
+        assert!(matches!(search(&stage), (1, false, _)));
+    }
+}
+
+#[test]
+fn a_search_never_reads_the_long_history_above_a_contested_payment() {
+    let mut stage = Stage::new();
+    stage.stamp(0..2, &[pay(&stage, 0, 1)]);
+    for thousand in 0..3 {
+        let offsets = (1..1001).map(|offset| 1000 * thousand + offset);
+        let padding: Vec<_> = offsets.map(|offset| stage.sample.payment(0, 2, offset, 1)).collect();
+        stage.stamp_but(0..2, &padding, 1..1000);
+    }
+    stage.stamp(2..6, &[floor(&stage, 5000)]);
+    stage.wait();
+    let (listed, is_held_back, work) = search(&stage);
+    assert!(work < 1500, "{work}");
+    assert_eq!((listed, is_held_back), (0, true));
+    review(&mut stage);
+    assert_eq!(search(&stage), (0, false, 0));
+}
