@@ -160,6 +160,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Changed fault tests](testing/changed-tests.md): each one against its original, and which are weaker.
 - [Money, by chance and by the book](testing/money-by-chance.md): a randomised test on real processes, and each recovery procedure under load.
 - [Attacks on the operator's procedures](testing/attacks-operators-procedures.md): backups, full disks, skips and new network files, each with a crash or a slip.
+- [The procedures again](testing/operators-procedures-together.md): several at once, across builds, and a second attempt at a restore.
 - [Attacks on the archives' fixes for liars](testing/attacks-archive-fixes.md): a first record that names a predecessor, and forged copies that stall the writer.
 - [Attacks on the fixes of the one second](testing/attacks-second-courier.md), and [on connections, starts, quotas and budgets](testing/attacks-second-limits.md).
 - Fresh attacks on [the core](testing/core-last-round.md) and on [the clients](testing/attacks-third-clients.md), and [the check by a tester](testing/check-by-a-tester.md).
