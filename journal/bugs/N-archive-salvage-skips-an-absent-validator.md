@@ -9,10 +9,11 @@ archive's acknowledgements then went past the hole, which allows the validator t
 
 **Cause.** Damage to the archive's own journal allowed a skip without the validator's word.
 
-**Fix.** A skip needs the validator's word that it has pruned, or [the operator's that it is gone](N-archive-skip-with-a-validator-away.md). `/ready` names the validator that it waits for.
+**Fix.** A skip needs the validator's word that it has pruned, or [the operator's that it is gone](N-archive-skip-with-a-validator-away.md). While it waits for one, it skips in no other
+log either, since that validator may have a bundle which the rest have pruned. The first form of this fix missed that, and made holes in the other voters' logs. `/ready` names the validator.
 
 **Tests.** `a_salvage_that_may_skip_waits_for_a_validator_that_is_away` fails without the fix. `a_salvage_skips_the_damaged_record_of_a_validator_that_is_named_as_gone` shows the way out.
 
 **Cost.** Such a salvage is not ready until the validator is back or is named.
 
-**What remains.** Each log asks only its own validator. So a record whose validator has pruned it is left out for a damaged bundle, though another validator that is away may still have that bundle.
+**What remains.** It does not wait for a validator whose stamp on the damaged bundle the archive had never read.

@@ -54,7 +54,7 @@ impl fmt::Display for Awaited {
             ),
             Self::Validator(ValidatorIndex(index)) => write!(
                 f,
-                "its log is not skipped until validator {index} says what it has pruned (if it is gone for good, name it: \
+                "nothing is skipped until validator {index} says what it has pruned (if it is gone for good, name it: \
                  `skip_lost_history = [{index}]`)"
             ),
         }
@@ -166,6 +166,10 @@ impl Skipping {
         (self.ask_at, self.waits_for) =
             (now + STANDSTILL / 2, offers.as_ref().err().cloned().map(Awaited::Archive));
         let Ok(offers) = offers else { return false };
+        if let Some(validator) = self.awaited_by_salvage(store, stalls) {
+            self.waits_for = Some(Awaited::Validator(validator));
+            return false;
+        }
 
         let (mut skip_until, mut needs_pass) = (self.plan.as_ref().map(|plan| plan.skip_until.lock()), false);
         for validator in stuck {
@@ -173,9 +177,6 @@ impl Skipping {
             let (log, (asked, offered)) = (&mut self.logs[index], offers[index]);
             let is_damaged = stalls.has_more(validator, log.next);
             let Some(target) = log.target(offered, is_damaged).filter(|_| asked == log.next) else {
-                if asked == log.next && offered > log.next && !log.is_gone {
-                    self.waits_for = Some(Awaited::Validator(validator));
-                }
                 continue;
             };
             if let Some(skip_until) = &mut skip_until
@@ -191,6 +192,17 @@ impl Skipping {
             }
         }
         needs_pass
+    }
+
+    /// A validator that may still have something of its log that a damaged journal lost. If that is a bundle, other logs lack it
+    /// too, so none is skipped meanwhile.
+    fn awaited_by_salvage(&self, store: &Store, stalls: &Stalls) -> Option<ValidatorIndex> {
+        let summary = store.summary.read();
+        self.network.validators().zip(&self.logs).find_map(|((validator, _), log)| {
+            let next = summary.validators[validator.as_usize()].next();
+            (stalls.has_more(validator, next) && next >= log.retained_from && !log.is_gone)
+                .then_some(validator)
+        })
     }
 }
 

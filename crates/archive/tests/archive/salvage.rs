@@ -155,14 +155,19 @@ async fn the_only_archive_waits_and_when_told_to_skip_loses_only_what_was_damage
     assert!(fs::read(rig.data(0).join("salvaged-1").join(FILE)).unwrap() == damaged);
 }
 
-/// The only archive has lost a bundle that only the last validator stamped. That has not pruned it, and is away.
+/// The only archive has lost a bundle. All its voters have pruned it but the last validator, which is away.
 async fn salvage_with_a_validator_away() -> (Rig, Payment) {
     let rig = Rig::new().await;
     rig.write_off(1);
     let (archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 1));
-    let bundle = rig.stamp(&[payment], 5..6, &[]);
+    let bundle = rig.stamp(&[payment], 1..6, &[]);
     rig.committee.seal(5, Vec::new());
     rig.catch_up(0).await;
+    for log in &rig.committee.logs[..5] {
+        let sealed = log.lock().next();
+        eventually("it is acknowledged", async || (log.lock().archived >= sealed).then_some(())).await;
+        log.lock().prune();
+    }
     archive.stop();
     damage_body(&rig, 0, &bundle);
     remove_index(&rig, 0);
@@ -182,8 +187,8 @@ async fn a_salvage_that_may_skip_waits_for_a_validator_that_is_away() {
     })
     .await;
     rig.committee.logs[5].come_back();
-    assert_eq!(rig.catch_up(0).await.validators[5].whole_since, None);
-    assert_eq!(rig.state(&payment).await, State::Pending);
+    assert!(rig.catch_up(0).await.validators.iter().all(|log| log.whole_since.is_none()));
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
 }
 
 #[tokio::test]
