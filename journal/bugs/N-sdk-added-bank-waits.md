@@ -13,3 +13,4 @@ Status: fixed
 **Tests.** The SDK's "learns of an added bank by itself, and signs nothing for one that is not" now ends with this case. The script is `wallet/sdk-added-bank-waits`.
 
 **Cost.** An archive that lags can prove a resumption while a slower one knows of a later suspension. The validators then refuse the payment, as they do the Rust wallet's.
+Both have [since](N-wallet-stale-archive-hides-a-suspension.md) come to wait 0.4 s for the others.

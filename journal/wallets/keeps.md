@@ -36,3 +36,12 @@ keeps and pay-backs exclude each other.
   stamped at the expiry can become timely at any later time, or never. A till that waited for it would never end the request.
 - **Waiting for every archive** before expiring. One that is down would stop every till.
 - **A unit in reserve** for keeps. No wallet could spend its whole balance, and a new shop would still have none.
+
+## How it is checked
+
+`no_run_of_tills_gives_two_outcomes_or_returns_a_sale`, and its twin in the SDK's `sales.test.ts`, run two tills at once through crashes, old disks, held payments, hidden votes, and archives that lag or lie.
+Then a till starts from the key alone. Every outcome must be that till's, the sale must never go back, and every other payment must go back once, unless its pay-back has split the vote.
+The SDK's test runs the real `Requests`, and Rust's the rules beneath it. Both run the wallet's real state under a shell of their own.
+
+Each fails if a late payment goes back with no keep, a keep of an unheard sale counts as an expiry, a keep does not repeat the highest, or a keep does not wait for its turn. The SDK's also fails if a till
+answers with its own proposal, or pays back what is undecided. A pay-back that does not wait for its turn fails only Rust's.

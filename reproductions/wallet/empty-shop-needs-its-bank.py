@@ -15,10 +15,12 @@ def story(folder):
     for request in requests:
         need(net.cli("alice", "pay", "--request", request["uri"]).code == 0, "a payment failed")
         states.append(net.request("bob", 1250, request["label"], "--wait", limit=25).last.get("state"))
+    holdup = net.request("bob", 1250, "order-1").last.get("holdup")
+    need(states[1] == "paid" or "needs its bank" in (holdup or ""), f"the till does not say what it waits for: {holdup}")
     net.start("bank-1")
     need(net.request("bob", 1250, "order-1", "--wait").last["state"] == "paid", "it is not paid when the bank is back")
     if states != ["paid", "paid"]:
-        raise Bug(f"with its bank down, the till says {states} of two sales")
+        raise Bug(f"with its bank down, the till says {states} of two sales, since {holdup}")
     return "both are paid"
 
 

@@ -147,6 +147,14 @@ impl Quorum {
         nth_smallest(heads.to_vec(), self.min_index())
     }
 
+    /// The time before which nobody can have held a receipt, whichever votes liars keep out of their logs. A fatal number of
+    /// validators had not voted by then, so every receipt has an honest vote that is no earlier.
+    pub fn earliest_receipt(&self, votes: &[Option<Timestamp>], heads: &[Timestamp]) -> Timestamp {
+        assert_eq!((votes.len(), heads.len()), (self.validators, self.validators), "one for each validator");
+        let earliest = votes.iter().zip(heads).map(|(vote, &head)| vote.unwrap_or(head)).collect();
+        nth_smallest(earliest, self.validators - self.fatal())
+    }
+
     fn sway_above(&self, votes: &[Option<Timestamp>], heads: impl Iterator<Item = Timestamp>) -> Sway {
         assert_eq!(votes.len(), self.validators, "one entry for each validator");
         let earliest = votes.iter().zip(heads).map(|(vote, head)| vote.unwrap_or(head)).collect();

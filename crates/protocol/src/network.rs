@@ -135,6 +135,11 @@ pub fn explain_toml(text: &str, mut error: toml::de::Error) -> String {
     }
 }
 
+/// Paths are appended to a base URL, and no server has one that begins with two slashes.
+fn trim_url(url: &mut String) {
+    url.truncate(url.trim_end_matches('/').len());
+}
+
 /// A checked network file.
 #[derive(Clone, Debug)]
 pub struct Network {
@@ -171,6 +176,10 @@ impl Network {
         }
         let membership = (&file.name, file.byzantine, file.omission, &validator_keys, &bank_keys);
         let id = NetworkId(Domain::Network.hash(&membership).0);
+        (file.validators.iter_mut().flat_map(|validator| &mut validator.http))
+            .chain(file.banks.iter_mut().flat_map(|bank| &mut bank.http))
+            .chain(file.gateways.iter_mut().chain(&mut file.archives).map(|service| &mut service.http))
+            .for_each(trim_url);
         let amendments = std::mem::take(&mut file.amendments);
         let mut network = Self { file, id, quorum, added: BTreeMap::new() };
         for amendment in &amendments {
@@ -291,7 +300,8 @@ impl Network {
         if !self.is_superseded_by(signed)? {
             return Ok(false);
         }
-        let Amendment { bank, key, name, http, .. } = signed.amendment.clone();
+        let Amendment { bank, key, name, mut http, .. } = signed.amendment.clone();
+        http.iter_mut().for_each(trim_url);
         match self.position_of(bank) {
             Ok(position) => self.file.amendments[position] = signed.clone(),
             Err(position) => self.file.amendments.insert(position, signed.clone()),

@@ -23,6 +23,9 @@ use crate::{Error, Fate, POLL, Paid};
 /// A server that takes longer than this has not answered, and a bank that has not credited a payment by then is behind.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
 
+/// The first archive to answer may be stale, so the others get this long to show a later amendment. It leaves a payment its second.
+const SECOND_OPINION: Duration = Duration::from_millis(400);
+
 /// Repeats `attempt` for as long as [`PATIENCE`], while it fails only because it `is_early`.
 pub(crate) async fn patiently<T, F: Future<Output = Result<T, Error>>>(
     attempt: impl Fn() -> F,
@@ -66,9 +69,12 @@ impl Inquirer {
     /// Whether validators stamp payments from one bank to another. The archives are asked only before saying no.
     pub async fn clears(&self, payer: BankIndex, payee: BankIndex) -> Result<(), BankRefusal> {
         let mut known = self.amendments.watch();
+        if known.borrow().clears(payer, payee).is_ok() {
+            return Ok(());
+        }
+        let cleared = known.wait_for(|network| network.clears(payer, payee).is_ok()).map(drop);
         tokio::select! {
-            biased;
-            () = known.wait_for(|network| network.clears(payer, payee).is_ok()).map(drop) => {}
+            () = cleared.then(|()| tokio::time::sleep(SECOND_OPINION)) => {}
             _ = self.await_amendments() => {}
         }
         self.amendments.network().clears(payer, payee)

@@ -1,5 +1,8 @@
 //! Copies of one wallet among validators that vote by the real rule, with payments that arrive late and archives that hide some.
 
+#[path = "copies/sales.rs"]
+mod sales;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,7 +17,7 @@ use tallyline_protocol::{
     releasable,
 };
 use tallyline_wallet::{
-    Declined, Entry, Fate, Grounds, Identity, OutgoingPayment, PaymentState, Refund, Wait, WaitingBill,
+    Declined, Entry, Fate, Grounds, Identity, OutgoingPayment, Paid, PaymentState, Refund, Wait, WaitingBill,
     WalletState,
 };
 

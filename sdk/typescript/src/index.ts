@@ -4,7 +4,7 @@ export { fetchAmendments } from "./client/amendments.js";
 export { type BankAllowance, BankOperator, fetchAllowance } from "./client/bank.js";
 export { Courier, type CourierOptions, type DeliveryOptions } from "./client/courier.js";
 export { call, fromBase64 } from "./client/http.js";
-export type { Disposition, Outcome } from "./client/outcome.js";
+export type { Disposition, Holdup, Outcome } from "./client/outcome.js";
 export type { Order } from "./client/requests.js";
 export { type Bill, NotSigned, type OutgoingPayment, type Refund, type Wait } from "./client/state.js";
 export { type Taking, Till, type TillOptions, watchIncoming } from "./client/till.js";

@@ -22,3 +22,29 @@ test("an archive that waits for another has still answered", async (t) => {
   const network = { archives: [{ http: "http://restarted" }] } as unknown as Network;
   equal(await fetchAmendments(network, [0]), true);
 });
+
+test("a stale archive that answers first does not hide a later suspension", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let wake = () => {};
+  const amended = new Promise<void>((resolve) => {
+    wake = resolve;
+  });
+  t.mock.method(globalThis, "fetch", async (url: string, { signal }: RequestInit) => {
+    if (url.startsWith("http://stale")) return Response.json(2);
+    await amended;
+    t.mock.timers.tick(300);
+    signal?.throwIfAborted();
+    return Response.json(3);
+  });
+  let version = 1;
+  const amend = (newer: number) => {
+    version = Math.max(version, newer);
+    wake();
+  };
+  const network = {
+    archives: [{ http: "http://stale" }, { http: "http://far" }],
+    amend,
+  } as unknown as Network;
+  await fetchAmendments(network, [0], undefined, () => version === 2);
+  equal(version, 3);
+});

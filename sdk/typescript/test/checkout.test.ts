@@ -378,6 +378,19 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     equal(await wallet.balance(), 0n);
   });
 
+  test("says that a shop with no money waits for its bank", async (t) => {
+    const [{ till, wallet }, { account }] = await Promise.all([(await merchant(t)).open(), customer()]);
+    await wallet.pay({ payee: account, amount: 1000n });
+    for (const reference of ["tea", "cake"]) await till.request({ amount: 1n, reference, expiresInMs: 0 });
+    const { outcome } = await devnet.pausing("bank", [0], async () => {
+      deepEqual(await till.outcome("tea"), { state: "expired" });
+      const outcome = till.outcome("cake");
+      await eventually("it says so", () => till.holdup("cake")?.for === "bank");
+      return { outcome };
+    });
+    deepEqual([await outcome, till.holdup("cake")], [{ state: "expired" }, undefined]);
+  });
+
   /** A request that was paid in time while its till was off, and has since expired. */
   const paidWhileOff = (t: TestContext, kind: Parameters<typeof merchant>[1] = {}) =>
     beforeTheExpiry(async (expiresInMs) => {

@@ -1,6 +1,7 @@
 import { deepEqual } from "node:assert/strict";
 import { test } from "node:test";
 import { ask } from "../src/client/findings.js";
+import { endOf, holdupOf } from "../src/client/outcome.js";
 import { liar, says } from "./liar.js";
 import { cases, network } from "./vectors.js";
 
@@ -33,4 +34,19 @@ test("a till asks only for the right payments and its own keeps", async (t) => {
     [terms.payee, "7", null],
     [null, null, terms.payee],
   ]);
+});
+
+test("a search that a pending payment holds back says so, and is not waited for", async (t) => {
+  const [{ terms }] = cases("payments.jsonl");
+  const request = { reference: "tea.k3vq7zj2m5xwd", amount: "1", openedAt: 0, expiresAt: 9, candidates: [] };
+  let asked = 0;
+  const archive = await liar(t, (response) => {
+    const caught_up_to = response.req.url?.includes("payee=") ? 5 : 2 ** 52;
+    asked++;
+    says(200, { payments: [], horizon: null, next: null, caught_up_to })(response);
+  });
+  const till = { network, account: terms.payee, archives: [archive], signal: t.signal };
+  const findings = await ask(till, request, endOf(request), 10_000);
+  const holdups = [findings, []].map((it) => holdupOf(request, endOf(request), it)?.for);
+  deepEqual([asked, holdups], [4, ["payment", "archives"]]);
 });

@@ -177,8 +177,14 @@ impl<'a> QueryContext<'a> {
         Ok(KnownPayment { id, payment, copies: self.copies(id)? })
     }
 
-    pub fn status(&self, known: &KnownPayment, fate: Fate) -> PaymentStatus {
-        let (terms, votes) = (&known.payment.terms, known.first_votes(self.quorum).timestamps());
+    /// The time before which nobody can have held the payment's receipt.
+    pub fn earliest_receipt(&self, known: &KnownPayment) -> Timestamp {
+        self.quorum.earliest_receipt(&known.first_votes(self.quorum).timestamps(), &self.heads_for(known))
+    }
+
+    /// How far each log is known to lack a vote for the payment, if it does.
+    fn heads_for(&self, known: &KnownPayment) -> Vec<Timestamp> {
+        let terms = &known.payment.terms;
         let (whole, logs) = (self.whole_logs(terms), self.store.network.validators().zip(&self.heads));
         let mut heads: Vec<_> = logs
             .map(|((validator, _), &head)| if whole.contains(validator) { head } else { Timestamp::ZERO })
@@ -186,7 +192,12 @@ impl<'a> QueryContext<'a> {
         if self.store.index.losses.lower_heads(&known.id, &mut heads).is_err() {
             heads.fill(Timestamp::ZERO);
         }
-        let sway = self.quorum.sway(&votes, &heads);
+        heads
+    }
+
+    pub fn status(&self, known: &KnownPayment, fate: Fate) -> PaymentStatus {
+        let (terms, votes) = (&known.payment.terms, known.first_votes(self.quorum).timestamps());
+        let sway = self.quorum.sway(&votes, &self.heads_for(known));
         PaymentStatus {
             id: known.id,
             state: match fate {

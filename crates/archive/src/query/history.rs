@@ -57,7 +57,7 @@ impl QueryContext<'_> {
     ///
     /// A till takes an empty list to mean that nobody paid. The logs that the archive holds need not be those of a payment's
     /// voters, so they show only that every earlier payment has been *seen*. A page is therefore caught up no further than
-    /// the earliest timestamp that a pending payment on it can get. One that rivals or floors deny a quorum holds up nothing.
+    /// the time from which a pending payment on it can have had a receipt. One that rivals or floors deny a quorum holds up nothing.
     ///
     /// No long search is made here. Such a payment counts as pending until the writer's own search has ruled it out.
     pub fn with_reference(&mut self, search: Search, from: HistoryCursor, limit: usize) -> Result<History> {
@@ -78,7 +78,7 @@ impl QueryContext<'_> {
                 };
                 match fate {
                     Fate::Confirmed => payments.push(self.status(&known, Fate::Confirmed)),
-                    Fate::Pending => caught_up_to = caught_up_to.min(self.status(&known, Fate::Pending).min),
+                    Fate::Pending => caught_up_to = caught_up_to.min(self.earliest_receipt(&known)),
                     Fate::Contested | Fate::Dead => {}
                 }
             }

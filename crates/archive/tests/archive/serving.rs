@@ -92,7 +92,7 @@ async fn what_a_stranger_pays_with_a_shops_reference_neither_lengthens_nor_holds
     // A cancel, a payment to someone else, and one of another amount.
     let others = |offset| [pay(2, 2, offset, 5), pay(3, 4, offset, 5), pay(4, 0, offset, 1)];
     let (sale, keep) = (pay(1, 0, 0, 5), pay(0, 0, 0, 5));
-    rig.stamp(&others(5), 0..3, &[]);
+    rig.stamp(&others(5), 0..4, &[]);
     rig.stamp(&[&others(0)[..], &[sale, keep]].concat(), 0..6, &[]);
     eventually("they are announced", async || (rig.catch_up(0).await.confirmed == 5).then_some(())).await;
 

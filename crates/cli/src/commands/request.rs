@@ -11,7 +11,7 @@ use qrcode::render::{svg, unicode};
 use serde_json::json;
 use tallyline_protocol::{Amount, Network, PaymentRequest};
 use tallyline_service::{Clock, SystemClock, write_atomic};
-use tallyline_wallet::{Error, Inquirer, Mark, RequestState, Till};
+use tallyline_wallet::{Error, Inquirer, Mark, RequestState, Requests, Till};
 
 use super::pay::explain;
 use crate::exit::Usage;
@@ -29,7 +29,10 @@ command again opens nothing new, and shows the `state`. Never use a reference fo
 A request ends once and for good: `paid`, by the first payment of the right amount that the validators signed before the
 expiry, or else `expired`, once an archive has shown that there was none. The wallet first has the validators record that
 end, so a till that is put back from a backup gives no other answer. The till runs in `request --wait` or in `wallet watch`.
-While it runs, it also pays back, once, each payment that names a request but comes late, twice or in the wrong amount.")]
+While it runs, it also pays back, once, each payment that names a request but comes late, twice or in the wrong amount.
+
+If a request cannot end, a warning says why, as does `holdup` in the JSON. Do not pay from another device with the same key while
+a till runs: the two can split the validators' vote, which strands that payment for good.")]
 pub struct Args {
     #[command(flatten)]
     location: WalletLocation,
@@ -62,6 +65,7 @@ pub struct Args {
 /// A request, and how to print it.
 struct Screen<'a> {
     network: &'a Network,
+    requests: &'a Requests,
     request: PaymentRequest,
     label: &'a str,
     json: bool,
@@ -91,7 +95,7 @@ pub async fn run(args: Args) -> Result<()> {
         let picture = code.render::<unicode::Dense1x2>().build();
         picture.lines().for_each(|line| println!("\x1b[30;107m{line}\x1b[0m"));
     }
-    let screen = Screen { network: &network, request, label, json: args.json };
+    let screen = Screen { network: &network, requests: &requests, request, label, json: args.json };
     screen.show(state);
     if state == RequestState::Open && args.wait {
         state = tokio::select! {
@@ -170,7 +174,7 @@ impl Screen<'_> {
         let json = json!({
             "uri": uri, "payee": request.payee, "amount": request.amount, "currency": network.currency().code,
             "label": label, "reference": String::from_utf8_lossy(reference.as_bytes()), "expires_at": request.expires_at,
-            "state": name, "id": id,
+            "state": name, "id": id, "holdup": self.requests.holdup(reference).map(|it| it.to_string()),
         });
         println!("{}", if self.json { json.to_string() } else { text });
     }

@@ -58,7 +58,8 @@ impl Archives {
         // Anyone may use these references, and what the till does not want must not lengthen a search or hold it back.
         let right = format!("payee={}&amount={}", self.account, opened.amount.0);
         let own = format!("cancels_of={}", self.account);
-        let mut backoff = Backoff::new();
+        // How far the archive had come before this round, by a search that no customer's payment holds back.
+        let (mut backoff, mut reached) = (Backoff::new(), Timestamp::ZERO);
         loop {
             let (listed, reach) = self.named(archive, opened.reference, &right, is_right).await?;
             for id in listed.into_keys() {
@@ -73,11 +74,14 @@ impl Archives {
             findings.caught_up_to = reach.caught_up_to;
             findings.has_horizon = reach.horizon.is_some_and(|it| it + MAX_ISSUED_AHEAD >= opened.opened_at);
             let is_own = |it: &Terms| it.payer == self.account && it.is_self_payment();
-            let (keeps, _) = self.named(archive, expiry, &own, is_own).await?;
+            let (keeps, unheld) = self.named(archive, expiry, &own, is_own).await?;
             findings.was_expired = keeps.values().next().is_some_and(|it| it.verify(&self.network).is_ok());
-            if findings.was_expired || findings.caught_up_to >= up_to {
+            findings.is_held = findings.caught_up_to < up_to && reached >= up_to;
+            // A payment may be pending for days, and the till has others to see to.
+            if findings.was_expired || findings.caught_up_to >= up_to || findings.is_held {
                 return Ok(());
             }
+            reached = unheld.caught_up_to;
             backoff.wait().await;
         }
     }

@@ -25,7 +25,7 @@ use std::sync::{Arc, Weak};
 
 pub use events::Events;
 pub use inbox::Inbox;
-pub use outcome::{Disposition, RequestState};
+pub use outcome::{Disposition, Holdup, RequestState};
 use pay_backs::{PayBackQueue, PayBacks};
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;

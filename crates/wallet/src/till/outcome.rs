@@ -53,6 +53,24 @@ impl Disposition {
     }
 }
 
+/// Why a request that has been paid, or whose time is up, is still open, and what its owner can do.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Holdup {
+    #[error("no archive has shown all the payments that bear on it; see that one is up and has caught up")]
+    Archives,
+    #[error(
+        "a payment of its price lacks only a few votes, and its payer may have the receipt. It ends when that is handed over, the payer cancels, validators that are away return, or the payer's bank is resumed. Meanwhile any other payment for it can be refunded by hand"
+    )]
+    Payment,
+    #[error(
+        "the account has no unit left to record its end with, and needs its bank: {0}. Money that is left in the account avoids this wait, at one unit for each request"
+    )]
+    Bank(String),
+    #[error("the validators have not recorded its end: {0}")]
+    Keep(String),
+}
+
 /// A payment with a request's reference and amount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Candidate {
@@ -72,6 +90,8 @@ pub(super) struct Findings {
     pub caught_up_to: Timestamp,
     /// Whether it may lack history from the request's time.
     pub has_horizon: bool,
+    /// Whether it has caught up as far as was asked, but for a right payment that is pending. That only explains a wait.
+    pub is_held: bool,
 }
 
 /// A request that a till has opened.
@@ -140,6 +160,13 @@ impl Opened {
         let is_over = findings.iter().any(|it| it.was_expired || (has_passed(it) && !it.has_horizon))
             || (!findings.is_empty() && findings.iter().all(has_passed));
         Keep::of(sale, &self.reference).filter(|_| self.keep.is_none() && (sale.is_some() || is_over))
+    }
+
+    /// What it waits for, if these findings have led to no proposal.
+    pub fn holdup(&self, now: Timestamp, findings: &[Findings]) -> Option<Holdup> {
+        let is_held = self.keep.is_none() && findings.iter().any(|it| it.is_held);
+        let is_due = now >= self.end() || self.keep.is_some();
+        is_due.then_some(if is_held { Holdup::Payment } else { Holdup::Archives })
     }
 
     /// The wallet refuses `proposal`, since it has paid that payment back.

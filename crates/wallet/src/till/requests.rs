@@ -1,9 +1,11 @@
 //! Opening payment requests, and learning how they end.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tallyline_link::Backoff;
 use tallyline_protocol::{
     Account, Allowance, Amount, Network, PayBack, PaymentRequest, Reference, Timestamp,
@@ -13,12 +15,12 @@ use tallyline_service::{Clock, SystemClock};
 use tokio::task::spawn_blocking;
 
 use super::history::Archives;
-use super::outcome::{Disposition, Opened, RequestState};
+use super::outcome::{Disposition, Holdup, Opened, RequestState};
 use super::request_files::RequestFiles;
 use super::shared_wallet::SharedWallet;
 use crate::inquiry::PATIENCE;
 use crate::retry::PROMISED;
-use crate::{Declined, Error, Inquirer, POLL, Paid, Refund, Wallet};
+use crate::{Declined, Error, Inquirer, POLL, Paid, Refund, Wait, Wallet};
 
 /// A till's payment requests. Any number of processes may use them at once.
 ///
@@ -31,6 +33,8 @@ pub struct Requests {
     pub(super) wallet: Arc<SharedWallet>,
     archives: Arc<Archives>,
     inquirer: Arc<Inquirer>,
+    /// By the references of the requests that are held up.
+    holdups: Arc<Mutex<BTreeMap<Vec<u8>, Holdup>>>,
     /// Requests that are opened from then on are fresh.
     started_at: Timestamp,
 }
@@ -48,6 +52,7 @@ impl Requests {
             wallet: Arc::default(),
             archives,
             inquirer,
+            holdups: Arc::default(),
             started_at: SystemClock.now(),
         }
     }
@@ -112,6 +117,11 @@ impl Requests {
     /// Where a request stands now. This may ask the archives and the wallet.
     pub async fn state(&self, reference: Reference) -> Result<RequestState, Error> {
         Ok(self.advance(reference, true).await?.0)
+    }
+
+    /// What kept a request from ending when this till last tried. Each new reason is also logged as a warning.
+    pub fn holdup(&self, reference: Reference) -> Option<Holdup> {
+        self.holdups.lock().get(reference.as_bytes()).cloned()
     }
 
     /// Waits until a request is no longer open.
@@ -204,6 +214,7 @@ impl Requests {
             let now = SystemClock.now();
             let is_over = now >= opened.expires_at;
             if opened.state() != RequestState::Open {
+                self.holdups.lock().remove(reference.as_bytes());
                 return Ok((opened.state(), false));
             } else if let Some(proposal) = opened.proposal(now, &findings) {
                 // The wallet has saved its keep. After a crash here, it gives the same one again.
@@ -213,7 +224,15 @@ impl Requests {
                         self.with(reference, move |opened| opened.handle_returned(proposal)).await?
                     }
                     Err(error) => {
-                        tracing::warn!(?reference, %error, "a request's end is not recorded yet");
+                        let holdup = match error {
+                            Error::Bank(_)
+                            | Error::NoBank
+                            | Error::Declined(
+                                Declined::Waiting(Wait::Release) | Declined::Insufficient { .. },
+                            ) => Holdup::Bank,
+                            _ => Holdup::Keep,
+                        };
+                        self.report(reference, holdup(error.to_string()));
                         return Ok((self.with(reference, |opened| opened.state()).await?, true));
                     }
                 }
@@ -230,8 +249,16 @@ impl Requests {
                 };
                 (findings, has_asked) = (self.with(reference, take).await?, true);
             } else {
+                opened.holdup(now, &findings).into_iter().for_each(|it| self.report(reference, it));
                 return Ok((RequestState::Open, has_asked));
             }
+        }
+    }
+
+    fn report(&self, reference: Reference, holdup: Holdup) {
+        if self.holdups.lock().insert(reference.as_bytes().to_vec(), holdup.clone()).as_ref() != Some(&holdup)
+        {
+            tracing::warn!("the request {reference:?} is still open: {holdup}");
         }
     }
 

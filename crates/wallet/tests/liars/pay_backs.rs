@@ -143,3 +143,30 @@ async fn a_refund_waits_for_what_the_wallet_has_cancelled() {
     let wallet = Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
     wallet.begin_refund(&paid(&sample, sample.terms(1, 0, 0, 5), 1), Refund::default()).await.unwrap();
 }
+
+/// The network file knows of a suspension, one archive of the resumption, and the other, a moment later, of a second suspension.
+#[tokio::test]
+async fn a_stale_archive_that_answers_first_does_not_hide_a_later_suspension() {
+    let sample = Sample::new(1, 6);
+    let amendment = |version| sample.signed(sample.amendment(BankIndex(0), version, version != 2));
+    let mut file = sample.network.file().clone();
+    file.amendments.push(amendment(1));
+    for (version, delay) in [(2, Duration::ZERO), (3, Duration::from_millis(30))] {
+        let (listed, given) = (Amended::from(&amendment(version)), amendment(version));
+        let give = async move || {
+            tokio::time::sleep(delay).await;
+            Json(given)
+        };
+        let routes = Router::new()
+            .route("/v1/amendments", axum::routing::get(async move || Json([listed])))
+            .route("/v1/amendments/0", axum::routing::get(give));
+        file.archives.push(archive_at(serve_routes(routes).await));
+    }
+    // A busy machine may hold up the second archive for longer than it is waited for, but not every time.
+    let network = Arc::new(Network::new(file).unwrap());
+    let refuses = async || {
+        let inquirer = tallyline_wallet::Inquirer::new(network.clone());
+        inquirer.clears(BankIndex(0), BankIndex(1)).await.is_err()
+    };
+    assert!(refuses().await || refuses().await || refuses().await);
+}

@@ -4,7 +4,7 @@ use axum::Json;
 use parking_lot::Mutex;
 use tallyline_protocol::{Endorsement, Keep, Part, PaymentRequest, Stamp, Timestamp};
 use tallyline_service::api::archive::{History, Proof};
-use tallyline_wallet::{Disposition, Paid, Refund, RequestState, Requests};
+use tallyline_wallet::{Disposition, Holdup, Paid, Refund, RequestState, Requests};
 
 use super::*;
 
@@ -19,6 +19,8 @@ struct Shown {
     horizon: Option<Timestamp>,
     /// If there is one, its list has a second page, which is caught up only to this.
     pending_since: Option<Timestamp>,
+    /// If there is one, a search for the right payments is caught up only to this.
+    held_at: Option<Timestamp>,
     /// The queries that it has been asked, without their references and pages.
     asked: Vec<String>,
 }
@@ -57,7 +59,8 @@ impl Shop {
                 let pending_since = shown.pending_since.filter(|_| query.contains_key("cursor"));
                 let next = (shown.pending_since != pending_since).then(|| "1-1".to_owned());
                 let page = |caught_up_to| {
-                    let caught_up_to = pending_since.unwrap_or(caught_up_to);
+                    let held_at = shown.held_at.filter(|_| query.contains_key("payee"));
+                    let caught_up_to = pending_since.or(held_at).unwrap_or(caught_up_to);
                     Json(History { payments, next, caught_up_to, horizon: shown.horizon })
                 };
                 shown.caught_up_to.map(page).ok_or(Problem::unavailable("catching_up", "later"))
@@ -181,6 +184,31 @@ async fn a_payment_that_is_pending_on_a_later_page_keeps_a_request_open() {
     shop.show(0, &[]);
     shop.archives[0].lock().pending_since = Some(Timestamp(request.expires_at.0 - 1));
     assert_eq!(shop.state(&request).await, RequestState::Open);
+}
+
+#[tokio::test]
+async fn a_request_that_a_pending_payment_holds_says_so_at_once_and_holds_up_no_other() {
+    let shop = Shop::new().await;
+    let (requests, request) = (shop.requests(), shop.open(Duration::ZERO).await);
+    let holdup = async || {
+        loop {
+            assert_eq!(requests.state(request.reference).await.unwrap(), RequestState::Open);
+            if let Some(holdup) = requests.holdup(request.reference) {
+                return holdup;
+            }
+        }
+    };
+    assert_eq!(timeout(PATIENCE, holdup()).await, Ok(Holdup::Archives));
+    shop.show(0, &[]);
+    shop.archives[0].lock().held_at = Some(request.expires_at);
+    assert_eq!(holdup().await, Holdup::Payment);
+    assert_eq!(shop.archives[0].lock().asked.len(), 4, "two rounds of two searches");
+
+    let other = requests.open(PRICE, "cake", PATIENCE * 10).await.unwrap();
+    assert_eq!(shop.disposition(&shop.pay(&other, QUORUM)).await, Disposition::Paid);
+    shop.show(0, &[]);
+    assert_eq!(requests.state(request.reference).await.unwrap(), RequestState::Expired);
+    assert_eq!(requests.holdup(request.reference), None);
 }
 
 #[tokio::test]

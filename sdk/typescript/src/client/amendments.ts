@@ -6,9 +6,12 @@ import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
 import { Scope } from "./time.js";
 
+/** The first archive to answer may be stale, so the others get this long to show a later amendment. It leaves a payment its second. */
+const SECOND_OPINION_MS = 400;
+
 /**
- * Takes into `network` the newest amendment of each of these banks that any archive can prove. It waits for no more
- * archives once `isEnough` says so.
+ * Takes into `network` the newest amendment of each of these banks that any archive can prove. Once `isEnough` says so,
+ * it waits only a little for the other archives.
  */
 export async function fetchAmendments(
   network: Network,
@@ -17,9 +20,11 @@ export async function fetchAmendments(
   isEnough = () => false,
 ): Promise<boolean> {
   const scope = new Scope(signal).endAfter(PATIENCE_MS);
+  let wasEnough = false;
   const ask = async (archive: string, bank: number) => {
     network.amend(await call<SignedAmendment>(archive, `/v1/amendments/${bank}`, { signal: scope.signal }));
-    if (isEnough()) scope.end();
+    if (!wasEnough && isEnough()) scope.endAfter(SECOND_OPINION_MS);
+    wasEnough ||= isEnough();
   };
   const answers = await Promise.allSettled(
     network.archives.flatMap(({ http }) => banks.map((bank) => ask(http, bank))),

@@ -55,6 +55,8 @@ export function ask(till: Archives, request: Opened, upTo: number, patienceMs: n
   const right = { query: { payee: account, amount: request.amount }, isWanted: isRight };
   const own = { query: { cancels_of: account }, isWanted: isOwn };
   const find = async (archive: string, findings: Findings, signal: AbortSignal) => {
+    // How far the archive had come before this round, by a search that no customer's payment holds back.
+    let reached = 0;
     for (let failures = 0; !signal.aborted; await pause(backoffMs(failures++), signal)) {
       const { listed, caughtUpTo, horizon } = await named(network, archive, reference, right, signal);
       for (const id of [...listed.keys()].filter((id) => !findings.payments.some((it) => it.id === id))) {
@@ -65,9 +67,13 @@ export function ask(till: Archives, request: Opened, upTo: number, patienceMs: n
       }
       findings.caughtUpTo = caughtUpTo;
       findings.hasHorizon = horizon + CLOCK_SLACK >= request.openedAt;
-      const [keep] = (await named(network, archive, expiry, own, signal)).listed.values();
+      const unheld = await named(network, archive, expiry, own, signal);
+      const [keep] = unheld.listed.values();
       findings.wasExpired = !!keep && !!verifyPayment(network, keep);
-      if (findings.wasExpired || findings.caughtUpTo >= upTo) return;
+      if (caughtUpTo < upTo && reached >= upTo) findings.isHeld = true;
+      // A payment may be pending for days, and the till has others to see to.
+      if (findings.wasExpired || caughtUpTo >= upTo || findings.isHeld) return;
+      reached = unheld.caughtUpTo;
     }
   };
   return Promise.all(

@@ -116,7 +116,7 @@ export function fromBase64(text: unknown): Uint8Array {
 }
 
 function locate(base: string, path: string): string {
-  return base.replace(/\/$/, "") + path;
+  return base.replace(/\/+$/, "") + path;
 }
 
 function bound(length: number): void {

@@ -23,6 +23,12 @@ export type Outcome = { state: "paid"; id: Hex } | { state: "expired" };
 export type Disposition =
   "unrequested" | "doubtful" | "paid" | "undecided" | "late" | "duplicate" | "wrong_amount";
 
+/** Why a request that has been paid, or whose time is up, is still open. The `message` says what its owner can do. */
+export interface Holdup {
+  for: "archives" | "payment" | "bank" | "keep";
+  message: string;
+}
+
 /** A request, as a journal holds it. Times are in microseconds. */
 export interface Opened {
   reference: string;
@@ -45,6 +51,8 @@ export interface Findings {
   caughtUpTo: number;
   /** Whether it may lack history from the request's time. */
   hasHorizon: boolean;
+  /** Set if it has caught up as far as was asked, but for a right payment that is pending. That only explains a wait. */
+  isHeld?: true;
 }
 
 /** A keep has room for only part of an id, so there is no outcome until the till has heard of the sale itself. */
@@ -92,6 +100,21 @@ export function proposalOf(request: Opened, now: number, findings: Findings[]): 
     findings.some((it) => it.wasExpired || (hasPassed(it) && !it.hasHorizon)) ||
     (findings.length > 0 && findings.every(hasPassed));
   return !request.keep && (sale || isOver) ? keepReference(sale, utf8ToBytes(request.reference)) : undefined;
+}
+
+/** What a request waits for, if these findings have led to no proposal. */
+export function holdupOf(request: Opened, now: number, findings: Findings[]): Holdup | undefined {
+  if (!request.keep && now < endOf(request)) return undefined;
+  if (request.keep || !findings.some(({ isHeld }) => isHeld)) {
+    const message =
+      "no archive has shown all the payments that bear on it; see that one is up and has caught up";
+    return { for: "archives", message };
+  }
+  const message =
+    "a payment of its price lacks only a few votes, and its payer may have the receipt. It ends when that is handed over, " +
+    "the payer cancels, validators that are away return, or the payer's bank is resumed. Meanwhile any other payment for it " +
+    "can be refunded by hand";
+  return { for: "payment", message };
 }
 
 /** The wallet refuses `proposal`, since it has paid that payment back. */

@@ -22,16 +22,18 @@ import {
   type Disposition,
   endOf,
   type Findings,
+  type Holdup,
   handleFindings,
   handlePayment,
   handleReturned,
+  holdupOf,
   isFurther,
   type Opened,
   type Outcome,
   outcomeOf,
   proposalOf,
 } from "./outcome.js";
-import type { Refund } from "./state.js";
+import { NoUnit, type Refund } from "./state.js";
 import { Scope } from "./time.js";
 import type { Wallet } from "./wallet.js";
 
@@ -66,6 +68,7 @@ export class Requests {
   /** By the stem of the reference. */
   readonly #opened = new Map<string, Opened>();
   readonly #asking = new Map<Opened, Promise<void>>();
+  readonly #holdups = new Map<Opened, Holdup>();
   /** The references that payments named while there was no such request. The till may have lost it, and be given it again. */
   readonly #unrequested = new Set<string>();
   /** Requests that are opened from then on are fresh. */
@@ -138,6 +141,11 @@ export class Requests {
       await asking;
     }
     return this.#durable(outcomeOf(request));
+  }
+
+  /** What kept a request from ending when this till last tried. */
+  holdup(request: Opened): Holdup | undefined {
+    return outcomeOf(request) ? undefined : this.#holdups.get(request);
   }
 
   /** Whether `outcome` could say something new if it were called again. */
@@ -219,8 +227,11 @@ export class Requests {
           const keep = await wallet.keep(proposal, { signal: scope.signal }).finally(scope.end);
           this.#change(request, () => Object.assign(request, { keep }));
         } catch (error) {
-          if (!(error instanceof TallylineError && error.code === "returned"))
+          if (!(error instanceof TallylineError && error.code === "returned")) {
+            const [isBanks, { message }] = [error instanceof NoUnit, error as Error];
+            this.#holdups.set(request, { for: isBanks ? "bank" : "keep", message });
             return onSetback?.("keeps", error);
+          }
           this.#change(request, () => handleReturned(request, proposal));
         }
       } else if (!proposal && !findings) {
@@ -229,8 +240,16 @@ export class Requests {
         const shown = await ask(this.till, request, upTo, isFresh ? GLANCE_MS : PATIENCE_MS);
         this.#change(request, () => handleFindings(request, network.quorum, shown));
         findings = shown;
-      } else return;
+      } else return this.#report(request, holdupOf(request, now(), findings ?? []));
     }
+    this.#holdups.delete(request);
+  }
+
+  #report(request: Opened, holdup: Holdup | undefined): void {
+    if (!holdup || this.#holdups.get(request)?.for === holdup.for) return;
+    this.#holdups.set(request, holdup);
+    const message = `the request ${request.reference} is still open: ${holdup.message}`;
+    this.till.onSetback?.("requests", new TallylineError("undecided", message, true));
   }
 
   #find(label: string): Opened | undefined {

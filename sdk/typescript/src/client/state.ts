@@ -75,6 +75,16 @@ export class Tied extends TallylineError {
   }
 }
 
+/** A keep has no point of the line to take until the bank has released one. */
+export class NoUnit extends TallylineError {
+  constructor(cause: unknown) {
+    const advice = "Money that is left in the account avoids this wait, at one unit for each request";
+    const reason = (cause as Error).message;
+    const message = `the account has no unit left to record a request's end with, and needs its bank: ${reason}. ${advice}`;
+    super("no_unit", message, true);
+  }
+}
+
 function describe(wait: Wait): string {
   switch (wait.for) {
     case "history":

@@ -17,7 +17,7 @@ import type { PaymentRequest } from "../protocol/request.js";
 import { fetchAmendments } from "./amendments.js";
 import { forward, noArchive, PATIENCE_MS, type SavedReceipt } from "./archives.js";
 import { events, fromBase64 } from "./http.js";
-import type { Disposition, Outcome } from "./outcome.js";
+import type { Disposition, Holdup, Outcome } from "./outcome.js";
 import { type Progress, WorkQueue } from "./queue.js";
 import { type Order, type RequestEntry, Requests } from "./requests.js";
 import { backoffMs, pause, Scope, until, type Waiting } from "./time.js";
@@ -182,6 +182,11 @@ export class Till {
         this.#ensureOpen();
       } while (!this.#requests.isDue(request));
     }
+  }
+
+  /** What kept a request from ending when the till last tried, as it does while `outcome` waits. `onSetback` is told too. */
+  holdup(reference: string): Holdup | undefined {
+    return this.#requests.holdup(this.#requests.get(reference));
   }
 
   /** The next payment from someone else: first those in the journal, then those it missed, then each as it comes. */

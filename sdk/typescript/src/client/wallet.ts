@@ -42,6 +42,7 @@ import { Releases } from "./releases.js";
 import {
   type Bill,
   NotSigned,
+  NoUnit,
   type OutgoingPayment,
   type Refund,
   reachOf,
@@ -238,10 +239,16 @@ export class Wallet {
    */
   async keep(proposal: Hex, waiting: Waiting = {}): Promise<Hex> {
     const [state, dead] = [this.#state, [] as Hex[]];
+    let lack: TallylineError | undefined;
     const confirm = () => {
-      const keep = state.get(this.#hold(state.keep(Date.now(), proposal, dead)));
-      if (keep.state !== "confirmed") throw new NotSigned({ for: "payment", id: keep.id });
-      return keep.payment;
+      try {
+        const keep = state.get(this.#hold(state.keep(Date.now(), proposal, dead)));
+        if (keep.state !== "confirmed") throw new NotSigned({ for: "payment", id: keep.id });
+        return keep.payment;
+      } catch (error) {
+        lack = error as TallylineError;
+        throw error;
+      }
     };
     for (;;) {
       try {
@@ -251,7 +258,12 @@ export class Wallet {
         for (const id of error instanceof Tied ? error.keeps : []) {
           if (await isProvedDead(this.#network, this.#courier.archives, id, waiting.signal)) dead.push(id);
         }
-        if (dead.length === before) throw error;
+        if (dead.length > before) continue;
+        // A wait that was cut short says nothing of what it was for.
+        const reason = waiting.signal?.aborted ? (lack ?? error) : error;
+        const isBanks =
+          lack instanceof NotSigned ? lack.wait.for === "release" : lack?.code === "insufficient";
+        throw isBanks ? new NoUnit(reason) : reason;
       }
     }
   }

@@ -443,3 +443,16 @@ fn no_payment_that_cannot_get_a_quorum_and_no_liars_vote_holds_up_a_search() {
         assert_eq!(stage.search_later(1..6, b"17"), (0, true));
     }
 }
+
+/// The other validators refuse it, as they do once its bank is suspended. A liar can add one vote to those in the logs, and so can
+/// a log that lags.
+#[test]
+fn a_pending_payment_holds_up_a_search_only_if_somebody_may_have_its_receipt() {
+    for (voters, logs, is_caught_up) in
+        [(1..3, 1..6, true), (1..4, 0..6, true), (1..4, 1..6, false), (1..5, 0..6, false)]
+    {
+        let mut stage = Stage::new();
+        stage.stamp(voters.clone(), &[stage.order(b"17", 0, 0)]);
+        assert_eq!(stage.search_later(logs.clone(), b"17"), (0, is_caught_up), "{voters:?}, {logs:?}");
+    }
+}

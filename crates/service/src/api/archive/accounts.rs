@@ -64,8 +64,8 @@ pub struct History {
     pub payments: Vec<PaymentStatus>,
     /// The cursor of the next page, or null after the last.
     pub next: Option<String>,
-    /// See the archive's status. In a search, it is no later than the earliest timestamp that a pending payment
-    /// which belongs on this page can get.
+    /// See the archive's status. In a search, it is no later than the time from which a pending payment
+    /// that belongs on this page can have had a receipt.
     #[schema(value_type = u64)]
     pub caught_up_to: Timestamp,
     /// If not null, the archive has lost history, and this may be incomplete. See its status.
