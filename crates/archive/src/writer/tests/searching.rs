@@ -45,10 +45,10 @@ fn a_payment_costs_a_search_nothing_until_it_has_a_vote() {
     review(&mut stage);
     assert_eq!(search(&stage), (0, false, 0));
 
-    stage.stamp_but(0..2, &payments, 1..100);
+    stage.stamp_but(0..4, &payments, 1..100);
     review(&mut stage);
     assert!(matches!(search(&stage), (0, true, _)));
-    stage.stamp_but(2..5, &payments, 1..100);
+    stage.stamp_but(4..5, &payments, 1..100);
     assert!(matches!(search(&stage), (1, false, _)));
 }
 
@@ -103,13 +103,13 @@ fn a_payment_that_was_ruled_out_is_listed_once_it_is_confirmed_after_all() {
 #[test]
 fn a_search_never_reads_the_long_history_above_a_contested_payment() {
     let mut stage = Stage::new();
-    stage.stamp(0..2, &[pay(&stage, 0, 1)]);
+    stage.stamp(0..4, &[pay(&stage, 0, 1)]);
     for thousand in 0..3 {
         let offsets = (1..1001).map(|offset| 1000 * thousand + offset);
         let padding: Vec<_> = offsets.map(|offset| stage.sample.payment(0, 2, offset, 1)).collect();
         stage.stamp_but(0..2, &padding, 1..1000);
     }
-    stage.stamp(2..6, &[floor(&stage, 5000)]);
+    stage.stamp(4..6, &[floor(&stage, 5000)]);
     stage.wait();
     let (listed, is_held_back, work) = search(&stage);
     assert!(work < 1500, "{work}");
