@@ -13,6 +13,6 @@ back an older backup, as documented, failed in the same way.
 
 **Tests.** `store: a_damaged_header_in_one_copy_hides_nothing_that_the_other_has_lost`, `an_old_backup_mends_a_header_of_the_only_copy_that_has_what_follows`.
 `storage/bank-copies-whole-together` shows the bug before the fix and passes after it.
-The Rust tests have not been run without the fix.
+Both Rust tests fail without the fix.
 
 **Cost.** None.

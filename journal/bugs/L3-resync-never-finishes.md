@@ -12,5 +12,6 @@ Status: fixed
 For real damage, a copy gives whatever it can read of a stretch, and the scrubber's pass goes on after the stretch.
 
 **Tests.** `a_witness_gets_all_that_is_retained_though_the_validator_prunes_during_its_resync`, and the simulator's `--disks` scenarios, half of which prune. The script `validator/resync-never-finishes` now passes.
+The first fails if a resync does not start again. `a_witness_whose_old_copy_ends_before_all_that_is_retained_starts_afresh` fails if only an empty copy does, which no test of the rules had noticed.
 
 **Cost.** That of L2.

@@ -26,9 +26,10 @@ Names are lost with the markers that a skip passes. A bank that has ever skipped
 
 **Tests.** `cli: a_bank_that_has_lost_both_disks_returns_no_sale_and_says_what_it_waits_for`; `bank: a_restored_bank_pays_nothing_back_until_its_accounts_are_complete`.
 `bank/restored-bank-pays-back` and `known/bank-recovery-pays-back-sales`, each with `complete` added, show the bug before the fix and pass after it.
-Those Rust tests have not been run without the fix. For the names: `an_account_that_the_operator_leaves_out_has_nothing_paid_back_and_holds_up_no_other_pay_back`,
+Both Rust tests fail without the wait for `complete`. The second did not, once names covered its case, and now also has a payment to an account with no name. For the names: `an_account_that_the_operator_leaves_out_has_nothing_paid_back_and_holds_up_no_other_pay_back`,
 `a_bank_that_has_skipped_the_names_of_its_accounts_pays_back_only_later_payments`, `cli: an_operator_who_leaves_out_an_account_or_repeats_an_old_complete_makes_no_money`, and
 `no_payment_is_both_credited_and_paid_back_whatever_is_restored`, whose operator now says `complete` at random. `bank/complete-with-an-account-missing` went from BUG to ok.
+The second fails without the rule for a skip, and the other three without the names.
 
 **Cost.** After the loss of both disks, pay-backs wait for the operator. A marker has room for three names, so a bank opens at most three new accounts in a round trip, where it was
 1,024: by arithmetic, 100,000 take two hours at 200 ms. Deposits wait their turn behind them. Accounts that are opened again after a restore go in bulk as before.

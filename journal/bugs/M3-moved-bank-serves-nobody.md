@@ -13,6 +13,6 @@ account that was not open, made during the move, was credited to nobody and neve
 
 **Tests.** `cli: a_bank_that_was_moved_needs_one_archive_and_neither_a_gateway_nor_its_operator`. The black box no longer excuses a new or restored bank for keeping such a
 payment. `bank/one-archive-stops-a-bank` and `bank/stranded-payment` show the bug before the fix and pass after it, unchanged.
-The Rust tests have not been run without the fix.
+The Rust test fails if the bank is made to wait for every archive, and also if it keeps payments from before its start.
 
 **Cost.** That of [M2](M2-credited-and-paid-back.md).

@@ -11,5 +11,6 @@ Status: fixed
 **Fix.** The index has a folder of its own, `index/books`.
 
 **Tests.** `settling_deletes_nothing_that_it_did_not_write`.
+It fails without the fix.
 
 **Cost.** An existing index is rebuilt once.

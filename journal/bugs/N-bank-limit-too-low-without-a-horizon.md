@@ -18,7 +18,7 @@ count alike, and the bank's horizon is the latest of theirs.
 That also makes it safe to answer early. So the ten minutes' wait after a feed with a horizon is deleted, with which [a liar could hold up a start](A1-archive-takes-back-confirmed.md).
 
 **Tests.** `bank: a_bank_that_has_heard_only_an_archive_which_hides_payments_says_that_credits_may_be_missing`.
-It has not been run without the fix. `a_bank_says_that_credits_may_be_missing_while_a_feed_ends_before_its_start` has, and failed.
+It failed without the fix, as did `a_bank_says_that_credits_may_be_missing_while_a_feed_ends_before_its_start`.
 So did `a_bank_says_that_credits_may_be_missing_while_a_feed_of_exceptions_is_unread_or_not_whole` and `a_bank_says_that_credits_may_be_missing_until_every_archive_has_them_all`.
 `a_feed_that_never_ends_holds_up_readiness_for_ten_seconds_whatever_the_others_lack` replaces a test that asserted the ten minutes.
 

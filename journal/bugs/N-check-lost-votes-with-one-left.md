@@ -12,5 +12,6 @@ warning, and the audit called it pending. So sending receipts' payments again ha
 **Fix.** Both ask about every payment that more than β loss notices name, whatever votes are left. A receipt has too many honest votes to be missed by both rules.
 
 **Tests.** `a_payment_with_lost_votes_is_asked_about_whether_or_not_one_vote_is_left`, and the script above.
+The test fails without the fix in `audit`, and also without that in `settle`.
 
 **Cost.** An audit asks the archives one question for each such payment.

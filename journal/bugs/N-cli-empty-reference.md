@@ -11,5 +11,6 @@ Status: fixed
 **Fix.** `pay` refuses it. The libraries still take an empty reference for none, as their documents say.
 
 **Tests.** `an_empty_reference_is_refused_and_not_taken_for_none`, and the script `wallet/empty-reference-pays-twice`.
+The first of these was seen to fail without the fix.
 
 **Cost.** None.

@@ -11,5 +11,6 @@ Status: fixed
 **Fix.** `overlaps` says to retry. Only `dead`, which comes with a proof, is final.
 
 **Tests.** `an_overlap_that_nothing_proves_is_not_final`, and the script `storage/confirmed-payment-refused-for-good`. The black box used the flag to catch `overlaps` for a payment that was only shed, and now looks at the code.
+The first of these was seen to fail without the fix.
 
 **Cost.** A client that obeys the flag goes on sending a payment whose vote is split, as the project's wallets already do.

@@ -17,6 +17,7 @@ The procedure also said to repeat "each order that you ever sent". A deposit tha
 since the disks that refused it are gone, so the page now says to leave those out.
 
 **Tests.** `bank: a_payment_and_a_deposit_under_its_id_count_once_on_whichever_disks_and_in_either_order` and `a_deposit_under_the_id_of_a_payment_counts_once_with_it`.
+The first fails without either half of the rule, and the second was seen to fail without the deposit's half.
 
 **Cost.** The books have one more table, by id. Each credit takes one more read and one more row of 40 bytes. That has not been measured.
 

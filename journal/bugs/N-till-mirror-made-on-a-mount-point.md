@@ -12,6 +12,7 @@ Status: fixed
 The SDK's mirror is a journal that its caller opens.
 
 **Tests.** `a_mirror_whose_disk_is_not_mounted_is_not_made_anew`.
+It fails without the fix.
 
 **Cost.** One more step when a mirror's disk is replaced.
 

@@ -19,6 +19,7 @@ whether it still awaits an archive, and never to send money back.
 
 **Tests.** `a_search_is_not_caught_up_past_a_payment_whose_last_vote_is_in_a_log_that_lags` and `no_payment_that_cannot_get_a_quorum_and_no_liars_vote_holds_up_a_search` in the archive,
 `a_payment_that_is_pending_on_a_later_page_keeps_a_request_open` in the wallet, the SDK's `findings.test.ts`, and `wallet/paid-in-time-but-expired`.
+The first of these was seen to fail without the fix.
 
 **Cost.** The index by reference has as many rows as before, each 16 bytes longer before compression, and its format has changed. A search lists the last issued first, and no longer the last confirmed.
 A request stays open while a payment that names it is pending. Its payer can draw that out, by splitting the vote while a validator is down, until that validator is back. No archive can tell

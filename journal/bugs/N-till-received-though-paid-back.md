@@ -18,6 +18,7 @@ call it received. Both times are fields of signed payments, so no clock decides,
 The first design compared a payment's timestamp with the till's own clock, which a wrong clock would have misled. Asking about every payment would have made a till as slow as its bank.
 
 **Tests.** `cli: a_till_does_not_show_as_received_what_the_bank_has_paid_back`, the SDK's "does not show as received what the bank has paid back", and `wallet/received-though-paid-back`.
+The first of these was seen to fail without the fix.
 
 **Cost.** The bank's books and its answer have one more field, and so have the SDK till's journal and the Rust till's folder. A till asks its bank once when it is first opened.
 Until the bank has once said that the account is open, each payment that names no request costs a question, and is `doubtful` if there is no answer. So does each that was issued by

@@ -15,6 +15,7 @@ Waiting for all would let one archive that hangs keep a network down after a pow
 
 **Tests.** `a_validator_that_starts_with_its_witness_waits_for_slow_archives_however_often_it_is_started`, and the script `validator/signs-before-a-slow-archive`.
 At first an archive that had refused a connection still counted as out of reach while it was being asked again, for up to 30 s (`an_archive_that_comes_into_reach_is_waited_for_from_when_it_is_asked`).
+The first of these was seen to fail without the fix.
 
 **Cost.** One more flag on the link to the witness. A validator that starts with its witness stays down while most archives in its reach hang, or rebuild their indexes. `/ready` says so.
 

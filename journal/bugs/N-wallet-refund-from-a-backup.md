@@ -12,6 +12,7 @@ and the wallet had not heard how much its bank had yet to give back.
 **Fix.** A wallet that has ever had a range released asks its bank again before it says so, and then waits for what the bank owes it, as a bill does. The SDK always asked again.
 
 **Tests.** `a_refund_waits_for_what_the_wallet_has_cancelled`, and `wallet/refund-from-a-backup`.
+The first of these was seen to fail without the fix.
 
 **Cost.** A refund that such a wallet cannot afford takes two more questions to the bank.
 

@@ -11,6 +11,7 @@ Status: fixed
 **Fix.** A wallet always has those queues. The SDK's always had.
 
 **Tests.** `a_wallet_that_resumes_nothing_still_hands_over_its_receipts`.
+It fails without the fix.
 
 **Cost.** Commands that only read a wallet also offer the archives what they lack, without waiting for them.
 

@@ -12,5 +12,6 @@ and then died, the payer stayed short.
 **Fix.** Pay-back number 0 waits until the payment's refunds have ended.
 
 **Tests.** `a_pay_back_of_all_that_is_left_waits_for_an_unfinished_refund`, and the SDK's test of the same name.
+The first of these was seen to fail without the fix.
 
 **Cost.** A refund that stays contested holds up that payment's pay-back.

@@ -107,6 +107,14 @@ seed has an archive, so no simulated log had a hole. The guard is still needed, 
 With `--holes`, one reader has `skip_holes` and reaches no archive. It is excused from finishing, and from nothing else. That is a variant of each seed, as
 `--amendments` is, so that the plain seeds keep their meaning and their stricter judge. Seeds 569, 1,217 and 1,241 catch the bug, as P3. Without the bug, seeds 0 to 2,999 pass.
 
+### And another
+
+After the fixes, 20 of the 21 were caught. `head-in-place-of-a-lost-vote` survived 6,000 seeds of each kind. A witness now keeps every body, so only liars still
+sent loss notices, and a liar's head may stand in for its vote without harm. The guard is still needed where a body has rotted on both disks.
+
+`--rot` is `--holes`, except that honest validators give that reader a true notice in place of about half of their bodies. Seed 94 catches the bug, as P1.
+Without the bug, seeds 0 to 1,999 pass. The kinds of scenario now take turns of 1,000 seeds, so a bug that only one kind shows does not wait for 20,000 of each other.
+
 ## What it does not cover
 
 The shells: sockets, TLS, threads and bounded queues are replaced by simpler drivers, which could drift from the real

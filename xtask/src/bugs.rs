@@ -45,7 +45,7 @@ fn hunt(copy: &Path, file: &Path, right: &str, wrong: &str) -> Result<Option<Str
     built?;
 
     let seed_of = |line: &str| line.strip_prefix("seed ")?.split(' ').next()?.parse::<u64>().ok();
-    let kinds = [None, Some("--disks"), Some("--holes"), Some("--amendments")];
+    let kinds = [None, Some("--disks"), Some("--holes"), Some("--rot"), Some("--amendments")];
     for (first, scenarios) in (0..SEEDS).step_by(ROUND).flat_map(|first| kinds.map(|kind| (first, kind))) {
         let mut seeds = std::process::Command::new(copy.join("target/sim/examples/seeds"));
         seeds.args(["--max-failures", "1", "--first", &first.to_string(), "--count", &ROUND.to_string()]);

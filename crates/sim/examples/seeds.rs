@@ -32,6 +32,9 @@ struct Arguments {
     /// Let one reader jump over what validators have pruned.
     #[arg(long)]
     holes: bool,
+    /// The same, and give it loss notices in place of some bodies.
+    #[arg(long)]
+    rot: bool,
     /// Keep the archive away, while validators and witnesses lose their disks in turn.
     #[arg(long)]
     disks: bool,
@@ -41,7 +44,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { first, count, validators, threads, max_failures, amendments, holes, disks, trace } =
+    let Arguments { first, count, validators, threads, max_failures, amendments, holes, rot, disks, trace } =
         Arguments::parse();
     let (next, passed, failed) = (AtomicU64::new(first), AtomicU64::new(0), AtomicU64::new(0));
     let (counts, started) = (Mutex::new(BTreeMap::new()), Instant::now());
@@ -52,6 +55,7 @@ fn main() -> ExitCode {
             let scenario =
                 if disks { Scenario::losing_disks_in_turn } else { Scenario::new }(seed, validators);
             let scenario = if holes { scenario.with_holes() } else { scenario };
+            let scenario = if rot { scenario.with_rot() } else { scenario };
             match tallyline_sim::run(if amendments { scenario.with_amendments() } else { scenario }, trace) {
                 Ok(run) => {
                     passed.fetch_add(1, Ordering::Relaxed);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Network, Payment, ValidatorIndex};
+use tallyline_protocol::{BundleRoot, Network, Payment, ValidatorIndex};
 use tallyline_validator::rules::Pace;
 
 use crate::amending::Amending;
@@ -34,6 +34,8 @@ pub struct Scenario {
     pub(crate) amending: Amending,
     /// Whether the reader that is not the archive jumps over what validators have pruned.
     pub(crate) skips_holes: bool,
+    /// Whether honest validators tell that reader that they have lost some bodies.
+    pub(crate) has_rot: bool,
     pub(crate) dice: Dice,
     /// If set, fleets make the payments, and machines are finite.
     pub(crate) load: Option<Load>,
@@ -97,6 +99,7 @@ impl Scenario {
             dice,
             amending: Amending::default(),
             skips_holes: false,
+            has_rot: false,
             load: None,
         }
     }
@@ -115,6 +118,19 @@ impl Scenario {
         Self { skips_holes: true, ..self }
     }
 
+    /// Like [`Self::with_holes`], and honest validators give that reader a true loss notice in place of half of their bodies.
+    /// They do that only when a body has rotted on both disks, which no fault here brings about.
+    pub fn with_rot(self) -> Self {
+        Self { has_rot: true, ..self.with_holes() }
+    }
+
+    pub(crate) fn is_rotten(&self, validator: ValidatorIndex, bundle: BundleRoot, asker: Address) -> bool {
+        self.has_rot
+            && self.skips_holes(asker)
+            && matches!(asker, Address::Reader(_))
+            && (bundle.0[0].is_multiple_of(4) || bundle.0[1 + validator.as_usize() % 31].is_multiple_of(3))
+    }
+
     pub(crate) fn skips_holes(&self, reader: Address) -> bool {
         self.skips_holes && reader != Address::ARCHIVE
     }
@@ -130,6 +146,7 @@ impl Scenario {
             dice: Dice::new(load.seed),
             amending: Amending::default(),
             skips_holes: false,
+            has_rot: false,
             load: Some(load),
         }
     }

@@ -63,13 +63,24 @@ fn nothing_is_lost_with_both_disks_in_turn_while_the_archive_is_away() {
     assert!((0..40).map(disks_lost).sum::<u64>() > 100);
 }
 
-/// Few seeds make a hole that matters. The last three did when they were chosen.
+/// Few seeds make a hole that matters. The last four did when they were chosen.
 #[test]
 fn a_reader_that_jumps_over_holes_says_nothing_false() {
-    for seed in (0..30).chain([569, 1217, 1241]) {
+    for seed in (0..30).chain([150, 569, 1217, 1241]) {
         run(Scenario::new(seed, None).with_holes(), false)
             .unwrap_or_else(|violation| panic!("seed {seed}, with holes, breaks {violation}"));
     }
+}
+
+/// The last seed caught a planted bug when it was chosen.
+#[test]
+fn a_reader_that_honest_validators_give_loss_notices_says_nothing_false() {
+    let notices = |seed| {
+        let run = run(Scenario::new(seed, None).with_rot(), false)
+            .unwrap_or_else(|violation| panic!("seed {seed}, with rot, breaks {violation}"));
+        run.counts.get("true loss notices").copied().unwrap_or(0)
+    };
+    assert!((0..10).chain([94]).map(notices).sum::<u64>() > 0);
 }
 
 #[test]

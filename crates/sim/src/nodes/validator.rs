@@ -11,7 +11,7 @@ use tallyline_protocol::{
 };
 use tallyline_validator::rules::{
     Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Retention, Sender, Stamper, Step,
-    Submission, check_batch, check_shown,
+    Submission, check_batch, check_shown, loss_notice,
 };
 
 use super::dialer::{Dialer, News};
@@ -246,7 +246,17 @@ impl Validator {
                         context.close(link);
                         break;
                     }
-                    let frame = wire::encode(&FromValidator::Body(root, body?));
+                    let mut body = body?;
+                    if body.is_some()
+                        && context.scenario.is_rotten(self.identity.index, root, context.peer(link))
+                        && let Some(notice) =
+                            loss_notice(&self.identity, self.chain.history(), sequence, root)?
+                    {
+                        context.judge().count("true loss notices");
+                        context.send(link, &FromValidator::Lost(Box::new(notice)));
+                        body = None;
+                    }
+                    let frame = wire::encode(&FromValidator::Body(root, body));
                     context.send_payments(link, frame.clone(), frame.len());
                 }
             }

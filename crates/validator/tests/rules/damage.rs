@@ -114,6 +114,20 @@ fn a_witness_gets_all_that_is_retained_though_the_validator_prunes_during_its_re
 }
 
 #[test]
+fn a_witness_whose_old_copy_ends_before_all_that_is_retained_starts_afresh() {
+    let (mut site, _) = unpruned_site();
+    let mut running = site.start().unwrap();
+    site.restart_witness_on(Site::new().witness_disk);
+    assert!(site.witness.chain().extent().next > Sequence(0));
+    running.chain.pruner().prune(15).unwrap();
+    site.reconnect(&mut running).unwrap();
+
+    let (ours, theirs) = (running.chain.extent(), site.witness.chain().extent());
+    assert_eq!((theirs.first, theirs.next), (ours.first, ours.next));
+    assert_eq!(damaged(site.witness.chain()), [0; 0]);
+}
+
+#[test]
 fn repairing_never_replaces_an_entry_with_another() {
     let (mut site, records) = unpruned_site();
     rot(&site.disk, &records[0], 0);
