@@ -82,7 +82,7 @@ pub(super) struct Candidate {
 /// What one archive has shown of a request.
 #[derive(Debug, Default)]
 pub(super) struct Findings {
-    /// The right payments.
+    /// The right payments that the request lacks.
     pub payments: Vec<Paid>,
     /// Whether the account has signed a keep which says that it has expired.
     pub was_expired: bool,
@@ -127,13 +127,18 @@ impl Opened {
         self.expires_at + IN_FLIGHT
     }
 
+    /// Whether the till has had this payment's receipt, and needs no other.
+    pub fn has_candidate(&self, id: PaymentId) -> bool {
+        self.candidates.iter().any(|it| it.id == id)
+    }
+
     /// The till has a payment with the request's reference.
     pub fn handle_payment(&mut self, quorum: Quorum, paid: &Paid) -> Disposition {
         let id = paid.confirmation.id();
         if paid.receipt.payment().terms.amount != self.amount {
             return Disposition::WrongAmount;
         }
-        if self.state() == RequestState::Open && !self.candidates.iter().any(|it| it.id == id) {
+        if self.state() == RequestState::Open && !self.has_candidate(id) {
             let is_out = paid.receipt.timeliness(quorum, self.expires_at) == Timeliness::Late;
             self.candidates.push(Candidate { id, is_out });
         }

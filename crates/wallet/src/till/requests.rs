@@ -43,7 +43,7 @@ impl Requests {
     /// The requests of the till of `account` under `folder`.
     pub fn new(folder: impl AsRef<Path>, network: Arc<Network>, account: Account) -> Self {
         let files = Arc::new(RequestFiles { home: super::home(folder.as_ref(), &network, account) });
-        let archives = Arc::new(Archives { network: network.clone(), account, http: Default::default() });
+        let archives = Arc::new(Archives::new(network.clone(), account));
         let inquirer = Arc::new(Inquirer::new(network.clone()));
         Self {
             network,
@@ -195,7 +195,13 @@ impl Requests {
     /// Shows a payment to the request that it names, if any. It blocks.
     pub(super) fn take(&self, paid: &Paid) -> Result<Disposition, Error> {
         let terms = paid.receipt.payment().terms;
-        let take = |opened: &mut Opened| opened.handle_payment(self.network.quorum(), paid);
+        let take = |opened: &mut Opened| {
+            // Another process may have ended it.
+            if opened.state() != RequestState::Open {
+                self.archives.forget(opened);
+            }
+            opened.handle_payment(self.network.quorum(), paid)
+        };
         let is_ours = terms.payee == self.account && !terms.is_self_payment();
         let taken = if is_ours { self.change(terms.reference, take)? } else { None };
         Ok(taken.unwrap_or(Disposition::Unrequested))
@@ -215,6 +221,7 @@ impl Requests {
             let is_over = now >= opened.expires_at;
             if opened.state() != RequestState::Open {
                 self.holdups.lock().remove(reference.as_bytes());
+                self.archives.forget(&opened);
                 return Ok((opened.state(), false));
             } else if let Some(proposal) = opened.proposal(now, &findings) {
                 // The wallet has saved its keep. After a crash here, it gives the same one again.

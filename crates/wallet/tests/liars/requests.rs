@@ -23,6 +23,10 @@ struct Shown {
     held_at: Option<Timestamp>,
     /// The queries that it has been asked, without their references and pages.
     asked: Vec<String>,
+    /// How long it takes over a receipt.
+    delay: Duration,
+    /// How many receipts it has been asked for.
+    fetched: usize,
 }
 
 /// Wallet 0's till, with two archives that are down until they are told otherwise. Only the till's folder is ever put back
@@ -67,6 +71,12 @@ impl Shop {
             };
             let (network, shown) = (sample.network.clone(), shown.clone());
             let receipt = async move |axum::extract::Path(id): axum::extract::Path<String>| {
+                let delay = {
+                    let mut shown = shown.lock();
+                    shown.fetched += 1;
+                    shown.delay
+                };
+                tokio::time::sleep(delay).await;
                 let shown = shown.lock();
                 let receipt = shown.receipts.iter().find(|it| it.payment().id(&network).to_string() == id);
                 Json(Proof { proof: Base64(ProofFile::Receipt(receipt.unwrap().clone()).encode(&network)) })
@@ -209,6 +219,34 @@ async fn a_request_that_a_pending_payment_holds_says_so_at_once_and_holds_up_no_
     shop.show(0, &[]);
     assert_eq!(requests.state(request.reference).await.unwrap(), RequestState::Expired);
     assert_eq!(requests.holdup(request.reference), None);
+}
+
+/// The receipts take longer than one attempt lasts: together, or each alone. One that is too slow is asked for twice.
+#[tokio::test]
+async fn late_payments_at_a_slow_archive_keep_no_request_open() {
+    let expires = async |payers: u64, delay_ms, fetches| {
+        let shop = Shop::new().await;
+        let request = shop.open(Duration::ZERO).await;
+        let late = Vec::from_iter((1..=payers).map(|payer| shop.pay_from(payer, &request, 0).receipt));
+        shop.show(0, &Vec::from_iter(&late));
+        shop.archives[0].lock().delay = Duration::from_millis(delay_ms);
+        let outcome = timeout(PATIENCE, shop.requests().outcome(request.reference)).await;
+        assert_eq!(outcome.unwrap().unwrap(), RequestState::Expired);
+        assert!(shop.archives[0].lock().fetched <= fetches);
+    };
+    // Each has room for one more, on a busy machine.
+    tokio::join!(expires(20, 200, 21), expires(1, 3200, 3));
+}
+
+#[tokio::test]
+async fn a_till_fetches_no_receipt_that_an_earlier_run_has_had() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    let late = shop.pay(&request, 0);
+    assert_eq!(shop.disposition(&late).await, Disposition::Undecided);
+    shop.show(0, &[&late.receipt]);
+    assert_eq!(shop.state(&request).await, RequestState::Expired);
+    assert_eq!(shop.archives[0].lock().fetched, 0);
 }
 
 #[tokio::test]

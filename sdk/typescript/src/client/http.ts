@@ -6,7 +6,7 @@ import { ensure, TallylineError } from "../error.js";
 import { Scope } from "./time.js";
 
 /** Longer than a gateway works on a payment. */
-const ANSWER_WITHIN_MS = 10_000;
+export const ANSWER_WITHIN_MS = 10_000;
 /** An idle stream sends a comment every 15 s. */
 const STREAM_SILENCE_MS = 20_000;
 const MAX_ANSWER_LENGTH = 4 << 20;
@@ -26,6 +26,8 @@ export interface Request {
   body?: unknown;
   token?: string;
   signal?: AbortSignal;
+  /** How long the answer may take. */
+  withinMs?: number;
 }
 
 /** Makes one request. `T` is what the server ought to answer: nothing has checked it. */
@@ -35,7 +37,7 @@ export function call<T>(base: string, path: string, request: Request = {}): Prom
     ...(body !== undefined && { "content-type": "application/json" }),
     ...(token !== undefined && { authorization: `Bearer ${token}` }),
   };
-  return exchange(base, path, { method, headers, body: JSON.stringify(body) }, request.signal, parse);
+  return exchange(base, path, { method, headers, body: JSON.stringify(body) }, request, parse);
 }
 
 /** Posts bytes and returns the bytes of the answer, with no JSON around either. */
@@ -46,17 +48,23 @@ export function post(
   signal?: AbortSignal,
 ): Promise<Uint8Array> {
   const headers = { "content-type": BINARY, accept: BINARY };
-  return exchange(base, path, { method: "POST", headers, body: body.slice() }, signal, (answer) => answer);
+  return exchange(
+    base,
+    path,
+    { method: "POST", headers, body: body.slice() },
+    { signal },
+    (answer) => answer,
+  );
 }
 
 async function exchange<T>(
   base: string,
   path: string,
   init: RequestInit,
-  signal: AbortSignal | undefined,
+  { signal, withinMs = ANSWER_WITHIN_MS }: Request,
   read: (answer: Uint8Array) => T,
 ): Promise<T> {
-  const scope = new Scope(signal).endAfter(ANSWER_WITHIN_MS);
+  const scope = new Scope(signal).endAfter(withinMs);
   try {
     const response = await fetch(locate(base, path), { ...init, signal: scope.signal });
     const answer = await whole(response);
@@ -70,6 +78,7 @@ async function exchange<T>(
     const unsent = (error as { cause?: { code?: string } } | undefined)?.cause?.code === "ECONNREFUSED";
     throw new TallylineError("unreachable", `no answer from ${base || "the server"}: ${error}`, true, {
       unsent,
+      isLate: scope.signal.aborted && !signal?.aborted,
     });
   } finally {
     scope.end();

@@ -43,7 +43,7 @@ export interface Opened {
 
 /** What one archive has shown of a request. */
 export interface Findings {
-  /** The right payments. */
+  /** The right payments that the request lacks. */
   payments: Paid[];
   /** Whether the account has signed a keep which says that it has expired. */
   wasExpired: boolean;

@@ -17,7 +17,7 @@ import {
 } from "../protocol/request.js";
 import { PATIENCE_MS } from "./archives.js";
 import { fetchCredit, fetchTotals } from "./bank.js";
-import { type Archives, ask } from "./findings.js";
+import { type Archives, ask, forget } from "./findings.js";
 import {
   type Disposition,
   endOf,
@@ -243,6 +243,7 @@ export class Requests {
       } else return this.#report(request, holdupOf(request, now(), findings ?? []));
     }
     this.#holdups.delete(request);
+    forget(request);
   }
 
   #report(request: Opened, holdup: Holdup | undefined): void {
