@@ -594,6 +594,20 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await has(payer, 1000n);
   });
 
+  test("an old journal's refund with no number is the next one", async (t) => {
+    const [shop, payer] = await Promise.all([merchant(t, { isSilent: true }), customer()]);
+    const first = await shop.open();
+    const paid = await payer.pay({ payee: first.wallet.account, amount: 100n });
+    await has(first.wallet, 1100n);
+    shop.backUp();
+    await archived((await first.wallet.refund(paid, { amount: 10n })).id);
+    await first.close();
+    shop.restore(true);
+    const { wallet } = await shop.open();
+    equal(payBackOf((await wallet.refund(paid, { amount: 10n })).payment.terms)?.number, 2);
+    equal(wallet.isBehind, false);
+  });
+
   test("pays back to another bank only once its own is resumed, and meanwhile pays within it", async (t) => {
     const [key, neighbour] = await Promise.all([devnet.customer(1000n, 1), devnet.customer(1n, 1)]);
     const [file, payer] = [`${devnet.dir}/network.toml`, await customer()];

@@ -11,6 +11,7 @@ import {
   outcomeOf,
   proposalOf,
 } from "../src/client/outcome.js";
+import { Requests, type Surroundings } from "../src/client/requests.js";
 import { keepReference } from "../src/protocol/payback.js";
 
 const [quorum, EXPIRY, FOREVER, TEA] = [new Quorum(6, 1, 0), 100, 2 ** 52, "tea.aaaaaaaaaaaaa"];
@@ -70,4 +71,14 @@ test("money that has been refunded is not proposed again", () => {
   handlePayment(request, quorum, pay(5));
   handleReturned(request, PAID);
   equal(proposalOf(request, EXPIRY, [nothing(FOREVER)]), EXPIRED);
+});
+
+test("a label that was opened again without its mirror keeps the later expiry, and all its payments", async () => {
+  const opened = (openedAt: number, ...ids: string[]) => {
+    const candidates = ids.map((id) => ({ id, isOut: false }));
+    return { reference: "tea.k3vq7zj2m5xwd", amount: "1", openedAt, expiresAt: openedAt + 9, candidates };
+  };
+  const requests = new Requests({ writers: [] } as unknown as Surroundings);
+  await requests.load([[{ request: opened(100, "cc") }], [{ request: opened(1, "aa", "bb") }]]);
+  deepEqual(requests.get("tea"), { ...opened(1, "aa", "bb", "cc"), expiresAt: 109 });
 });

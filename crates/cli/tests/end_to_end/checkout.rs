@@ -280,6 +280,9 @@ fn refunds_never_exceed_the_payment_even_from_a_backup_and_are_not_refunded() {
     rig.assert_paid_back(&[(id, 30), (id, 30)]);
 
     rig.restore_bob();
+    for _ in 0..2 {
+        assert!(rig.run("wallet list --dir . --name bob").expect(0).stderr.contains("wallet restore"));
+    }
     assert!(refund(&rig, "--amount 41 --timeout-s 100").expect(1).stderr.contains("left to pay back"));
     rig.wallet("bob", "resume");
     assert_eq!(refund(&rig, "--timeout-s 100").json()["amount"], 40);

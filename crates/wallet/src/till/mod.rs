@@ -166,14 +166,12 @@ impl Till {
             Arc::new(PayBacks { requests: self.requests.clone(), inquirer: self.inquirer.clone() });
         let (note, count, takings) = (self.home.join(PAID_BACK), self.count.clone(), seal(&self.store));
         let (files, saved) = (self.requests.files.clone(), Arc::downgrade(&self.store));
-        self.paying_back = Some(PayBackQueue::start(files.clone(), move |reopened| {
-            // Payments that named no request may name one of a new mirror's, so the note counts only beside this one.
-            let (takings, marks) = (takings.clone(), files.mirror_mark() + &reopened);
-            let (pay_backs, saved) = (pay_backs.clone(), saved.clone());
+        self.paying_back = Some(PayBackQueue::start(files, move |reopened| {
+            let (takings, pay_backs, saved) = (takings.clone(), pay_backs.clone(), saved.clone());
             WorkQueue::start(
                 note.clone(),
                 count.clone(),
-                move |done| Some(takings(done)? + &marks),
+                move |done| Some(takings(done)? + &reopened),
                 move |number| {
                     let (pay_backs, taking) = (pay_backs.clone(), read(&saved, number));
                     async move { pay_backs.settle(taking?).await }

@@ -117,8 +117,27 @@ impl Opened {
         }
     }
 
+    /// Joins two records of one label. They may be of two openings, and a customer may have been shown either's expiry.
+    pub fn merge(self, other: Self) -> Self {
+        let (mut further, other) =
+            if self.progress() > other.progress() { (self, other) } else { (other, self) };
+        if further.reference != other.reference || further.state() != RequestState::Open {
+            return further;
+        }
+        further.opened_at = further.opened_at.min(other.opened_at);
+        further.expires_at = further.expires_at.max(other.expires_at);
+        for candidate in other.candidates {
+            match further.candidates.iter_mut().find(|it| it.id == candidate.id) {
+                // If it was refunded, the wallet says so again.
+                Some(known) => known.is_out &= candidate.is_out,
+                None => further.candidates.push(candidate),
+            }
+        }
+        further
+    }
+
     /// Orders two records of one request: the greater is the later.
-    pub fn progress(&self) -> impl Ord + use<> {
+    fn progress(&self) -> impl Ord + use<> {
         (self.state() != RequestState::Open, self.keep.is_some(), self.candidates.len())
     }
 

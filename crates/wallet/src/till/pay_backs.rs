@@ -18,7 +18,8 @@ use crate::queue::WorkQueue;
 use crate::retry::PROMISED;
 use crate::{Declined, Error, Inquirer, OutgoingPayment, Paid, Refund};
 
-/// The queue of pay-backs. It starts from the first taking again when any process opens a request that an earlier payment named.
+/// The queue of pay-backs. It starts from the first taking again when any process gives the till a request that an earlier payment may
+/// have named.
 pub(super) struct PayBackQueue {
     files: Arc<RequestFiles>,
     /// The queue, and the [mark](RequestFiles::reopened_mark) that it was started with.

@@ -45,7 +45,7 @@ impl RequestFiles {
         let _lock = self.lock()?;
         let folders = self.folders()?;
         let mut records: Vec<_> = folders.iter().map(|it| read(&path(it, stem))).collect();
-        let mut opened = records.iter().flatten().flatten().max_by_key(|it| it.progress()).cloned();
+        let mut opened = records.iter().flatten().flatten().cloned().reduce(Opened::merge);
         let is_fatal = |error: &io::Error| opened.is_none() || error.kind() != ErrorKind::InvalidData;
         if let Some(index) = records.iter().position(|it| it.as_ref().is_err_and(is_fatal)) {
             return Err(Error::File(path(&folders[index], stem), records.swap_remove(index).unwrap_err()));
@@ -82,9 +82,10 @@ impl RequestFiles {
             .map_err(at(&folder))
     }
 
-    /// Changes whenever a request is opened that an earlier payment named.
+    /// Changes whenever the till may have gained a request that an earlier payment named: it was opened again, or the till has
+    /// another mirror.
     pub fn reopened_mark(&self) -> String {
-        hex::encode(fs::read(self.home.join(REOPENED)).unwrap_or_default())
+        hex::encode([MIRROR, REOPENED].map(|it| fs::read(self.home.join(it)).unwrap_or_default()).concat())
     }
 
     fn unrequested(&self, reference: Reference) -> PathBuf {
@@ -96,11 +97,6 @@ impl RequestFiles {
         let [own, mirror] = &self.folders()?[..] else { return Ok(()) };
         let differs = |stem: &[u8]| read(&path(own, stem)).ok() != read(&path(mirror, stem)).ok();
         self.rewrite(differs)
-    }
-
-    /// Changes whenever the till gets another mirror, and so perhaps requests that it did not know.
-    pub fn mirror_mark(&self) -> String {
-        hex::encode(fs::read(self.home.join(MIRROR)).unwrap_or_default())
     }
 
     /// From now on, keeps every request under `parent` too.

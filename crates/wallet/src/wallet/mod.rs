@@ -184,6 +184,10 @@ impl Wallet {
             return Err(Declined::NotRefundable.into());
         }
         self.await_credit(original).await?;
+        // An old copy would give it the number of a refund that it has lost, and take that one for this.
+        if refund.number.is_none() {
+            self.look_for_news().await;
+        }
         // Every later bill and keep would wait for the votes of a payment that no validator will stamp.
         let clears = self.shared.inquirer.clears(terms.payee.bank, terms.payer.bank).await;
         let decide = |state: &mut WalletState, now| {
@@ -348,7 +352,12 @@ impl Wallet {
         self.shared.state.lock().balance(SystemClock.now())
     }
 
-    /// Every payment, in the order of the line.
+    /// Whether the wallet knows that it may lack payments of its key, as an old copy does until it is [restored](Self::restore).
+    pub fn is_behind(&self) -> bool {
+        !self.shared.state.lock().is_complete()
+    }
+
+    /// Every payment that it knows, in the order of the line. See [`Self::is_behind`].
     pub fn payments(&self) -> Vec<OutgoingPayment> {
         self.shared.state.lock().payments()
     }

@@ -480,7 +480,10 @@ async fn a_till_that_is_given_its_mirror_while_it_runs_drops_no_pay_back() {
     shop.requests().mirror_to(mirror.path()).unwrap();
     let gift = receipt(&shop.sample, shop.sample.payment(2, 0, 0, 1), QUORUM);
     till.accept(&ProofFile::Receipt(gift).encode(&shop.network)).await.unwrap();
-    till.paid_back().await;
+    tokio::select! {
+        () = till.paid_back() => panic!("it owes nothing while it runs"),
+        _ = asked.recv() => {}
+    }
     till.close().await;
 
     let till = start();
@@ -488,6 +491,19 @@ async fn a_till_that_is_given_its_mirror_while_it_runs_drops_no_pay_back() {
         () = till.paid_back() => panic!("it owes nothing"),
         _ = asked.recv() => {}
     }
+}
+
+#[tokio::test]
+async fn a_label_that_is_opened_again_before_its_mirror_is_named_keeps_the_later_expiry() {
+    let (shop, mirror) = (Shop::new().await, tempfile::tempdir().unwrap());
+    shop.requests().mirror_to(mirror.path()).unwrap();
+    shop.open(Duration::ZERO).await;
+    std::fs::remove_dir_all(&shop.folder).unwrap();
+    let shown = shop.open(PATIENCE * 10).await;
+    shop.requests().mirror_to(mirror.path()).unwrap();
+    shop.show(0, &[]);
+    assert_eq!(shop.state(&shown).await, RequestState::Open);
+    assert_eq!(shop.open(PATIENCE).await, shown);
 }
 
 /// Another process opens the label, while the till runs or before it starts again.

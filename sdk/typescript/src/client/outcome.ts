@@ -63,6 +63,23 @@ export function outcomeOf({ keep, candidates }: Opened): Outcome | undefined {
   return keepNames(keep, undefined) ? { state: "expired" } : undefined;
 }
 
+/** Joins two records of one label. They may be of two openings, and a customer may have been shown either's expiry. */
+export function merge(first: Opened, second: Opened): Opened {
+  const [further, other] = structuredClone<[Opened, Opened]>(
+    isFurther(second, first) ? [second, first] : [first, second],
+  );
+  if (further.reference !== other.reference || outcomeOf(further)) return further;
+  further.openedAt = Math.min(further.openedAt, other.openedAt);
+  further.expiresAt = Math.max(further.expiresAt, other.expiresAt);
+  for (const candidate of other.candidates) {
+    const known = further.candidates.find(({ id }) => id === candidate.id);
+    // If it was refunded, the wallet says so again.
+    if (known) known.isOut &&= candidate.isOut;
+    else further.candidates.push(candidate);
+  }
+  return further;
+}
+
 /** Of two records of one request, whether the first is the later. */
 export function isFurther(first: Opened, second: Opened): boolean {
   const stage = (it: Opened) => Number(!!it.keep) + Number(!!outcomeOf(it));

@@ -27,7 +27,7 @@ import {
   handlePayment,
   handleReturned,
   holdupOf,
-  isFurther,
+  merge,
   type Opened,
   type Outcome,
   outcomeOf,
@@ -78,7 +78,7 @@ export class Requests {
 
   constructor(private readonly till: Surroundings) {}
 
-  /** Takes the further record of each request, and gives it to any journal that lacks it. Returns whether the first lacked one. */
+  /** Joins the records of each request, and gives that to any journal that lacks it. Returns whether the first lacked one. */
   async load(journals: RequestEntry[][]): Promise<boolean> {
     const held = journals.map((entries) => {
       this.#paidBackUntil ??= entries.find((entry) => "paidBackUntil" in entry)?.paidBackUntil;
@@ -88,7 +88,7 @@ export class Requests {
     });
     for (const stem of new Set(held.flatMap((requests) => [...requests.keys()]))) {
       const records = held.flatMap((requests) => requests.get(stem) ?? []);
-      const request = structuredClone(records.reduce((best, next) => (isFurther(next, best) ? next : best)));
+      const request = structuredClone(records.reduce(merge));
       this.#opened.set(stem, request);
       for (const [index, writer] of this.till.writers.entries()) {
         if (JSON.stringify(held[index]?.get(stem)) !== JSON.stringify(request))

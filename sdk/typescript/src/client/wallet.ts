@@ -160,6 +160,14 @@ export class Wallet {
   }
 
   /**
+   * Whether the wallet knows that `payments` may lack some, as those of an old journal do until `restore` ends. An empty journal
+   * cannot tell that it replaces a lost one.
+   */
+  get isBehind(): boolean {
+    return this.#state.isBehind;
+  }
+
+  /**
    * Set while the balance may be too low, because the bank last said that it may lack money which came by this time.
    * Read it after `balance`, and show that as "at least".
    */
@@ -217,6 +225,8 @@ export class Wallet {
     ensure(isOurs, "wrong_payment", `payment ${original.id} was not to this account`);
     this.#allow(await soon(() => fetchCredit(network, original, signal), signal));
     await this.#learnOfAmendments(original.payment.terms.payer, signal);
+    // An old journal would give it the number of a refund that it has lost, and take that one for this.
+    if (refund.number === undefined && !this.isBehind) await until(this.#list(GLANCE_MS), signal);
     const decide = () => this.#state.payBack(Date.now(), original.id, original.payment.terms, refund);
     const id = await this.#sign(decide, waiting, false);
     const fate = await this.fate(id, waiting);
