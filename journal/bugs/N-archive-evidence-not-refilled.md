@@ -13,7 +13,7 @@ the votes that wait to be compared with a log were copied.
 they come with a receipt, and a liar can add no more of them this way than by posting receipts. Votes that the sender's logs have passed are left out, since they have
 proved true or become evidence. `tallyline_archive_peers_not_copied` is 0 only once all of this is copied.
 
-**Tests.** `evidence_and_votes_that_may_become_evidence_outlive_each_archives_disk_in_turn`. The script is `bank/evidence-not-refilled`.
+**Tests.** `evidence_and_votes_that_may_become_evidence_outlive_each_archives_disk_in_turn`, which fails without the fix. The script is `bank/evidence-not-refilled`.
 
 **Cost.** The message `Imported` has two more lists, and ends when its cursor stays the same. A posted receipt with a vote that is ahead of its log can cost the other
 archives one more check of those votes.

@@ -12,7 +12,7 @@ Status: fixed
 start again. A restart keeps cursors good. An outgoing history is in the order of ranges, which no refill changes. The tills in Rust and TypeScript needed no change: they
 keep no such cursor, count an archive that refuses a page as not having answered, and begin their next search without one.
 
-**Tests.** `a_historys_cursor_outlasts_a_restart_and_is_refused_after_a_refill`. The script is `storage/pages-across-a-new-disk`.
+**Tests.** `a_historys_cursor_outlasts_a_restart_and_is_refused_after_a_refill`, which fails without the fix. The script is `storage/pages-across-a-new-disk`.
 
 **Cost.** None.
 
