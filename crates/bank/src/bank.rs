@@ -9,7 +9,7 @@ use tallyline_protocol::{
 };
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, PARTLY_RESTORED, Recovery};
-use tallyline_service::{ConfigError, NodeKeys, Shutdown, load_network};
+use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tallyline_store::MirrorError;
 use tokio::sync::{Notify, watch};
 
@@ -94,9 +94,7 @@ impl Bank {
     pub fn open(config: &Config, shutdown: &Shutdown) -> Result<Option<Self>, Error> {
         let network = Arc::new(load_network(&config.network)?);
         let key = NodeKeys::load(&config.keys)?.signing;
-        let (index, _) = (network.banks().find(|(_, bank)| bank.key == key.public())).ok_or_else(|| {
-            ConfigError::new(&config.keys, "no bank of the network file has this signing key; if one was added, run `tallyline amendment fetch`")
-        })?;
+        let index = config.index_in(&network, &key.public())?;
         config.check_apart()?;
         let folders = [config.mirror.clone(), config.data.join("orders")];
         let journal = Journal::open(folders, (network.id(), index))?;
@@ -234,22 +232,20 @@ impl Bank {
 
     /// Says whether it came to the end.
     fn replay(&self, journal: &Journal, shutdown: &Shutdown) -> Result<bool, Error> {
-        let mut entries = self.database.entries()?;
-        if entries > journal.count() {
+        let mut place = self.database.place()?;
+        if !journal.has(place)? {
             return Err(Error::BooksAhead);
         }
-        while entries < journal.count() && !shutdown.is_triggered() {
+        while !journal.ends_at(place) && !shutdown.is_triggered() {
             let (mut ledger, mut taken) = (self.ledger(), 0);
-            while entries < journal.count() && taken < REPLAY_BATCH {
-                for news in journal.read(entries)? {
-                    ledger.handle_news(news)?;
-                    taken += 1;
-                }
-                entries += 1;
+            while !journal.ends_at(place) && taken < REPLAY_BATCH {
+                let (entry, next) = journal.read(place)?;
+                (place, taken) = (next, taken + entry.len());
+                entry.into_iter().try_for_each(|news| ledger.handle_news(news).map(drop))?;
             }
-            self.database.write(&ledger.into_changes().1, Position { entries, feed: None })?;
+            self.database.write(&ledger.into_changes().1, Position { journal: Some(place), feed: None })?;
         }
-        Ok(entries == journal.count())
+        Ok(journal.ends_at(place))
     }
 
     /// Makes whatever `decide` does to the ledger durable. Returns its outcome, and how many payments were credited.
@@ -275,8 +271,7 @@ impl Bank {
             let saved = resume.map(|(name, _)| self.cursor(name)).transpose()?.flatten();
             if !news.is_empty() || saved.as_deref() != resume.map(|(_, cursor)| cursor) {
                 // A crash here leaves the cursor where it was, and news that the next start takes from the journal.
-                journal.append(&news)?;
-                self.database.write(&changes, Position { entries: journal.count(), feed: resume })?;
+                self.database.write(&changes, Position { journal: journal.append(&news)?, feed: resume })?;
             }
             self.status.send_if_modified(|shown| std::mem::replace(shown, status) != status);
             let mut credited = 0;

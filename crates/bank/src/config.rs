@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Amount};
+use tallyline_protocol::{Account, Amount, BankIndex, Network, PublicKey};
 use tallyline_service::{ConfigError, HttpConfig, NodeConfig};
 
 /// All that a bank's service is told.
@@ -17,6 +17,9 @@ pub struct Config {
     pub network: PathBuf,
     /// The bank's key file. Its signing key says which bank this is.
     pub keys: PathBuf,
+    /// The bank's index. It is needed only if an abandoned draft has given its key a second one, and the bank then says so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub index: Option<u16>,
     /// The folder of the ledger.
     pub data: PathBuf,
     /// A folder on another disk for a second copy of the journal of deposits, credits and releases. It is required.
@@ -57,6 +60,24 @@ fn yes() -> bool {
 }
 
 impl Config {
+    /// Which bank this is, given its signing key.
+    pub fn index_in(&self, network: &Network, key: &PublicKey) -> Result<BankIndex, ConfigError> {
+        let indexes = network.indexes_of(key);
+        let reason = match self.index.map(BankIndex) {
+            Some(index) if indexes.contains(&index) => return Ok(index),
+            None if !indexes.is_empty() => match network.index_in_use(&indexes) {
+                Some(index) => return Ok(index),
+                None => format!(
+                    "this signing key has the indexes {}; set `index` in the bank's config to the one in its customers' addresses",
+                    indexes.iter().map(|index| index.to_string()).collect::<Vec<_>>().join(", ")
+                ),
+            },
+            Some(index) => format!("in the network file, bank {index} does not have this signing key; check `index`, or run `tallyline amendment fetch`"),
+            None => "no bank of the network file has this signing key; if one was added, run `tallyline amendment fetch`".to_owned(),
+        };
+        Err(ConfigError::new(&self.keys, reason))
+    }
+
     /// Refuses a `mirror` that would be lost with `data`, as it is when its volume is not mounted. It makes no folder.
     pub fn check_apart(&self) -> Result<(), ConfigError> {
         let place = |path| place_of(path).map_err(|error| ConfigError::new(path, error));

@@ -7,6 +7,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tallyline_protocol::{BankIndex, NetworkId, wire};
 use tallyline_store::{MirrorError, MirroredLog, Options, Pair, RealDisk, Record};
 
@@ -19,6 +20,16 @@ const OPTIONS: Options = Options { segment_bytes: 16 << 20 };
 /// Keeps a record to a few megabytes, whatever an archive puts in one page.
 const NEWS_PER_ENTRY: usize = 2048;
 const UNREADABLE: Error = Error::Inconsistent("its journal has an entry that this version cannot read");
+
+/// A place between two entries. A journal that was put back, or begun anew, has other entries at the same counts.
+/// So each write has a random tag, and two journals that share a place share all that comes before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// How many entries come before it.
+    entries: u64,
+    /// That of the last of them.
+    tag: [u8; 16],
+}
 
 pub struct Journal {
     folders: [PathBuf; 2],
@@ -34,19 +45,30 @@ impl Journal {
         Ok(journal)
     }
 
-    /// How many entries there are.
-    pub fn count(&self) -> u64 {
-        self.log.next() - FIRST_ENTRY
+    /// Whether the place is one of this journal's.
+    pub fn has(&self, place: Place) -> Result<bool, Error> {
+        let Some(entries) = place.entries.checked_sub(1) else { return Ok(true) };
+        Ok(place.entries <= self.count() && self.read(Place { entries, ..place })?.1 == place)
     }
 
-    /// The entry that had `earlier` entries before it.
-    pub fn read(&self, earlier: u64) -> Result<Vec<News>, Error> {
-        wire::decode(&self.log.read(FIRST_ENTRY + earlier)?.payload).map_err(|_| UNREADABLE)
+    /// Whether no entry follows the place.
+    pub fn ends_at(&self, place: Place) -> bool {
+        place.entries == self.count()
     }
 
-    pub fn append(&mut self, news: &[News]) -> Result<(), Error> {
-        let record = |news| Record { head: Default::default(), payload: wire::encode(&news) };
-        Ok(self.log.append(&news.chunks(NEWS_PER_ENTRY).map(record).collect::<Vec<_>>())?)
+    /// The entry that follows a place, and the place after that.
+    pub fn read(&self, from: Place) -> Result<(Vec<News>, Place), Error> {
+        let record = self.log.read(FIRST_ENTRY + from.entries)?;
+        let (tag, news) = wire::decode(&record.payload).map_err(|_| UNREADABLE)?;
+        Ok((news, Place { entries: from.entries + 1, tag }))
+    }
+
+    /// Returns the new end, if there was any news.
+    pub fn append(&mut self, news: &[News]) -> Result<Option<Place>, Error> {
+        let tag = rand::random::<[u8; 16]>();
+        let record = |news| Record { head: Default::default(), payload: wire::encode(&(tag, news)) };
+        self.log.append(&news.chunks(NEWS_PER_ENTRY).map(record).collect::<Vec<_>>())?;
+        Ok((!news.is_empty()).then(|| Place { entries: self.count(), tag }))
     }
 
     /// See [`MirroredLog::pair_at`].
@@ -57,6 +79,10 @@ impl Journal {
     pub fn repair(&mut self, pair: &Pair) -> Result<(), MirrorError> {
         let before = self.log.repaired();
         self.log.repair(pair).inspect(|()| self.report_repairing(before))
+    }
+
+    fn count(&self) -> u64 {
+        self.log.next() - FIRST_ENTRY
     }
 
     fn report_repairing(&self, before: [u64; 2]) {

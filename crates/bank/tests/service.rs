@@ -12,8 +12,8 @@ use tallyline_bank::ledger::{News, Order};
 use tallyline_bank::{Config, Error, OpeningDeposit};
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{
-    Allowance, Amount, Bundle, Extract, Network, Offset, Payment, ProofFile, Receipt, ServiceInfo, Terms,
-    Timestamp, VoidVotes, wire,
+    Allowance, Amendment, Amount, BankIndex, Bundle, Extract, Network, Offset, Payment, ProofFile, Receipt,
+    ServiceInfo, Terms, Timestamp, VoidVotes, wire,
 };
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit, Recovery, Release};
@@ -118,6 +118,7 @@ impl Rig {
         let mut config = Config {
             network: "network.toml".into(),
             keys: "bank.key".into(),
+            index: None,
             data: "data".into(),
             mirror: "mirror".into(),
             one_disk: true,
@@ -358,6 +359,48 @@ async fn a_bank_whose_books_are_ahead_of_its_journal_says_what_to_do_and_keeps_t
     assert_eq!(rig.state(0).await.unwrap().limit, 1005);
 }
 
+#[tokio::test]
+async fn a_bank_refuses_the_shorter_books_of_another_journal() {
+    let mut rig = Rig::start().await;
+    for name in 0..10 {
+        rig.deposit(0, &format!("cash-{name}"), 5, TOKEN).await.unwrap();
+    }
+    rig.stop().await;
+    let (mirror, data) = (rig.config.mirror.clone(), rig.config.data.clone());
+    let backups = [&mirror, &data.join("orders")].map(|folder| Snapshot::take(folder));
+    for folder in [&mirror, &data] {
+        std::fs::remove_dir_all(folder).unwrap();
+    }
+    // It writes its opening deposit to a new journal and new books, and stops.
+    let stopped = Shutdown::new();
+    stopped.trigger();
+    tallyline_bank::run(rig.config.clone(), stopped.clone()).await.unwrap();
+    backups.iter().for_each(|backup| backup.restore(&[]));
+    let outcome = tallyline_bank::run(rig.config.clone(), stopped).await;
+    assert!(matches!(outcome, Err(Error::BooksAhead)), "{outcome:?}");
+    rig.restart_without(&[&data.join("books")]).await;
+    assert_eq!(rig.state(0).await.unwrap().limit, 1050);
+}
+
+#[tokio::test]
+async fn a_bank_whose_key_has_two_indexes_takes_the_one_in_use_or_asks() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let (abandoned, ours) = (BankIndex(4), BankIndex(5));
+    let key = rig.sample.amendment(ours, 1, true).key;
+    let mut network = rig.sample.network.clone();
+    let mut amend = |bank, version, suspended| {
+        let amendment = Amendment { key, ..rig.sample.amendment(bank, version, suspended) };
+        network.amend(&rig.sample.signed(amendment)).unwrap();
+        let index_with = |index| Config { index, ..rig.config.clone() }.index_in(&network, &key).ok();
+        [None, Some(ours.0), Some(0)].map(index_with)
+    };
+    assert_eq!(amend(ours, 1, true), [Some(ours), Some(ours), None]);
+    assert_eq!(amend(abandoned, 1, true), [None, Some(ours), None]);
+    assert_eq!(amend(ours, 2, false), [Some(ours), Some(ours), None]);
+    assert_eq!(amend(abandoned, 2, false), [None, Some(ours), None]);
+}
+
 /// The last entry cannot be read, so a rebuild that comes to its end fails.
 #[tokio::test]
 async fn a_bank_that_is_told_to_stop_does_not_finish_rebuilding_its_books() {
@@ -444,7 +487,8 @@ async fn a_running_bank_finds_and_repairs_damage_to_an_old_file_of_its_mirror() 
     let mut mirror = Log::open(disk, Options { segment_bytes: 16 << 20 }).unwrap();
     for number in 0..300 {
         let order = Order::Deposit(rig.sample.account(0).key, format!("{number:60000}"), Amount(1));
-        mirror.append(&[], &[&wire::encode(&vec![News::Ordered(order), News::CarriedOut(1)])]).unwrap();
+        let entry = ([0u8; 16], vec![News::Ordered(order), News::CarriedOut(1)]);
+        mirror.append(&[], &[&wire::encode(&entry)]).unwrap();
     }
     mirror.sync().unwrap();
     drop(mirror);
@@ -470,7 +514,7 @@ async fn a_bank_whose_only_copy_is_damaged_refuses_to_start_and_leaves_it_alone(
     rig.stop().await;
     std::fs::remove_dir_all(&rig.config.data).unwrap();
     // In the last record's header.
-    flip(&rig.config.mirror, |length| length - 60);
+    flip(&rig.config.mirror, |length| length - 76);
     let damaged = std::fs::read(first_file(&rig.config.mirror)).unwrap();
     let outcome =
         tokio::time::timeout(PATIENCE / 4, tallyline_bank::run(rig.config.clone(), Shutdown::new())).await;

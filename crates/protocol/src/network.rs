@@ -274,6 +274,17 @@ impl Network {
         self.amendment(bank).is_some_and(|signed| signed.amendment.suspended)
     }
 
+    /// The banks that have this key. There can be several, since an abandoned draft can be completed at any time.
+    pub fn indexes_of(&self, key: &PublicKey) -> Vec<BankIndex> {
+        self.banks().filter(|(_, bank)| bank.key == *key).map(|(index, _)| index).collect()
+    }
+
+    /// The only one of these, or else the only one that is not suspended, as that of an abandoned draft always is.
+    pub fn index_in_use(&self, indexes: &[BankIndex]) -> Option<BankIndex> {
+        let mut fit = indexes.iter().filter(|&&index| indexes.len() == 1 || !self.is_suspended(index));
+        fit.next().copied().filter(|_| fit.next().is_none())
+    }
+
     /// Whether validators stamp payments from the first bank's accounts to the second's, as far as is known here.
     pub fn clears(&self, payer: BankIndex, payee: BankIndex) -> Result<(), BankRefusal> {
         if self.bank(payer).is_none() || self.bank(payee).is_none() {

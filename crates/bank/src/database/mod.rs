@@ -10,6 +10,7 @@ use tallyline_protocol::{Account, Amount, BankIndex, NetworkId, Offset, PaymentI
 use tallyline_store::{Batch, Layout, Tables};
 
 use crate::Error;
+use crate::journal::Place;
 use crate::ledger::{
     Books, Changes, Count, Credit, Misdirected, Name, Named, Pending, Posting, Stretch, Totals, Unclaimed,
 };
@@ -44,15 +45,15 @@ const NAMES: u8 = 8;
 const TIMES: u8 = 9;
 /// No key is above this.
 const END: [u8; 128] = [0xff; 128];
-const ENTRIES_KEY: &[u8] = b"orders";
+const PLACE_KEY: &[u8] = b"orders";
 const PENDING_KEY: &[u8] = b"pending";
 const OWNER_KEY: &[u8] = b"owner";
 
 /// How far into their sources a write brings the books.
 #[derive(Clone, Copy, Debug)]
 pub struct Position<'a> {
-    /// How many of the journal's entries they show.
-    pub entries: u64,
+    /// How much of the journal they show, if that has changed.
+    pub journal: Option<Place>,
     /// The name of a feed, and the cursor from which it resumes.
     pub feed: Option<(&'a str, &'a str)>,
 }
@@ -76,9 +77,9 @@ impl Database {
         Ok(database)
     }
 
-    /// How many of the journal's entries the books show.
-    pub fn entries(&self) -> Result<u64, Error> {
-        Ok(self.read(POSITIONS, ENTRIES_KEY)?.unwrap_or(0))
+    /// How much of the journal the books show.
+    pub fn place(&self) -> Result<Place, Error> {
+        Ok(self.read(POSITIONS, PLACE_KEY)?.unwrap_or_default())
     }
 
     /// Where an archive's feed resumes.
@@ -129,7 +130,9 @@ impl Database {
         if let Some(pending) = &changes.pending {
             batch.insert(POSITIONS, PENDING_KEY, wire::encode(pending));
         }
-        batch.insert(POSITIONS, ENTRIES_KEY, wire::encode(&position.entries));
+        if let Some(place) = position.journal {
+            batch.insert(POSITIONS, PLACE_KEY, wire::encode(&place));
+        }
         if let Some((feed, cursor)) = position.feed {
             batch.insert(POSITIONS, feed.as_bytes(), wire::encode(cursor));
         }

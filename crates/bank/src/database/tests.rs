@@ -32,7 +32,7 @@ fn damaged_books_are_refused_or_show_every_credit_once() {
         let mut changes = Changes::default();
         changes.credits.insert(credit(number), (ACCOUNT, Posting::Credited));
         changes.totals.insert(ACCOUNT, Totals { received: number.into(), ..Totals::default() });
-        books.write(&changes, Position { entries: 0, feed: Some((FEED, &number.to_string())) }).unwrap();
+        books.write(&changes, Position { journal: None, feed: Some((FEED, &number.to_string())) }).unwrap();
     }
     let truth = read(&books).unwrap();
     drop(books);

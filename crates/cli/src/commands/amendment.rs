@@ -91,7 +91,7 @@ struct Proposal {
     /// Let them again
     #[arg(long, value_name = "BANK", group = "change")]
     resume: Option<u16>,
-    /// The new bank's index, if a rival draft has split the validators over the next one
+    /// The bank's index, if a rival draft has split the validators over the next one, or its key has several
     #[arg(long, requires = "add")]
     index: Option<u16>,
     /// The version, if a rival draft has split the validators over the next one
@@ -171,7 +171,13 @@ impl Proposal {
             let Ok([info]) = <[_; 1]>::try_from(config::load::<PublicPart>(path)?.banks) else {
                 bail!(Usage(format!("{} must have exactly one bank", path.display())));
             };
-            let known = network.banks().find(|(_, known)| known.key == info.key).map(|(index, _)| index);
+            let indexes = network.indexes_of(&info.key);
+            let named = self.index.map(BankIndex).filter(|index| indexes.contains(index));
+            let known = named.or(network.index_in_use(&indexes));
+            ensure!(
+                known.is_some() || indexes.is_empty(),
+                Usage("that bank's key has several indexes; say which with --index".into())
+            );
             let next = network.banks().last().map_or(0, |(last, _)| last.0 + 1);
             let bank = known.unwrap_or(BankIndex(self.index.unwrap_or(next)));
             ensure!(!network.is_founder(bank), Usage(format!("bank {bank} is a founding bank")));

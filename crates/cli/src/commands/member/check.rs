@@ -140,9 +140,8 @@ impl FileCheck<'_> {
     fn bank(&mut self) -> Result<String> {
         let config = tallyline_bank::Config::load(&self.path)?;
         let key = self.keys(&config.network, &config.keys, &config.http)?.signing.public();
-        let (index, listed) = (self.network.banks().find(|(_, info)| info.key == key)).context(
-            "no bank in the network file has its signing key; if one was added, run `amendment fetch`",
-        )?;
+        let index = config.index_in(self.network, &key)?;
+        let listed = self.network.bank(index).expect("it has the key");
         read_private(&config.operator_token)?;
         match config.check_apart() {
             Ok(()) if config.one_disk => {
