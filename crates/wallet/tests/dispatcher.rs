@@ -252,6 +252,25 @@ fn one_scout_goes_to_every_gateway_and_the_rest_follow_it_to_the_one_that_confir
     assert_eq!(bench.routes_used(), [0], "it has given a receipt again");
 }
 
+/// Gateways 7 and 0 lie. With no scout, a payment for 0 would reach a sound gateway with its second copy.
+#[test]
+fn a_liar_that_wins_a_scout_does_not_choose_where_the_next_copies_go() {
+    let mut bench = Bench::new(8);
+    let scout = kept_for(&mut bench, 410)[&1][0];
+    bench.confirm(7, scout);
+    bench.sent();
+    let payment = bench.pay(0);
+    let mut copies = Vec::new();
+    for at_ms in 0..1000 {
+        let sent = bench.sent().into_iter().filter(|(_, sent)| sent.contains(&payment));
+        copies.extend(sent.map(|(route, _)| (at_ms, route)));
+        (0..8).for_each(|route| bench.dispatcher.handle_alive(route));
+        bench.fail(0, &[bench.sample.payment(0, 1, 1, 1)], Failure::Busy { retry_after_ms: 0 });
+        bench.pass(1);
+    }
+    assert_eq!(copies, [(0, 7), (600, 1)]);
+}
+
 #[test]
 fn nobody_follows_a_scout_that_was_slow_or_whose_own_gateway_has_confirmed_meanwhile() {
     for is_slow in [true, false] {

@@ -95,14 +95,18 @@ impl Routes {
         let turn = self.turn(now);
         let preferred = (0..self.prefer.len()).map(|step| self.prefer[(turn + step) % self.prefer.len()]);
         let usable = named.into_iter().chain(preferred).find(|&route| self.is_usable(route));
-        let route = usable.or_else(|| self.spread(0, turn))?;
-        let detour = self.links[route].detour.filter(|&(until, by)| now < until && self.is_usable(by));
-        Some(detour.map_or(route, |(_, by)| by))
+        usable.or_else(|| self.spread(0, turn))
     }
 
-    /// The route after `last`, or that one again if there is no other.
-    pub fn after(&self, last: usize) -> Option<usize> {
-        self.starting_at(last + 1, Some(last))
+    /// The route that takes a new payment in place of this one, which is usually itself.
+    pub fn detour(&self, now: Timestamp, route: usize) -> usize {
+        let detour = self.links[route].detour.filter(|&(until, by)| now < until && self.is_usable(by));
+        detour.map_or(route, |(_, by)| by)
+    }
+
+    /// The route after the one that a copy was `meant_for`. It is the one that the copy `took` only if there is no other.
+    pub fn after(&self, meant_for: usize, took: usize) -> Option<usize> {
+        self.starting_at(meant_for + 1, Some(took))
     }
 
     /// The route for a first attempt of this `age` that was lost with the link of `dead`.
