@@ -73,7 +73,7 @@ impl Config {
                 ),
             },
             Some(index) => format!("in the network file, bank {index} does not have this signing key; check `index`, or run `tallyline amendment fetch`"),
-            None => "no bank of the network file has this signing key; if one was added, run `tallyline amendment fetch`".to_owned(),
+            None => "no bank in the network file has this signing key; if one was added, run `tallyline amendment fetch`".to_owned(),
         };
         Err(ConfigError::new(&self.keys, reason))
     }
