@@ -4,7 +4,7 @@ Each check is given `seen`, the verdict so far, and adds to it.
 """
 
 from ..record import Record
-from . import books, limits, logs, payments, readers, shops
+from . import books, claims, limits, logs, payments, readers, shops
 from .verdict import Verdict
 
 # In this order, since each may use what those before it have gathered.
@@ -23,6 +23,9 @@ CHECKS = (
     books.archives,
     books.hidden,
     shops.bills_and_requests,
+    claims.outcomes,
+    claims.wallets,
+    claims.limits,
     limits.memory,
 )
 

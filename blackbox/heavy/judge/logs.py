@@ -7,6 +7,7 @@ from ...journal import SECOND
 from ...protocol import evidence
 from ...protocol.log import Record as LogRecord
 from ...protocol.log import Seal
+from ...protocol.signatures import merkle_root
 from ...protocol.wire import Decoder, decode, frames
 from ..rig import ABSENT, indexes
 from .verdict import BACK_WITHIN, Verdict
@@ -29,6 +30,7 @@ def signed_logs(seen: Verdict) -> None:
             ),
         )
         seen.gaps.setdefault("its signed log", ({}, 0))[0][v] = [seal.gap for seal in seals if seal.gap]
+        seen.fail("B10", "a gap has stamps in it", (f"validator {v} at {s.sequence}" for s in stamped_in_gaps(seals)))
     for v, vote in (item for item in seen.votes if item[0] in logs):
         seen.looked["votes found in logs"] += 1
         seal, stamps = decode(logs[v][vote.sequence], LogRecord.decode) if vote.sequence < len(logs[v]) else (None, [])
@@ -60,6 +62,13 @@ def signed_logs(seen: Verdict) -> None:
     seen.fail("D12", "an honest validator is accused", convicted - seen.liars)
     seen.fail("B9", "a forker was not caught", forkers - convicted)
     seen.looked["convicted"] = len(convicted)
+
+
+def stamped_in_gaps(seals: list[Seal]) -> list[Seal]:
+    """The seals that declare a gap in which some seal has stamps."""
+    nothing = merkle_root([])
+    times = sorted(seal.timestamp for seal in seals if seal.stamps != nothing)
+    return [s for s in seals if s.gap and bisect.bisect_right(times, s.gap[0]) < bisect.bisect_left(times, s.gap[1])]
 
 
 def _returns(seen: Verdict, logs: dict[int, list[bytes]]) -> None:

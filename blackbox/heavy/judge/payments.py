@@ -23,6 +23,8 @@ def read_fleet(seen: Verdict) -> None:
                 seen.due.setdefault(id, event["due_us"])
             elif event["event"] == "sent":
                 (seen.cheats if event["kind"] == "double_spend" else seen.hopeless).add(id)
+                if event["kind"] == "double_spend":
+                    seen.double_spends[id] = event["payer"], event["offset"], event["amount"]
     seen.receipts |= seen.got.keys()
     seen.looked["payments"] = len(seen.due)
     seen.looked["faults"] = len(seen.net.story) + sum(
@@ -49,6 +51,7 @@ def read_own(seen: Verdict) -> None:
         if isinstance(found, proof.Endorsement) and found.payment.id == id:
             timing = seen.quorum.timing({v: vote.timestamp for v, vote in found.votes.items()})
             seen.dated(id, timing.timestamp, timing.min, timing.max)
+            _not_postdated(seen, id, timing.timestamp, event["at"])
             seen.receipts.add(id)
             seen.votes |= found.votes.items()
             seen.fail("D1", "a late rival was confirmed", [id] * (kind == "rival"))
@@ -65,7 +68,13 @@ def read_own(seen: Verdict) -> None:
         for line in command["lines"]:
             if line.get("state") == "confirmed" and "min" in line:
                 seen.dated(line["id"], line["timestamp"], line["min"], line["max"])
+                _not_postdated(seen, line["id"], line["timestamp"], command["at"])
                 seen.receipts.add(line["id"])
+
+
+def _not_postdated(seen: Verdict, id: str, timestamp: int, received: int) -> None:
+    """Only by the recorder's times. The load's are monotonic, and fall behind a wall clock that is being corrected."""
+    seen.fail("B16", "a payment is dated after its receipt came", [id] * (timestamp > received + seen.skew))
 
 
 def read_audit(seen: Verdict) -> None:
@@ -78,6 +87,8 @@ def read_audit(seen: Verdict) -> None:
                 seen.dated(id, int(timestamp), int(low), int(high) if high else None)
             else:
                 seen.unsettled[id] = f"{state} with {votes} votes"
+                if state == "dead":
+                    seen.dead[id] = "the audit"
     seen.looked["audited"] = len(seen.log)
     # X16: only a cheat's payment may rest on a receipt alone.
     seen.final = (seen.receipts | seen.log.keys()) - (seen.cheats if seen.liars else set())
@@ -96,6 +107,5 @@ def ranges(seen: Verdict) -> None:
         "a timestamp lies outside somebody's range",
         (f"{id}: {t}" for id, t in seen.timing.items() if t[0] < t[2] or t[1] > t[3]),
     )
-    skew = max([0] + [abs(f.more["offset_ms"]) * 1000 for f in seen.net.faults if f.kind == "skew"]) + 1000
-    outside = (id for id, got in seen.got.items() if id in seen.due and not seen.due[id] - skew <= seen.timing[id][0])
+    outside = (id for id in seen.got if id in seen.due and seen.timing[id][0] < seen.due[id] - seen.skew)
     seen.fail("B16", "a payment is dated before it was sent", outside)

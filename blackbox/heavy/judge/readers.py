@@ -67,8 +67,8 @@ def _judge_reader(seen: Verdict, file, is_last: bool, chose_start: bool) -> None
             seen.fail("D12", "an honest validator is accused", [line])
         elif kind == "lost":
             seen.looked["listed as lost"] += 1
-        elif kind == "dead" and (id in seen.receipts or id in seen.due):
-            seen.fail("D6", "an honest or confirmed payment is called dead", [f"{name}: {id}"])
+        elif kind == "dead":
+            seen.dead[id] = name
     seen.listings[name] = listed, start, past_perfect
     seen.looked["readers' confirmations"] += len(first)
     seen.fail("B2", "a reader lists a payment as not confirmed after confirming it", relisted.values())

@@ -28,6 +28,12 @@ class Verdict:
         # For each payment: its least and greatest timestamp, and its greatest minimum and least maximum.
         self.timing: dict[str, list] = {}
         self.receipts: set[str] = set()
+        # Who has called each payment dead.
+        self.dead: dict[str, str] = {}
+        # The payer, offset and amount of each payment that the load sent as one half of a double spend.
+        self.double_spends: dict[str, tuple] = {}
+        # How far an honest clock may be from the true time.
+        self.skew = max([0] + [abs(f.more["offset_ms"]) * 1000 for f in self.net.faults if f.kind == "skew"]) + 1000
         self.outages = self.times_with(lambda out: len(indexes(out, "validator", "witness")) > self.quorum.beta)
 
     def fail(self, promise: str, what: str, cases) -> None:
