@@ -169,6 +169,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Wallets, tills and banks once more](testing/attacks-fourth-clients.md): standing faults, many commands on one folder, and pay-backs that never went.
 - [Wallets, tills, the browser and the explorer](testing/attacks-fifth-clients.md): a killed browser, a full disk, and journals of other accounts.
 - [The core on lines that lose packets or are narrow](testing/core-on-real-lines.md), and on full disks.
+- [The core with power cuts, more validators and a wrong clock](testing/core-with-power-cuts-and-more-validators.md).
 - [Self-tests that hold](testing/self-tests-that-hold.md): why the black box's own tests failed now and then.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 
