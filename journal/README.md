@@ -168,6 +168,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
   [an archive's skips and refusals](testing/archive-skips-copies-and-refusals.md), [deposits and pay-backs](testing/attacks-deposits-amendments-and-pay-backs.md), and [the last ones](testing/the-last-fixes.md).
 - [Wallets, tills and banks once more](testing/attacks-fourth-clients.md): standing faults, many commands on one folder, and pay-backs that never went.
 - [Wallets, tills, the browser and the explorer](testing/attacks-fifth-clients.md): a killed browser, a full disk, and journals of other accounts.
+- [The operator's procedures once more](testing/operators-skips-and-alerts.md): skips, restores and alerts.
 - [The core on lines that lose packets or are narrow](testing/core-on-real-lines.md), and on full disks.
 - [The core with power cuts, more validators and a wrong clock](testing/core-with-power-cuts-and-more-validators.md).
 - [Self-tests that hold](testing/self-tests-that-hold.md): why the black box's own tests failed now and then.
