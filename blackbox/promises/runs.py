@@ -22,7 +22,7 @@ REPRODUCTIONS = ROOT / "reproductions"
 SCRIPTS = [
     f"{file.parent.name}/{file.stem}"
     for file in sorted(REPRODUCTIONS.glob("*/*.py"))
-    if file.stem not in ("rig", "small")
+    if file.stem not in ("lines", "rig", "small")
 ]
 EVERY = [*(f"heavy/{name}" for name in HEAVY), *(f"local/{name}" for name in LOCAL), *SCRIPTS]
 
@@ -53,6 +53,8 @@ def _script(name: str, folder: Path, scale: float) -> Result:
     result.scale = scale if "reproduce(" in (REPRODUCTIONS / f"{name}.py").read_text() else 1
     if line.startswith("BUG"):
         result.fail(promises, line.partition(": ")[2])
+    elif line.startswith("SKIP"):
+        result.tried = []
     elif not line.startswith("ok"):
         result.flaw = line or "it said nothing"
     return result

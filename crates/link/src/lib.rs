@@ -9,6 +9,7 @@
 //! progress, open links, and the bytes waiting for it in an [`Outbox`].
 
 mod backoff;
+mod dial;
 mod error;
 mod farewell;
 mod link;

@@ -8,10 +8,11 @@ use std::time::Duration;
 use rustls::pki_types::ServerName;
 use tallyline_protocol::{PublicKey, SecretKey};
 use tokio::io::BufReader;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, TlsStream};
 
+use crate::dial::{self, dial};
 use crate::tls::Stream;
 use crate::{Error, Receiver, Result, Sender, Slot, sender, tcp, tls};
 
@@ -40,8 +41,8 @@ pub async fn connect(
     identity: Option<&SecretKey>,
     max_frame: usize,
 ) -> Result<Link> {
-    let socket =
-        timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.map_err(|_| Error::TimedOut)??;
+    let dialing = async { dial(&Vec::from_iter(lookup_host(address).await?)).await.0 };
+    let socket = timeout(CONNECT_TIMEOUT, dialing).await.map_err(|_| Error::TimedOut)??;
     let peer_address = socket.peer_addr()?;
     let name = ServerName::from(peer_address.ip());
     let handshake = TlsConnector::from(tls::client(expect, identity)).connect(name, prepare(socket)?);
@@ -74,7 +75,9 @@ impl Link {
         }
         let peer = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).and_then(tls::public_key);
         let (read, write) = tokio::io::split(stream);
-        Self { peer, peer_address, receiver: Receiver::new(read, max_frame), sender: Sender::new(write) }
+        let receiver = Receiver::new(read, max_frame);
+        let sender = Sender::new(write, receiver.activity.clone());
+        Self { peer, peer_address, receiver, sender }
     }
 
     pub(crate) fn with_slot(mut self, slot: Slot) -> Self {
@@ -92,6 +95,18 @@ impl Link {
                 None => std::future::pending().await,
             }
             Error::NoSlot
+        }
+    }
+
+    /// Waits until a new link would do better than this one, which the caller has dialled and goes on reading.
+    ///
+    /// That is when the peer has not answered, its machine has been out of reach since, and it is now in reach again. A peer
+    /// that is slow or paused keeps its link.
+    pub fn stranded(&self) -> impl Future<Output = Error> + use<> {
+        let (activity, peer) = (self.receiver.activity.clone(), self.peer_address);
+        async move {
+            dial::stranded(&activity, peer).await;
+            Error::TimedOut
         }
     }
 

@@ -5,12 +5,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use serde::de::DeserializeOwned;
 use tallyline_protocol::wire;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadHalf};
 
+use crate::dial::Activity;
 use crate::tls::Stream;
 use crate::{Error, Result, Slot, farewell};
 
@@ -27,12 +29,21 @@ pub struct Receiver<S = ReadHalf<Stream>> {
     prefix_bytes: usize,
     body: Vec<u8>,
     pub(crate) slot: Option<Arc<Slot>>,
+    pub(crate) activity: Arc<Activity>,
 }
 
 impl<S: AsyncRead + Unpin> Receiver<S> {
     /// Reads frames of up to `max_frame` bytes from any stream. A [`crate::Link`] makes its own.
     pub fn new(stream: S, max_frame: usize) -> Self {
-        Self { stream, max_frame, prefix: [0; 4], prefix_bytes: 0, body: Vec::new(), slot: None }
+        Self {
+            stream,
+            max_frame,
+            prefix: [0; 4],
+            prefix_bytes: 0,
+            body: Vec::new(),
+            slot: None,
+            activity: Arc::default(),
+        }
     }
 
     /// Changes the largest frame taken, for instance once the peer has said who it is.
@@ -59,9 +70,28 @@ impl<S: AsyncRead + Unpin> Receiver<S> {
         Ok(std::mem::take(&mut self.body).into())
     }
 
+    /// [`Self::frame`], unless a whole `patience` passes in which nothing arrives. On a narrow line a frame may take far longer.
+    ///
+    /// So may one from a peer that lies. It is for callers that trust the peer, or that do not wait for it alone.
+    pub async fn frame_unless_silent(&mut self, patience: Duration) -> Result<Bytes> {
+        loop {
+            let reads = self.activity.reads();
+            match tokio::time::timeout(patience, self.frame()).await {
+                Ok(frame) => return frame,
+                Err(_) if self.activity.reads() == reads => return Err(Error::TimedOut),
+                Err(_) => {}
+            }
+        }
+    }
+
     /// The next frame, decoded. Cancel-safe.
     pub async fn next<T: DeserializeOwned>(&mut self) -> Result<T> {
-        wire::decode(&self.frame().await?).map_err(|error| Error::Malformed(error.to_string()))
+        decode(&self.frame().await?)
+    }
+
+    /// [`Self::frame_unless_silent`], decoded.
+    pub async fn next_unless_silent<T: DeserializeOwned>(&mut self, patience: Duration) -> Result<T> {
+        decode(&self.frame_unless_silent(patience).await?)
     }
 
     async fn length(&mut self) -> Result<usize> {
@@ -88,10 +118,17 @@ impl<S: AsyncRead + Unpin> Receiver<S> {
     /// Frames delimit themselves, so a peer that dies without TLS's farewell has simply closed.
     fn progress(&self, read: io::Result<usize>) -> Result<usize> {
         match read {
-            Ok(bytes) if bytes > 0 => Ok(bytes),
+            Ok(bytes) if bytes > 0 => {
+                self.activity.handle_read();
+                Ok(bytes)
+            }
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
             _ if self.prefix_bytes == 0 => Err(Error::Closed),
             _ => Err(Error::Truncated),
         }
     }
+}
+
+fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T> {
+    wire::decode(frame).map_err(|error| Error::Malformed(error.to_string()))
 }

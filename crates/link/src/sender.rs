@@ -7,6 +7,7 @@ use serde::Serialize;
 use tallyline_protocol::wire;
 use tokio::io::{AsyncWriteExt, WriteHalf};
 
+use crate::dial::Activity;
 use crate::tls::Stream;
 use crate::{Error, Result, Slot, farewell};
 
@@ -26,11 +27,12 @@ pub struct Sender {
     gathered: Vec<u8>,
     torn: bool,
     pub(crate) slot: Option<Arc<Slot>>,
+    activity: Arc<Activity>,
 }
 
 impl Sender {
-    pub(crate) fn new(stream: WriteHalf<Stream>) -> Self {
-        Self { stream, gathered: Vec::new(), torn: false, slot: None }
+    pub(crate) fn new(stream: WriteHalf<Stream>, activity: Arc<Activity>) -> Self {
+        Self { stream, gathered: Vec::new(), torn: false, slot: None, activity }
     }
 
     /// Adds a frame, which may not leave until [`Sender::flush`].
@@ -78,6 +80,7 @@ impl Sender {
             self.gathered.clear();
             return Err(Error::Truncated);
         }
+        self.activity.handle_write();
         self.stream.write_all(&self.gathered).await?;
         self.stream.write_all(rest).await?;
         self.gathered.clear();

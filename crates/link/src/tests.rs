@@ -89,3 +89,18 @@ async fn a_client_cannot_claim_a_key_that_it_does_not_hold() {
     let error = tokio::join!(client, server).1.unwrap_err();
     assert!(error.to_string().contains("BadSignature"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_frame_may_take_any_time_while_it_keeps_coming() {
+    let ((mut peer, stream), patience) = (tokio::io::duplex(64), Duration::from_secs(10));
+    let mut receiver = Receiver::new(stream, 16);
+    let trickle = async {
+        for byte in [0, 0, 0, 3, 7, 7, 7, 0, 0] {
+            tokio::time::sleep(patience * 9 / 10).await;
+            peer.write_all(&[byte]).await.unwrap();
+        }
+    };
+    let (frame, ()) = tokio::join!(receiver.frame_unless_silent(patience), trickle);
+    assert_eq!(frame.unwrap()[..], [7, 7, 7]);
+    assert!(matches!(receiver.frame_unless_silent(patience).await, Err(Error::TimedOut)));
+}

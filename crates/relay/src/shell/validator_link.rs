@@ -90,7 +90,7 @@ impl ValidatorLink {
             self.network.validator(self.validator).expect("links are made for the network's validators");
         let link = connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES).await?;
         self.rate.spend(BYTES_PER_HANDSHAKE).await;
-        let (mut receiver, mut sender) = link.split();
+        let (stranded, (mut receiver, mut sender)) = (link.stranded(), link.split());
         let newest_vote = self.newest_vote.clone();
         let greeting = Greeting { network: self.network.id(), newest_seal: None, newest_vote, submits: true };
         sender.send(&ToValidator::Greeting(Box::new(greeting))).await?;
@@ -103,6 +103,7 @@ impl ValidatorLink {
         let ended = tokio::select! {
             written = drain.run(sender) => written.err().unwrap_or(Error::Closed),
             error = self.read(receiver, backoff) => error,
+            error = stranded => error,
         };
         self.report(Event::Down).await;
         tracing::info!(validator = %self.validator, reason = %ended, "lost the link to a validator");

@@ -63,19 +63,16 @@ impl WitnessDialer {
 
     async fn attempt(&self, phase: Phase, rivals: &mut RivalWatch) -> Result<WitnessLink, Failure> {
         let WitnessAddress { address, link_key } = &self.witness;
-        let (mut receiver, mut sender) =
-            connect(address, link_key, Some(&self.link_key), MAX_FRAME_BYTES).await?.split();
+        let link = connect(address, link_key, Some(&self.link_key), MAX_FRAME_BYTES).await?;
+        let (stranded, (mut receiver, mut sender)) = (link.stranded(), link.split());
         self.health.monitor.set_not_ready("comparing logs with the witness");
         let ((mut reconciler, mut request), local) =
             self.writer.borrow(move |chain| (Reconciler::start(phase, chain), chain.extent())).await;
         loop {
-            let exchange = async {
-                sender.send(&request).await?;
-                receiver.next().await
-            };
-            let reply = tokio::time::timeout(PEER_TIMEOUT, exchange)
-                .await
-                .unwrap_or(Err(tallyline_link::Error::TimedOut))?;
+            let sent = tokio::time::timeout(PEER_TIMEOUT, sender.send(&request)).await;
+            sent.unwrap_or(Err(tallyline_link::Error::TimedOut))?;
+            // A reply may be megabytes of the log, which would have to come again from the start.
+            let reply = receiver.next_unless_silent(PEER_TIMEOUT).await?;
             if let FromWitness::Holds { extent, ref version, .. } = reply {
                 self.health.set_witness(Some(version.clone()));
                 rivals.handle_extents(local, extent)?;
@@ -88,7 +85,12 @@ impl WitnessDialer {
                 Step::Done(next, status) => {
                     let (outbox, drain) = outbox(tallyline_chain::MAX_UNSIGNED as usize * MAX_FRAME_BYTES);
                     let mut sending = JoinSet::new();
-                    sending.spawn(drain.run(sender));
+                    sending.spawn(async move {
+                        tokio::select! {
+                            ended = drain.run(sender) => ended,
+                            error = stranded => Err(error),
+                        }
+                    });
                     let amendments = self.amendments.clone();
                     sending.spawn(async move { match amendments.keep_in_step().await {} });
                     return Ok(WitnessLink { next, status, receiver, outbox, _sending: sending });

@@ -1,0 +1,97 @@
+//! Finding a peer again soon after the path to it has lost packets.
+//!
+//! TCP doubles its wait after each loss, so a connection stays silent for seconds after the path is mended. A new one works at
+//! once. But a peer that is only slow, overloaded or paused is silent too, and replacing its link would add to its work. Its
+//! kernel tells the two apart, since that takes a connection whatever the process does.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+/// Longer than most round trips. An attempt to connect that takes longer is joined by another.
+const INTERVAL: Duration = Duration::from_millis(200);
+/// In the last of so many intervals, the kernel repeats the first attempt. They are counted and not timed, so that a stall of this
+/// process does not pass for a loss.
+const INTERVALS_TO_KERNEL_RETRY: usize = 5;
+const MAX_INTERVALS: usize = 10;
+/// How long a link has to come back by itself, once a new connection has got through.
+const GRACE: Duration = Duration::from_millis(100);
+
+/// What the two halves of a link have done.
+#[derive(Debug, Default)]
+pub(crate) struct Activity {
+    reads: AtomicU64,
+    /// Whether something has been written since the last read.
+    is_waiting: AtomicBool,
+}
+
+impl Activity {
+    pub(crate) fn handle_read(&self) {
+        self.reads.fetch_add(1, Ordering::Relaxed);
+        self.is_waiting.store(false, Ordering::Relaxed);
+    }
+
+    pub(crate) fn handle_write(&self) {
+        self.is_waiting.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn reads(&self) -> u64 {
+        self.reads.load(Ordering::Relaxed)
+    }
+}
+
+/// Connects to the first of `addresses` that takes it, and says whether an attempt was lost.
+///
+/// The first attempt is kept, for a peer that is far away. Each later one replaces the last, so this holds two sockets at most.
+pub(crate) async fn dial(addresses: &[SocketAddr]) -> (io::Result<TcpStream>, bool) {
+    let mut first = pin!(TcpStream::connect(addresses));
+    for interval in 1..=MAX_INTERVALS {
+        tokio::select! {
+            biased;
+            outcome = &mut first => return (outcome, interval >= INTERVALS_TO_KERNEL_RETRY),
+            outcome = TcpStream::connect(addresses), if interval > 1 => return (outcome, true),
+            () = sleep(INTERVAL) => {}
+        }
+    }
+    (Err(ErrorKind::TimedOut.into()), true)
+}
+
+/// See [`crate::Link::stranded`].
+pub(crate) async fn stranded(activity: &Activity, peer: SocketAddr) {
+    loop {
+        sleep(INTERVAL).await;
+        let reads = activity.reads();
+        let is_silent = || activity.reads() == reads;
+        if !activity.is_waiting.load(Ordering::Relaxed) {
+            continue;
+        }
+        sleep(2 * INTERVAL).await;
+        let mut was_cut = false;
+        while is_silent() {
+            let (outcome, was_lost) = dial(&[peer]).await;
+            let is_cut = outcome.is_err_and(|error| is_unreachable(&error));
+            was_cut |= was_lost || is_cut;
+            if !is_cut {
+                break;
+            }
+            sleep(INTERVAL).await;
+        }
+        sleep(GRACE).await;
+        if was_cut && is_silent() {
+            return;
+        }
+        // A slow peer gets one connection for each silence, however long.
+        while is_silent() {
+            sleep(INTERVAL).await;
+        }
+    }
+}
+
+fn is_unreachable(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::HostUnreachable | ErrorKind::NetworkUnreachable)
+}

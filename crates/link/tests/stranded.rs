@@ -1,0 +1,87 @@
+//! Links whose path loses packets for a while. A listener whose queue is full drops attempts to connect, as such a path does.
+
+#![cfg(target_os = "linux")]
+
+use std::time::Duration;
+
+use tallyline_link::{Link, Listener, connect};
+use tallyline_protocol::SecretKey;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::timeout;
+
+const DEADLINE: Duration = Duration::from_secs(60);
+/// Several times as long as it takes a link to notice a silence.
+const A_WHILE: Duration = Duration::from_secs(2);
+
+/// A client's link, the server's end of it, and the socket that the client dialled. That has room for one waiting connection.
+async fn link_through_a_door() -> (Link, Link, TcpListener) {
+    let (key, any_port) = (SecretKey::generate(), "127.0.0.1:0".parse().unwrap());
+    let (server, door) = (Listener::bind(any_port, &key, 64).await.unwrap(), TcpSocket::new_v4().unwrap());
+    door.bind(any_port).unwrap();
+    let door = door.listen(0).unwrap();
+    let (address, public) = (door.local_addr().unwrap().to_string(), key.public());
+    let let_in = async {
+        let mut outside = door.accept().await.unwrap().0;
+        let mut inside = TcpStream::connect(server.local_addr()).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut outside, &mut inside).await });
+        server.accept().await
+    };
+    let (client, server) = tokio::join!(connect(&address, &public, None, 64), let_in);
+    (client.unwrap(), server, door)
+}
+
+async fn cut(door: &TcpListener) -> TcpStream {
+    TcpStream::connect(door.local_addr().unwrap()).await.unwrap()
+}
+
+async fn mend(door: &TcpListener) -> ! {
+    loop {
+        door.accept().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_link_that_stays_silent_after_its_path_is_mended_is_given_up() {
+    let (client, _server, door) = link_through_a_door().await;
+    let (mut stranded, (_receiver, mut sender)) = (Box::pin(client.stranded()), client.split());
+    let _cut = cut(&door).await;
+    sender.send(&1u8).await.unwrap();
+    assert!(timeout(2 * A_WHILE, &mut stranded).await.is_err(), "a new link would not help yet");
+    tokio::select! {
+        ended = timeout(DEADLINE, stranded) => drop(ended.unwrap()),
+        _ = mend(&door) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_slow_peer_keeps_its_link_and_is_not_called_again_and_again() {
+    let (client, _server, door) = link_through_a_door().await;
+    let (stranded, (_receiver, mut sender)) = (client.stranded(), client.split());
+    sender.send(&1u8).await.unwrap();
+    tokio::select! {
+        _ = stranded => panic!("the link was given up"),
+        () = async {
+            timeout(DEADLINE, door.accept()).await.unwrap().unwrap();
+            // A stall of this test may make the one call two.
+            let two_more = async { (door.accept().await, door.accept().await) };
+            assert!(timeout(2 * A_WHILE, two_more).await.is_err());
+        } => {}
+    }
+}
+
+#[tokio::test]
+async fn a_link_that_comes_back_by_itself_is_kept() {
+    let (client, server, door) = link_through_a_door().await;
+    let (stranded, (mut receiver, mut sender)) = (client.stranded(), client.split());
+    let ((_requests, mut answers), _cut) = (server.split(), cut(&door).await);
+    sender.send(&1u8).await.unwrap();
+    tokio::select! {
+        _ = stranded => panic!("the link was given up"),
+        () = async {
+            tokio::time::sleep(A_WHILE).await;
+            answers.send(&2u8).await.unwrap();
+            receiver.frame().await.unwrap();
+            _ = timeout(A_WHILE, mend(&door)).await;
+        } => {}
+    }
+}
