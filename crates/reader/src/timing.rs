@@ -15,7 +15,7 @@ pub(crate) const TICK: Duration = Duration::from_millis(10);
 /// Longer than a round trip between any two healthy nodes. By then a bundle's farthest votes have arrived.
 pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_millis(250);
 
-/// After this a request is taken to be lost, and a log to have stopped. It outlasts two retransmissions by TCP.
+/// After this a source is taken to be late, and a log to have stopped. It outlasts two retransmissions by TCP.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A connection that is silent for this long, heartbeats and all, is replaced. A reconnection storm costs far more than

@@ -2,9 +2,10 @@
 //! holds them back.
 //!
 //! An archive's records are signed and chained like any others, and meet the same checks. Archives take turns, and one
-//! that does not answer soon has its window full. So one honest archive is enough, whatever the others do.
+//! that owes a page of a log is not asked for another. So one honest archive is enough, whatever the others do.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tallyline_protocol::wire::{Start, ToArchive};
 use tallyline_protocol::{PaymentId, Record, Seal, Sequence, Timestamp, ValidatorIndex};
@@ -36,8 +37,10 @@ struct Archive {
     ends: Vec<Sequence>,
     owes_heads: bool,
     owes_receipts: bool,
-    /// The logs of which it owes a page, in order.
-    owed: VecDeque<ValidatorIndex>,
+    /// The logs of which it owes a page, in order, and since when.
+    owed: VecDeque<(ValidatorIndex, Timestamp)>,
+    /// How long its last page took.
+    latency: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -45,6 +48,8 @@ struct Log {
     /// Records that wait for room, and the archive that they came from or were last asked of.
     page: VecDeque<Record>,
     archive: usize,
+    /// When the next records were first asked for, if they have yet to come.
+    awaited_since: Option<Timestamp>,
     /// No page is asked for before this.
     ask_at: Timestamp,
     /// As of the last poll, the farthest that any archive had got; and how many records the validator has supplied since.
@@ -61,6 +66,12 @@ pub(super) struct Need {
     pub(super) has_room: bool,
     /// The validator is away, or no longer has the next record.
     pub(super) is_cut_off: bool,
+}
+
+impl Archive {
+    fn owes(&self, log: ValidatorIndex) -> bool {
+        self.owed.iter().any(|&(owed, _)| owed == log)
+    }
 }
 
 impl Backfill {
@@ -89,7 +100,8 @@ impl Backfill {
     }
 
     pub(super) fn handle_page(&mut self, archive: usize, records: Vec<Record>, now: Timestamp) {
-        let Some(validator) = self.archives[archive].owed.pop_front() else { return };
+        let Some((validator, asked_at)) = self.archives[archive].owed.pop_front() else { return };
+        self.archives[archive].latency = now.since(asked_at);
         let log = &mut self.logs[validator.as_usize()];
         if log.page.is_empty() {
             (log.page, log.archive, log.ask_at) = (records.into(), archive, now + CONFIRMATION_DEADLINE);
@@ -113,7 +125,8 @@ impl Backfill {
 
     /// Notes that a fetched record was the one needed, so the next page need not wait.
     pub(super) fn handle_useful(&mut self, validator: ValidatorIndex) {
-        self.logs[validator.as_usize()].ask_at = Timestamp::ZERO;
+        let log = &mut self.logs[validator.as_usize()];
+        (log.ask_at, log.awaited_since) = (Timestamp::ZERO, None);
     }
 
     pub(super) fn ask_for_receipts(&mut self, ids: Vec<PaymentId>) {
@@ -145,12 +158,21 @@ impl Backfill {
                 Start::Before(time) => (Sequence(0), ToArchive::RecordsSince(validator, time)),
                 Start::Newest => continue,
             };
+            // A page that is on its way is asked of another only if that one should do much better.
+            let is_owed = self.archives.iter().any(|archive| archive.owes(validator));
+            let waited =
+                log.awaited_since.filter(|_| is_owed).map_or(Duration::MAX, |since| now.since(since));
             let can_serve = |archive: &Archive| {
-                !archive.has_forged && archive.owed.len() < WINDOW && archive.ends.get(index) > Some(&first)
+                let is_free = archive.owed.len() < WINDOW && !archive.owes(validator);
+                !archive.has_forged
+                    && is_free
+                    && 2 * archive.latency <= waited
+                    && archive.ends.get(index) > Some(&first)
             };
             if let Some(archive) = self.next_archive(log.archive, can_serve) {
                 (self.logs[index].archive, self.logs[index].ask_at) = (archive, now + REQUEST_TIMEOUT);
-                self.archives[archive].owed.push_back(validator);
+                self.logs[index].awaited_since.get_or_insert(now);
+                self.archives[archive].owed.push_back((validator, now));
                 self.transmits.push_back((archive, question));
                 self.next_log = (index + 1) % self.logs.len();
             }

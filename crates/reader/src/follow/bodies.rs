@@ -137,7 +137,7 @@ impl Bodies {
         }
         wanted.stampers.push((validator, sequence));
         if wanted.asked.is_none()
-            && let Some(offer) = self.sources.first_offer(&root, wanted, &self.losses)
+            && let Some(offer) = self.sources.first_offer(&root, wanted, &self.losses, now)
         {
             self.ask(root, offer, now);
         }
@@ -166,7 +166,12 @@ impl Bodies {
         decode: impl FnOnce() -> Option<Arc<Bundle>>,
         now: Timestamp,
     ) -> Option<Arc<Bundle>> {
-        let wanted = self.sources.get(peer).answered(&root, now).then(|| self.wanted.bodies.get(&root))??;
+        let source = self.sources.get(peer);
+        let wanted = source.answered(&root, now).then(|| self.wanted.bodies.get(&root))?;
+        if bytes > 0 {
+            source.handle_body(wanted.is_some());
+        }
+        let wanted = wanted?;
         let payer = (self.sources.is_lone(wanted)).then(|| match peer {
             Peer::Validator(validator) => validator,
             Peer::Archive(_) => self.sources.solvent_stamper(wanted).unwrap_or(wanted.stampers[0].0),
@@ -207,7 +212,7 @@ impl Bodies {
             if let Some(late) = wanted.asked {
                 self.sources.get(late).handle_overdue(root);
             }
-            match self.sources.next_offer(&root, wanted, &self.losses) {
+            match self.sources.next_offer(&root, wanted, &self.losses, now) {
                 Some(offer) => self.ask(root, offer, now),
                 None => self.back_off(root, now),
             }

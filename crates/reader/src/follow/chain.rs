@@ -35,6 +35,8 @@ pub(super) struct Chain {
     /// What must be received next, and what must be accepted next.
     to_receive: Sequence,
     to_accept: Sequence,
+    /// What follows the last record that was received from the validator itself.
+    supplied_until: Sequence,
     /// Counts the times that received records were dropped, so that those still being checked are too.
     stream: u64,
     /// The sequence number that the validator had reached when it was last greeted.
@@ -102,6 +104,7 @@ impl Chain {
             link: Link::Down,
             to_receive: Sequence(0),
             to_accept: Sequence(0),
+            supplied_until: Sequence(0),
             stream: 0,
             backlog_end: Sequence(u64::MAX),
             retained_from: Sequence(0),
@@ -129,7 +132,7 @@ impl Chain {
 
     /// Drops all that is received and not taken, and goes on from `sequence`.
     pub(super) fn jump_to(&mut self, sequence: Sequence) {
-        (self.to_receive, self.to_accept) = (sequence, sequence);
+        (self.to_receive, self.to_accept, self.supplied_until) = (sequence, sequence, Sequence(0));
         self.stream += 1;
         (self.weight, self.looked_at, self.stamps_ready) = (0, (0, 0), 0);
         (self.heard_at, self.denied_at) = (Timestamp::ZERO, None);
@@ -168,8 +171,12 @@ impl Chain {
     }
 
     /// Notes a record of the validator's own that could not be received. If its stream begins too late, asking again would
-    /// bring the same one.
+    /// bring the same one. If it is a repeat, the stream was asked for while it was only held up, and asking again would
+    /// bring more repeats.
     pub(super) fn handle_unwanted(&mut self, record: &Record, now: Timestamp) {
+        if record.seal.header.sequence < self.supplied_until.min(self.to_receive) {
+            self.heard_at = now;
+        }
         let is_ahead = record.seal.header.sequence > self.to_receive && self.needs_votes_of(record);
         if self.seeking().is_some() && self.is_pruned() && is_ahead {
             (self.is_late, self.heard_at) = (true, now);
@@ -180,9 +187,9 @@ impl Chain {
         Some(record.seal.header.timestamp) > self.start
     }
 
-    /// Notes a sign that the validator's stream is alive.
+    /// Notes that the record just received was the validator's own, so its stream is alive.
     pub(super) fn heard(&mut self, now: Timestamp) {
-        self.heard_at = now;
+        (self.heard_at, self.supplied_until) = (now, self.to_receive);
     }
 
     pub(super) fn has_room(&self) -> bool {

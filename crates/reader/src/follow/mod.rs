@@ -21,6 +21,7 @@ mod sources;
 #[cfg(test)]
 mod tests;
 mod wanted;
+mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -4,6 +4,9 @@
 //! before the far validators' votes are. If it takes half as long again as usual, another is asked, which is
 //! still in time, and the first is passed over until it has answered.
 //!
+//! Asking another, or *hedging*, only adds to the delay if that is the reader's own line's. So a hedge goes only to a source
+//! whose own answers have been much quicker, and a source whose answers come late and second is asked for fewer at a time.
+//!
 //! An archive is asked when the stampers are away or have pruned the body, and when a few of them have been tried in vain.
 //!
 //! A bundle is *lone* while no more than β validators have shown a stamp for it. Liars can invent any number
@@ -37,6 +40,8 @@ pub(super) struct Sources {
     /// A time for an answer that β + 1 validators match, so that liars cannot shorten it on their own. They can
     /// lengthen it only to what the honest ones take.
     near: Duration,
+    /// The queueing that 2β + 1 validators' answers have met. More than β of them are honest, so it is the reader's own.
+    own_queueing: Duration,
     catching_up: bool,
     upkeep_at: Timestamp,
 }
@@ -57,6 +62,7 @@ impl Sources {
             archives: (0..archives).map(|at| Source::new(Peer::Archive(at), lone_bytes_per_s)).collect(),
             backlog_at: Timestamp::ZERO,
             near: Duration::ZERO,
+            own_queueing: Duration::ZERO,
             catching_up: true,
             upkeep_at: Timestamp::ZERO,
         }
@@ -113,6 +119,9 @@ impl Sources {
         let mut trips: Vec<_> = self.validators.iter().filter_map(Source::smoothed_latency).collect();
         trips.sort_unstable();
         self.near = trips.get(self.byzantine).or(trips.last()).copied().unwrap_or_default();
+        let mut queueing: Vec<_> = self.validators.iter().map(|source| source.queueing).collect();
+        queueing.sort_unstable();
+        self.own_queueing = queueing.into_iter().nth_back(2 * self.byzantine).unwrap_or_default();
     }
 
     /// Fills the budgets of the `needed` logs that owe least, and of all but the β that owe most. The rest get as much.
@@ -127,16 +136,34 @@ impl Sources {
     }
 
     /// Who is quick enough to be asked at once, now that a body has one more stamper.
-    pub(super) fn first_offer(&self, root: &BundleRoot, wanted: &Wanted, losses: &Losses) -> Option<Offer> {
+    pub(super) fn first_offer(
+        &self,
+        root: &BundleRoot,
+        wanted: &Wanted,
+        losses: &Losses,
+        now: Timestamp,
+    ) -> Option<Offer> {
         // The stamp that ends a bundle's loneness lifts the budgets of the earlier stampers, who are nearer.
         let skipped = if wanted.stampers.len() == self.byzantine + 1 { 0 } else { wanted.stampers.len() - 1 };
-        self.best_offer(root, wanted, losses, skipped).filter(|offer| offer.latency <= self.prompt_latency())
+        self.best_offer(root, wanted, losses, skipped, self.waited(root, wanted, now))
+            .filter(|offer| offer.latency <= self.prompt_latency())
     }
 
     /// The quickest stamper that does not already owe the body. There are too many to try them all, so once they have
     /// failed, every other try goes to an archive.
-    pub(super) fn next_offer(&self, root: &BundleRoot, wanted: &Wanted, losses: &Losses) -> Option<Offer> {
-        let (stamper, archive) = (self.best_offer(root, wanted, losses, 0), self.archive_offer(root, wanted));
+    pub(super) fn next_offer(
+        &self,
+        root: &BundleRoot,
+        wanted: &Wanted,
+        losses: &Losses,
+        now: Timestamp,
+    ) -> Option<Offer> {
+        let waited = self.waited(root, wanted, now);
+        if self.catching_up && waited.is_some_and(|waited| waited < 2 * self.own_queueing) {
+            return None;
+        }
+        let (stamper, archive) =
+            (self.best_offer(root, wanted, losses, 0, waited), self.archive_offer(root, wanted, waited));
         let have_failed = wanted.tries >= STAMPER_TRIES
             || (wanted.is_denied && self.catching_up)
             || stamper.is_some_and(|offer| offer.latency > SLOW_ANSWER);
@@ -153,6 +180,16 @@ impl Sources {
         expected + TICK * (2 * tries.clamp(1, 25) - 1)
     }
 
+    /// For how long the last to be asked for a body has owed it, if it still does.
+    fn waited(&self, root: &BundleRoot, wanted: &Wanted, now: Timestamp) -> Option<Duration> {
+        let (peer, asked_at) = wanted.last?;
+        let source = match peer {
+            Peer::Validator(validator) => &self.validators[validator.as_usize()],
+            Peer::Archive(archive) => &self.archives[archive],
+        };
+        source.owes(root).then(|| now.since(asked_at))
+    }
+
     /// The quickest that can be asked, of a wanted bundle's stampers but the first `skipped`. When many fall silent
     /// together, trying them in turn would take long. So after a failure, those that are still answering go first.
     fn best_offer(
@@ -161,6 +198,7 @@ impl Sources {
         wanted: &Wanted,
         losses: &Losses,
         skipped: usize,
+        waited: Option<Duration>,
     ) -> Option<Offer> {
         let (Wanted { stampers, last, .. }, lone) = (wanted, self.is_lone(wanted));
         let offers = stampers[skipped..].iter().filter_map(|&(stamper, sequence)| {
@@ -171,20 +209,21 @@ impl Sources {
             let is_answering = last
                 .is_some_and(|(_, asked_at)| source.answered_at > asked_at + self.near / 2)
                 && offer.latency < SLOW_ANSWER;
-            (may_have_it && source.can_be_asked(root, lone)).then_some((is_answering, offer))
+            (may_have_it && source.can_be_asked(root, lone, waited)).then_some((is_answering, offer))
         });
         offers.min_by_key(|&(is_answering, offer)| (!is_answering, offer.latency)).map(|(_, offer)| offer)
     }
 
     /// The archives that are answering take turns. They serve many readers, so they are given the longest wait.
-    fn archive_offer(&self, root: &BundleRoot, wanted: &Wanted) -> Option<Offer> {
+    fn archive_offer(&self, root: &BundleRoot, wanted: &Wanted, waited: Option<Duration>) -> Option<Offer> {
         let count = self.archives.len();
         let (lone, turn) = (self.is_lone(wanted), wanted.tries as usize / 2 % count.max(1));
         if lone && self.solvent_stamper(wanted).is_none() {
             return None;
         }
-        let in_turn =
-            (turn..count).chain(0..turn).filter(|&archive| self.archives[archive].can_be_asked(root, lone));
+        let in_turn = (turn..count)
+            .chain(0..turn)
+            .filter(|&archive| self.archives[archive].can_be_asked(root, lone, waited));
         let archive = in_turn.min_by_key(|&archive| self.archives[archive].latency() > SLOW_ANSWER)?;
         Some(Offer { peer: Peer::Archive(archive), sequence: Sequence(0), latency: SLOW_ANSWER })
     }

@@ -8,7 +8,6 @@ use tallyline_link::{Error, Outbox, connect, outbox};
 use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES};
 use tallyline_protocol::{Bundle, Network, SecretKey, Timestamp};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
 
 use super::dialer::{Arrivals, OUTBOX_BYTES, redial, spawn};
 use super::inbox::{self, Inbox, inbox};
@@ -102,7 +101,7 @@ impl Dialer {
         self.tell_link(Some(outbox)).await;
         let receive = async {
             loop {
-                let frame = timeout(IDLE_TIMEOUT, answers.frame()).await.map_err(|_| Error::TimedOut)??;
+                let frame = answers.frame_unless_silent(IDLE_TIMEOUT).await?;
                 self.arrivals.bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
                 let decoded =
                     self.news.send(frame.len(), || wire::decode(&frame).map(|answer| self.unpack(answer)));

@@ -15,7 +15,6 @@ use tallyline_protocol::{Bundle, Network, SecretKey, ValidatorIndex};
 use tokio::runtime::Builder;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 use super::inbox::{self, Inbox, inbox};
 use crate::follow::Peer;
@@ -147,7 +146,7 @@ impl Dialer {
         prepare: impl Fn(FromValidator) -> T + Sync,
     ) -> tallyline_link::Result<()> {
         loop {
-            let frame = timeout(idle_timeout, link.frame()).await.map_err(|_| Error::TimedOut)??;
+            let frame = link.frame_unless_silent(idle_timeout).await?;
             self.arrivals.bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
             let decode =
                 || wire::decode(&frame).map(&prepare).map_err(|error| Error::Malformed(error.to_string()));

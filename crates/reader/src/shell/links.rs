@@ -92,7 +92,7 @@ impl Links {
             if let ToValidator::GetBodies(roots) = &message {
                 session.owed.fetch_add(roots.len(), Ordering::Relaxed);
             }
-            // The follower asks again for whatever goes unanswered.
+            // The follower finds out what has been dropped, and asks again.
             _ = outbox.try_push(wire::encode(&message));
         }
     }

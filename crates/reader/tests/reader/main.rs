@@ -7,6 +7,7 @@ mod following;
 mod forgetting;
 mod missed;
 mod model;
+mod narrow;
 mod rig;
 mod stage;
 mod world;

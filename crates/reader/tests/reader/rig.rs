@@ -11,6 +11,7 @@ use tallyline_protocol::{Body, Bundle, BundleRoot, Receipt, Signature, Stamp, Ti
 use tallyline_reader::{Core, Followed, Follower, Line, Options};
 use tallyline_stand_in::{Conduct, Cursor, Liar, Signer, Validator};
 
+use crate::narrow::{Answer, NarrowLine};
 use crate::stage::{VALIDATORS, at, stamp};
 
 /// Validators and archives answer one tick after they are asked.
@@ -18,7 +19,7 @@ pub struct Rig {
     pub sample: Sample,
     pub core: Core,
     /// Whether the view is fed.
-    is_whole: bool,
+    pub is_whole: bool,
     pub archives: Vec<Serves>,
     pub receipts: Vec<Receipt>,
     pub receipts_asked: usize,
@@ -30,6 +31,8 @@ pub struct Rig {
     /// How much later than that their answers come.
     pub delay: Duration,
     pub on_the_way: VecDeque<(Timestamp, ValidatorIndex, FromValidator)>,
+    /// What bodies and pages must cross, if anything.
+    pub narrow: Option<NarrowLine>,
 }
 
 /// A scripted validator, and its link to the reader.
@@ -79,6 +82,7 @@ impl Rig {
             now: at(0),
             delay,
             on_the_way,
+            narrow: None,
         }
     }
 
@@ -166,7 +170,10 @@ impl Rig {
                 }
             }
             while let Some((_, from, answer)) = self.on_the_way.pop_front_if(|(at, ..)| *at <= self.now) {
-                self.core.follower.handle_message(from, answer, self.now);
+                match &mut self.narrow {
+                    Some(line) => line.push(Answer::Validator(from, answer)),
+                    None => self.core.follower.handle_message(from, answer, self.now),
+                }
             }
             for (from, validator) in (0..).map(ValidatorIndex).zip(&mut self.validators) {
                 for _ in 0..validator.speed {
@@ -183,8 +190,14 @@ impl Rig {
                     self.receipts_asked += ids.len();
                 }
                 for answer in self.archive_answers(self.archives[archive], question) {
-                    self.core.follower.handle_archive_message(archive, answer, self.now);
+                    match &mut self.narrow {
+                        Some(line) => line.push(Answer::Archive(archive, answer)),
+                        None => self.core.follower.handle_archive_message(archive, answer, self.now),
+                    }
                 }
+            }
+            if let Some(line) = &mut self.narrow {
+                line.deliver(&mut self.core.follower, self.now);
             }
             if self.is_whole {
                 self.core.handle_timeout_with(self.now, |followed| self.followed.push(followed.clone()));
