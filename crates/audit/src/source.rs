@@ -25,6 +25,7 @@ pub trait Source: Sync {
     fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault>;
 
     /// The body of each bundle, in order, where the source has it. All are wanted for the same validator.
+    /// An answer that was cut short has only the first few.
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault>;
 
     /// The lowest record of a log that the source has, from `from` on. It is asked only where a hole may be skipped.

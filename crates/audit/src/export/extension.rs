@@ -215,7 +215,7 @@ impl<'a> Extension<'a> {
         strands: &mut [Strand<'a>],
         work: impl Fn(&mut Strand<'a>, &Stragglers) -> Result<(), Error> + Sync,
     ) -> Result<(), Error> {
-        let stragglers = Stragglers::new(matches!(self.goal, Goal::Newest).then(|| self.network.quorum()));
+        let stragglers = Stragglers::new(self.network.quorum(), matches!(self.goal, Goal::Cut(_)));
         let work = |strand: &mut Strand<'a>| {
             let outcome = work(strand, &stragglers);
             let is_whole = (strand.flaw.is_none() || strand.is_too_long())
@@ -247,9 +247,16 @@ impl<'a> Extension<'a> {
                 return Ok(());
             }
             let most = room.min(BATCH_BODIES as u64) as usize;
-            let batch = missing.by_ref().take(most).collect::<Result<Vec<_>, _>>()?;
+            let mut batch = missing.by_ref().take(most).collect::<Result<Vec<_>, _>>()?;
             let is_last = batch.len() < most;
-            let withheld = self.fetch_batch(strand, batch, stragglers)?;
+            // On a narrow line of our own, answers are cut short for every log. A liar's are for its log alone, which is soon late.
+            let withheld = loop {
+                let asked = batch.len();
+                let withheld = self.fetch_batch(strand, &mut batch, stragglers)?;
+                if batch.is_empty() || batch.len() == asked || stragglers.are_late() {
+                    break withheld;
+                }
+            };
             let is_silent =
                 matches!(withheld, Some(Flaw { fault: Fault::Unavailable(_) | Fault::Straggling, .. }));
             strand.withheld = strand.withheld.take().or(withheld);
@@ -259,18 +266,18 @@ impl<'a> Extension<'a> {
         }
     }
 
-    /// Returns what is wrong with the first body that no source could give. One that is slow is asked last next time.
+    /// Leaves in `wanted` the bodies that no source gave, and returns what is wrong with the first. One that is slow is asked last next time.
     fn fetch_batch(
         &self,
         Strand { sources, copied_bytes, .. }: &mut Strand,
-        mut wanted: Vec<Wanted>,
+        wanted: &mut Vec<Wanted>,
         stragglers: &Stragglers,
     ) -> Result<Option<Flaw>, Error> {
         let mut flaws = Vec::new();
         let mut turns = Vec::from_iter(sources.iter().map(|&source| (false, source)));
         for (is_slow, source) in &mut turns {
             let Some(first) = wanted.first() else { break };
-            let (asked_at, answer) = (Instant::now(), Hurried(*source, stragglers).bodies(&wanted));
+            let (asked_at, answer) = (Instant::now(), Hurried(*source, stragglers).bodies(wanted));
             *is_slow = asked_at.elapsed() > GRACE;
             let mut bodies = match answer {
                 Ok(bodies) => bodies.into_iter(),
@@ -279,8 +286,10 @@ impl<'a> Extension<'a> {
                     continue;
                 }
             };
-            for asked in std::mem::take(&mut wanted) {
-                match asked.check(self.network, bodies.next().flatten()) {
+            for asked in std::mem::take(wanted) {
+                let cut_short =
+                    || asked.flaw(Fault::Unavailable("the source's answer was cut short".to_owned()));
+                match bodies.next().ok_or_else(cut_short).and_then(|body| asked.check(self.network, body)) {
                     Ok(bundle) => {
                         self.export.bodies.write().add(&bundle)?;
                         *copied_bytes += bundle.body().0.len() as u64;

@@ -2,7 +2,8 @@
 //!
 //! Once a quorum of logs is whole, or too many have failed for that, the rest get twice as long again.
 //! A log that is cut short costs nothing but
-//! its newest votes, and the next extension carries on from where it stopped.
+//! its newest votes, and the next extension carries on from where it stopped. A cut needs every log, so then the rest only lose
+//! the right to give their bodies a few at a time.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -18,21 +19,21 @@ const LEAST_GRACE: Duration = Duration::from_secs(15);
 
 pub(super) struct Stragglers {
     started: Instant,
-    quorum: Option<Quorum>,
+    quorum: Quorum,
+    awaits_all: bool,
     whole: AtomicUsize,
     failed: AtomicUsize,
     deadline: OnceLock<Instant>,
 }
 
 impl Stragglers {
-    /// With no quorum to make do with, every log is awaited.
-    pub fn new(quorum: Option<Quorum>) -> Self {
+    pub fn new(quorum: Quorum, awaits_all: bool) -> Self {
         let (whole, failed, deadline) = Default::default();
-        Self { started: Instant::now(), quorum, whole, failed, deadline }
+        Self { started: Instant::now(), quorum, awaits_all, whole, failed, deadline }
     }
 
     pub fn finish_one(&self, is_whole: bool) {
-        let Some(quorum) = self.quorum else { return };
+        let quorum = self.quorum;
         let (count, enough) = match is_whole {
             true => (&self.whole, quorum.size()),
             false => (&self.failed, quorum.validators() - quorum.size() + 1),
@@ -42,8 +43,12 @@ impl Stragglers {
         }
     }
 
+    pub fn are_late(&self) -> bool {
+        self.deadline.get().is_some_and(|&deadline| Instant::now() > deadline)
+    }
+
     fn check(&self) -> Result<(), Fault> {
-        if self.deadline.get().is_some_and(|&deadline| Instant::now() > deadline) {
+        if !self.awaits_all && self.are_late() {
             return Err(Fault::Straggling);
         }
         Ok(())

@@ -8,14 +8,14 @@ use serde::de::DeserializeOwned;
 use tallyline_link::{Receiver, Sender};
 use tallyline_protocol::{Body, BundleRoot, PublicKey, wire};
 use tokio::runtime::Handle;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use crate::error::Fault;
 use crate::source::Wanted;
 
 /// How long a peer may take over one message.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// How long it may take over all the bodies of one request, however they trickle in.
+/// How long it may take over the bodies of one request, however they trickle in. Those that have come by then are kept.
 const BODIES_PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) struct Call {
@@ -23,6 +23,8 @@ pub(super) struct Call {
     peer: String,
     receiver: Receiver,
     sender: Sender,
+    /// While it owes bodies, until when they are waited for.
+    bodies_due: Option<Instant>,
 }
 
 impl Call {
@@ -31,30 +33,37 @@ impl Call {
         let peer = format!("{name} at {address}");
         let link = runtime.block_on(tallyline_link::connect(address, key, None, wire::MAX_FRAME_BYTES));
         let (receiver, sender) = link.map_err(|error| blame(&peer, error))?.split();
-        Ok(Self { runtime: runtime.clone(), peer, receiver, sender })
+        Ok(Self { runtime: runtime.clone(), peer, receiver, sender, bodies_due: None })
     }
 
     pub fn send(&mut self, message: &impl Serialize) -> Result<(), Fault> {
-        wait(&self.runtime, &self.peer, self.sender.send(message))
+        wait(&self.runtime, &self.peer, Instant::now() + PATIENCE, self.sender.send(message))
     }
 
     pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Fault> {
-        wait(&self.runtime, &self.peer, self.receiver.next())
+        let deadline = self.bodies_due.unwrap_or_else(|| Instant::now() + PATIENCE);
+        wait(&self.runtime, &self.peer, deadline, self.receiver.next_unless_silent(PATIENCE))
     }
 
-    /// Receives one body for each of `wanted`, in order. `receive` knows the peer's kind of message.
+    /// Receives one body for each of `wanted`, in order, or as many as come before the call fails, if any do. `receive` knows the
+    /// peer's kind of message.
     pub fn receive_bodies(
         &mut self,
         wanted: &[Wanted],
         mut receive: impl FnMut(&mut Self) -> Result<Option<(BundleRoot, Option<Body>)>, Fault>,
     ) -> Result<Vec<Option<Body>>, Fault> {
-        let deadline = Instant::now() + BODIES_PATIENCE;
-        let receive = |wanted: &Wanted| match receive(self)? {
-            _ if Instant::now() > deadline => Err(blame(&self.peer, tallyline_link::Error::TimedOut)),
-            Some((root, body)) if root == wanted.bundle => Ok(body),
-            _ => Err(self.unexpected()),
-        };
-        wanted.iter().map(receive).collect()
+        self.bodies_due = Some(Instant::now() + BODIES_PATIENCE);
+        let mut bodies = Vec::new();
+        for wanted in wanted {
+            match receive(self) {
+                Ok(Some((root, body))) if root == wanted.bundle => bodies.push(body),
+                Ok(_) => return Err(self.unexpected()),
+                Err(fault) if bodies.iter().all(Option::is_none) => return Err(fault),
+                Err(_) => return Ok(bodies),
+            }
+        }
+        self.bodies_due = None;
+        Ok(bodies)
     }
 
     /// For a message that does not answer what was asked.
@@ -63,15 +72,16 @@ impl Call {
     }
 }
 
-/// Runs `exchange` on the call in `slot`, opening one if need be. A call that fails is dropped, and one that
+/// Runs `exchange` on the call in `slot`, opening one if need be. A call that fails or still owes bodies is dropped, and one that
 /// was lying idle gets a second try, since the peer may just have hung up on it.
 pub(super) fn reuse<T>(
     slot: &mut Option<Call>,
     open: impl FnOnce() -> Result<Call, Fault>,
     exchange: impl Fn(&mut Call) -> Result<T, Fault>,
 ) -> Result<T, Fault> {
-    let attempt =
-        |mut call: Call, slot: &mut Option<Call>| exchange(&mut call).inspect(|_| *slot = Some(call));
+    let attempt = |mut call: Call, slot: &mut Option<Call>| {
+        exchange(&mut call).inspect(|_| *slot = call.bodies_due.is_none().then_some(call))
+    };
     match slot.take().map(|idle| attempt(idle, slot)) {
         Some(Ok(answer)) => Ok(answer),
         _ => attempt(open()?, slot),
@@ -81,9 +91,10 @@ pub(super) fn reuse<T>(
 fn wait<T>(
     runtime: &Handle,
     peer: &str,
+    deadline: Instant,
     work: impl Future<Output = tallyline_link::Result<T>>,
 ) -> Result<T, Fault> {
-    let outcome = runtime.block_on(async { timeout(PATIENCE, work).await });
+    let outcome = runtime.block_on(async { timeout_at(deadline, work).await });
     outcome.unwrap_or(Err(tallyline_link::Error::TimedOut)).map_err(|error| blame(peer, error))
 }
 

@@ -108,3 +108,46 @@ fn an_archive_that_grows_and_never_reaches_the_validators_is_not_followed_for_ev
     let ends = export_beside_a_growing_archive(120, 120, |asked| asked);
     assert!(matches!(ends, Err(Error::TooFewLogs { read: 0, .. })), "{ends:?}");
 }
+
+/// As on a narrow line, where no request is answered in full in the time that it is given.
+#[test]
+fn bodies_are_fetched_from_an_archive_whose_every_answer_is_cut_short() {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (identity, any) = (key(1, "archive-link", 0), "127.0.0.1:0".parse().unwrap());
+    let listener = runtime.block_on(Listener::bind(any, &identity, MAX_FRAME_BYTES)).unwrap();
+    let address = listener.local_addr().to_string();
+    let info = ServiceInfo { address, link_key: identity.public(), ..archive_at(String::new()) };
+    let transcript = Transcript::busy(90);
+    let shared = Arc::new((transcript.logs.clone(), transcript.bodies.clone()));
+    runtime.spawn(async move {
+        loop {
+            let ((mut requests, mut answers), shared) = (listener.accept().await.split(), shared.clone());
+            tokio::spawn(async move {
+                let (logs, bodies) = &*shared;
+                while let Ok(request) = requests.next().await {
+                    let answer = match request {
+                        ToArchive::Heads => {
+                            FromArchive::Heads(logs.iter().map(|log| Some(log.last()?.seal)).collect())
+                        }
+                        ToArchive::Records(validator, from) => {
+                            FromArchive::Records(logs[validator.as_usize()][from.0 as usize..].to_vec())
+                        }
+                        ToArchive::Bodies(roots) => {
+                            let body = bodies.get(&roots[0]).cloned();
+                            return answers.send(&FromArchive::Body(roots[0], body)).await.unwrap();
+                        }
+                        _ => return,
+                    };
+                    answers.send(&answer).await.unwrap();
+                }
+            });
+        }
+    });
+    let (network, cut) = (transcript.network(), transcript.cut());
+    for goal in [Goal::Newest, Goal::Cut(&cut)] {
+        let (folder, archive) = (tempfile::tempdir().unwrap(), Archive::new(&info, runtime.handle().clone()));
+        let mut export = Export::open_or_create(network, folder.path()).unwrap();
+        export.extend(network, &[&archive], goal, &Progress::default()).unwrap();
+        assert_eq!(export.cut(), &cut);
+    }
+}
