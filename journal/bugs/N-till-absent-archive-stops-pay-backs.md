@@ -13,4 +13,4 @@ Status: fixed
 
 **Tests.** `a_till_pays_back_to_another_bank_though_its_archive_waits_for_another`, the SDK's "an archive that waits for another has still answered", and the script `wallet/one-archive-away-stops-pay-backs`.
 
-**Cost.** If the shop's bank is suspended, and the only archive in reach has yet to learn that, the till can sign a pay-back that validators refuse. It holds up the shop's bills until it is cancelled or the bank is resumed. A lying archive could already cause that.
+**Cost.** If the shop's bank is suspended, and the only archive in reach has yet to learn that, the till can sign a pay-back that validators refuse. It holds up the shop's bills until it is cancelled or the bank is resumed. A lying archive could already cause that. It was [worse than this says, and has been fixed](N-till-archive-missed-a-suspension.md).

@@ -26,7 +26,7 @@ The scripts belong in `reproductions/wallet`, and each comes with its fix. Each 
 
 ## Leads, from reading only
 
-- The SDK's wallet also ignores its `archives` when it asks for amendments, so it may never learn of an added or resumed bank.
-- On a snapshot, `refund --amount` with no `--number` may show the lost run's refund of that amount, where a second was meant.
-- A label that is opened again before its mirror is named may fall back to the mirror's earlier expiry.
+- The SDK's wallet also ignores its `archives` when it asks for amendments, so it may never learn of an added or resumed bank. It was real, and [is fixed](../bugs/N-wallet-forgets-amendments.md).
+- On a snapshot, `refund --amount` with no `--number` may show the lost run's refund of that amount, where a second was meant. It was real, and [is fixed](../bugs/N-wallet-list-hides-lost-payments.md).
+- A label that is opened again before its mirror is named may fall back to the mirror's earlier expiry. It was real, and [is fixed](../bugs/N-till-mirror-named-again.md).
 - The explorer, the browser's journal and a bank's recovery were only read. No run had a liar, a wrong clock or 150 validators.

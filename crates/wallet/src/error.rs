@@ -48,6 +48,10 @@ pub enum Error {
     NoBank,
     #[error("{0}, so nothing was signed")]
     BankRefused(tallyline_protocol::BankRefusal),
+    #[error(
+        "{0}, and no archive answered to say whether that has changed, so nothing was signed; retry later"
+    )]
+    BankUnchecked(tallyline_protocol::BankRefusal),
     #[error("no archive answered: {0}")]
     Archive(#[source] CallError),
     #[error("the network file lists no archive")]
@@ -102,6 +106,7 @@ impl Error {
             Self::Declined(declined) => declined.retry(),
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
+            Self::BankUnchecked(_) => Retry::Later,
             Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) | Self::Undecided(_) => {
                 Retry::Later
             }

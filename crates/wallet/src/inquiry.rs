@@ -1,5 +1,6 @@
 //! What a wallet asks of its bank and of the archives. It believes only what is signed.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tallyline_protocol::{
     Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile, Receipt, ServiceInfo,
-    Stamped, VoidVotes, wire,
+    Stamped, Terms, Timestamp, VoidVotes, wire,
 };
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Endorsed, Lookup, PaymentStatus, Proof, State};
@@ -51,6 +52,21 @@ pub enum Finding {
     Nothing,
 }
 
+/// Why validators refuse payments from one bank to another, by the amendments that are known.
+#[derive(Clone, Copy, Debug)]
+pub struct Barred {
+    /// What they say.
+    pub reason: BankRefusal,
+    /// Whether no archive answered, so that there may well be a later amendment.
+    pub is_unchecked: bool,
+}
+
+impl From<Barred> for Error {
+    fn from(Barred { reason, is_unchecked }: Barred) -> Self {
+        if is_unchecked { Self::BankUnchecked(reason) } else { Self::BankRefused(reason) }
+    }
+}
+
 /// Asks a network's banks and archives.
 #[derive(Debug)]
 pub struct Inquirer {
@@ -66,18 +82,23 @@ impl Inquirer {
         Self { amendments: Amendments::new(network.clone()), network, http: OnceCell::new() }
     }
 
+    /// The same, but it keeps in `folder` the amendments that it verifies, and starts from those.
+    pub(crate) fn remembering(network: Arc<Network>, folder: &Path) -> Self {
+        Self { amendments: Amendments::open(&network, folder), network, http: OnceCell::new() }
+    }
+
     /// Whether validators stamp payments from one bank to another. The archives are asked only before saying no.
-    pub async fn clears(&self, payer: BankIndex, payee: BankIndex) -> Result<(), BankRefusal> {
+    pub async fn clears(&self, payer: BankIndex, payee: BankIndex) -> Result<(), Barred> {
         let mut known = self.amendments.watch();
         if known.borrow().clears(payer, payee).is_ok() {
             return Ok(());
         }
         let cleared = known.wait_for(|network| network.clears(payer, payee).is_ok()).map(drop);
-        tokio::select! {
-            () = cleared.then(|()| tokio::time::sleep(SECOND_OPINION)) => {}
-            _ = self.await_amendments() => {}
-        }
-        self.amendments.network().clears(payer, payee)
+        let is_unchecked = tokio::select! {
+            () = cleared.then(|()| tokio::time::sleep(SECOND_OPINION)) => false,
+            is_heard = self.await_amendments() => !is_heard && !self.archives().is_empty(),
+        };
+        self.amendments.network().clears(payer, payee).map_err(|reason| Barred { reason, is_unchecked })
     }
 
     /// Learns the amendments that the archives hold, and says whether any gave all that it has.
@@ -90,6 +111,21 @@ impl Inquirer {
         self.learn_amendments().await || self.amendments.catch_up_with(PATIENCE).await
     }
 
+    /// Whether the archives bear out a gateway, which said at `refused_at` that a suspension bars this payment, and show so few
+    /// votes for it that a cancel can still have a quorum. One of them must have read the logs beyond that time.
+    pub(crate) async fn is_stranded(&self, payment: &Payment, refused_at: Timestamp) -> bool {
+        let (Terms { payer, payee, .. }, quorum) = (payment.terms, self.network.quorum());
+        let (is_heard, statuses) = tokio::join!(self.await_amendments(), async {
+            self.statuses(payment).await.filter_map(async |it| it.ok()).collect::<Vec<_>>().await
+        });
+        let has_few_votes = |it: &PaymentStatus| {
+            it.state == State::Pending && it.votes <= quorum.validators() - quorum.size()
+        };
+        (is_heard && self.amendments.network().clears(payer.bank, payee.bank) == Err(BankRefusal::Suspended))
+            && statuses.iter().all(has_few_votes)
+            && statuses.iter().any(|it| it.min > refused_at)
+    }
+
     /// The account's current allowance.
     pub async fn allowance(&self, account: &Account) -> Result<Allowance, Error> {
         self.ask_bank(account, "").await.map(|(allowance, _)| allowance)
@@ -97,15 +133,7 @@ impl Inquirer {
 
     /// Asks every archive at once, and stops at the first proof that holds.
     pub async fn look_up(&self, payment: &Payment) -> Finding {
-        let (id, lookup) = (payment.id(&self.network), Lookup { payment: Base64(wire::encode(payment)) });
-        let Ok(http) = self.http().await else { return Finding::Nothing };
-        let ask = |archive: &ServiceInfo| {
-            call::<PaymentStatus>(
-                http.post(format!("{}/v1/payments/lookup", archive.http)).json(&lookup),
-                PATIENCE,
-            )
-        };
-        let mut answers: FuturesUnordered<_> = self.archives().iter().map(ask).collect();
+        let (id, mut answers) = (payment.id(&self.network), self.statuses(payment).await);
         let (mut contested, mut pending) = (false, false);
         while let Some(answer) = answers.next().await {
             let Ok(status) = answer else { continue };
@@ -117,6 +145,19 @@ impl Inquirer {
             pending |= status.state == State::Pending;
         }
         if contested && !pending { Finding::Contested } else { Finding::Nothing }
+    }
+
+    /// Each archive's word on a payment, as it comes.
+    async fn statuses(
+        &self,
+        payment: &Payment,
+    ) -> FuturesUnordered<impl Future<Output = Result<PaymentStatus, CallError>>> {
+        let lookup = Lookup { payment: Base64(wire::encode(payment)) };
+        let Ok(http) = self.http().await else { return FuturesUnordered::new() };
+        let ask = |archive: &ServiceInfo| {
+            call(http.post(format!("{}/v1/payments/lookup", archive.http)).json(&lookup), PATIENCE)
+        };
+        self.archives().iter().map(ask).collect()
     }
 
     /// The validators whose votes for the payment `id` the archives show, verified and added up. It waits for no more

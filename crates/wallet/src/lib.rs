@@ -27,7 +27,7 @@ pub use courier::{
 pub use error::Error;
 pub use holes::to_resend;
 pub use identity::Identity;
-pub use inquiry::{Finding, Inquirer};
+pub use inquiry::{Barred, Finding, Inquirer};
 pub use mark::{BadMark, Mark};
 pub use state::{
     Balance, Declined, Entry, Fate, Grounds, InvalidEntry, OutgoingPayment, Paid, PaymentState, Refund,

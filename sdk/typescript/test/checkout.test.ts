@@ -608,6 +608,18 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     equal(wallet.isBehind, false);
   });
 
+  test("pays back to another bank through the archives that it is given", async (t) => {
+    const archives = devnet.network.archives.map(({ http }) => http);
+    const file = readFileSync(`${devnet.dir}/network.toml`, "utf8");
+    const network = Network.fromToml(
+      archives.reduce((text, url) => text.replace(`"${url}"`, `"${NOWHERE}"`), file),
+    );
+    const [shop, key] = await Promise.all([merchant(t), devnet.customer(1000n, 1)]);
+    const [{ till }, payer] = [await shop.open({ network, archives }), await devnet.wallet(key, { bank: 1 })];
+    await payer.pay({ ...(await till.request({ amount: 100n, reference: "tea" })), amount: 1n });
+    await has(payer, 1000n);
+  });
+
   test("pays back to another bank only once its own is resumed, and meanwhile pays within it", async (t) => {
     const [key, neighbour] = await Promise.all([devnet.customer(1000n, 1), devnet.customer(1n, 1)]);
     const [file, payer] = [`${devnet.dir}/network.toml`, await customer()];
@@ -645,8 +657,33 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await has(wallet, 1001n);
     await rejects(wallet.refund(wrong), { code: "suspended" });
     await wallet.pay({ payee: accountOf(1, neighbour.publicKey), amount: 1n, reference: "wages" });
+    const suspended = network.amendment(1);
+
+    // This wallet has not heard of the suspension, so it signs what the validators refuse.
+    const unaware = await devnet.wallet(neighbour, {
+      network: Network.fromToml(readFileSync(file, "utf8")),
+      bank: 1,
+    });
+    await has(unaware, 2n);
+    const refused = rejects(unaware.pay({ payee: payer.account, amount: 1n }), { code: "dead" });
+    await eventually("it is signed", () => unaware.payments.length > 0);
+    await Promise.all([unaware.pay({ payee: wallet.account, amount: 1n }), refused]);
+    await rejects(unaware.pay({ payee: payer.account, amount: 1n }), { code: "suspended" });
     enact("--resume");
     await has(payer, 1000n);
+
+    // The file knows only of the suspension, and its archives are out of reach. The second run has no archive at all.
+    await till.close().then(() => wallet.close());
+    const [other, urls] = [await devnet.customer(1000n, 1), network.archives.map(({ http }) => http)];
+    for (const archives of [urls, [NOWHERE]]) {
+      const old = Network.fromToml(
+        urls.reduce((text, url) => text.replace(`"${url}"`, `"${NOWHERE}"`), readFileSync(file, "utf8")),
+      );
+      if (suspended) old.amend(suspended);
+      const again = await devnet.wallet(other, { network: old, bank: 1, archives });
+      await again.pay({ payee: payer.account, amount: 1n });
+      await again.close();
+    }
   });
 
   test("says when it can reach no archive, and is still paid by a receipt", async (t) => {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
 use tallyline_protocol::{
-    Amount, Network, PROMISED, PayBack, PaymentId, PaymentRequest, Reference, Timestamp,
+    Amount, BankRefusal, Network, PROMISED, PayBack, PaymentId, PaymentRequest, Reference, Timestamp,
 };
 use tallyline_service::{Clock, SystemClock, write_atomic};
 use tallyline_wallet::{Declined, Error, Fate, Wait, Wallet};
@@ -109,6 +109,9 @@ impl Paying {
             && let Some(refusal) = wallet.bank_refusal(id).await
         {
             eprintln!("Validators refuse it for now: {refusal}.");
+            if refusal == BankRefusal::Suspended {
+                eprintln!("It may be cancelled if it holds up a payment within the bank.");
+            }
         }
         if let (true, Err(Error::TimedOut { id, state })) = (self.json, &paid) {
             println!("{}", json!({"error": "timed_out", "id": id, "state": state}));

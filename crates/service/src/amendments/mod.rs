@@ -1,6 +1,7 @@
 //! The amendments that a node knows, and how it learns the rest.
 //!
-//! Whoever publishes an amendment gives it to every validator and archive. A node that was away asks the archives.
+//! Whoever publishes an amendment gives it to every validator and archive. A node that was away asks the archives,
+//! and an archive that was away is given it by those who ask.
 //! An amendment carries a quorum's signatures, so it does not matter who brings it. A validator also keeps its witness in
 //! step, so that losing a disk while the archives are down does not make it forget a suspension.
 
@@ -204,7 +205,7 @@ impl Amendments {
 
     /// Asks every archive at once. Returns whether any gave all that it has, and did not say that it may lack some.
     pub async fn catch_up(&self) -> bool {
-        self.ask_all(INTERVAL).await.iter().any(|is_whole| matches!(is_whole, Ok(true)))
+        self.ask_all(INTERVAL).await.iter().any(|answer| matches!(answer, Ok((true, _))))
     }
 
     /// The same, with this much `patience` for each answer, and content with an archive that may lack some. One says that for
@@ -213,25 +214,36 @@ impl Amendments {
         self.ask_all(patience).await.iter().any(Result::is_ok)
     }
 
-    async fn ask_all(&self, patience: Duration) -> Vec<Result<bool, CallError>> {
+    async fn ask_all(&self, patience: Duration) -> Vec<Result<(bool, Vec<Amended>), CallError>> {
         let network = self.network();
         join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http, patience))).await
     }
 
-    /// Asks one archive after another, for ever.
+    /// Asks one archive after another, for ever, and gives each what it lacks.
     pub async fn follow(&self) -> Infallible {
         let network = self.network();
         for archive in network.file().archives.iter().cycle() {
-            if let Err(error) = self.ask(&archive.http, INTERVAL).await {
-                tracing::debug!(archive = archive.name, %error, "no amendments came");
+            let visit = async { self.give(&archive.http, &self.ask(&archive.http, INTERVAL).await?.1).await };
+            if let Err(error) = visit.await {
+                tracing::debug!(archive = archive.name, %error, "amendments were not compared");
             }
             tokio::time::sleep(INTERVAL).await;
         }
         std::future::pending().await
     }
 
-    /// Takes what an archive holds. Returns false if it says that it may lack some.
-    async fn ask(&self, archive: &str, patience: Duration) -> Result<bool, CallError> {
+    /// Gives an archive an amendment that it has not `listed`. Only one, so that a liar wastes little.
+    async fn give(&self, archive: &str, listed: &[Amended]) -> Result<(), CallError> {
+        let (network, listed) =
+            (self.network(), BTreeMap::from_iter(listed.iter().map(|it| (it.bank, it.version))));
+        let is_lacking = |it: &&SignedAmendment| listed.get(&it.amendment.bank) < Some(&it.amendment.version);
+        let Some(signed) = network.file().amendments.iter().find(is_lacking) else { return Ok(()) };
+        let request = self.http().await?.post(format!("{archive}/v1/amendments")).json(signed);
+        client::open(request.timeout(INTERVAL)).await.map(drop)
+    }
+
+    /// Takes what an archive holds. Returns false if it says that it may lack some, and its list.
+    async fn ask(&self, archive: &str, patience: Duration) -> Result<(bool, Vec<Amended>), CallError> {
         let answer = self.get(format!("{archive}/v1/amendments"), patience).await;
         let is_whole = answer.is_ok();
         let listed: Vec<Amended> = match answer {
@@ -241,7 +253,7 @@ impl Amendments {
             }
             listed => listed?,
         };
-        for Amended { bank, version } in listed {
+        for &Amended { bank, version } in &listed {
             if version <= self.network().version_of(bank) {
                 continue;
             }
@@ -256,16 +268,20 @@ impl Amendments {
             }
         }
         self.0.heard.lock().insert(archive.to_owned());
-        Ok(is_whole)
+        Ok((is_whole, listed))
     }
 
     async fn get<T: DeserializeOwned>(&self, url: String, patience: Duration) -> Result<T, CallError> {
+        let answer = self.http().await?.get(url).timeout(patience).send().await?;
+        client::read(client::successful(answer).await?, MAX_ANSWER_BYTES).await
+    }
+
+    async fn http(&self) -> Result<&reqwest::Client, CallError> {
         // Making a client reads the system's certificates.
         let make = async || {
             spawn_blocking(client::new).await.map_err(|error| CallError::Malformed(error.to_string()))?
         };
-        let answer = self.0.http.get_or_try_init(make).await?.get(url).timeout(patience).send().await?;
-        client::read(client::successful(answer).await?, MAX_ANSWER_BYTES).await
+        self.0.http.get_or_try_init(make).await
     }
 }
 

@@ -80,7 +80,7 @@ impl PayBacks {
                 tracing::warn!(%id, "a payment is not paid back yet, since no archive lists its amendments");
                 return Err(Error::Archive(CallError::Malformed("none lists its amendments".to_owned())));
             }
-            self.inquirer.clears(payee.bank, payer.bank).await.map_err(Error::BankRefused)?;
+            self.inquirer.clears(payee.bank, payer.bank).await?;
         }
         let outcome = self.pay_back(paid, refund).await;
         outcome.inspect_err(|error| tracing::warn!(%id, %error, "a payment is not paid back yet"))

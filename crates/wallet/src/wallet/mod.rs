@@ -108,12 +108,13 @@ impl Wallet {
         };
         let courier = Courier::start(network.clone(), routes, delivery);
         let shared = Arc::new(Shared {
-            inquirer: Arc::new(Inquirer::new(network.clone())),
+            inquirer: Arc::new(Inquirer::remembering(network.clone(), folder.as_ref())),
             network,
             folder: std::path::absolute(folder).map_err(tallyline_store::Error::from)?,
             resumed: Mutex::new(if options.resume { state.open() } else { Vec::new() }),
             state: Mutex::new(state),
             waiting: Mutex::new(Some(Default::default())),
+            refused: Default::default(),
             changed: Notify::new(),
         });
         let (progress, saved) = watch::channel(log.next());
@@ -155,6 +156,8 @@ impl Wallet {
     /// Give each bill a reference. Paying the same payee and reference again then gives the first payment and
     /// makes no second, unless the first is dead. Bills that wait together go together, once the first of them
     /// has its receipt.
+    ///
+    /// A bill within a suspended bank cancels a payment to another bank that is in its way, if next to no validator has stamped that.
     pub async fn begin(
         &self,
         payee: Account,
@@ -192,7 +195,7 @@ impl Wallet {
         let clears = self.shared.inquirer.clears(terms.payee.bank, terms.payer.bank).await;
         let decide = |state: &mut WalletState, now| {
             if let (Err(refusal), Planned::New(..)) = (clears, state.plan_pay_back(now, &terms, refund)?) {
-                return Ok(Err(Error::BankRefused(refusal)));
+                return Ok(Err(Error::from(refusal)));
             }
             match state.pay_back(now, &terms, refund) {
                 // A till that waited here would keep other programs out of the wallet.
@@ -203,14 +206,14 @@ impl Wallet {
         // The allowance may lack what the wallet has cancelled. One answer says what the bank still owes, and the next
         // brings that if it was given back meanwhile.
         for _ in 0..2 {
-            match self.sign(decide).await? {
+            match self.sign(terms.payer, decide).await? {
                 Err(Error::Declined(Declined::Insufficient { .. }))
                     if self.shared.state.lock().released().0 > 0 => {}
                 decided => return decided,
             }
             self.ask_bank().await?;
         }
-        self.sign(decide).await?
+        self.sign(terms.payer, decide).await?
     }
 
     /// Has the validators record how a request ends, and returns its confirmed keep. That is `proposal`, unless some copy of the
@@ -224,7 +227,7 @@ impl Wallet {
                 if is_confirmed { Ok(id) } else { Err(Declined::Waiting(Wait::Payment(id))) }
             };
             let payment = |id| self.payment(id).expect("a wallet forgets no payment").payment;
-            let (first, second) = match self.sign(confirm).await {
+            let (first, second) = match self.sign(self.account(), confirm).await {
                 Err(Error::Declined(Declined::Tied(first, second))) => (first, second),
                 id => return Ok(Keep::from_terms(&payment(id?).terms).expect("it is a keep")),
             };
@@ -298,7 +301,7 @@ impl Wallet {
     pub async fn bank_refusal(&self, id: PaymentId) -> Option<BankRefusal> {
         let Terms { payer, payee, .. } = self.payment(id)?.payment.terms;
         self.shared.inquirer.learn_amendments().await;
-        self.shared.inquirer.clears(payer.bank, payee.bank).await.err()
+        self.shared.inquirer.clears(payer.bank, payee.bank).await.err().map(|it| it.reason)
     }
 
     /// Waits until the payment `id` is confirmed or dead, and its proof is saved. A cancel may instead end in

@@ -1,5 +1,6 @@
 //! Couriers, wallets and tills on real sockets, against servers that lie or refuse.
 
+mod amendments;
 mod disks;
 mod forwarding;
 mod pay_backs;

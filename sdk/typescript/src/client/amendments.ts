@@ -1,7 +1,10 @@
 // Learning from the archives which banks have been added, suspended or resumed.
 
+import { base64 } from "@scure/base";
 import type { SignedAmendment } from "../protocol/amendment.js";
+import { encode } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
+import { Payment, parseAccount } from "../protocol/payment.js";
 import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
 import { Scope } from "./time.js";
@@ -18,6 +21,7 @@ export async function fetchAmendments(
   banks: number[],
   signal?: AbortSignal,
   isEnough = () => false,
+  archives: readonly string[] = network.archives.map(({ http }) => http),
 ): Promise<boolean> {
   const scope = new Scope(signal).endAfter(PATIENCE_MS);
   let wasEnough = false;
@@ -26,13 +30,69 @@ export async function fetchAmendments(
     if (!wasEnough && isEnough()) scope.endAfter(SECOND_OPINION_MS);
     wasEnough ||= isEnough();
   };
-  const answers = await Promise.allSettled(
-    network.archives.flatMap(({ http }) => banks.map((bank) => ask(http, bank))),
-  );
+  const answers = await Promise.allSettled(archives.flatMap((it) => banks.map((bank) => ask(it, bank))));
   scope.end();
   signal?.throwIfAborted();
   // Whether there was an answer at all, or nobody to ask. An archive says `catching_up` for as long as another is away.
   const hasNone = (error?: { code?: string }) =>
     error?.code === "not_amended" || error?.code === "catching_up";
   return !answers.length || answers.some((it) => it.status === "fulfilled" || hasNone(it.reason));
+}
+
+/**
+ * Whether the archives bear out a gateway, which said at `refusedAtMs` that a suspension bars this payment, and show so few
+ * votes for it that a cancel can still have a quorum. One of them must have read the logs beyond that time.
+ */
+export async function isStranded(
+  network: Network,
+  archives: readonly string[],
+  payment: Payment,
+  refusedAtMs: number,
+  signal?: AbortSignal,
+): Promise<boolean> {
+  type Status = { state: string; votes: number; min: number } | null;
+  const [payer, payee] = [parseAccount(payment.terms.payer).bank, parseAccount(payment.terms.payee).bank];
+  const request = {
+    body: { payment: base64.encode(encode(Payment, payment)) },
+    signal,
+    withinMs: PATIENCE_MS,
+  };
+  const [isHeard, answers] = await Promise.all([
+    fetchAmendments(network, [payer], signal, undefined, archives),
+    Promise.all(archives.map((it) => call<Status>(it, "/v1/payments/lookup", request).catch(() => null))),
+  ]);
+  const [statuses, { validators, size }] = [answers.filter((it) => it !== null), network.quorum];
+  return (
+    isHeard &&
+    network.refusal(payer, payee)?.code === "suspended" &&
+    statuses.every(({ state, votes }) => state === "pending" && votes <= validators - size) &&
+    statuses.some(({ min }) => min > refusedAtMs * 1000)
+  );
+}
+
+/** What a journal holds of an amendment. */
+export interface AmendmentEntry {
+  amendment: SignedAmendment;
+}
+
+/** The amendments that a journal has, so that a restart needs no archive to learn them again. */
+export class SavedAmendments {
+  readonly #versions = new Map<number, number>();
+
+  constructor(private readonly network: Network) {}
+
+  /** Takes a journal's entry. */
+  apply({ amendment: signed }: AmendmentEntry): void {
+    const { bank, version } = signed.amendment;
+    if (version > (this.network.amendment(bank)?.amendment.version ?? 0)) this.network.amend(signed);
+    this.#versions.set(bank, version);
+  }
+
+  /** The entry that the journal lacks for this bank, if any. It is to be written, and is not given again. */
+  takeUnsaved(bank: number): AmendmentEntry | undefined {
+    const signed = this.network.amendment(bank);
+    if (!signed || signed.amendment.version <= (this.#versions.get(bank) ?? 0)) return undefined;
+    this.#versions.set(bank, signed.amendment.version);
+    return { amendment: signed };
+  }
 }

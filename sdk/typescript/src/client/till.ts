@@ -322,7 +322,8 @@ export class Till {
     const [{ network }, { payer, payee }] = [this.#options, paid.payment.terms];
     const [own, other] = [parseAccount(payee).bank, parseAccount(payer).bank];
     // Any stranger can cause a pay-back, so the network file is not trusted to know of a suspension.
-    if (own !== other && !(await fetchAmendments(network, [own], signal))) throw noArchive();
+    if (own !== other && !(await fetchAmendments(network, [own], signal, undefined, this.#archives)))
+      throw noArchive();
     const refusal = network.refusal(own, other);
     // The wallet finds out about a bank that has been added.
     if (refusal?.code === "suspended") throw refusal;

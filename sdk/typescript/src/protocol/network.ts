@@ -3,7 +3,7 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { parse } from "smol-toml";
 import { ensure, TallylineError } from "../error.js";
-import { type Amendment, MAX_BANKS, type SignedAmendment, verifyAmendment } from "./amendment.js";
+import { MAX_BANKS, type SignedAmendment, verifyAmendment } from "./amendment.js";
 import { Quorum } from "./bounds.js";
 import { bytes, type Hex, hash, list, struct, u16 } from "./codec.js";
 import { digest, isWeak } from "./signature.js";
@@ -58,7 +58,7 @@ export class Network {
   readonly banks: readonly Member[];
   readonly gateways: readonly Service[];
   readonly archives: readonly Service[];
-  readonly #amendments = new Map<number, Amendment>();
+  readonly #amendments = new Map<number, SignedAmendment>();
 
   constructor(file: NetworkFile) {
     const {
@@ -130,7 +130,7 @@ export class Network {
   }
 
   findBank(index: number): Member | undefined {
-    const added = this.#amendments.get(index);
+    const added = this.amendment(index)?.amendment;
     return (
       this.banks[index] ?? (added && { name: added.name, key: added.key, http: added.http ?? undefined })
     );
@@ -145,9 +145,19 @@ export class Network {
   /** Checks an amendment, and takes it in unless a later one is known. It changes the verdict on no proof. */
   amend(signed: SignedAmendment): void {
     verifyAmendment(this, signed);
-    const { bank, version } = signed.amendment;
-    if (version > (this.#amendments.get(bank)?.version ?? 0))
-      this.#amendments.set(bank, { ...signed.amendment });
+    const { network, bank, version, suspended, key, name, http } = signed.amendment;
+    if (version <= (this.amendment(bank)?.amendment.version ?? 0)) return;
+    // Only what was checked is kept.
+    const signatures = signed.signatures.map(({ validator, signature }) => ({ validator, signature }));
+    this.#amendments.set(bank, {
+      amendment: { network, bank, version, suspended, key, name, http },
+      signatures,
+    });
+  }
+
+  /** A bank's newest amendment that is known here. */
+  amendment(bank: number): SignedAmendment | undefined {
+    return this.#amendments.get(bank);
   }
 
   /** Why validators refuse payments from one bank to another, as far as is known here, if they do. */
@@ -155,7 +165,7 @@ export class Network {
     const unknown = [payer, payee].find((bank) => !this.findBank(bank));
     if (unknown !== undefined)
       return new TallylineError("unknown_bank", `bank ${unknown} has not been added`, true);
-    if (payer === payee || !this.#amendments.get(payer)?.suspended) return undefined;
+    if (payer === payee || !this.amendment(payer)?.amendment.suspended) return undefined;
     return new TallylineError(
       "suspended",
       `bank ${payer} is suspended, so its accounts can pay only each other`,
