@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by.** [A tester of the core](../testing/core-on-real-lines.md), by reading.
 
-**How it showed.** Only in the test below, where an audit failed although every request brought a body.
+**How it showed.** At 2 Mbit/s an audit passed, but its line carried 19 MiB for a history of 14. In the test below it failed, although every request brought a body.
 
 **Cause.** An audit asks for 64 bodies at a time, for every log at once. If they took over 30 s, or one took over 10 s, it dropped them all and gave up on that source. Another run did the same.
 

@@ -14,7 +14,8 @@ after the path is back, the link is replaced. The kernel of a slow or paused pee
 A liar can have only its own link replaced, which it could always do by closing it.
 
 **Tests.** `storage/mended-line-stays-silent`, also with `--both` and `--witness`. `crates/link/tests/stranded.rs` loses attempts at a listener whose queue is full, and so needs no `tc`.
-Its first test fails if the link is never given up. The script has given no verdict on this fix yet, since the machine was too busy for its set-up.
+Its first test fails if the link is never given up. The script's payments took 1.5 to 1.8 s before the fix, with and without `--witness`, and 0.08 to 0.26 s after it, in all three forms.
+Three earlier runs gave no verdict, since the machine was too busy for their set-up.
 
 **Cost.** A slow peer gets one bare connection for each silence. One that is out of reach gets five packets a second for each link, and each such link holds two more sockets at most.
 A congested path that is silent for that long, and also loses the attempt, has its link replaced, and what was on its way is sent again.

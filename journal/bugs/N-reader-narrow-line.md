@@ -20,7 +20,7 @@ Each wait is measured on the source that would be asked next, or on more validat
 
 **Tests.** `storage/narrow-line-never-catches-up`, and `crates/reader/tests/reader/narrow.rs` in virtual time, which also has sources that hang or trickle.
 Four of its six tests fail without the fix. The other two guard against the fix itself, as does `a_liar_that_wins_every_race_does_not_close_the_window_of_a_prompt_source`.
-On a very busy machine, the script's reader confirmed all of 53,411 payments in 36 s, and the line carried 17 MiB for a history of 12.
+On a very busy machine, the script's reader confirmed all of 53,411 payments in 36 s, and the line carried 17 MiB for a history of 12. Its archive confirmed all of 60,002 in 46 s, with 21 MiB for 14.
 
 **Cost.** After a stall of the reader's own, it turns from a hung source later, until the memory of that stall has faded.
 
