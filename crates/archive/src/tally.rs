@@ -46,6 +46,7 @@ pub(crate) struct Verdicts {
     /// Through this bundle or another.
     pub confirmed: Bitmap,
     pub dead: Bitmap,
+    /// Forgeries that have gained no vote here since they were reviewed.
     pub invalid: Bitmap,
     /// For each void payment, how many of its votes here have been reported to its bank.
     pub reported: BTreeMap<usize, usize>,
@@ -90,6 +91,8 @@ pub(crate) struct News {
     pub unvoted: Bitmap,
     /// The payments that a search by reference must now meet: see [`Tally::unsearchable`].
     pub searchable: Bitmap,
+    /// The copies that have gained a vote and are forged, or may be. They list no payment, but their votes count for one.
+    pub doubtful: Bitmap,
 }
 
 impl Ballot {
@@ -139,6 +142,7 @@ impl Tally {
         if (0..self.size).any(|index| ballot.covers(index)) {
             self.unvoted.intersect(&ballot.exclusions);
             self.verdicts.ruled_out.intersect(&ballot.exclusions);
+            self.verdicts.invalid.intersect(&ballot.exclusions);
             self.voters.insert(ballot.validator.as_usize());
             self.ballots.push(ballot);
         }
@@ -146,7 +150,11 @@ impl Tally {
 
     /// Adds ballots, and says what they mean for the index.
     pub fn add_all(&mut self, ballots: Vec<Ballot>, trust: Trust) -> News {
-        self.noting_searchable(|tally| tally.count(ballots, trust))
+        let before = self.ballots.len();
+        let news = self.noting_searchable(|tally| tally.count(ballots, trust));
+        let has_gained = |&index: &usize| self.ballots[before..].iter().any(|ballot| ballot.covers(index));
+        let doubtful = self.forged().cloned().unwrap_or_else(|| self.unlisted());
+        News { doubtful: doubtful.iter().filter(has_gained).collect(), ..news }
     }
 
     /// All the payments are known to be valid, except the `forged`.

@@ -21,10 +21,10 @@ use crate::address::{Address, Bitmap, Location, without};
 use crate::error::{Error, Result};
 use crate::tally::{Ballot, News, Tally, Trust};
 
-pub(crate) const TABLES: u8 = 20;
+pub(crate) const TABLES: u8 = 21;
 /// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
 /// checkpoint, or the rule for which rows exist changes.
-const LAYOUT: &[u8] = b"archive index 1\n";
+const LAYOUT: &[u8] = b"archive index 2\n";
 
 #[cfg(test)]
 thread_local! {
@@ -61,6 +61,8 @@ pub(crate) struct Index {
     /// [`Search`], `issued_at`, id → any location that holds the payment. It is listed from its first vote, so a search
     /// also meets what is pending, and unlisted while it is [ruled out](Self::rule_out). A payment with no reference has no row.
     pub references: Table<3, Location>,
+    /// Id → the copy whose review last ruled the payment out, if any has.
+    once_ruled_out: Table<1, Location>,
     /// Outcome → the banks whose feeds show it.
     pub outcomes: Table<1, Vec<BankIndex>>,
     /// The bundles that have ever been open when the review queue had no room for them.
@@ -152,6 +154,7 @@ impl Index {
             parked: Table::new(&disk, 12),
             losses: Losses::new(&disk, [13, 14, 15]),
             references: Table::new(&disk, 16),
+            once_ruled_out: Table::new(&disk, 20),
             imported: Table::new(&disk, 17),
             named: Table::new(&disk, 18),
             disk,
@@ -330,13 +333,22 @@ impl Index {
     }
 
     /// Takes a dead or contested payment out of searches. Only a new vote for it could make it pending or confirmed, and any
-    /// new vote, in any copy, lists it again.
-    pub fn rule_out(&self, terms: &Terms, id: &PaymentId) -> Result<()> {
+    /// new vote, in any copy, lists it again: by that copy's tally, or else by [`Self::list_again`].
+    pub fn rule_out(&self, reviewed: Location, terms: &Terms, id: &PaymentId) -> Result<()> {
+        self.once_ruled_out.insert([([id_tag(id)], reviewed)]);
         for copy in self.voted(id_tag(id)) {
             let copy = copy?;
             self.tallies.update([copy.address().0], |tally| tally.verdicts.ruled_out.insert(copy.index()))?;
         }
         reference_keys(terms, id).try_for_each(|key| self.references.remove(key))
+    }
+
+    /// Takes a vote in a [doubtful](News::doubtful) copy. If the payment was ever ruled out, it is valid, and is listed again.
+    /// Then this returns the bundle whose review can decide it.
+    pub fn list_again(&self, copy: Location, terms: &Terms, id: &PaymentId) -> Result<Option<Address>> {
+        let Some(reviewed) = self.once_ruled_out.get([id_tag(id)])? else { return Ok(None) };
+        self.references.scatter(reference_keys(terms, id).map(|key| (key, copy)).collect::<Vec<_>>());
+        Ok(Some(reviewed.address()))
     }
 
     /// Unlists forged copies of one payment. Its row by payer stays for as long as any other copy may be valid, and its rows by
@@ -517,6 +529,7 @@ impl Index {
             &self.outgoing,
             &self.incoming,
             &self.references,
+            &self.once_ruled_out,
             &self.outcomes,
             &self.exceptions,
             &self.parked,

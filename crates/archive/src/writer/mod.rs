@@ -185,7 +185,8 @@ impl Indexer {
                 let contents = self.store.contents(*bundle)?;
                 for index in positions.iter() {
                     let payment = contents.payments().get(index).ok_or(Error::DamagedJournal(address.0))?;
-                    self.store.index.rule_out(&payment.terms, &contents.id(index, &self.store.network))?;
+                    let id = contents.id(index, &self.store.network);
+                    self.store.index.rule_out(bundle.location(index), &payment.terms, &id)?;
                 }
             }
             Entry::Outcome(outcome) => {
@@ -269,16 +270,19 @@ impl Indexer {
 
     fn apply_stamped(&mut self, stamped @ (bundle, news): &Stamped) -> Result<()> {
         self.touched.insert(*bundle);
-        if let Some(last) = [&news.voted, &news.unvoted, &news.listed, &news.searchable]
+        if let Some(last) = [&news.voted, &news.unvoted, &news.listed, &news.searchable, &news.doubtful]
             .into_iter()
             .flat_map(Bitmap::iter)
             .max()
         {
             let contents = self.store.contents(*bundle)?;
             contents.payments().get(last).ok_or(Error::DamagedIndex)?;
-            self.store
-                .index
-                .add_payments(stamped, contents.payments(), |index| contents.id(index, &self.store.network));
+            let id = |index| contents.id(index, &self.store.network);
+            self.store.index.add_payments(stamped, contents.payments(), id);
+            for index in news.doubtful.iter() {
+                let (copy, terms) = (bundle.location(index), &contents.payments()[index].terms);
+                self.touched.extend(self.store.index.list_again(copy, terms, &id(index))?);
+            }
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! A stranger tries to make a till's search long with payments that move no money. Work is counted, and never timed.
 
-use tallyline_protocol::{Offset, Payment, Reference, Signature, Terms};
+use tallyline_protocol::{Offset, Payment, Reference, Signature, Terms, ValidatorIndex};
 
 use super::incomplete::Stage;
 use crate::disk::Search;
@@ -116,4 +116,47 @@ fn a_search_never_reads_the_long_history_above_a_contested_payment() {
     assert_eq!((listed, is_held_back), (0, true));
     review(&mut stage);
     assert_eq!(search(&stage), (0, false, 0));
+}
+
+fn forge(payment: Payment) -> Payment {
+    Payment { signature: Signature([1; 64]), ..payment }
+}
+
+/// Votes are for a payment's id, which leaves out its signature.
+#[test]
+fn a_contested_payment_is_listed_at_once_whatever_copy_a_known_forger_votes_for() {
+    for (voters, is_forged) in [(4, true), (4, false), (3, true), (3, false)] {
+        let mut stage = Stage::new();
+        stage.stamp([5], &[forge(stage.sample.payment(2, 1, 0, 1))]);
+        let payment = pay(&stage, 0, 1);
+        stage.stamp(0..voters, &[payment]);
+        stage.stamp(4..6, &[floor(&stage, 1)]);
+        review(&mut stage);
+        assert_eq!(search(&stage), (0, false, 0));
+
+        stage = stage.restart();
+        stage.stamp([5], &[if is_forged { forge(payment) } else { payment }]);
+        for _ in 0..3 {
+            let (listed, _, work) = search(&stage);
+            assert!(listed == usize::from(voters == 4) && work > 0, "{voters} {is_forged}");
+            review(&mut stage);
+            stage = stage.restart();
+        }
+        assert_eq!(stage.writer.store.summary.read().confirmed, u64::from(voters == 4));
+    }
+}
+
+#[test]
+fn a_second_liar_that_votes_for_a_forgery_is_accused_and_leaves_no_dead_payment_listed() {
+    let mut stage = Stage::of(11);
+    let dead = pay(&stage, 0, 2);
+    stage.stamp([8], &[dead]);
+    stage.stamp((0..8).chain([9]), &[stage.sample.payment(0, 0, 0, 1)]);
+    review(&mut stage);
+    for liar in [9, 10] {
+        stage.stamp([liar], &[forge(dead)]);
+        review(&mut stage);
+        assert_eq!(search(&stage), (0, false, 0));
+        assert!(stage.writer.store.summary.read().has_evidence(ValidatorIndex(liar), "invalid_vote"));
+    }
 }
