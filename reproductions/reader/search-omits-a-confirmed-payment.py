@@ -45,7 +45,7 @@ async def scenario(net):
     await asyncio.sleep(8)
     await search("after 10 s")
     paid = (await http(f"{archive}/v1/accounts/{sale.payee}/payments?direction=incoming"))[1]["payments"]
-    proof = (await http(f"{archive}/v1/payments/{sale.id}"))[1]["proof"]
+    proof = (await http(f"{archive}/v1/payments/{sale.id}/receipt"))[1]["proof"]
     assert await net.hand_in(base64.b64decode(proof), archive) is None
     await search("after its receipt is posted")
     net.kill("archive-0")

@@ -41,6 +41,8 @@ pub(crate) enum Entry<'a> {
     Logged(Address, Bitmap),
     /// These payments of a bundle are dead or contested. No search by reference meets them again, unless they gain a vote.
     RuledOut(Address, Bitmap),
+    /// A random number, written before a checkpoint, by which an index knows its own journal from any other.
+    Tag(u64),
 }
 
 /// A dead payment, or a cancel without a quorum, has votes that its bank should add up.

@@ -24,7 +24,7 @@ use crate::tally::{Ballot, News, Tally, Trust};
 pub(crate) const TABLES: u8 = 21;
 /// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
 /// checkpoint, or the rule for which rows exist changes.
-const LAYOUT: &[u8] = b"archive index 2\n";
+const LAYOUT: &[u8] = b"archive index 3\n";
 
 #[cfg(test)]
 thread_local! {

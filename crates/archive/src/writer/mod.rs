@@ -112,13 +112,18 @@ impl Writer {
 
     /// Starts a checkpoint if one is due. If the last is still running, it waits, and so the follower does.
     pub fn checkpoint_if_due(&mut self) -> Result<()> {
-        self.indexer.checkpoint_if_due()
+        if self.indexer.is_checkpoint_due()? { self.start_checkpoint() } else { Ok(()) }
     }
 
     /// Makes everything durable, so that the next start has nothing to replay.
     pub fn close(mut self) -> Result<()> {
-        self.indexer.start_checkpoint()?;
+        self.start_checkpoint()?;
         self.indexer.finish_checkpoint()
+    }
+
+    fn start_checkpoint(&mut self) -> Result<()> {
+        self.commit(&[Entry::Tag(rand::random())])?;
+        self.indexer.start_checkpoint()
     }
 
     fn announce_quorums(&mut self, now: Duration) -> Result<()> {
@@ -164,7 +169,12 @@ impl Indexer {
             &Entry::Opened { network, .. } if network != self.store.network.id() => {
                 return Err(Error::WrongNetwork(network));
             }
-            Entry::Opened { run, .. } => self.store.summary.write().runs.begin(*run, address),
+            &Entry::Opened { run, .. } => {
+                let mut summary = self.store.summary.write();
+                summary.runs.begin(run, address);
+                summary.tag = (address, run);
+            }
+            &Entry::Tag(tag) => self.store.summary.write().tag = (address, tag),
             Entry::Bundle(body) => {
                 let bundle = Bundle::decode(&self.store.network, body.clone());
                 let bundle = Arc::new(bundle.or(Err(Error::DamagedJournal(address.0)))?);
@@ -360,16 +370,13 @@ impl Indexer {
         Ok(())
     }
 
-    fn checkpoint_if_due(&mut self) -> Result<()> {
+    fn is_checkpoint_due(&mut self) -> Result<bool> {
         if self.checkpointing.as_ref().is_some_and(JoinHandle::is_finished) {
             self.finish_checkpoint()?;
         }
         let grown = self.store.summary.read().end.0 - self.checkpointed.0;
         let ballots = self.store.index.changed_tallies() * self.store.network.quorum().validators();
-        if grown >= self.checkpoint_bytes || ballots >= MAX_CHANGED_BALLOTS {
-            self.start_checkpoint()?;
-        }
-        Ok(())
+        Ok(grown >= self.checkpoint_bytes || ballots >= MAX_CHANGED_BALLOTS)
     }
 
     fn start_checkpoint(&mut self) -> Result<()> {

@@ -61,7 +61,9 @@ impl Writer {
         open.into_iter().for_each(|bundle| indexer.review_queue.handle_stamp(bundle, Duration::ZERO));
         while let Some((entry, next)) = journal.read_if_whole(end)? {
             indexer.apply(end, &entry, next)?;
-            indexer.checkpoint_if_due()?;
+            if indexer.is_checkpoint_due()? {
+                indexer.start_checkpoint()?;
+            }
             end = next;
         }
         // A quorum whose outcome was lost leaves its bundle open, so the review queue finds it again.
@@ -85,11 +87,35 @@ fn open_index(network: &Network, journal: &Journal, folder: &Path) -> Result<(In
         Some((_, checkpoint)) if checkpoint.network != network.id() => {
             return Err(Error::WrongNetwork(checkpoint.network));
         }
-        Some((index, Checkpoint { summary, open, .. })) if summary.fits(network, journal.length()?) => {
+        Some((index, Checkpoint { summary, open, .. }))
+            if summary.fits(network) && is_of(&summary, journal)? =>
+        {
             return Ok((index, summary, open));
         }
         _ => {}
     }
     tracing::info!(journal_bytes = journal.length()?, "building the index from the journal");
     Ok((Index::create(folder)?, Summary::new(network), Vec::new()))
+}
+
+/// Whether the summary was made from this journal, and not from another archive's or from a copy that has gone its own way.
+///
+/// Only a copy has the same random tag at the same address, and a copy goes its own way only from an [`Entry::Opened`]. The tag is
+/// the last entry that the summary covers, unless the checkpoint was made during a replay.
+fn is_of(summary: &Summary, journal: &Journal) -> Result<bool> {
+    let read = |address| match journal.read_if_whole(address) {
+        Err(Error::DamagedJournal(_)) => Ok(None),
+        read => read,
+    };
+    let mut at = match read(summary.tag.0)? {
+        Some((Entry::Opened { run: tag, .. } | Entry::Tag(tag), next)) if tag == summary.tag.1 => next,
+        _ => return Ok(false),
+    };
+    while at < summary.end {
+        at = match read(at)? {
+            None | Some((Entry::Opened { .. }, _)) => return Ok(false),
+            Some((_, next)) => next,
+        };
+    }
+    Ok(at == summary.end)
 }

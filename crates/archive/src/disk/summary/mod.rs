@@ -19,6 +19,8 @@ const MAX_GAPS_SHOWN: usize = 16;
 pub(crate) struct Summary {
     pub end: Address,
     pub runs: Runs,
+    /// The last random number in the journal, a run's or a checkpoint's, and where it is.
+    pub tag: (Address, u64),
     pub validators: Vec<LogSummary>,
     pub banks: Vec<Totals>,
     pub confirmed: u64,
@@ -66,6 +68,7 @@ impl Summary {
         Self {
             end: Address(0),
             runs: Runs::default(),
+            tag: (Address(0), 0),
             validators: vec![LogSummary::default(); network.quorum().validators()],
             banks: vec![Totals::default(); network.file().banks.len()],
             confirmed: 0,
@@ -74,10 +77,9 @@ impl Summary {
         }
     }
 
-    /// Whether it can be the summary of part of a journal of this network and length.
-    pub fn fits(&self, network: &Network, journal_bytes: u64) -> bool {
-        self.end.0 <= journal_bytes
-            && self.validators.len() == network.quorum().validators()
+    /// Whether it can be the summary of part of a journal of this network.
+    pub fn fits(&self, network: &Network) -> bool {
+        self.validators.len() == network.quorum().validators()
             && self.banks.len() >= network.file().banks.len()
     }
 

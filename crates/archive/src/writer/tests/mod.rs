@@ -20,7 +20,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    BankIndex, Bundle, Part, PaymentId, ProofFile, Record, Stamp, ValidatorIndex, Vote,
+    BankIndex, Bundle, Part, PaymentId, ProofFile, Record, Stamp, ValidatorIndex, Vote, wire,
 };
 use tallyline_reader::Followed;
 use tallyline_store::drill::Snapshot;
@@ -28,6 +28,7 @@ use tallyline_store::{Disk, FaultyDisk, File};
 
 use super::Writer;
 use crate::cursor::Cursor;
+use crate::disk::Entry;
 use crate::error::Error;
 use crate::fuzzing::script::{VALIDATORS, feed, review, script, void_votes};
 use crate::query::QueryContext;
@@ -131,11 +132,60 @@ fn an_index_of_another_layout_is_built_again() {
         // It is as far on, and has none of the rows that this program looks for.
         let checkpoint = Checkpoint { network: sample.network.id(), summary, open: Vec::new() };
         let files = Arc::new(tallyline_store::RealDisk::open(folder.path()).unwrap());
-        let note = [layout, &tallyline_protocol::wire::encode(&checkpoint)].concat();
+        let note = [layout, &wire::encode(&checkpoint)].concat();
         tallyline_store::Index::create(files, TABLES).unwrap().load().unwrap().commit(&note).unwrap();
 
         let writer = open(&sample, &disk, folder.path()).unwrap();
         assert!(QueryContext::new(&writer.store).find(bundle.ids()[0]).unwrap().is_some());
+    }
+}
+
+/// The two journals have the same entries in another order. The second may have begun as a copy of the first.
+#[test]
+fn an_index_is_built_again_under_another_journal_of_the_same_length() {
+    let sample = Sample::new(1, 6);
+    let bundles =
+        [0, 2].map(|payer| Arc::new(Bundle::new(&sample.network, vec![sample.payment(payer, 1, 0, 1)])));
+    for (is_copy, is_replayed) in [(false, false), (true, false), (true, true)] {
+        let [(ours, index), (theirs, other)] =
+            [(); 2].map(|()| (FaultyDisk::new(), tempfile::tempdir().unwrap()));
+        let mut writer = open(&sample, &ours, index.path()).unwrap();
+        if is_copy {
+            theirs.restore(&ours.snapshot());
+        }
+        // As long as the entry with which the copy is opened.
+        let opened = Entry::Opened { network: sample.network.id(), run: u64::MAX };
+        let filler = |length| Entry::Copied { archive: "a".repeat(length), cursor: String::new() };
+        let filler = (0..64).map(filler).find(|it| wire::encode(it).len() == wire::encode(&opened).len());
+        writer.commit(&Vec::from_iter(filler.filter(|_| is_copy))).unwrap();
+        stamp_first(&mut writer, &sample, 0, &[&bundles[0], &bundles[1]]);
+        if is_replayed {
+            writer.indexer.start_checkpoint().unwrap();
+            drop(writer);
+        } else {
+            writer.close().unwrap();
+        }
+        let mut writer = open(&sample, &theirs, other.path()).unwrap();
+        stamp_first(&mut writer, &sample, 0, &[&bundles[1], &bundles[0]]);
+        writer.close().unwrap();
+
+        let writer = open(&sample, &theirs, index.path()).unwrap();
+        for bundle in &bundles {
+            assert!(QueryContext::new(&writer.store).find(bundle.ids()[0]).unwrap().is_some());
+        }
+    }
+}
+
+#[test]
+fn an_index_is_kept_under_its_own_journal() {
+    let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
+    for (validator, is_replayed) in [(0, false), (1, true)] {
+        let mut writer = open(&sample, &disk, folder.path()).unwrap();
+        stamp_first(&mut writer, &sample, validator, &[]);
+        if is_replayed { writer.indexer.start_checkpoint() } else { writer.start_checkpoint() }.unwrap();
+        let end = writer.appender.end();
+        drop(writer);
+        assert_eq!(open(&sample, &disk, folder.path()).unwrap().indexer.checkpointed, end);
     }
 }
 
