@@ -14,6 +14,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
+use crate::readiness::Readiness;
 use crate::requests::Requests;
 
 /// A signer needs a few round trips and syncs. One that has hung must not keep the next waiting for ever.
@@ -25,19 +26,20 @@ pub(crate) struct Acceptor {
 }
 
 impl Acceptor {
-    pub fn open(listener: Listener, amendments: Amendments, data: PathBuf) -> Self {
+    pub fn open(listener: Listener, amendments: Amendments, data: PathBuf, readiness: Readiness) -> Self {
         let ((found, sessions), mut sorting) = (mpsc::channel(1), JoinSet::new());
         sorting.spawn(async move {
             let (copies, mut links) = (Arc::new(Mutex::new((amendments, data))), JoinSet::new());
             loop {
                 let (link, found, copies) = (listener.accept().await, found.clone(), copies.clone());
+                let readiness = readiness.clone();
                 while links.try_join_next().is_some() {}
                 links.spawn(async move {
                     let (mut receiver, sender) = link.split();
                     match receiver.next().await {
                         Ok(ToWitness::Amendments) => {
                             let (amendments, data) = &*copies.lock().await;
-                            let serving = keep_amendments(amendments, data, receiver, sender);
+                            let serving = keep_amendments(amendments, data, &readiness, receiver, sender);
                             let _hung = timeout(SIGNER_PATIENCE, serving).await;
                         }
                         Err(error) => tracing::debug!(%error, "a link ended before its first message"),
@@ -60,16 +62,21 @@ impl Acceptor {
 async fn keep_amendments(
     amendments: &Amendments,
     data: &Path,
+    readiness: &Readiness,
     mut receiver: Receiver,
     mut sender: Sender,
 ) -> Option<()> {
+    let session = readiness.session();
     let exchanged = amendments.exchange(&mut receiver, &mut sender).await;
     exchanged.inspect_err(|error| tracing::warn!(%error, "cannot exchange amendments")).ok()?;
     loop {
         let (data, theirs) = (data.to_owned(), receiver.next().await.ok()?);
-        let merged = spawn_blocking(move || drafts::merge(&data, &theirs)).await.ok()?;
+        let (merged, theirs) = spawn_blocking(move || (drafts::merge(&data, &theirs), theirs)).await.ok()?;
         let merged =
             merged.inspect_err(|error| tracing::error!(%error, "cannot keep the signed amendments")).ok()?;
+        if merged == theirs {
+            readiness.handle_amendments(session);
+        }
         sender.send(&merged).await.ok()?;
     }
 }

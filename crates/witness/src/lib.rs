@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod config;
+mod readiness;
 mod requests;
 mod server;
 mod witness;

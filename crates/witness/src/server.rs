@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::acceptor::Acceptor;
 use crate::config::Config;
+use crate::readiness::Readiness;
 use crate::requests::Requests;
 use crate::witness::{Session, Witness};
 
@@ -53,18 +54,20 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
     let witness = Witness::new(open(&config, disk, network, index)?, config.reserve_mib << 20);
 
     let monitor = Monitor::new();
+    let readiness = Readiness::new(monitor.clone());
     let mut server = Server {
         acceptor: Acceptor::open(
             Listener::bind_for(access_list, config.listen, &keys.link, MAX_FRAME_BYTES).await?,
             amendments,
             config.data.clone(),
+            readiness.clone(),
         ),
         witness,
         pruning: JoinSet::new(),
         next_sequence: monitor
             .gauge("witness_next_sequence", "The sequence number after the newest seal held"),
         connected: monitor.gauge("witness_connected", "1 while the validator is connected"),
-        monitor: monitor.clone(),
+        readiness,
     };
     let http = http::Server::bind(config.http).await?;
     // Only the holder of the validator's link key can start a term, so that shows whose witness this is.
@@ -94,7 +97,7 @@ struct Server {
     pruning: JoinSet<Result<(), tallyline_chain::Error>>,
     next_sequence: Gauge,
     connected: Gauge,
-    monitor: Monitor,
+    readiness: Readiness,
 }
 
 impl Server {
@@ -105,6 +108,7 @@ impl Server {
             self.connected.set(1);
             let successor = self.serve_link(session, link).await?;
             self.connected.set(0);
+            self.readiness.handle_closed();
             link = match successor {
                 Some(link) => link,
                 None => self.acceptor.accept().await,
@@ -130,7 +134,7 @@ impl Server {
             // This blocks on the disk. The witness has nothing else to do meanwhile, and a hand-over to another
             // thread would only add to every payment's latency.
             let reply = self.witness.handle(session, request, SystemClock.now())?;
-            self.report_readiness();
+            self.readiness.handle_log(session, self.witness.is_in_step());
             tokio::select! {
                 successor = self.acceptor.accept() => return Ok(Some(successor)),
                 sent = sender.send(&reply) => if sent.is_err() { return Ok(None) },
@@ -140,14 +144,6 @@ impl Server {
                 tracing::warn!(?entries, "entries are damaged or missing; asking the validator for its copy");
             }
             self.prune()?;
-        }
-    }
-
-    fn report_readiness(&self) {
-        if self.witness.is_in_step() {
-            self.monitor.set_ready();
-        } else {
-            self.monitor.set_not_ready("comparing logs with the validator, and copying what either lacks");
         }
     }
 

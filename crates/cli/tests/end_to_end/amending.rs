@@ -328,12 +328,15 @@ fn a_validator_starts_with_an_amendment_that_it_or_its_witness_cannot_save() {
     for role in [Witness, Validator] {
         rig.restart(role, 0..2);
     }
-    rig.wait_ready();
     for validator in 0..2 {
+        eventually("it is ready", || rig.readiness(rig.node(Validator.node(validator))).ok());
         let answer = rig.offer(validator, &[rig.payment(1, 1)]).unwrap();
         assert_eq!(answer.refusals, [(0, Refusal::Bank(BankRefusal::Suspended))]);
+        // The amendment is on one disk, so the operator must not be told that either can be replaced.
+        assert!(rig.readiness(rig.node(Witness.node(validator))).is_err());
     }
     files.iter().for_each(|file| fs::remove_dir(file).unwrap());
+    rig.wait_ready();
     eventually("both are saved", || files.iter().all(|file| file.is_file()).then_some(()));
 }
 

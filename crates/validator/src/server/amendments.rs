@@ -108,7 +108,7 @@ impl Witnessed {
         let mut changes = self.in_effect.watch();
         loop {
             let (network, mut backoff) = (changes.borrow_and_update().clone(), Backoff::new());
-            while let Err(error) = self.merge().await {
+            while let Err(error) = self.make_equal().await {
                 if error.is_unsaved() && !self.is_compared.send_replace(true) {
                     tracing::warn!(%error, "starting with amendments that are not on both disks yet");
                 }
@@ -135,6 +135,12 @@ impl Witnessed {
         let has_it = saved.wait_for(|it| it.as_ref().is_some_and(|it| it.version_of(bank) >= version));
         has_it.await.expect("`self` has the sender");
         Ok(version)
+    }
+
+    /// The witness is ready only once it has been shown that this disk has all that its own has.
+    async fn make_equal(&self) -> Result<(), SigningError> {
+        let (mut witness, drafts) = self.merge().await?;
+        Ok(witness.merge(&drafts).await.map(drop)?)
     }
 
     /// Puts a draft on both disks. If this stops half-way, the same draft can be recorded again, and no rival can.

@@ -1,0 +1,65 @@
+//! When a witness is ready: while its validator is connected, and either disk could be lost.
+//!
+//! The log comes over one link, and the amendments and drafts over another. An operator who sees both nodes ready may replace
+//! a disk, so both links count.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tallyline_service::Monitor;
+
+use crate::witness::Session;
+
+#[derive(Clone)]
+pub(crate) struct Readiness {
+    monitor: Monitor,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The link about the log, while it is open.
+    session: Option<Session>,
+    has_log: bool,
+    has_amendments: bool,
+}
+
+impl Readiness {
+    pub fn new(monitor: Monitor) -> Self {
+        Self { monitor, state: Arc::default() }
+    }
+
+    pub fn session(&self) -> Option<Session> {
+        self.state.lock().session
+    }
+
+    /// The validator has answered on this link, and the two logs are equal or not.
+    pub fn handle_log(&self, session: Session, is_in_step: bool) {
+        self.change(|state| (state.session, state.has_log) = (Some(session), is_in_step));
+    }
+
+    /// Both disks hold the same amendments and drafts, by a comparison that began during this session.
+    pub fn handle_amendments(&self, session: Option<Session>) {
+        if session.is_some() {
+            self.change(|state| state.has_amendments |= state.session == session);
+        }
+    }
+
+    /// The validator may come back on another disk, so all is compared again.
+    pub fn handle_closed(&self) {
+        self.change(|state| *state = State::default());
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        change(&mut state);
+        self.monitor.set_not_ready(match *state {
+            State { session: None, .. } => "its validator has gone; waiting for it, to compare logs",
+            State { has_log: false, .. } => "comparing logs with the validator, and copying what either lacks",
+            State { has_amendments: false, .. } => {
+                "comparing amendments with the validator, which needs a second connection and room on both disks"
+            }
+            _ => return self.monitor.set_ready(),
+        });
+    }
+}
