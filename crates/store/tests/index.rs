@@ -199,6 +199,22 @@ fn a_merge_that_finds_the_disk_full_is_not_damage() {
 }
 
 #[test]
+fn a_merge_that_found_the_disk_full_fails_no_load_once_there_is_room() {
+    let disk = FaultyDisk::new();
+    let load = before_a_merge(&disk);
+    disk.set_capacity(Some(4 << 20));
+    let index = open(&disk).unwrap();
+    load(&index, 2).unwrap();
+    assert!(index.finish_merges().is_err());
+
+    disk.set_capacity(Some(64 << 20));
+    drop(index.load().unwrap());
+    index.finish_merges().unwrap();
+    assert_eq!(disk.list().unwrap().len(), 2);
+    assert_eq!(index.view().scan(0, &[][..]..=&[0xff][..], Direction::Ascending).flatten().count(), 12_000);
+}
+
+#[test]
 fn a_merge_that_finds_a_damaged_page_is() {
     let disk = FaultyDisk::new();
     let load = before_a_merge(&disk);

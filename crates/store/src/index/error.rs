@@ -18,6 +18,13 @@ pub enum TablesError {
 
 pub(crate) type Result<T> = std::result::Result<T, TablesError>;
 
+impl TablesError {
+    pub(super) fn is_full_disk(&self) -> bool {
+        let Self::Disk(error) = self else { return false };
+        error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull)
+    }
+}
+
 /// An I/O error that says that a file does not hold what was written. It passes through the library that reads runs.
 pub(super) fn damage(file: &str, how: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("{file} {how}"))

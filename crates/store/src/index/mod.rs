@@ -15,6 +15,7 @@ mod run;
 mod view;
 
 use std::collections::BTreeSet;
+use std::io::{self, ErrorKind::StorageFull};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
@@ -60,6 +61,8 @@ struct Turn {
     threads: Vec<JoinHandle<()>>,
     /// Why a merge or a manifest could not be written. Nothing more is, since a failed sync cannot be tried again.
     failure: Option<TablesError>,
+    /// The bytes that a merge needs which found the disk full. It changed nothing, so it is tried again once there is room.
+    wanted_bytes: Option<u64>,
 }
 
 impl Index {
@@ -94,7 +97,7 @@ impl Index {
         self.0.view.read().clone()
     }
 
-    /// Starts a load, once the merges are not far behind. It fails if one of those has.
+    /// Starts a load, once the merges are not far behind. It fails if one of those has, or still has no room.
     pub fn load(&self) -> Result<Load<'_>> {
         self.wait_while(|view| view.tables.iter().any(|runs| runs.len() >= MAX_RUNS))?;
         Ok(Load { index: &self.0, runs: Vec::new() })
@@ -112,11 +115,18 @@ impl Index {
 
     fn wait_while(&self, is_behind: impl Fn(&View) -> bool) -> Result<()> {
         let mut turn = self.0.turn.lock();
+        if let Some(wanted) = turn.wanted_bytes
+            && self.0.disk.free_bytes()? >= wanted
+        {
+            turn.wanted_bytes = None;
+        }
         self.0.start_merges(&mut turn);
         while turn.failure.is_none() && !turn.merging.is_empty() && is_behind(&self.view()) {
             self.0.merge_ended.wait(&mut turn);
         }
-        turn.check()
+        turn.check()?;
+        let full = |bytes| format!("no space left on the disk: merging the index needs {bytes} bytes");
+        turn.wanted_bytes.map_or(Ok(()), |bytes| Err(io::Error::new(StorageFull, full(bytes)).into()))
     }
 }
 
@@ -176,7 +186,7 @@ impl Shared {
 
     /// Each merge has a thread, so that one of the whole history holds up none of the newest runs.
     fn start_merges(self: &Arc<Self>, turn: &mut MutexGuard<Turn>) {
-        if turn.failure.is_some() || self.is_closing.load(Ordering::Relaxed) {
+        if turn.failure.is_some() || turn.wanted_bytes.is_some() || self.is_closing.load(Ordering::Relaxed) {
             return;
         }
         turn.threads.extract_if(.., |thread| thread.is_finished()).for_each(drop);
@@ -209,8 +219,13 @@ impl Shared {
             // A view that still reads these has them open.
             Ok(runs.iter().try_for_each(|run| self.disk.remove(&run.name()))?)
         };
-        let outcome = merged.and_then(replace);
-        turn.failure = turn.failure.take().or(outcome.err());
+        if merged.as_ref().is_err_and(TablesError::is_full_disk) {
+            let bytes = runs.iter().map(|run| run.listing.extent.bytes()).sum();
+            turn.wanted_bytes = turn.wanted_bytes.max(Some(bytes));
+        } else {
+            let outcome = merged.and_then(replace);
+            turn.failure = turn.failure.take().or(outcome.err());
+        }
         runs.iter().for_each(|run| _ = turn.merging.remove(&run.name()));
         self.start_merges(&mut turn);
         self.merge_ended.notify_all();
