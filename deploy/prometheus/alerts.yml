@@ -112,7 +112,8 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "An archive serves {{ $labels.instance }} items that do not verify" }
       - alert: BankJournalMended
-        expr: increase(tallyline_bank_repaired_files_total[1h]) > 0
+        # A repair at the start is in the first sample, which `increase` does not count.
+        expr: increase(tallyline_bank_repaired_files_total[1h]) > 0 or (tallyline_bank_repaired_files_total > 0 unless tallyline_bank_repaired_files_total offset 1h)
         labels: { severity: ticket }
         annotations: { summary: "A disk of {{ $labels.instance }} has damaged its journal, which was repaired" }
       - alert: BankJournalLost

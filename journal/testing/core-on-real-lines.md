@@ -28,7 +28,7 @@ and a new payment took 1.0 to 2.0 s, in 3 of 3 runs, of which one cut off both. 
 Four runs of about four minutes confirmed 95,570 payments under about 380 faults. They had the load and checks of [the last attack on the core](core-last-round.md), and three had three archives.
 New were lost packets between chosen pairs, in one direction or both, machines that vanished and restarted, and real disks that were full or nearly so, also during starts. Two runs flipped bits.
 
-- Three runs raised no alarm. In the other, an archive had started on a full disk, and stopped with "No space left on device" some seconds after there was room again. By reading, a failed merge is reported only at the next checkpoint.
+- Three runs raised no alarm. In the other, an archive had started on a full disk, and stopped with "No space left on device" some seconds after there was room again. By reading, a failed merge is reported only at the next checkpoint. [Fixed](../bugs/N-archive-stops-after-there-is-room.md).
   The set-up did not restart it, so that run's checks of the archives were incomplete. Its audit, statements and readers agreed.
 - `settle` failed five times while it was itself being cut off, and said to try again. The later statements were right.
 - An audit of 120,002 payments at 3 Mbit/s passed, though it fetched about twice the history.

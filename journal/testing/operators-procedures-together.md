@@ -25,17 +25,19 @@ The procedures of [operations.md](../../docs/operations.md) were followed on `4b
 
 Seen:
 
-- A repair of a bank's newest file as it starts is logged and not counted, so `BankJournalMended` would not fire.
-- A bank that restarts while every archive is down gives no allowance, for the 20 s that it was watched. The page says that it needs only a quorum.
-- If `data` is put back from before a restore and only `orders` is emptied, the bank keeps the wrong `books`, and asks for a restore although its mirror is whole.
+- A repair of a bank's newest file as it starts is logged and not counted, so `BankJournalMended` would not fire. [Fixed](../bugs/N-bank-repair-at-start-not-counted.md).
+- A bank that restarts while every archive is down gives no allowance, for the 20 s that it was watched. The page says that it needs only a quorum. [Fixed](../bugs/N-bank-restarts-with-no-archive.md).
+- If `data` is put back from before a restore and only `orders` is emptied, the bank keeps the wrong `books`, and asks for a restore although its mirror is whole. [The fix for books of another journal](../bugs/N-bank-books-of-another-journal.md) covers it: see `a_bank_refuses_books_from_before_a_restore_beside_a_whole_mirror`.
 - At a suspended bank, one attempt to pay another bank keeps a wallet from paying within its own, until that payment is cancelled.
-- A witness stays ready after its validator has stopped.
+- A witness stays ready after its validator has stopped. [Fixed](../bugs/N-witness-ready-without-drafts.md).
 - An archive calls another version's journal damaged, and a validator asks whether its folder is the right one. Neither names the version.
 
 Read only:
 
-- A witness on a new disk may turn ready just before it has its validator's drafts.
-- An archive's index is tied to its journal only by length, as a bank's books are.
+- A witness on a new disk may turn ready just before it has its validator's drafts. [Shown, and fixed](../bugs/N-witness-ready-without-drafts.md).
+- An archive's index is tied to its journal only by length, as a bank's books are. [Fixed](../bugs/N-archive-index-of-another-journal.md).
+- An archive whose journal has rotted unnoticed still tells validators that it holds that part. This is not a bug, by reading. It said so truly when it synced the entry, and rot can as well come a moment after
+  the pruning, so no check before an acknowledgement would close the gap. Rot is the loss of one copy. Validators prune only what a majority of the archives hold, and the scrubber mends one from another.
 - No alert watches the room on a witness's, an archive's or a bank's disk.
 
 Not tried: the systemd unit, the container, Prometheus itself, TLS, and wallets' folders of another version.

@@ -74,6 +74,8 @@ impl Status {
 pub struct Bank {
     pub network: Arc<Network>,
     pub index: BankIndex,
+    /// How many copies of the journal had to be repaired before they could be opened.
+    pub repaired_at_start: u64,
     key: SecretKey,
     database: Database,
     anchor: AnchorKey,
@@ -100,8 +102,20 @@ impl Bank {
         let journal = Journal::open(folders, (network.id(), index))?;
         let database = Database::open(&config.data.join("books"), (network.id(), index))?;
         let (anchor, signer) = (AnchorKey::new(index, &key), Mutex::new(Signer::new(config.pay_back)));
+        let repaired_at_start = journal.repaired_copies();
         let (journal, (status, has_work)) = (Mutex::new(Some(journal)), Default::default());
-        let bank = Self { network, index, key, database, anchor, signer, status, has_work, journal };
+        let bank = Self {
+            network,
+            index,
+            repaired_at_start,
+            key,
+            database,
+            anchor,
+            signer,
+            status,
+            has_work,
+            journal,
+        };
         if !bank.in_turn(|journal| bank.replay(journal, shutdown))? {
             return Ok(None);
         }

@@ -71,6 +71,11 @@ impl Journal {
         Ok((!news.is_empty()).then(|| Place { entries: self.count(), tag }))
     }
 
+    /// How many of the two copies have been repaired since they were opened.
+    pub fn repaired_copies(&self) -> u64 {
+        self.log.repaired().iter().filter(|&&records| records > 0).count() as u64
+    }
+
     /// See [`MirroredLog::pair_at`].
     pub fn pair_at(&self, number: u64) -> Option<Pair> {
         self.log.pair_at(number)

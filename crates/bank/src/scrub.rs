@@ -21,6 +21,7 @@ const BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
 pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error> {
     let repaired =
         monitor.counter("bank_repaired_files", "Damaged files of the journal repaired from their other copy");
+    repaired.inc_by(bank.repaired_at_start);
     let lost = monitor.gauge("bank_lost_files", "Files of the journal that are damaged in both copies");
     let scrubbed = monitor.gauge("bank_scrubbed_seconds", "When the whole journal was last checked");
     loop {

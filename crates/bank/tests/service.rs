@@ -161,6 +161,11 @@ impl Rig {
         call(self.http.get(self.url(wallet)), PATIENCE).await
     }
 
+    async fn page(&self, path: &str) -> String {
+        let answer = self.http.get(format!("http://{}/{path}", self.config.http.listen)).send().await;
+        answer.unwrap().text().await.unwrap()
+    }
+
     async fn credit(&self, wallet: u64, payment: &Payment) -> Result<AccountState, CallError> {
         let url = format!("{}/credits/{}", self.url(wallet), payment.id(&self.sample.network));
         call(self.http.get(url).query(&CreditQuery { issued_at: payment.terms.issued_at }), PATIENCE).await
@@ -383,6 +388,29 @@ async fn a_bank_refuses_the_shorter_books_of_another_journal() {
 }
 
 #[tokio::test]
+async fn a_bank_refuses_books_from_before_a_restore_beside_a_whole_mirror() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let (mirror, data) = (rig.config.mirror.clone(), rig.config.data.clone());
+    let old = data.with_extension("old");
+    std::fs::rename(&data, &old).unwrap();
+    std::fs::remove_dir_all(&mirror).unwrap();
+    // The journal that begins here grows longer than the one that the old books were built from.
+    let stopped = Shutdown::new();
+    stopped.trigger();
+    let deposit = |wallet| OpeningDeposit { account: rig.sample.account(wallet), amount: Amount(7) };
+    for wallet in (0..100).filter(|&it| rig.sample.account(it).bank == rig.sample.account(0).bank).take(12) {
+        let config = Config { opening_deposits: vec![deposit(wallet)], ..rig.config.clone() };
+        tallyline_bank::run(config, stopped.clone()).await.unwrap();
+    }
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(&old, &data).unwrap();
+    std::fs::remove_dir_all(data.join("orders")).unwrap();
+    let outcome = tallyline_bank::run(rig.config.clone(), stopped).await;
+    assert!(matches!(outcome, Err(Error::BooksAhead)), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn a_bank_whose_key_has_two_indexes_takes_the_one_in_use_or_asks() {
     let mut rig = Rig::start().await;
     rig.stop().await;
@@ -476,6 +504,24 @@ async fn damage_to_either_copy_of_the_journal_is_repaired_before_the_other_is_lo
             assert_eq!(rig.state(0).await.unwrap(), before, "byte {at} of {damaged:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_repair_at_the_start_is_counted_unless_a_crash_explains_it() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let mirror = Arc::new(RealDisk::open(&rig.config.mirror).unwrap());
+    let mut mirror = Log::open(mirror, Options { segment_bytes: 16 << 20 }).unwrap();
+    mirror.append(&[], &[&wire::encode(&([0u8; 16], Vec::<News>::new()))]).unwrap();
+    mirror.sync().unwrap();
+    drop(mirror);
+    rig.restart_without(&[]).await;
+    assert!(rig.page("metrics").await.contains("bank_repaired_files_total 0"));
+
+    rig.stop().await;
+    flip(&rig.config.mirror, |length| length / 2);
+    rig.restart_without(&[]).await;
+    assert!(rig.page("metrics").await.contains("bank_repaired_files_total 1"));
 }
 
 /// A start reads only the newest file, so this fills one, with deposits that have very long names.
@@ -613,6 +659,22 @@ async fn a_bank_with_an_empty_disk_waits_for_the_archive_whose_history_is_whole(
     assert_eq!((after.limit, after.horizon.is_some()), (before.limit + 5, true));
     // It is later than that until the feed of exceptions has been tried again too.
     rig.until(0, |state| state.horizon == Some(Timestamp(7))).await;
+}
+
+#[tokio::test]
+async fn a_bank_that_restarts_with_no_archive_answers_with_a_horizon_and_is_not_ready() {
+    let mut rig = Rig::start().await;
+    rig.publish(0, (1, 0, 0, 30), 5);
+    rig.until(0, |state| state.limit == 1030).await;
+    rig.archives.iter().for_each(|archive| archive.lock().is_broken = true);
+    rig.restart_without(&[]).await;
+    let state = rig.deposit(0, "cash", 5, TOKEN).await.unwrap();
+    assert!(state.limit == 1035 && state.horizon.is_some(), "{state:?}");
+    assert!(rig.page("ready").await.contains("not crediting"));
+
+    rig.publish(0, (1, 0, 30, 5), 5);
+    rig.archives.iter().for_each(|archive| archive.lock().is_broken = false);
+    rig.until(0, |state| state.limit == 1040 && state.horizon.is_none()).await;
 }
 
 #[tokio::test]

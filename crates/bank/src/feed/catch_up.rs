@@ -4,6 +4,8 @@
 //! it can reach. A liar can as well go on for ever, so that wait is bounded. Being wrong is safe: an allowance
 //! that is too low is raised when the honest feed arrives, and until then every answer has a horizon.
 //!
+//! An outage of every archive stops no payment, so nor does it keep a bank that has restarted from answering.
+//!
 //! Any archive may be the only honest one. So no feed makes up for what another has not shown, or says that it may lack.
 
 use std::collections::BTreeMap;
@@ -14,7 +16,7 @@ use tallyline_protocol::{PublicKey, Timestamp};
 use super::bookmark::Reach;
 use super::health::Kind;
 
-/// How long the other feeds are waited for, once one of credits has ended.
+/// How long the other feeds are waited for, once one of credits has ended, and how long for any at all while all are down.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// An archive's key, and which of its feeds.
@@ -27,13 +29,20 @@ pub struct CatchUp {
     ended: BTreeMap<FeedName, Reach>,
     /// When the first feed of credits ended.
     first_end: Option<Instant>,
+    /// When a feed last answered without ending, or else the start.
+    last_answer: Instant,
 }
 
 impl CatchUp {
-    pub fn new(archives: impl Iterator<Item = PublicKey>) -> Self {
+    pub fn new(archives: impl Iterator<Item = PublicKey>, now: Instant) -> Self {
         let feeds =
             archives.flat_map(|archive| [Kind::Credits, Kind::Exceptions].map(|kind| (archive, kind)));
-        Self { awaited: feeds.map(|feed| (feed, false)).collect(), ended: BTreeMap::new(), first_end: None }
+        Self {
+            awaited: feeds.map(|feed| (feed, false)).collect(),
+            ended: BTreeMap::new(),
+            first_end: None,
+            last_answer: now,
+        }
     }
 
     /// A feed has been taken to its end.
@@ -44,7 +53,8 @@ impl CatchUp {
     }
 
     /// A feed is up, and may have more.
-    pub fn handle_answer(&mut self, feed: FeedName) {
+    pub fn handle_answer(&mut self, feed: FeedName, now: Instant) {
+        self.last_answer = now;
         self.awaited.entry(feed).and_modify(|is_down| *is_down = false);
     }
 
@@ -58,11 +68,20 @@ impl CatchUp {
         !self.awaited.is_empty() || self.ended.values().any(|reach| reach.caught_up_to < time)
     }
 
+    /// Whether any feed of credits has ended.
+    pub fn has_credits(&self) -> bool {
+        self.first_end.is_some()
+    }
+
     /// Feeds that are down are waited for only while no other claims to have every credit.
     pub fn is_done(&self, now: Instant) -> bool {
         let has_whole = self.ended.iter().any(|(feed, it)| feed.1 == Kind::Credits && it.horizon.is_none());
+        let are_down = self.awaited.values().all(|&is_down| is_down);
         self.awaited.values().all(|&is_down| is_down && has_whole)
-            || self.first_end.is_some_and(|ended| now >= ended + PATIENCE)
+            || self
+                .first_end
+                .or(are_down.then_some(self.last_answer))
+                .is_some_and(|since| now >= since + PATIENCE)
     }
 
     /// The latest horizon with which any feed has last ended.

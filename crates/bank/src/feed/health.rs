@@ -53,7 +53,7 @@ impl Health {
             (archives.first().map(|_| now), monitor.gauge(&format!("bank_{name}_lag_seconds"), help))
         });
         let mut health = Self {
-            catch_up: CatchUp::new(archives.iter().map(|archive| archive.link_key)),
+            catch_up: CatchUp::new(archives.iter().map(|archive| archive.link_key), now),
             started: SystemClock.now(),
             has_caught_up: false,
             status,
@@ -82,7 +82,7 @@ impl Health {
                 self.catch_up.handle_end(feed, reach, now);
             }
             Progress::Failed | Progress::Flawed { .. } => self.catch_up.handle_failure(feed),
-            Progress::More | Progress::Stalled | Progress::Refused => self.catch_up.handle_answer(feed),
+            Progress::More | Progress::Stalled | Progress::Refused => self.catch_up.handle_answer(feed, now),
         }
         if let (None, Some(horizon)) = (before, self.horizon()) {
             tracing::warn!(archive = archive.name, %horizon, "an archive may lack some history, so credits may be missing");
@@ -120,9 +120,10 @@ impl Health {
         });
         // A restored bank that has some accounts stays ready, so that their owners' requests still reach it.
         let status = *self.status.borrow();
+        let has_no_feed = self.ended[0].0.is_some() && !self.catch_up.has_credits();
         match self.check_caught_up().and(if status.has_accounts { Ok(()) } else { status.check_complete() }) {
             Err(reason) => self.monitor.set_not_ready(reason),
-            Ok(()) if credits >= STALLED_AFTER => self.monitor.set_not_ready(
+            Ok(()) if credits >= STALLED_AFTER || has_no_feed => self.monitor.set_not_ready(
                 "it is not crediting every incoming payment: no archive has lately served its whole feed",
             ),
             Ok(()) => self.monitor.set_ready(),

@@ -53,7 +53,8 @@ fn only_a_cursor_that_the_archive_cannot_read_is_dropped() {
 /// Two archives, of which the first has ended both its feeds with this horizon.
 fn after_one_archive(horizon: Option<Timestamp>, now: Instant) -> (CatchUp, [FeedName; 2]) {
     let [first, other] = [0, 1].map(|index| key(1, "archive", index).public());
-    let (mut catch_up, kinds) = (CatchUp::new([first, other].into_iter()), [Kind::Credits, Kind::Exceptions]);
+    let (mut catch_up, kinds) =
+        (CatchUp::new([first, other].into_iter(), now), [Kind::Credits, Kind::Exceptions]);
     kinds.into_iter().for_each(|kind| catch_up.handle_end((first, kind), reach(horizon), now));
     (catch_up, kinds.map(|kind| (other, kind)))
 }
@@ -72,7 +73,7 @@ fn a_feed_that_never_ends_holds_up_readiness_for_ten_seconds_whatever_the_others
     for horizon in [None, Some(Timestamp(7))] {
         let start = Instant::now();
         let (mut catch_up, endless) = after_one_archive(horizon, start);
-        endless.into_iter().for_each(|feed| catch_up.handle_answer(feed));
+        endless.into_iter().for_each(|feed| catch_up.handle_answer(feed, start));
         let is_done = [9, 10].map(|seconds| catch_up.is_done(start + Duration::from_secs(seconds)));
         assert_eq!((is_done, catch_up.awaits_any(Timestamp::ZERO)), ([false, true], true));
     }
@@ -87,4 +88,16 @@ fn an_archive_that_is_down_is_waited_for_only_after_a_feed_with_a_horizon() {
         let is_done = [9, 10].map(|seconds| catch_up.is_done(start + Duration::from_secs(seconds)));
         assert_eq!(is_done, [horizon.is_none(), true]);
     }
+}
+
+#[test]
+fn with_no_feed_ended_a_bank_waits_while_any_is_up_and_for_ten_seconds_more() {
+    let (start, archive) = (Instant::now(), key(1, "archive", 0).public());
+    let (mut catch_up, at) =
+        (CatchUp::new([archive].into_iter(), start), |it| start + Duration::from_secs(it));
+    catch_up.handle_failure((archive, Kind::Exceptions));
+    catch_up.handle_answer((archive, Kind::Credits), at(5));
+    assert!(!catch_up.is_done(at(60)));
+    catch_up.handle_failure((archive, Kind::Credits));
+    assert_eq!([14, 15].map(|seconds| catch_up.is_done(at(seconds))), [false, true]);
 }

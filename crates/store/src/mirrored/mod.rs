@@ -77,7 +77,7 @@ impl MirroredLog {
         self.logs[0].next()
     }
 
-    /// How many records of each copy have been written from the other since they were opened.
+    /// How many records that were durable in each copy have been written again from the other, since they were opened.
     pub fn repaired(&self) -> [u64; 2] {
         self.repaired
     }

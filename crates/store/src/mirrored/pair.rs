@@ -40,6 +40,7 @@ impl Pair {
     }
 
     /// Leaves both files with every record up to the first that neither has, and counts those written to each.
+    /// A record beyond the end is not counted: a crash leaves one in a single copy, with no fault of either disk.
     pub(super) fn repair(&self, repaired: &mut [u64; 2]) -> Result<()> {
         let mut halves = self.halves()?;
         // A damaged header hides the records after it, which may be the only whole ones. Both copies have the same headers.
@@ -70,14 +71,14 @@ impl Pair {
         halves.iter().flat_map(|half| &half.0).try_for_each(|segment| segment.file.sync())?;
         for (side, number, record) in damaged {
             halves[side].overwrite(number, &record)?;
-            repaired[side] += 1;
+            repaired[side] += u64::from(number < self.end);
         }
         // Headers are chained, so where a file is short only the other's bytes will do.
         for side in 0..2 {
             let reached = halves[side].0.as_ref().map(Segment::next);
             if reached.is_none_or(|reached| reached < end) {
                 self.copy(side, &halves, end)?;
-                repaired[side] += end - reached.unwrap_or(self.id.first);
+                repaired[side] += self.end.saturating_sub(reached.unwrap_or(self.id.first));
             }
         }
         Ok(())
