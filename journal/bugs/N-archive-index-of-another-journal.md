@@ -5,7 +5,7 @@ Status: fixed
 **Found by.** A tester of the operator's tools, by reading, beside [the same fault in a bank](N-bank-books-of-another-journal.md).
 
 **How it showed.** An archive's `journal` is replaced by a copy of another archive's, and its `index` stays. If the index happens to end between two entries of that journal, it is believed, and its
-addresses lead to other entries. The archive then does not find payments that it holds.
+addresses lead to other entries. A ready archive then denied 30 of 600 confirmed sales, by id and by reference.
 
 **Cause.** The index was tied to the journal only by length, and archives have much the same entries in different orders.
 

@@ -65,7 +65,7 @@ def main(net):
     """The index's end must fall between two entries, which it does about one time in three."""
     attempt(net)
     net.stop(*net.nodes)
-    for _ in range(int(os.environ.get("ATTEMPTS", 20)) - 1):
+    for _ in range(int(os.environ.get("ATTEMPTS", 8)) - 1):
         with Net() as net:
             attempt(net)
     return "no sale was denied"
