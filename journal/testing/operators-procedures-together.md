@@ -29,7 +29,7 @@ Seen:
 - A bank that restarts while every archive is down gives no allowance, for the 20 s that it was watched. The page says that it needs only a quorum. [Fixed](../bugs/N-bank-restarts-with-no-archive.md).
 - If `data` is put back from before a restore and only `orders` is emptied, the bank keeps the wrong `books`, and asks for a restore although its mirror is whole. [The fix for books of another journal](../bugs/N-bank-books-of-another-journal.md) covers it: see `a_bank_refuses_books_from_before_a_restore_beside_a_whole_mirror`.
 - At a suspended bank, one attempt to pay another bank keeps a wallet from paying within its own, until that payment is cancelled.
-- A witness stays ready after its validator has stopped. [Fixed](../bugs/N-witness-ready-without-drafts.md).
+- A witness stays ready after its validator has stopped. This is not a bug. Ready means that its copy is whole, which stays true, since the validator signs nothing without it. That is what an operator must know when the validator's disk has failed. `tallyline_witness_connected` shows the link.
 - An archive calls another version's journal damaged, and a validator asks whether its folder is the right one. Neither names the version.
 
 Read only:

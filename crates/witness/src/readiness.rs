@@ -1,7 +1,7 @@
-//! When a witness is ready: while its validator is connected, and either disk could be lost.
+//! When a witness is ready: once it has all that its validator has, and the validator all that it has.
 //!
 //! The log comes over one link, and the amendments and drafts over another. An operator who sees both nodes ready may replace
-//! a disk, so both links count.
+//! a disk, so both links count. It stays ready when the validator stops: nothing is signed without it, so its copy stays whole.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ pub(crate) struct Readiness {
 
 #[derive(Default)]
 struct State {
-    /// The link about the log, while it is open.
+    /// The newest link about the log.
     session: Option<Session>,
     has_log: bool,
     has_amendments: bool,
@@ -35,7 +35,11 @@ impl Readiness {
 
     /// The validator has answered on this link, and the two logs are equal or not.
     pub fn handle_log(&self, session: Session, is_in_step: bool) {
-        self.change(|state| (state.session, state.has_log) = (Some(session), is_in_step));
+        self.change(|state| {
+            // The validator may have come back on another disk.
+            state.has_amendments &= state.session.replace(session) == Some(session);
+            state.has_log = is_in_step;
+        });
     }
 
     /// Both disks hold the same amendments and drafts, by a comparison that began during this session.
@@ -45,16 +49,10 @@ impl Readiness {
         }
     }
 
-    /// The validator may come back on another disk, so all is compared again.
-    pub fn handle_closed(&self) {
-        self.change(|state| *state = State::default());
-    }
-
     fn change(&self, change: impl FnOnce(&mut State)) {
         let mut state = self.state.lock();
         change(&mut state);
         self.monitor.set_not_ready(match *state {
-            State { session: None, .. } => "its validator has gone; waiting for it, to compare logs",
             State { has_log: false, .. } => "comparing logs with the validator, and copying what either lacks",
             State { has_amendments: false, .. } => {
                 "comparing amendments with the validator, which needs a second connection and room on both disks"

@@ -108,7 +108,6 @@ impl Server {
             self.connected.set(1);
             let successor = self.serve_link(session, link).await?;
             self.connected.set(0);
-            self.readiness.handle_closed();
             link = match successor {
                 Some(link) => link,
                 None => self.acceptor.accept().await,

@@ -135,17 +135,6 @@ fn damage_at_a_witness_is_repaired_though_nobody_reads_it() {
 }
 
 #[test]
-fn a_witness_is_ready_only_while_its_validator_is_connected() {
-    let mut rig = Rig::bare();
-    rig.kill(Validator, 0..1);
-    eventually("the witness says so", || {
-        rig.readiness(rig.node(Witness.node(0))).err().filter(|why| why.contains("its validator has gone"))
-    });
-    rig.restart(Validator, 0..1);
-    rig.wait_ready();
-}
-
-#[test]
 fn a_witness_that_names_the_wrong_validator_is_never_ready() {
     let mut rig = Rig::bare();
     let witness = Witness.node(0);
