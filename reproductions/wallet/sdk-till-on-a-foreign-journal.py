@@ -3,7 +3,8 @@
 A shop tries its till on a test network, and goes live with a new key and the same till's journal. Its first order is `paid` at once, though
 nobody has paid anything on that network. `--account` stays on one network and only changes the account: the new account's
 stream starts at the old one's cursors, so a payment is never shown. `--control` starts an empty journal.
-The SDK's wallet refuses such a journal, and the Rust till has a folder for each network and account.
+`--wallet` does the like to a wallet that has signed nothing yet: it shows the other account's balance as its own.
+The Rust till has a folder for each network and account, and the Rust wallet checks its first allowance.
 """
 
 from rig import *
@@ -24,6 +25,25 @@ print({ uri, ...outcome, takings });
 await till.close();
 await wallet.close();
 """
+
+BALANCE = """
+const wallet = await walletOf(argv[0], argv[1]).catch((error) => (print({ refused: error.code }), process.exit(0)));
+print({ balance: await wallet.balance() });
+await wallet.close();
+"""
+
+
+def wallet_story(folder):
+    program, net = sdk_program(folder, BALANCE), Net(folder)
+    carol = net.cli("carol", "wallet", "create", "--bank", 1).last["account"]
+    need(call(f"{net.banks[1]}/v1/accounts/{carol}", None, "PUT", net.token(1), 15)[0] == 200, "no account")
+    need(run([*program, net.network, net.wallet("bob")]).last, "no balance")
+    if "--control" not in sys.argv:
+        shutil.copy(net.wallet("carol") / "key.toml", net.wallet("bob") / "key.toml")
+    shown = need(run([*program, net.network, net.wallet("carol" if "--control" in sys.argv else "bob")]).last, "no answer")
+    if shown.get("balance"):
+        raise Bug(f"the account has nothing, and its wallet shows {shown['balance']}")
+    return f"the wallet says {shown}"
 
 
 def story(folder):
@@ -53,4 +73,4 @@ def story(folder):
     return f"the till says {second.get('state') or second['refused']}"
 
 
-main(story)
+main(wallet_story if "--wallet" in sys.argv else story)
