@@ -49,6 +49,12 @@ export function bankOf(network: Network, account: string): string {
   return network.findBank(bank)?.name ?? `bank ${bank}`;
 }
 
+/** Whom a row's payment is between, and its amount. A cancel shows none, or anyone could make up income by paying himself. */
+export function summary(network: Network, { payer, payee, amount }: Terms): [string, string] {
+  if (payer === payee) return [`a cancel at ${bankOf(network, payer)}`, "no money"];
+  return [`${bankOf(network, payer)} → ${bankOf(network, payee)}`, money(network, amount)];
+}
+
 const toHex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 
 /** A reference as text if it is plain ASCII, and otherwise in hex, so that it cannot pass for something else. */

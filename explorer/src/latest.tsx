@@ -3,7 +3,7 @@
 import { Body, decode, fromBase64, LogRecord, type Network, paymentId, type Terms } from "@tallyline/sdk";
 import { useCallback, useRef } from "preact/hooks";
 import { archive, type Status, usePolled } from "./archive.js";
-import { bankOf, money, short } from "./format.js";
+import { short, summary } from "./format.js";
 import { isAway } from "./validators.js";
 
 const SHOWN = 5;
@@ -43,15 +43,13 @@ export function Latest({ network, status }: { network: Network; status: Status }
         {!value?.size && <span class="muted">nothing yet</span>}
       </div>
       <ul class="rows">
-        {[...(value ?? [])].map(([id, { payer, payee, amount }]) => (
+        {[...(value ?? [])].map(([id, terms]) => (
           <li key={id}>
             <a href={`#${id}`}>
               <code>{short(id)}</code>
             </a>
-            <span class="muted">
-              {bankOf(network, payer)} → {bankOf(network, payee)}
-            </span>
-            <span>{money(network, amount)}</span>
+            <span class="muted">{summary(network, terms)[0]}</span>
+            <span>{summary(network, terms)[1]}</span>
           </li>
         ))}
       </ul>

@@ -3,7 +3,7 @@
 import { decode, fromBase64, type Network, Payment, paymentId, TallylineError } from "@tallyline/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { archive, type Page } from "./archive.js";
-import { bankOf, incomplete, money, purpose, referenceInHex, short } from "./format.js";
+import { incomplete, purpose, referenceInHex, short, summary } from "./format.js";
 
 export function Matches({ network, search }: { network: Network; search: string }) {
   const address = search.toLowerCase();
@@ -69,18 +69,18 @@ function List({ title, network, ask }: ListProps) {
       </div>
       <ul class="rows">
         {rows.map(({ state, payment: { terms } }) => {
-          const id = paymentId(network, terms);
+          const [id, [parties, amount]] = [paymentId(network, terms), summary(network, terms)];
           return (
             <li key={id}>
               <a href={`#${id}`}>
                 <code>{short(id)}</code>
               </a>
               <span class="muted">
-                {bankOf(network, terms.payer)} → {bankOf(network, terms.payee)}{" "}
+                {parties}
                 {terms.reference.length > 0 && ` · ${purpose(terms)}`}
                 {state !== "confirmed" && ` · ${state}`}
               </span>
-              <span>{money(network, terms.amount)}</span>
+              <span>{amount}</span>
             </li>
           );
         })}

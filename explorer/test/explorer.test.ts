@@ -161,6 +161,23 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await shows("Payment", "Receipt verified");
   });
 
+  test("lists a cancel as no money", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    await wallet.cancel(await wallet.prepare({ payee: paid.payment.terms.payee, amount: 777n }));
+    const received = page.getByRole("region", { name: "Received", exact: true });
+    await page.goto(`${home}/#${wallet.account}`);
+    await eventually("the archive lists it", async () => {
+      await page.reload();
+      await received
+        .getByText(/nothing|bank/)
+        .first()
+        .waitFor();
+      return received.getByRole("listitem").count();
+    });
+    const row = await received.getByRole("listitem").innerText();
+    ok(row.includes("cancel") && !row.includes("7.77"), row);
+  });
+
   test("starts a list again when its cursor is refused", async () => {
     const payments = [
       { state: "confirmed", payment: Buffer.from(encode(Payment, paid.payment)).toString("base64") },

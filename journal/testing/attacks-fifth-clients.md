@@ -24,6 +24,9 @@ The scripts belong in `reproductions/wallet`. Each showed at least twice, and ne
 
 ## Leads, from reading only
 
+Tests later showed the first four to be real, and they are fixed: [1](../bugs/N-wallet-retried-refund-pays-twice.md), [2](../bugs/N-till-partial-refund-as-pay-back.md),
+[3](../bugs/N-bank-deposit-beside-a-marker.md) and [4](../bugs/N-sdk-killed-while-copying-mirror.md).
+
 - `refund --amount` with no `--number` times out, a running till finishes it, and the same command then makes a second refund. Its help promises no more.
 - The SDK's `refund` takes number 0, which is the till's. A partial refund with that number may pass for the whole pay-back.
 - A deposit under a payment's id is taken while a marker that would send that payment back is undecided. If the marker is then confirmed, both count.

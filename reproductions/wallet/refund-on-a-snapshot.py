@@ -16,7 +16,9 @@ def story(folder):
     net.archived(first.last["id"])
     if "--control" not in sys.argv:
         roll_back()
-    need((second := refund()).code == 0, f"no second refund: {second}")
+    if "number 2 to make another" in (second := refund()).err:
+        second = net.cli("bob", "refund", "--payment", sale, "--amount", 100, "--number", 2)
+    need(second.code == 0, f"no second refund: {second}")
     if second.last["id"] == first.last["id"]:
         raise Bug("a second refund exits with 0, and shows the first")
     return f"it is refund {second.last['number']}"

@@ -367,6 +367,9 @@ impl Api {
             Err(refused @ (Refused::Conflict(_) | Refused::PaidBack)) => {
                 Err(Problem::new(StatusCode::CONFLICT, "deposit_conflict", Retry::No, refused))
             }
+            Err(refused @ Refused::Undecided) => {
+                Err(Problem::new(StatusCode::CONFLICT, "deposit_conflict", Retry::Later, refused))
+            }
             Err(refused @ Refused::TooLarge(_)) => {
                 Err(Problem::new(StatusCode::CONFLICT, "deposit_too_large", Retry::No, refused))
             }

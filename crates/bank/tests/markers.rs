@@ -531,6 +531,48 @@ fn a_payment_that_a_deposit_makes_good_is_not_shown_as_held_whichever_comes_firs
     assert_eq!((totals.limit(), totals.held), (Offset(14), 7));
 }
 
+#[test]
+fn a_deposit_under_a_payments_id_waits_while_a_marker_may_send_that_back() {
+    // With three votes of six it is dead. With five it was confirmed, and an archive shows only three.
+    for (votes, is_heard) in [(3, true), (3, false), (5, true), (5, false)] {
+        let mut world = World::started();
+        let snapshot = world.disk.clone();
+        world.hear(SHOP, payment(1));
+        let back = world.poll().unwrap();
+        world.stamp(back, 0..votes);
+
+        // A second run goes on above it, and a third meets it undecided below that run's opening.
+        world.restart_on(&snapshot);
+        world.open(SHOP);
+        let rival = world.poll().unwrap();
+        world.stamp(rival, EVERYONE);
+        let opening = Marker { offset: Offset(rival.offset.0 + 1), ..rival };
+        world.stamp(opening, EVERYONE);
+        world.tell(News::Found(world.find(rival, 0..3, true).unwrap()));
+        world.learn(opening);
+        world.run();
+        if is_heard {
+            world.hear(SHOP, payment(1));
+        }
+        assert!(world.is_open(SHOP) && world.anchor().may_send_back(&payment(1).credit));
+
+        let order = Order::Deposit(SHOP, payment(1).credit.1.to_string(), Amount(7));
+        let deposit = |world: &mut World| {
+            let answer = world.write(|ledger, _, _| ledger.handle_order(&order)).unwrap();
+            world.run();
+            answer.err()
+        };
+        let first = deposit(&mut world);
+        world.learn(back);
+        world.hear(SHOP, payment(1));
+        let second = deposit(&mut world);
+        let (limit, went_back) =
+            (world.disk.books.totals[&SHOP].limit().0, world.disk.books.misdirected.len());
+        assert_eq!((limit, went_back), if votes == 5 { (0, 1) } else { (7, 0) });
+        assert_eq!((first, second), (Some(Refused::Undecided), (votes == 5).then_some(Refused::PaidBack)));
+    }
+}
+
 /// How many go back before `victim`, while the bank hears of `more` for each that does.
 fn turn_of(victim: Misdirected, before: Vec<Misdirected>, more: impl Fn(u8) -> Vec<Misdirected>) -> u8 {
     let mut world = World::started();

@@ -208,7 +208,9 @@ impl World {
                 copy.state.handle_history(listed.collect(), true);
             }
             Wait::Sweep => assert!(!copy.state.sweep(self.now).unwrap().is_empty()),
-            Wait::Payment(_) => copy.state.open().into_iter().for_each(|id| self.deliver(copy, id)),
+            Wait::Payment(_) | Wait::Postdated(_) => {
+                copy.state.open().into_iter().for_each(|id| self.deliver(copy, id))
+            }
             Wait::Release => {}
         }
     }

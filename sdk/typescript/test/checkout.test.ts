@@ -17,6 +17,7 @@ import {
 } from "@tallyline/sdk";
 import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
+import { network as otherNetwork } from "./vectors.js";
 
 const NOWHERE = "http://127.0.0.1:1";
 const hasExpired = ({ expiresAt }: PaymentRequest) => BigInt(Date.now()) * 1000n >= expiresAt;
@@ -229,7 +230,8 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     shop.backUp();
     const part = await first.wallet.refund(paid.id, { amount: 30n });
     equal((await first.wallet.refund(paid, { amount: 30n, number: 1 })).id, part.id);
-    await archived((await first.wallet.refund(paid, { amount: 30n })).id);
+    await rejects(first.wallet.refund(paid, { amount: 30n }), { code: "repeated" });
+    await archived((await first.wallet.refund(paid, { amount: 30n, number: 2 })).id);
     await first.close();
 
     shop.restore(true);
@@ -594,6 +596,66 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await has(payer, 1000n);
   });
 
+  test("refuses the journal or the mirror of another account, network or kind", async (t) => {
+    const [key, other] = await Promise.all([devnet.customer(), devnet.customer()]);
+    const [wallet, name] = [await devnet.wallet(key), `${key.publicKey}-own`];
+    const own = { network: devnet.network, account: wallet.account };
+    const till = await Till.open({ ...own, wallet, journal: await devnet.journal(name) });
+    await till.request({ amount: 1n, reference: "tea" });
+    await Promise.all([till.close(), wallet.close()]);
+    const open = async (options: Partial<TillOptions>, journal = name) => {
+      const till = await Till.open({ ...own, journal: await devnet.journal(journal), ...options });
+      t.after(() => till.close());
+    };
+    const [refused, account] = [{ code: "wrong_account" }, accountOf(0, other.publicKey)];
+    await rejects(open({ account }), refused);
+    await rejects(open({ account, mirror: await devnet.journal(name) }, `${name}-new`), refused);
+    await rejects(open({ network: otherNetwork, archives: [NOWHERE] }), refused);
+    await rejects(open({}, key.publicKey), refused);
+    await rejects(devnet.wallet(other, { journal: await devnet.journal(key.publicKey) }), refused);
+    await open({});
+  });
+
+  test("pays back what named a request of its mirror, though it was killed while it copied that", async (t) => {
+    const [key, payer] = await Promise.all([devnet.customer(), customer()]);
+    const [wallet, lines] = [await devnet.wallet(key), [] as string[]];
+    const over = (lines: string[], isLast = (_: string) => false) => ({
+      read: async () => [...lines],
+      close: async () => {},
+      append: async (line: string) => {
+        lines.push(line);
+        if (isLast(line)) throw new Error("killed");
+      },
+    });
+    const [own, mirror] = [{ network: devnet.network, account: wallet.account, wallet }, [] as string[]];
+    const lost = await Till.open({ ...own, journal: over([]), mirror: over(mirror) });
+    const request = await lost.request({ amount: 100n, reference: "tea" });
+    await lost.close();
+    const wrong = await payer.pay({ ...billOf(request), amount: 99n });
+    const unaware = await Till.open({ ...own, journal: over(lines) });
+    await eventually("it has passed the payment", () =>
+      lines.some((it) => it.includes('"pay-backs"')),
+    ).finally(() => unaware.close());
+    const dying = over(lines, (line) => line.includes('{"request"'));
+    await rejects(Till.open({ ...own, journal: dying, mirror: over(mirror) }), /killed/);
+    const till = await Till.open({ ...own, journal: over(lines), mirror: over(mirror) });
+    t.after(() => till.close());
+    await eventually("it has gone back", () => paidBack(wallet).includes(wrong.id));
+  });
+
+  test("a refund of a fast clock goes through once, and holds up no bill, when the clock is right again", async (t) => {
+    const [wallet, payer] = await Promise.all([customer(), customer()]);
+    const paid = await payer.pay({ payee: wallet.account, amount: 100n });
+    await has(wallet, 1100n);
+    const now = Date.now;
+    const fast = t.mock.method(Date, "now", () => now() + 86_400_000);
+    const refund = wallet.refund(paid, { amount: 30n, number: 1 });
+    await eventually("it is signed", () => wallet.payments.length).finally(() => fast.mock.restore());
+    await wallet.pay({ payee: payer.account, amount: 1n, reference: "rent" });
+    notEqual((await refund).id, wallet.payments[0]?.id);
+    await Promise.all([has(payer, 931n), has(wallet, 1069n)]);
+  });
+
   test("an old journal's refund with no number is the next one", async (t) => {
     const [shop, payer] = await Promise.all([merchant(t, { isSilent: true }), customer()]);
     const first = await shop.open();
@@ -604,7 +666,8 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await first.close();
     shop.restore(true);
     const { wallet } = await shop.open();
-    equal(payBackOf((await wallet.refund(paid, { amount: 10n })).payment.terms)?.number, 2);
+    await rejects(wallet.refund(paid, { amount: 10n }), { code: "repeated" });
+    equal(payBackOf((await wallet.refund(paid, { amount: 11n })).payment.terms)?.number, 2);
     equal(wallet.isBehind, false);
   });
 

@@ -338,6 +338,45 @@ test("a pay-back of all that is left waits for an unfinished refund", () => {
   equal(wallet.payBack(0, id, sale, { number: 0 }).terms.amount, 50n);
 });
 
+test("a refund with no number is not made again once something else has finished it, and no part has number 0", () => {
+  const { wallet, hold, pay } = funded();
+  const [id, sale] = ["ab".repeat(32), { ...pay(0, 50n).terms, payer: terms.payee, payee: terms.payer }];
+  const refund = (number?: number) => hold(wallet.payBack(0, id, sale, { amount: 20n, number }));
+  throws(() => refund(0), { code: "malformed" });
+  const first = refund();
+  equal(refund(), first);
+  wallet.settle(first, "confirmed", 0);
+  throws(() => refund(), { code: "repeated" });
+  deepEqual([refund(1) === first, refund(2) === first], [true, false]);
+});
+
+test("a payment that seems postdated is signed again only if the validators' time shows that it is early", () => {
+  for (const isCalledOff of [false, true]) {
+    const { wallet, hold } = funded();
+    const id = hold(wallet.pay(24 * HOUR_MS, { payee: terms.payee, amount: 10n, reference: "rent" }));
+    if (isCalledOff) wallet.cancel(24 * HOUR_MS, id).map(hold);
+    deepEqual(wallet.wait(0), { for: "sweep" });
+    const [probe = ""] = wallet.sweep(0).map(hold);
+    deepEqual(wallet.wait(0), { for: "payment", id: probe });
+    wallet.settle(probe, "confirmed", 0);
+    // The clock is slow now, or the payment is only prepared.
+    deepEqual(wallet.redate(0, BigInt(24 * HOUR_MS) * 1000n, new Set()), []);
+    deepEqual(wallet.redate(0, 0n, new Set([id])), []);
+    deepEqual(wallet.wait(0), { for: "payment", id });
+
+    const [rival = ""] = wallet.redate(0, 0n, new Set()).map(hold);
+    const change = isCalledOff ? { payee: terms.payer, reference: new Uint8Array() } : {};
+    deepEqual(wallet.get(rival).payment.terms, { ...wallet.get(id).payment.terms, issuedAt: 0n, ...change });
+    deepEqual([wallet.isWithheld(id), wallet.isWithheld(rival)], [true, false]);
+  }
+});
+
+test("one with no reference is left to its payer", () => {
+  const { wallet, hold, pay } = funded();
+  const id = hold(pay(24 * HOUR_MS));
+  deepEqual([wallet.wait(0), wallet.sweep(0)], [{ for: "payment", id, isPostdated: true }, []]);
+});
+
 test("a bad bill claims no range", () => {
   const { wallet, pay } = funded();
   throws(() => pay(0, 0n), { code: "zero_amount" });

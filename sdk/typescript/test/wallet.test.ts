@@ -348,7 +348,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const [key, lines] = [await devnet.customer(), [] as string[]];
     const wallet = await devnet.wallet(key, { journal: inMemory(lines), patienceMs: 1 });
     await Promise.allSettled([wallet.prepare(bill(5n)), wallet.prepare(bill(6n))]);
-    const [allowed = {}, busy = {}] = await new JournalWriter<object>(inMemory(lines)).read();
+    const [_owner, allowed = {}, busy = {}] = await new JournalWriter<object>(inMemory(lines)).read();
     deepEqual(["limit" in allowed, "busy" in busy], [true, true]);
     const copy: string[] = [];
     const journal = new JournalWriter<object>(inMemory(copy));

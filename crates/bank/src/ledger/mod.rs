@@ -97,7 +97,7 @@ pub struct Incoming {
     pub amount: Amount,
 }
 
-/// Why an order is not carried out. Repeating it cannot help.
+/// Why an order is not carried out. Repeating it cannot help, unless it is [`Refused::Undecided`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Refused {
@@ -109,6 +109,8 @@ pub enum Refused {
     TooLarge(Amount),
     #[error("the name is the id of a payment that went back to its payer")]
     PaidBack,
+    #[error("the name is the id of a payment that a marker may yet send back to its payer")]
+    Undecided,
 }
 
 /// The books as they will be once [`Ledger::into_changes`] has been written.
@@ -228,16 +230,19 @@ impl<'a, B: Books> Ledger<'a, B> {
     }
 
     /// What would come of an order if it took effect now.
-    fn check(&self, order: &Order) -> Result<Result<Progress, Refused>, B::Error> {
+    fn check(&mut self, order: &Order) -> Result<Result<Progress, Refused>, B::Error> {
         let (Order::Open(account) | Order::Deposit(account, ..)) = order;
         let totals = self.totals(account)?;
         let Order::Deposit(_, name, amount) = order else {
             return Ok(Ok(if totals.open { Progress::Done } else { Progress::Waiting }));
         };
+        let mut undecided = self.pending()?.anchor.undecided.iter().filter_map(|(it, _)| it.sends_back());
+        let may_go_back = undecided.any(|(_, id)| id.to_string() == *name);
         Ok(match self.deposit(account, name)? {
             Some(made) if made != *amount => Err(Refused::Conflict(made)),
             Some(_) => Ok(Progress::Done),
             None if self.posting_named(account, name)? == Some(Posting::PaidBack) => Err(Refused::PaidBack),
+            None if may_go_back => Err(Refused::Undecided),
             None if totals.room_for_deposits() < *amount => {
                 Err(Refused::TooLarge(totals.room_for_deposits()))
             }

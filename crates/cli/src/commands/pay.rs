@@ -173,7 +173,7 @@ pub fn explain(network: &Network, error: Error) -> anyhow::Error {
                 "timed out: {error}. It is saved, and `tallyline wallet resume` sends it again and tells how it ends"
             )
         }
-        Error::Declined(Declined::Waiting(Wait::Payment(_))) => {
+        Error::Declined(Declined::Waiting(Wait::Payment(_) | Wait::Postdated(_))) => {
             anyhow!("{error}. See `tallyline wallet list`, `resume` and `cancel`")
         }
         Error::Declined(Declined::Insufficient { spendable }) => {

@@ -3,9 +3,9 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use tallyline_protocol::{Amount, PaymentId};
+use tallyline_protocol::{Amount, PayBack, PaymentId};
 use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Refund, Requests, WalletOptions};
+use tallyline_wallet::{Error, Refund, Requests, WalletOptions};
 
 use super::pay::{Paying, explain};
 
@@ -15,7 +15,8 @@ use super::pay::{Paying, explain};
   tallyline refund --dir net --name bob --payment 5f1c… --amount 250 --number 1
 
 A refund is a payment to the original's payer, whose reference names the original. Together, a payment's refunds never exceed it.
-With --number, running the same command again shows the same refund and never makes a second.")]
+With --number, running the same command again shows the same refund and never makes a second.
+Without it, an amount that has been refunded already is refused, since the command may be a retry.")]
 pub struct Args {
     #[command(flatten)]
     paying: Paying,
@@ -44,8 +45,16 @@ pub async fn run(args: Args) -> Result<()> {
     requests.use_wallet(move || std::future::ready(Ok(shared.clone())));
     requests.disposition(&original).await?;
     let is_all = amount.is_none_or(|amount| amount == terms.amount);
-    let refund = match requests.pay_back(&original).await.map_err(|error| explain(&network, error))? {
-        Some(pay_back) if is_all => Refund { amount, ..pay_back },
+    // A refund that was made while the request was open keeps its number.
+    let reference = args.number.map(|number| PayBack { original: args.payment, number }.reference());
+    let is_begun = wallet.payments().iter().any(|it| Some(it.payment.terms.reference) == reference);
+    let owed = match requests.pay_back(&original).await {
+        // The wallet keeps no payment that it has refunded, so the request need not end first.
+        Err(Error::Undecided(_)) => None,
+        owed => owed.map_err(|error| explain(&network, error))?,
+    };
+    let refund = match owed {
+        Some(pay_back) if is_all && !is_begun => Refund { amount, ..pay_back },
         _ => Refund { amount, number: args.number },
     };
     let id = wallet

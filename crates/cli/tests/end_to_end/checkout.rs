@@ -271,9 +271,11 @@ fn refunds_never_exceed_the_payment_even_from_a_backup_and_are_not_refunded() {
     assert_eq!((text(&first["pays_back"]), &first["number"]), (id, &1.into()));
     assert_eq!(refund(&rig, "--amount 30 --number 1").json()["id"], first["id"]);
 
+    assert!(refund(&rig, "--amount 30").expect(1).stderr.contains("number 2 to make another"));
+
     // Asking again after a time-out finishes the same refund.
     rig.kill(Role::Validator, 0..2);
-    assert!(refund(&rig, "--amount 30 --timeout-s 0").expect(1).stdout.contains("timed_out"));
+    assert!(refund(&rig, "--amount 30 --number 2 --timeout-s 0").expect(1).stdout.contains("timed_out"));
     rig.restart(Role::Validator, 0..2);
     rig.wait_ready();
     assert_eq!(refund(&rig, "--amount 30 --timeout-s 100").json()["number"], 2);
@@ -521,6 +523,27 @@ fn a_till_that_needs_a_keep_and_has_no_quorum_says_open_and_is_paid_once_there_i
     assert_eq!(rig.answer("tea")["id"], sale);
     rig.refund(&sale);
     rig.assert_spendable("bob", START);
+}
+
+#[test]
+fn a_payment_is_refunded_by_hand_while_its_request_cannot_end() {
+    let mut rig = Rig::whole();
+    let request = rig.request("--reference tea --expires-in-s 3600").json();
+    let [sale, again] = [0, 100].map(|offset| rig.pay_bob(offset, 100, reference(&request)));
+    [&sale, &again].into_iter().for_each(|id| rig.wait_archived(id));
+    rig.assert_spendable("bob", START + 200);
+    rig.kill(Role::Validator, 0..2);
+    let refund = |rig: &Rig, seconds: u32| {
+        rig.run(&format!(
+            "refund --dir . --name bob --payment {again} --number 1 --json --timeout-s {seconds}"
+        ))
+    };
+    eventually("it is signed", || refund(&rig, 2).stdout.contains("timed_out").then_some(()));
+    rig.restart(Role::Validator, 0..2);
+    rig.wait_ready();
+    assert_eq!(rig.answer("tea")["state"], "paid");
+    assert_eq!(refund(&rig, 100).json()["number"], 1);
+    rig.assert_paid_back(&[(&again, 100)]);
 }
 
 #[test]

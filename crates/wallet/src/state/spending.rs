@@ -41,6 +41,12 @@ pub enum Declined {
     NotRefundable,
     #[error("only {left} of the payment is left to pay back")]
     TooMuch { left: Amount },
+    #[error(
+        "refund {number} of this payment has that amount, and is final; ask for number {number} to see it, or for number {next} to make another"
+    )]
+    Repeated { number: u16, next: u16 },
+    #[error("pay-back number 0 is for all that is left; a refund of a part has a number from 1")]
+    ReservedNumber,
     #[error("payment {0} pays back the payment that was to be kept")]
     Returned(PaymentId),
     #[error(
@@ -55,6 +61,7 @@ pub struct Refund {
     /// By default, all that has not been paid back.
     pub amount: Option<Amount>,
     /// See [`PayBack::number`]. By default, that of an unfinished refund of the same amount, or else the next.
+    /// A second refund of one amount must give it, since nothing else tells that from a retry of the first.
     pub number: Option<u16>,
 }
 
@@ -126,7 +133,9 @@ impl WalletState {
         }
         // Until then, a refund that ended long ago may look unfinished.
         self.require_complete(now)?;
-        let earlier = self.pay_backs(original);
+        let mut earlier = self.pay_backs(original);
+        // One that was signed again with a right date counts once.
+        earlier.dedup_by_key(|(number, it)| (*number, it.payment.terms.range()));
         let amount_of = |outgoing: &OutgoingPayment| outgoing.payment.terms.amount;
         let left = Amount(
             earlier
@@ -154,11 +163,22 @@ impl WalletState {
         {
             return Err(Declined::Waiting(Wait::Payment(unfinished.id)));
         }
+        let next = earlier.last().map_or(1, |(number, _)| number.saturating_add(1));
+        // The caller may have timed out, and a till or another bill have finished that refund since.
+        let is_twin = |(number, it): &&(u16, _)| {
+            *number != PayBack::AUTOMATIC && refund.number.is_none() && refund.amount == Some(amount_of(it))
+        };
+        if let Some(&(number, _)) = earlier.iter().rfind(is_twin) {
+            return Err(Declined::Repeated { number, next });
+        }
         let amount = refund.amount.unwrap_or(left);
         if left.0 == 0 || amount > left {
             return Err(Declined::TooMuch { left });
         }
-        let next = earlier.last().map_or(1, |(number, _)| number.saturating_add(1));
+        // A till would take it for the whole of what it owes.
+        if refund.number == Some(PayBack::AUTOMATIC) && amount < left {
+            return Err(Declined::ReservedNumber);
+        }
         let pay_back =
             PayBack { original: original.id(&self.network), number: refund.number.unwrap_or(next) };
         // Only after the last number of all.

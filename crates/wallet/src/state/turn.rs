@@ -31,6 +31,10 @@ pub enum Wait {
         "the wallet waits for the validators' votes on its payment {0}, which can be resumed or cancelled"
     )]
     Payment(PaymentId),
+    #[error(
+        "the wallet's payment {0} is dated ahead of this clock, and validators refuse a payment until its date; cancel it if the clock was fast"
+    )]
+    Postdated(PaymentId),
     #[error("the wallet has yet to cancel what it skipped, or what dead payments left behind")]
     Sweep,
     #[error(
@@ -116,6 +120,18 @@ impl WalletState {
             return (self.unsure().next().is_some() && !self.unclaimed(now).is_empty())
                 .then_some(Wait::Sweep);
         };
+        Some(match self.holder(now) {
+            Some(holder) => self.wait_behind(now, holder),
+            None if hole.start < self.highest_floor => {
+                Wait::Proofs(Range { start: hole.start, end: hole.end.min(self.highest_floor) })
+            }
+            None => Wait::Sweep,
+        })
+    }
+
+    /// The payment that is on its way to take the lowest point that is not taken.
+    pub(super) fn holder(&self, now: Timestamp) -> Option<&OutgoingPayment> {
+        let hole = self.lowest_untaken()?;
         let point = Range { start: hole.start, end: Offset(hole.start.0 + 1) };
         // Below a floor a cancel gets no more votes. If its own are too few, the rest are other payments'.
         let is_stalled = |it: &OutgoingPayment| {
@@ -127,16 +143,10 @@ impl WalletState {
         };
         // Nearly always it starts there, and the others need not be searched.
         let mut all = self.payments_around(point).chain(self.open.keys().map(|id| &self.outgoing[id]));
-        Some(match all.find(holds) {
-            Some(outgoing) => Wait::Payment(outgoing.id),
-            None if hole.start < self.highest_floor => {
-                Wait::Proofs(Range { start: hole.start, end: hole.end.min(self.highest_floor) })
-            }
-            None => Wait::Sweep,
-        })
+        all.find(holds)
     }
 
-    /// Cancels what [`super::Balance::unclaimed`] counts, and returns the cancels. None touches a payment that is alive.
+    /// Cancels what [`super::Balance::unclaimed`] counts, and a probe's point if one is due, and returns the cancels. None touches a payment that is alive.
     ///
     /// Each is cut at the edges of the dead ones. So if known payments kill it, their votes take the whole of its range.
     pub fn sweep(&mut self, now: Timestamp) -> Result<Vec<PaymentId>, Declined> {
@@ -151,7 +161,7 @@ impl WalletState {
                 pieces.push(Range { start: std::mem::replace(&mut start, end), end });
             }
         }
-        self.cancel_each(now, pieces)
+        Ok([self.cancel_each(now, pieces)?, self.sign_probe(now)?].concat())
     }
 
     /// The dead payments that cover some of `range`. Their own votes may be what takes it.

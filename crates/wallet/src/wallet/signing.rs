@@ -189,7 +189,7 @@ impl Wallet {
                     self.shared.state.lock().sweep(SystemClock.now())?;
                     self.save().await
                 }
-                Some(Wait::Payment(id)) => {
+                Some(Wait::Payment(id) | Wait::Postdated(id)) => {
                     self.resume(id);
                     tokio::select! {
                         changed = timeout_at(deadline, saved.changed()) => {

@@ -78,15 +78,20 @@ export class Requests {
 
   constructor(private readonly till: Surroundings) {}
 
-  /** Joins the records of each request, and gives that to any journal that lacks it. Returns whether the first lacked one. */
-  async load(journals: RequestEntry[][]): Promise<boolean> {
+  /**
+   * Joins the records of each request, and gives that to any journal that lacks it. If the first lacks a whole request,
+   * `beforeGaining` goes first, since nothing would show afterwards that it was due.
+   */
+  async load(journals: RequestEntry[][], beforeGaining?: () => Promise<void>): Promise<void> {
     const held = journals.map((entries) => {
       this.#paidBackUntil ??= entries.find((entry) => "paidBackUntil" in entry)?.paidBackUntil;
       for (const entry of entries) if ("unrequested" in entry) this.#unrequested.add(entry.unrequested);
       const requests = entries.flatMap((entry) => ("request" in entry ? [entry.request] : []));
       return new Map(requests.map((request) => [stemOf(request.reference), request]));
     });
-    for (const stem of new Set(held.flatMap((requests) => [...requests.keys()]))) {
+    const stems = new Set(held.flatMap((requests) => [...requests.keys()]));
+    if (stems.size > (held[0]?.size ?? 0)) await beforeGaining?.();
+    for (const stem of stems) {
       const records = held.flatMap((requests) => requests.get(stem) ?? []);
       const request = structuredClone(records.reduce(merge));
       this.#opened.set(stem, request);
@@ -95,7 +100,6 @@ export class Requests {
           await writer.write({ request });
       }
     }
-    return this.#opened.size > (held[0]?.size ?? 0);
   }
 
   /** The request that has this label, or this very reference. */

@@ -26,7 +26,7 @@ import type { Wallet } from "./wallet.js";
 export interface TillOptions {
   network: Network;
   account: Account;
-  /** The till closes it. */
+  /** The till closes it. One that was written for another account or network is refused with `wrong_account`. */
   journal: Journal;
   /**
    * A second journal for the requests alone, best on another disk. Then either can be lost or put back from a backup, and
@@ -106,10 +106,11 @@ export class Till {
       onSetback,
       archives = network.archives.map(({ http }) => http),
     } = options;
-    const writer = new JournalWriter<Entry>(options.journal);
+    const owner = `a till of ${account} on network ${network.id}`;
+    const writer = new JournalWriter<Entry>(options.journal, owner);
     const write = (entry: Entry) => writer.write(entry);
     [this.#options, this.#archives, this.#writer] = [options, archives, writer];
-    this.#mirror = options.mirror && new JournalWriter<Entry>(options.mirror);
+    this.#mirror = options.mirror && new JournalWriter<Entry>(options.mirror, owner);
     const writers = this.#mirror ? [writer, this.#mirror] : [writer];
     const [{ signal }, onChange] = [this.#scope, () => this.#announce()];
     this.#requests = new Requests({
@@ -248,12 +249,12 @@ export class Till {
     const recorded = journals.map((it) =>
       it.filter((entry) => "request" in entry || "paidBackUntil" in entry || "unrequested" in entry),
     );
-    if (await this.#requests.load(recorded)) {
+    await this.#requests.load(recorded, async () => {
       // Payments that named no request may name one of the mirror's.
       const note = { queue: PAY_BACKS, done: 0 };
       for (const queue of this.#queues) queue.apply(note);
       await this.#writer.write(note);
-    }
+    });
     const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
     ensure(this.#next >= 0, "other_till", `the journal does not lead to ${from}: ${advice}`);
     // Asked now, so that the first payment need not wait for the bank.

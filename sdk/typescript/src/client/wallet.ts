@@ -128,7 +128,10 @@ export class Wallet {
     this.#state = new WalletState(options.network, options.key, this.account);
     this.#releases = new Releases(options.network, this.#state, this.#proofs);
     this.#amendments = new SavedAmendments(options.network);
-    this.#writer = new JournalWriter(options.journal);
+    this.#writer = new JournalWriter(
+      options.journal,
+      `the wallet of ${this.account} on network ${options.network.id}`,
+    );
     this.#courier = new Courier(options.network, options);
     this.#patienceMs = options.patienceMs ?? 30_000;
     const queue = {
@@ -224,6 +227,7 @@ export class Wallet {
   /**
    * Pays back all or part of a payment to this account, given by its id or its receipt. It throws `not_credited` if
    * the bank does not credit that within 3 s, `too_much` if its pay-backs would exceed it, and `suspended` as `pay` does.
+   * With no `number`, it throws `repeated` for an amount that has been refunded already.
    */
   async refund(payment: Hex | Paid, refund: Refund = {}, waiting: Waiting = {}): Promise<Paid> {
     const [network, { signal }] = [this.#network, waiting];
@@ -237,7 +241,11 @@ export class Wallet {
     if (refund.number === undefined && !this.isBehind) await until(this.#list(GLANCE_MS), signal);
     const decide = () => this.#state.payBack(Date.now(), original.id, original.payment.terms, refund);
     const id = await this.#sign(original.payment.terms.payer, decide, waiting, false);
-    const fate = await this.fate(id, waiting);
+    let fate = await this.fate(id, waiting);
+    // It may have been signed again, with a right date.
+    const successor = fate.verdict === "dead" ? this.#state.successor(id) : undefined;
+    if (successor?.payment.terms.amount === fate.payment.terms.amount)
+      fate = await this.fate(successor.id, waiting);
     ensure(
       fate.verdict === "confirmed",
       "dead",
@@ -509,6 +517,12 @@ export class Wallet {
     this.#record(entry).then(forward, () => {});
     if (state === "confirmed" && !this.#open.signal.aborted) {
       for (const payment of this.#state.signBatch(Date.now(), id)) this.#hold(payment);
+      const probe = id === this.#state.probe ? verifyFate(this.#network, id, proof) : undefined;
+      if (probe?.verdict === "confirmed") {
+        for (const rival of this.#state.redate(Date.now(), probe.timestamp, this.#held)) {
+          this.#fate(this.#hold(rival), {}).catch(() => {});
+        }
+      }
     }
     this.#deliveries.get(id)?.scope.end();
   }

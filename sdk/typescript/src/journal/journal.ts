@@ -1,6 +1,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
-import { TallylineError } from "../error.js";
+import { ensure, TallylineError } from "../error.js";
 
 /**
  * Where a wallet or a till keeps what it must not forget: lines of text, only ever appended, with one writer.
@@ -41,7 +41,11 @@ export class JournalWriter<Entry> {
   #checksum = "";
   #lines = 0;
 
-  constructor(private readonly journal: Journal) {}
+  /** A journal's first line names its `owner`, and any other is refused: its entries are believed without being verified. */
+  constructor(
+    private readonly journal: Journal,
+    private readonly owner?: string,
+  ) {}
 
   /** Visits every entry so far. This or `read` must be called once, before any write. */
   async scan(visit: (entry: Entry) => void): Promise<void> {
@@ -49,7 +53,10 @@ export class JournalWriter<Entry> {
       const json = line.slice(CHECKSUM_DIGITS + 1);
       this.#lines += 1;
       if (!line.startsWith(this.#chain(json))) throw damaged(`line ${this.#lines} fails its checksum`);
-      visit(JSON.parse(json));
+      const entry = JSON.parse(json);
+      if (entry.owner === undefined || this.owner === undefined) return visit(entry);
+      const whose = `the journal belongs to ${entry.owner}, and not to ${this.owner}`;
+      ensure(entry.owner === this.owner, "wrong_account", `${whose}: give each a journal of its own`);
     };
     await (this.journal.scan?.(take) ?? this.journal.read().then((lines) => lines.forEach(take)));
   }
@@ -62,6 +69,12 @@ export class JournalWriter<Entry> {
   }
 
   write(entry: Entry): Promise<void> {
+    // If this fails, so does the next.
+    if (this.#lines === 0 && this.owner !== undefined) void this.#append({ owner: this.owner });
+    return this.#append(entry);
+  }
+
+  #append(entry: Entry | { owner: string }): Promise<void> {
     this.#lines += 1;
     this.#last = this.#last.then(() => {
       const json = JSON.stringify(entry);
