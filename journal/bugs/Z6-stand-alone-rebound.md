@@ -17,5 +17,17 @@ way on a quiet machine, and left out. The slowest new payment took 1,437 ms and 
 
 **Cost.** None.
 
-**What remains.** On a quiet machine the script gave 1,480, 854 and 1,595 ms. In the runs above only the first two seconds after the return were late, with the gateways' cores nearly full, and every payment
-was confirmed. The server would have to serve its requests in the order of their attempts, since a refusal over HTTP is not cheap. The run at full size has not been repeated.
+**Later.** The script gave 1,480, 854 and 1,595 ms on a quiet machine. Then its fault was run at 6,000 a second on ten cores without IFMA, with the last fixes of
+[Z2](Z2-new-payments-after-an-outage.md) switched on in turn. The control was not run. The table has the slowest new payment in ms.
+
+| | Slowest | Late seconds |
+|---|---|---|
+| Before, with tracing | 1,503, 1,588 | 3, 2 |
+| The same, with 12,000 sockets for the lab's new payments and not 6,000 | 1,970, 1,766 | 5, 4 |
+| Without smaller batches or a window that starts again | 1,764, 1,625 | 3, 3 |
+| With smaller batches | 1,293, 1,174, 1,099 | 1, 1, 1 |
+| With both | 1,084, 855, 1,038 | 1, 0, 1 |
+
+**What remains.** The first second after the return still misses, by under a tenth. In the traces, made before those fixes, the slowest payments had waited 270 to 410 ms for one of the lab's sockets, found their
+gateway dead, and waited 170 to 240 ms for another. But more sockets only moved the queue into the gateways, whose cores were full: a request then took up to 680 ms to reach the door. Those cores are 78 to 95% busy even during
+the outage, with refusals. The server would have to serve its requests in the order of their attempts, since a refusal over HTTP is not cheap. The run at full size has not been repeated.

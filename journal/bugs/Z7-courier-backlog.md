@@ -23,5 +23,16 @@ The script's control is now the load together with the drain that it demands. At
 just before an outage can wait until validators have forgotten them, and its receipt then comes from an archive.
 
 **What remains.** The script has never passed at its own rate, and with the new control it gives no verdict there. The passes were at about a quarter of that rate. The old code failed at
-`RATE=6500` in one run, but on a crowded machine, where the control failed in every later run of either code. So it is not shown that the lower rate tells the two apart. That takes both, in turn, on quiet cores.
+`RATE=6500` in one run, but on a crowded machine, where the control failed in every later run of either code.
 `81a1c17` and `add81d4` [have since run so](../../docs/performance.md#what-the-later-fixes-cost), and each passed three times of three. Both have the window, so that says nothing of the code without it.
+
+Then the same build ran with the window and with it switched off, on ten cores each of a machine without IFMA, beside two other runs. A draft of the script lowered its rate by a quarter until the control
+passed, and chose 5,695 a second every time. Of a backlog of about 59,000, it allows a quarter to be left.
+
+| Left after 14 s | First pair | Second | Third |
+|---|---|---|---|
+| With the window | **19,875** | 335 | 13,536 |
+| Without it | 12,271 | 287 | 5,580 |
+
+So at a rate that the cores carry, the script does not tell the two apart, and the window drained no faster in any pair. The draft was dropped. The host kept the machine's cores waiting for 9.1, 0.5 and 4.7 s
+in all during those pairs, so the result seems to follow the spare CPU. It is not shown that the window cures the starved timers on real processes, nor that a backlog takes all the room that there is.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
 use tallyline_protocol::PaymentId;
-use tallyline_protocol::wire::{Failure, FromGateway};
+use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
 
 use crate::flight::{Flight, Key, Positions};
 use crate::intake::Origin;
@@ -34,9 +34,16 @@ pub(crate) enum Registered {
     Refused,
 }
 
+#[derive(Debug)]
+struct Awaited {
+    sessions: Vec<u64>,
+    /// Who first sent it as a first attempt while it was in hand.
+    joined_as_first: Option<Origin>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Clients {
-    awaiting: HashMap<Key, Vec<u64>>,
+    awaiting: HashMap<Key, Awaited>,
     outputs: VecDeque<Output>,
 }
 
@@ -49,27 +56,45 @@ impl Clients {
         self.outputs.pop_front()
     }
 
-    /// Notes that a session awaits a payment. If nobody does yet, `queue` says whether it was let in.
-    pub fn register(&mut self, session: u64, key: Key, queue: impl FnOnce() -> bool) -> Registered {
-        match self.awaiting.entry(key) {
-            Entry::Occupied(sessions) if sessions.get().contains(&session) => Registered::Joined,
-            Entry::Occupied(sessions) if sessions.get().len() < MAX_SESSIONS_AWAITING_ONE_PAYMENT => {
-                sessions.into_mut().push(session);
-                Registered::Joined
+    /// Notes that a client awaits a payment. If nobody does yet, `queue` says whether it was let in.
+    pub fn register(
+        &mut self,
+        Client { session, origin }: Client,
+        attempt: Attempt,
+        key: Key,
+        queue: impl FnOnce() -> bool,
+    ) -> Registered {
+        let awaited = match self.awaiting.entry(key) {
+            Entry::Occupied(awaited) => awaited.into_mut(),
+            Entry::Vacant(place) if queue() => {
+                place.insert(Awaited { sessions: vec![session], joined_as_first: None });
+                return Registered::New;
             }
-            Entry::Vacant(sessions) if queue() => {
-                sessions.insert(vec![session]);
-                Registered::New
+            Entry::Vacant(_) => return Registered::Refused,
+        };
+        if !awaited.sessions.contains(&session) {
+            if awaited.sessions.len() == MAX_SESSIONS_AWAITING_ONE_PAYMENT {
+                return Registered::Refused;
             }
-            _ => Registered::Refused,
+            awaited.sessions.push(session);
         }
+        if attempt == Attempt::First {
+            awaited.joined_as_first.get_or_insert(origin);
+        }
+        Registered::Joined
+    }
+
+    /// Who has sent a first attempt of a payment that was already in hand.
+    pub fn joined_as_first(&self, key: &Key) -> Option<Origin> {
+        self.awaiting.get(key)?.joined_as_first
     }
 
     /// Sends receipts to all who await these payments.
     pub fn confirm(&mut self, flight: &Flight, confirmed: Positions) {
         let mut by_session: BTreeMap<u64, Vec<usize>> = BTreeMap::new();
         for position in confirmed.iter() {
-            for session in self.awaiting.remove(&flight.key(position)).expect("open payments are awaited") {
+            let awaited = self.awaiting.remove(&flight.key(position)).expect("open payments are awaited");
+            for session in awaited.sessions {
                 by_session.entry(session).or_default().push(position);
             }
         }
@@ -93,7 +118,7 @@ impl Clients {
                 Failure::Busy { .. } => 1,
                 _ => 2,
             }] += 1;
-            for session in self.awaiting.remove(&key).expect("a payment fails once") {
+            for session in self.awaiting.remove(&key).expect("a payment fails once").sessions {
                 by_session.entry(session).or_default().push((key.0, failure.clone()));
             }
         }

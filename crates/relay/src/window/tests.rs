@@ -77,6 +77,20 @@ fn a_stall_closes_it_and_it_reopens_within_a_second() {
 }
 
 #[test]
+fn copies_find_no_room_behind_what_a_stall_has_held() {
+    let (mut window, start) = (Window::new(), Timestamp(1 << 40));
+    let root = |number| BundleRoot([number; 32]);
+    let burst = window.handle_sent(start, root(0), 256);
+    window.handle_answered(root(0));
+    window.handle_timed(start + 20 * MS, burst);
+    let held = [1, 2, 3].map(|number| window.handle_sent(start + 30 * MS, root(number), BUNDLE));
+    let back = start + Duration::from_secs(5);
+    window.handle_answered(root(1));
+    window.handle_timed(back, held[0]);
+    assert_eq!((window.room(back), window.size_for_new(back)), (0, WIDEST));
+}
+
+#[test]
 fn a_path_that_is_slow_and_not_full_is_used_in_full() {
     let mut path = Path::new();
     path.after(1, 100_000, 100);

@@ -149,6 +149,18 @@ fn nor_do_they_wait_behind_it_when_the_validators_are_far_and_nearly_full() {
     }
 }
 
+/// A known miss: the gateways that are left have nearly no time to spare, and shed new payments.
+#[test]
+#[should_panic(expected = "a new payment was late")]
+fn nor_when_the_gateways_are_nearly_full_and_most_of_the_rebound_is_sent_twice() {
+    let cases = Size { validators: 20, gateways: 4, scale: 16 }.cases();
+    let (_, mut load) = cases.into_iter().find(|(name, _)| name == "outage-rebound").unwrap();
+    load.phases.truncate(2);
+    let figures = Load { drain: ms(1000), ..load }.run().unwrap();
+    println!("{figures}");
+    assert!(figures.latency_ms(100, 12_000..) < 1000, "a new payment was late");
+}
+
 /// The window is cut to nothing by the stall, and must grow back although no bundle is much quicker than a cut aims for.
 #[test]
 fn the_delay_ends_with_a_stall_on_a_slow_path() {

@@ -25,11 +25,18 @@ use tallyline_protocol::{
 use super::fair_queue::FairQueue;
 use super::{Client, Pace};
 
-/// A batch of this many payments does not wait. A larger one would be no cheaper for each, and slower on its one thread.
-const FULL_BATCH: usize = 2000;
+/// A batch of this many payments does not wait. It is what gathers for one seal at the peak.
+const FULL_BATCH: usize = 600;
 
 /// The same for strangers. It is smaller, since a forgery spoils a whole batch and theirs are likelier.
 const STRANGERS_BATCH: usize = 384;
+
+/// A larger batch is a little cheaper for each payment, up to this size.
+const LARGEST_BATCH: usize = 2000;
+
+/// But a batch has only one thread. If the first took most of a queue, the oldest bundles would be answered long after those
+/// that came later and went to the other threads. So a batch grows beyond full only to one part in this many of what waits.
+const BATCHES_PER_QUEUE: usize = 8;
 
 /// How long the sender of a bad bundle is not served, and its address comes last among strangers. It makes spoiled
 /// batches rare, and costs a gateway that was merely faulty little.
@@ -233,7 +240,7 @@ impl Intake {
         }
         listed.then(|| {
             (self.strangers_next, self.last_batch_at) = (true, Some(uptime));
-            self.listed.take_batch(FULL_BATCH)
+            self.listed.take_batch((self.listed.cost() / BATCHES_PER_QUEUE).clamp(FULL_BATCH, LARGEST_BATCH))
         })
     }
 

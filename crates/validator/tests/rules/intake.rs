@@ -74,8 +74,20 @@ fn a_batch_gathers_for_one_seal_interval_but_a_full_one_never_waits() {
     assert!(intake.poll_batch(MS).is_some());
     intake.handle_submission(sent.clone());
     assert_eq!(intake.deadline(), Some(MS + Pace::default().seal_interval));
-    (0..11).for_each(|_| intake.handle_submission(sent.clone()));
-    assert_eq!(intake.poll_batch(MS).unwrap().len(), 10);
+    (0..3).for_each(|_| intake.handle_submission(sent.clone()));
+    assert_eq!(intake.poll_batch(MS).unwrap().len(), 3);
+}
+
+#[test]
+fn no_thread_takes_most_of_a_queue_but_a_long_one_goes_in_the_cheapest_batches() {
+    let first_batches = |waiting: usize| {
+        let (mut intake, sent) = (Intake::new(Quotas::default()), of_size(Sender::Listed(0), 100));
+        (0..waiting / 100).for_each(|_| intake.handle_submission(sent.clone()));
+        [(); 4].map(|()| 100 * intake.poll_batch(MS).map_or(0, |batch| batch.len()))
+    };
+    assert_eq!(first_batches(2400), [600; 4]);
+    assert_eq!(first_batches(8000), [1000, 900, 800, 700]);
+    assert_eq!(first_batches(30_000), [2000; 4]);
 }
 
 #[test]
