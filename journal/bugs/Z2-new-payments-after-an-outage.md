@@ -73,22 +73,54 @@ The table has the slowest new payment in ms for seeds 1 to 4, with three of six 
 `relay: only_a_gateway_with_no_quorum_hurries_to_dial_where_nothing_listens` cover the other two rules. Letting first attempts wait 575 ms while links are missing was tried first, and made
 most of these runs slower, since the queue at the return was longer.
 
+**The last three causes** were found by tracing one payment in 32 through the real processes.
+
+- *One of a validator's threads took most of its queue.* A batch of 2,000 has one thread, and took some 400 ms on shared cores, so the oldest bundles were answered last. A batch is now 600, or an eighth of the queue, up to 2,000.
+- *Copies took the room at the return.* On a short path the window's limit is a guess from bursts, far above what is in use. In `promises/rebound`, up to a third of what was bundled in 200 ms just after the return was the outage's.
+  After a long stall, the limit now starts again from the load at which the stall began.
+- *A first attempt that joined a waiting copy was shed with it,* after the copy's 125 ms. That happened to a scout whose own gateway died, and it took 1,500 ms. It now takes a place among the first attempts.
+
+`validator: no_thread_takes_most_of_a_queue_but_a_long_one_goes_in_the_cheapest_batches`, `relay: copies_find_no_room_behind_what_a_stall_has_held` and `a_first_attempt_is_not_shed_with_the_copy_that_it_has_joined`
+each fail without their fix. The table has the slowest new payment in ms, on ten cores of a machine without IFMA, beside two other runs. One build had switches for the fixes. The second column is from a copy of the script, whose
+controls had a p99 of 82 to 224 ms. It judges from the first whole second after the return, which began 0.1 to 0.3 s after it.
+
+| | The fault of `overload/outage-rebound`, at 8,379 a second, traced | `promises/rebound` at 7,000 a second |
+|---|---|---|
+| Before | 829, **1,500**, 863, 807 | |
+| Only the third fix | | **1,085**, 800, 860 |
+| Smaller batches (and the third fix, in the second column) | 649, 768 | **1,130**, **1,044**, 803 |
+| All three | | 579, 520, 606, 677 |
+| *Not kept:* an overtaken bundle is sent again only after a second | 897, 894 | |
+| The same, with smaller batches | 693, 736, 708, 612 | |
+| The same, with batches of 300 | 650, 643 | |
+
+With all three, `overload/outage-rebound` itself passed three times of three, with 559 and 542, 733 and 597, and 619 and 526 ms. It found capacities of 13,600 to 15,000 a second.
+In turn, those cores confirmed 14,154, 16,231, 15,304 and 17,938 a second with the smaller batches, and 12,565, 17,628, 15,325 and 14,496 without. An earlier set gave 16,217, 13,292 and 14,474 with them, and 16,758 and 15,278 without.
+
 **Cost.** The retry rule has one more case. No format changed. Up to 325 ms of the outage's last payments are now sent, not shed, ahead of the new ones. After a restart, the payments of the outage's first 350 ms
 drain in the spare room, like the rest of its backlog. During an outage, each gateway asks each dead validator's machine for a connection 33 times a second.
+Small batches are a little dearer for each payment, and after a stall copies may wait a round trip longer.
 
 **What remains.** Validators that were frozen still wake to the held bundles, which are in their sockets already. A machine that was switched off refuses no connection, so its link comes up only when the attempt in progress gets through.
 A first attempt that is shed while there is no quorum comes back as a `Retry`, for which there is no room while the stall's queue drains.
 
-The simulator's `outage-rebound`, with 20 validators and 4 gateways at 1:16, still misses by far. The three gateways that are left run at 80 to 97% of their cores, new payments are shed, and five seconds are late, before and after these fixes.
-In the first of them the 99th percentile went from 20 s to 1.4, and in the next three it stayed at 14 to 19 s. When the runs ended, 912 payments were unconfirmed before and 5,712 after, and 9,360 and 800 had needed an archive.
-`outage` at that size keeps the promise in both. The figures below are from before those three fixes, and no script has been run since.
+The simulator's `outage-rebound`, with 20 validators and 4 gateways at 1:16, still misses by far. The three gateways that are left run at 80 to 97% of their cores, and new payments are shed.
+`sim: nor_when_the_gateways_are_nearly_full_and_most_of_the_rebound_is_sent_twice` shows it, and is expected to fail. Some seeds never recover, and the last three fixes changed which.
+
+| Seed | Late seconds of 15, before | After | Unconfirmed at the end, before | After |
+|---|---|---|---|---|
+| 1 | 5 | 4 | 5,712 | 976 |
+| 2 | 15 | 3 | 288,480 | 4,096 |
+| 3 | 10 | **15** | 23,360 | **433,728** |
+| 4 | 3 | 4 | 976 | 128 |
+| 5 | 4 | 4 | 6,096 | 11,200 |
+| 6 | 4 | 4 | 3,536 | 1,632 |
+
+`outage` at that size keeps the promise before and after. Its three runs ended with 240, 3,200 and 2,400 unconfirmed before, and 1,968, 2,896 and 2,352 after. The figures below are older than the last six fixes.
 
 With 150 simulated validators at 1:16, the slowest new payment in the six seconds after `outage` went from 872 to 706 ms with those two fixes, though the last five of those seconds were about 0.1 s slower. At 1:64, which is
 much harsher for a reason that was not looked into, both `outage` and `outage-rebound` miss by many seconds, before and after. After, 320 and 153,728 payments were unconfirmed when those runs ended, and before, 207,104 and 396,032.
 `outage-rebound` has not been run at 1:16.
 
-Neither script has been run since. The simulator's copy of `overload/outage-rebound` takes 700 ms with or without them, so expect no change there: the rest of its time is
-spent on something that the simulator does not model. Before them, both scripts failed on a quiet machine, mostly by under a quarter of a second. The latest runs of `overload/outage-rebound` gave 835 and 1,013 ms,
-and 948 and 1,097 ms, and a third failed its control. Those of `promises/rebound`, at 9,000 a second, gave 1,006, 1,131 and 1,252 ms, each in one late second. The run of 11.9 s is unexplained. In that draft's `outage-rebound` with 150 simulated validators (180,000 a second, most sent twice, a
-quarter of the gateways dead), the 99th percentile was 3 to 4 s while the rebound lasted, and the slowest took 11 s. The margin is thin in the first second after the return, when what the stall held is served first: at three quarters of capacity the slowest
-payment takes about 1 s. Stand-alone wallets are [Z6](Z6-stand-alone-rebound.md).
+Neither script has been run with IFMA since, nor `promises/rebound` at its default rate. The early run of 11.9 s is unexplained. In a draft's `outage-rebound` with 150 simulated validators (180,000 a second, most sent twice, a
+quarter of the gateways dead), the 99th percentile was 3 to 4 s while the rebound lasted, and the slowest took 11 s. Stand-alone wallets are [Z6](Z6-stand-alone-rebound.md).
