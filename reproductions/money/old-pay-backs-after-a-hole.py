@@ -39,6 +39,10 @@ def story() -> str:
         archive.configure(skip_lost_history=True)
         archive.start()
     need(lambda: all(it.is_ready() for it in net.archives), "the archives do not skip")
+    # They give a recent vote again from memory.
+    for node in net.validators + net.gateways:
+        node.stop(signal.SIGTERM)
+        need(node.start().is_ready, "a node does not restart")
 
     bank.stop(signal.SIGTERM)
     "--control" in sys.argv or empty(bank.data)
