@@ -52,6 +52,8 @@ def story() -> str:
     if not until(lambda: received() == payer.spent, 60):
         counts = {name: bank.metric(f"bank_{name}_total") for name in ("pay_backs", "failed_pay_backs")}
         raise Bug(f"with every node up, {payer.spent - received()} paid to no account has not come back after 60 s; the bank counts {counts}")
+    if (failed := bank.metric("bank_failed_pay_backs_total")) >= 64:
+        raise Bug(f"the rebuilt books send the old pay-backs again, which has failed {failed:.0f} times")
     return "the new payment comes back"
 
 

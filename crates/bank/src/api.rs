@@ -13,7 +13,9 @@ use axum::routing::{get, post, put};
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{Account, Amount, Offset, PaymentId, PublicKey, Retry, VoidVotes, wire};
 use tallyline_service::api::archive::Feed;
-use tallyline_service::api::bank::{AccountState, CompleteQuery, CreditQuery, Deposit, Recovery, Release};
+use tallyline_service::api::bank::{
+    AccountState, CompleteQuery, CreditQuery, Deposit, Recovery, Release, THIS_IS_BANK,
+};
 use tallyline_service::{Problem, http};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
@@ -309,7 +311,8 @@ impl Api {
         if account.key.has_small_order() {
             return Err(Problem::bad_request("malformed", "anyone can sign for that key"));
         }
-        let elsewhere = || Problem::not_found("unknown_account", format!("this is bank {}", self.bank.index));
+        let elsewhere =
+            || Problem::not_found("unknown_account", format!("{THIS_IS_BANK} {}", self.bank.index));
         (account.bank == self.bank.index).then_some(account.key).ok_or_else(elsewhere)
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tallyline_protocol::{
     Account, Allowance, BankIndex, MAX_ISSUED_AHEAD, Network, Offset, Payment, PublicKey, SecretKey,
     Timestamp,
@@ -13,7 +14,7 @@ use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tallyline_store::MirrorError;
 use tokio::sync::{Notify, watch};
 
-use crate::database::{Database, Position};
+use crate::database::{Database, Position, Rota};
 use crate::journal::Journal;
 use crate::ledger::{
     AnchorKey, Books, Credit, Finding, Ledger, Marker, Misdirected, Name, News, Order, Posting, Progress,
@@ -85,6 +86,8 @@ pub struct Bank {
     pub status: watch::Sender<Status>,
     /// Something new waits for a marker.
     pub has_work: Notify,
+    /// How many payments have been held since the start.
+    pub held: Counter,
     /// Its lock is the turn to write, for the database too. It is `None` after a write has failed, when the
     /// journal and the books may disagree until the next start.
     journal: Mutex<Option<Journal>>,
@@ -103,7 +106,7 @@ impl Bank {
         let database = Database::open(&config.data.join("books"), (network.id(), index))?;
         let (anchor, signer) = (AnchorKey::new(index, &key), Mutex::new(Signer::new(config.pay_back)));
         let repaired_at_start = journal.repaired_copies();
-        let (journal, (status, has_work)) = (Mutex::new(Some(journal)), Default::default());
+        let (journal, (status, has_work, held)) = (Mutex::new(Some(journal)), Default::default());
         let bank = Self {
             network,
             index,
@@ -114,6 +117,7 @@ impl Bank {
             signer,
             status,
             has_work,
+            held,
             journal,
         };
         if !bank.in_turn(|journal| bank.replay(journal, shutdown))? {
@@ -180,19 +184,18 @@ impl Bank {
         Ok(self.write(resume, |ledger| ledger.handle_feed(feed))?.1)
     }
 
-    /// Up to `most` payments that are still to be paid back, of the payers after this one, each with its pay-back.
-    pub fn pay_backs(
-        &self,
-        after: Option<Account>,
-        most: usize,
-    ) -> Result<Vec<(Misdirected, Payment)>, Error> {
+    /// The next payments that are still to be paid back, up to `most`, each with its pay-back.
+    pub fn pay_backs(&self, rota: &mut Rota, most: usize) -> Result<Vec<(Misdirected, Payment)>, Error> {
         let sign = |owed: Misdirected| (owed, owed.pay_back(&self.network, self.index, &self.key));
-        Ok(self.database.misdirected(after, most)?.into_iter().map(sign).collect())
+        Ok(self.database.misdirected(rota, most)?.into_iter().map(sign).collect())
     }
 
     /// Notes that these pay-backs are final.
     pub fn finish_pay_backs(&self, paid_back: &[Misdirected]) -> Result<(), Error> {
-        self.in_turn(|_| self.database.remove_misdirected(paid_back))
+        let finish = |ledger: &mut Ledger<Database>| {
+            paid_back.iter().try_for_each(|&payment| ledger.handle_news(News::PaidBack(payment)).map(drop))
+        };
+        self.write(None, finish).map(drop)
     }
 
     /// Where an archive's feed resumes.
@@ -292,6 +295,7 @@ impl Bank {
             for ((_, id), (payee, posting)) in &changes.credits {
                 credited += usize::from(*posting == Posting::Credited);
                 if matches!(posting, Posting::Held(_)) {
+                    self.held.inc();
                     tracing::error!(%id, %payee, "holding a payment that is too large for its payee's line, or older than markers that were skipped");
                 }
             }

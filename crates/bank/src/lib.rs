@@ -57,6 +57,11 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let server = server.allowing_bodies_of(Release::max_bytes(bank.network.quorum().validators()));
 
     let monitor = Monitor::new();
+    monitor.register(
+        "bank_held_payments",
+        "Payments that raise no limit until they are deposited",
+        bank.held.clone(),
+    );
     if bank.network.file().archives.is_empty() {
         tracing::warn!("the network file lists no archive, so no payment will be credited");
     }

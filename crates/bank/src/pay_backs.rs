@@ -16,10 +16,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::bank::Bank;
+use crate::database::Rota;
 use crate::error::Error;
 
 /// Well above the rate at which markers allow new ones, so only those that fail, or are sent again after a restore, fill a round.
-/// The next round goes on with the next payer.
 const PER_ROUND: usize = 64;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 /// Three times what a payment may take.
@@ -29,12 +29,12 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 pub async fn run(bank: Arc<Bank>, http: Client, monitor: Monitor) -> Result<Infallible, Error> {
     let done = monitor.counter("bank_pay_backs", "Payments to accounts that are not open, paid back");
     let failed = monitor.counter("bank_failed_pay_backs", "Attempts at a pay-back that must be repeated");
-    let mut after = None;
+    let mut rota = Rota::default();
     loop {
         let books = bank.clone();
-        let round = spawn_blocking(move || books.pay_backs(after, PER_ROUND));
-        let round = round.await.map_err(std::io::Error::other)??;
-        after = round.get(PER_ROUND - 1).map(|(owed, _)| owed.payer);
+        let taken = spawn_blocking(move || books.pay_backs(&mut rota, PER_ROUND).map(|round| (round, rota)));
+        let round;
+        (round, rota) = taken.await.map_err(std::io::Error::other)??;
         let outcomes = join_all(round.iter().map(|(_, payment)| send(&bank.network, &http, payment))).await;
         let paid_back: Vec<_> = round
             .iter()

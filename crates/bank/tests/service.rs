@@ -524,9 +524,8 @@ async fn a_repair_at_the_start_is_counted_unless_a_crash_explains_it() {
     assert!(rig.page("metrics").await.contains("bank_repaired_files_total 1"));
 }
 
-/// A start reads only the newest file, so this fills one, with deposits that have very long names.
-#[tokio::test]
-async fn a_running_bank_finds_and_repairs_damage_to_an_old_file_of_its_mirror() {
+/// A start reads only the newest file, so this fills one, with deposits that have very long names. The bank is left stopped.
+async fn bank_with_an_old_file() -> Rig {
     let mut rig = Rig::start().await;
     rig.stop().await;
     let disk = Arc::new(RealDisk::open(&rig.config.mirror).unwrap());
@@ -540,7 +539,31 @@ async fn a_running_bank_finds_and_repairs_damage_to_an_old_file_of_its_mirror() 
     drop(mirror);
     rig.restart_without(&[]).await;
     rig.stop().await;
+    rig
+}
 
+#[tokio::test]
+async fn a_bank_with_an_old_file_damaged_in_both_copies_outlives_either_disk_if_it_has_its_books() {
+    let mut rig = bank_with_an_old_file().await;
+    let (orders, mirror) = (rig.config.data.join("orders"), rig.config.mirror.clone());
+    let whole = std::fs::read(first_file(&mirror)).unwrap();
+    [&orders, &mirror].into_iter().for_each(|folder| flip(folder, |length| length / 2));
+    for lost in [&mirror, &orders] {
+        rig.restart_without(&[lost]).await;
+        assert_eq!(rig.state(0).await.unwrap().deposited, 1300);
+    }
+    rig.stop().await;
+    std::fs::remove_dir_all(&rig.config.data).unwrap();
+    let refusal = tallyline_bank::run(rig.config.clone(), Shutdown::new()).await.unwrap_err().to_string();
+    assert!(refusal.contains("in both copies"), "{refusal}");
+    std::fs::write(first_file(&mirror), whole).unwrap();
+    rig.restart_without(&[]).await;
+    assert_eq!(rig.state(0).await.unwrap().deposited, 1300);
+}
+
+#[tokio::test]
+async fn a_running_bank_finds_and_repairs_damage_to_an_old_file_of_its_mirror() {
+    let mut rig = bank_with_an_old_file().await;
     let (whole, started) = (std::fs::read(first_file(&rig.config.mirror)).unwrap(), Instant::now());
     flip(&rig.config.mirror, |length| length / 2);
     rig.restart_without(&[]).await;

@@ -135,8 +135,47 @@ fn what_neither_copy_has_is_named() {
         disks.iter().for_each(|disk| flip(disk, &name, 3));
         assert!(matches!(scrub(&mut log), Err(MirrorError::Lost(_))));
         disks[1].remove(&name).unwrap();
-        assert!(matches!(open(&[FaultyDisk::new(), disks[1].clone()]), Err(MirrorError::Lost(_))));
+        let is_older = !name.contains("00000000000000000000") && name < files(&disks[0]).pop().unwrap().0;
+        match open(&[FaultyDisk::new(), disks[1].clone()]) {
+            Ok(mut log) if is_older => {
+                let Err(MirrorError::Lost(number)) = scrub(&mut log) else { panic!("{name} is not missed") };
+                assert!(name.ends_with(&format!("{number:020}.log")) && log.next() == RECORDS);
+                assert!(matches!(log.read(number), Err(MirrorError::Lost(_))));
+            }
+            opened => assert!(matches!(opened, Err(MirrorError::Lost(_))) && !is_older),
+        }
     }
+}
+
+#[test]
+fn an_older_file_that_is_damaged_in_both_copies_is_copied_as_it_is_to_a_new_disk() {
+    let (name, length) = files(&filled().0[0]).remove(1);
+    for (at, new) in (0..length).flat_map(|at| [(at, 0), (at, 1)]) {
+        let (mut disks, mut log) = filled();
+        disks.iter().for_each(|disk| flip(disk, &name, at));
+        let Err(MirrorError::Lost(lost)) = scrub(&mut log) else { panic!("byte {at} is not missed") };
+        for side in [new, 1 - new] {
+            disks[side] = FaultyDisk::new();
+            log = open(&disks).unwrap();
+            assert!(matches!(log.read(lost), Err(MirrorError::Lost(_))));
+            assert!(matches!(scrub(&mut log), Err(MirrorError::Lost(number)) if number == lost));
+        }
+        extend(&mut log, RECORDS + 2).unwrap();
+        // Nothing but that byte is gone, though neither disk is left.
+        disks.iter().for_each(|disk| flip(disk, &name, at));
+        assert_each_does_alone(&disks, RECORDS + 2);
+    }
+}
+
+#[test]
+fn a_record_that_neither_copy_has_does_not_keep_the_next_from_being_repaired() {
+    let (disks, mut log) = filled();
+    let (name, length) = files(&disks[0]).remove(1);
+    disks.iter().for_each(|disk| flip(disk, &name, 49));
+    flip(&disks[0], &name, length - 1);
+    assert!(matches!(scrub(&mut log), Err(MirrorError::Lost(_))));
+    disks.iter().for_each(|disk| flip(disk, &name, 49));
+    assert_each_does_alone(&disks, RECORDS);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashMap;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
@@ -60,6 +61,16 @@ pub struct Position<'a> {
 
 pub struct Database(Tables);
 
+/// How far the rounds of pay-backs have got. Each goes on with the next payer, and a payer's next turn with its next
+/// payment. So pay-backs that keep failing shut out neither another payer's nor that payer's later ones.
+#[derive(Default)]
+pub struct Rota {
+    /// The payer that filled the last round.
+    after: Option<Account>,
+    /// Where each payer's turn was cut short.
+    last: HashMap<Account, Misdirected>,
+}
+
 impl Database {
     pub fn open(folder: &Path, owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
         let database = Self(Tables::open(folder, LAYOUT)?);
@@ -103,6 +114,9 @@ impl Database {
         for misdirected in &changes.misdirected {
             batch.insert(MISDIRECTED, misdirected_key(misdirected), wire::encode(misdirected));
         }
+        for misdirected in &changes.paid_back {
+            batch.remove(MISDIRECTED, misdirected_key(misdirected));
+        }
         for &(count, end) in &changes.stretches.joined {
             batch.remove(STRETCHES, stretch_key(count, end));
         }
@@ -139,16 +153,22 @@ impl Database {
         Ok(self.0.write(&batch)?)
     }
 
-    /// Up to `most` payments that are still to be paid back, of the payers after this one.
-    pub fn misdirected(&self, after: Option<Account>, most: usize) -> Result<Vec<Misdirected>, Error> {
-        self.rows(MISDIRECTED, after.map_or(Vec::new(), |payer| past(&payer_key(&payer))), &END, most)
-    }
-
-    /// The journal does not record this, so books that are rebuilt have these paid back again, by the same payments.
-    pub fn remove_misdirected(&self, paid_back: &[Misdirected]) -> Result<(), Error> {
-        let mut batch = Batch::default();
-        paid_back.iter().for_each(|misdirected| batch.remove(MISDIRECTED, misdirected_key(misdirected)));
-        Ok(self.0.write(&batch)?)
+    /// The next payments that are still to be paid back, up to `most`.
+    pub fn misdirected(&self, rota: &mut Rota, most: usize) -> Result<Vec<Misdirected>, Error> {
+        let (mut after, mut round) = (rota.after.take(), Vec::new());
+        while let Some(Misdirected { payer, .. }) =
+            self.rows(MISDIRECTED, after.map_or(Vec::new(), |it| past(&payer_key(&it))), &END, 1)?.pop()
+        {
+            let from = rota.last.remove(&payer).map_or(payer_key(&payer), |it| past(&misdirected_key(&it)));
+            round.append(&mut self.rows(MISDIRECTED, from, &past(&payer_key(&payer)), most - round.len())?);
+            after = Some(payer);
+            if let Some(&last) = round.get(most - 1) {
+                rota.last.insert(payer, last);
+                rota.after = after;
+                break;
+            }
+        }
+        Ok(round)
     }
 
     fn rows<T: DeserializeOwned>(

@@ -64,6 +64,8 @@ pub struct Changes {
     pub credits: BTreeMap<Credit, (PublicKey, Posting)>,
     /// Those of them that are to be paid back.
     pub misdirected: BTreeSet<Misdirected>,
+    /// Those, of these or of earlier ones, whose pay-backs are final.
+    pub paid_back: BTreeSet<Misdirected>,
     /// Whether each of these now waits for its account to be opened.
     pub unclaimed: BTreeMap<Unclaimed, bool>,
     /// Those that are never to go back.
@@ -83,6 +85,7 @@ impl Changes {
         self.deposits.extend(later.deposits);
         self.credits.extend(later.credits);
         self.misdirected.extend(later.misdirected);
+        self.paid_back.extend(later.paid_back);
         self.unclaimed.extend(later.unclaimed);
         self.kept.extend(later.kept);
         self.names.extend(later.names);

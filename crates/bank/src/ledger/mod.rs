@@ -82,6 +82,8 @@ pub enum News {
     Complete,
     /// This payment may have been credited by books that are lost. It waits for its account, and never goes back.
     Kept(Unclaimed),
+    /// This payment's pay-back is confirmed. Nobody may be able to show that again, since archives can lose history.
+    PaidBack(Misdirected),
 }
 
 /// As much of a confirmed payment as its payee's bank needs.
@@ -199,6 +201,7 @@ impl<'a, B: Books> Ledger<'a, B> {
             News::CarriedOut(count) => self.carry_out(*count)?,
             News::Complete => self.change(|pending| pending.anchor.handle_complete())?,
             News::Kept(unclaimed) => self.changes.kept.insert(*unclaimed),
+            News::PaidBack(payment) => self.changes.paid_back.insert(*payment),
         };
         self.news.extend(is_new.then_some(news));
         Ok(is_new)

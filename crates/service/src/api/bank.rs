@@ -23,6 +23,8 @@ use super::text;
 /// The `detail` of the 503 with which a restored bank answers for an account that it lacks, while it serves others.
 pub const PARTLY_RESTORED: &str =
     "it was restored, and its operator has not yet said that its accounts are complete";
+/// How the `detail` of `unknown_account` begins if the account is at another bank. The index of the one that answers follows.
+pub const THIS_IS_BANK: &str = "this is bank";
 
 /// All that an account has ever been given, and the bank's signed word for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -50,6 +50,9 @@ pub struct MirroredLog {
 impl MirroredLog {
     /// Opens or makes the log, and fills each copy from the other. It checks only the newest files and those that one
     /// folder lacks: see [`Self::pair_at`] for the rest. The options must never change.
+    ///
+    /// A record of an older file that neither copy has does not keep it from opening, whether or not a folder is being
+    /// filled. Reading that record says so.
     pub fn open(disks: [Arc<dyn Disk>; 2], options: Options, owner: &[u8]) -> Result<Self> {
         let (one, other) = (survey(&*disks[0], owner)?, survey(&*disks[1], owner)?);
         let files: Vec<_> = one.0.union(&other.0).copied().collect();
@@ -61,8 +64,8 @@ impl MirroredLog {
         // Oldest first, so that a crash leaves each copy with no hole, and a fork is found before it is copied.
         for (id, next) in files.iter().zip(files.iter().skip(1).map(Some).chain([None])) {
             if is_odd(id) || next.is_none_or(is_odd) {
-                let pair = Pair { disks: disks.clone(), id: *id, end: next.map_or(noted, |next| next.first) };
-                pair.repair(&mut repaired)?;
+                let (end, is_closed) = next.map_or((noted, false), |next| (next.first, true));
+                Pair { disks: disks.clone(), id: *id, end, is_closed }.repair(&mut repaired)?;
             }
         }
         let mut log = Self { logs: open_logs(&disks, options)?, disks, options, repaired };
@@ -107,21 +110,23 @@ impl MirroredLog {
         let reader = self.logs[0].reader();
         let catalog = reader.0.catalog.lock();
         let later = catalog.closed.partition_point(|closed| closed.id.first <= number);
-        let (id, end) = match catalog.closed.get(later).map_or(catalog.last.id, |closed| closed.id).first {
-            end if number < end => (catalog.closed[later - 1].id, end),
-            _ => (catalog.last.id, catalog.synced),
-        };
-        (number < end).then(|| Pair { disks: self.disks.clone(), id, end })
+        let (id, end, is_closed) =
+            match catalog.closed.get(later).map_or(catalog.last.id, |closed| closed.id).first {
+                end if number < end => (catalog.closed[later - 1].id, end, true),
+                _ => (catalog.last.id, catalog.synced, false),
+            };
+        (number < end).then(|| Pair { disks: self.disks.clone(), id, end, is_closed })
     }
 
-    /// Repairs each of two files from the other.
+    /// Repairs each of two files from the other, and fails if some record is in neither.
     pub fn repair(&mut self, pair: &Pair) -> Result<()> {
         // The files may have grown since they were checked, and the newest are about to be opened again.
+        let mut lost = None;
         for number in [pair.id.first, self.next() - 1] {
-            self.pair_at(number).expect("the record exists").repair(&mut self.repaired)?;
+            lost = lost.or(self.pair_at(number).expect("the record exists").repair(&mut self.repaired)?);
         }
         self.logs = open_logs(&self.disks, self.options)?;
-        Ok(())
+        lost.map_or(Ok(()), |number| Err(MirrorError::Lost(number)))
     }
 
     fn note_length(&mut self) -> Result<()> {

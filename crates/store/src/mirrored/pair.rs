@@ -16,6 +16,8 @@ pub struct Pair {
     pub(super) disks: [Arc<dyn Disk>; 2],
     pub(super) id: SegmentId,
     pub(super) end: u64,
+    /// Whether later files follow. If not, a record that neither has leaves the log with no known end.
+    pub(super) is_closed: bool,
 }
 
 /// A file, unless it is missing.
@@ -41,7 +43,9 @@ impl Pair {
 
     /// Leaves both files with every record up to the first that neither has, and counts those written to each.
     /// A record beyond the end is not counted: a crash leaves one in a single copy, with no fault of either disk.
-    pub(super) fn repair(&self, repaired: &mut [u64; 2]) -> Result<()> {
+    ///
+    /// In closed files it goes on past such a record, and returns the first, since all else in them still needs two copies.
+    pub(super) fn repair(&self, repaired: &mut [u64; 2]) -> Result<Option<u64>> {
         let mut halves = self.halves()?;
         // A damaged header hides the records after it, which may be the only whole ones. Both copies have the same headers.
         while let [Half(Some(one)), Half(Some(other))] = &halves {
@@ -54,8 +58,15 @@ impl Pair {
             halves = self.halves()?;
         }
         let (mut end, mut damaged) = (self.id.first, Vec::new());
+        let mut lost = None;
         loop {
             match [halves[0].read(end)?, halves[1].read(end)?] {
+                [None, None] if self.is_closed && end < self.end => {
+                    lost.get_or_insert(end);
+                    if !halves.iter().any(|half| half.indexes(end)) {
+                        break;
+                    }
+                }
                 [None, None] => break,
                 [Some(one), Some(other)] if one != other => return Err(MirrorError::Diverged(end)),
                 [Some(_), Some(_)] => {}
@@ -64,7 +75,7 @@ impl Pair {
             }
             end += 1;
         }
-        if end < self.end {
+        if end < self.end && !self.is_closed {
             return Err(MirrorError::Lost(end));
         }
         // A killed predecessor may not have synced what is about to be relied on.
@@ -81,7 +92,21 @@ impl Pair {
                 repaired[side] += self.end.saturating_sub(reached.unwrap_or(self.id.first));
             }
         }
-        Ok(())
+        if end < self.end {
+            self.copy_unindexed()?;
+        }
+        Ok(lost)
+    }
+
+    /// What lies behind a header that is damaged in both is of use again once a backup has mended that.
+    fn copy_unindexed(&self) -> Result<()> {
+        let [Half(Some(one)), Half(Some(other))] = self.halves()? else { return Ok(()) };
+        let (short, long) = if one.file.len()? < other.file.len()? { (one, other) } else { (other, one) };
+        let from = short.file.len()?;
+        let mut bytes = vec![0; (long.file.len()? - from) as usize];
+        long.file.read_at(from, &mut bytes)?;
+        short.file.write_at(from, &bytes)?;
+        Ok(short.file.sync()?)
     }
 
     fn copy(&self, side: usize, halves: &[Half; 2], end: u64) -> Result<()> {
