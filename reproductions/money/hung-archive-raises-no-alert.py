@@ -31,13 +31,17 @@ def story() -> str:
         switch.touch()
         payer.pay(rng, shop.account)
     time.sleep(30)
-    if (shown := lag()) is not None and shown <= 5000 and archive.is_ready():
+    if (shown := lag()) is not None and (shown <= 5000 or ("--control" not in sys.argv and archive.is_ready())):
         status = call("GET", f"{archive.http}/v1/status")[1]
         behind = (status["now"] - status["past_perfect"]) // 10**6 if "now" in status else "?"
         rows = json.loads(tallyline("status", "--network", net.file, "--json").stdout)["nodes"]
         row = next(it["ready"] for it in rows if (it["role"], it["index"]) == ("archive", 0))
-        raise Bug(f"an archive that is {behind} s behind is ready (in `status`: {row}), and the gauge of ArchiveBehind says {shown:.0f} ms")
-    return f"the gauge of ArchiveBehind says {shown} ms, and ready is {archive.is_ready()}"
+        raise Bug(f"of an archive that is {behind} s behind, `status` says that ready is {row}, and the gauge of ArchiveBehind says {shown:.0f} ms")
+    said = f"the gauge of ArchiveBehind says {shown} ms, and ready is {archive.is_ready()}"
+    switch.unlink(missing_ok=True)
+    if "--control" not in sys.argv and not until(archive.is_ready, 120):
+        raise Bug("the archive is not ready again once its disk works")
+    return said
 
 
 main(story)

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::ValidatorIndex;
-use tallyline_service::{HttpConfig, NodeConfig};
+use tallyline_protocol::{Network, ValidatorIndex};
+use tallyline_service::{ConfigError, HttpConfig, NodeConfig};
 
 /// Where an archive keeps its things and serves them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -67,6 +67,17 @@ pub const DEFAULT_CHECKPOINT_KIB: u64 = 256 << 10;
 
 fn default_checkpoint_kib() -> u64 {
     DEFAULT_CHECKPOINT_KIB
+}
+
+impl Config {
+    /// Refuses a `skip_lost_history` that names a validator which the network does not have.
+    pub fn check_gone(&self, network: &Network) -> Result<(), ConfigError> {
+        let gone = self.skip_lost_history.gone().unwrap_or_default();
+        gone.iter().find(|it| it.as_usize() >= network.quorum().validators()).map_or(Ok(()), |unknown| {
+            let reason = format!("it has no validator {unknown}, which `skip_lost_history` names");
+            Err(ConfigError::new(&self.network, reason))
+        })
+    }
 }
 
 impl NodeConfig for Config {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tallyline_protocol::{NetworkId, ValidatorIndex};
+use tallyline_protocol::NetworkId;
 use tallyline_service::ConfigError;
 use tallyline_store::TablesError;
 
@@ -32,8 +32,6 @@ pub enum Error {
     LongSearch,
     #[error("the data folder belongs to another network, {0}")]
     WrongNetwork(NetworkId),
-    #[error("`skip_lost_history` names validator {0}, which the network does not have")]
-    NoSuchValidator(ValidatorIndex),
 }
 
 impl Error {

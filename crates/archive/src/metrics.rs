@@ -9,10 +9,14 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyline_protocol::{Network, Timestamp};
-use tallyline_service::Monitor;
 use tallyline_service::api::archive::{Gap, Status, ValidatorStatus};
+use tallyline_service::{Clock, Monitor, SystemClock};
 
 use crate::store::Store;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The journal is synced every second, even when nothing arrives.
+const STUCK_AFTER: Duration = Duration::from_secs(20);
 
 /// How records have been arriving from one validator.
 #[derive(Clone, Copy, Default)]
@@ -25,6 +29,8 @@ pub(crate) struct Contact {
 pub(crate) struct Metrics {
     pub monitor: Monitor,
     pub contacts: Mutex<Vec<Contact>>,
+    /// When a sync of the journal was last seen to have finished.
+    pub synced_at: Mutex<Instant>,
     pub reviews: Counter,
     pub resent: Counter,
     pub open_bundles: Gauge,
@@ -55,6 +61,7 @@ impl Metrics {
         let counter = |name: &str, help| monitor.counter(&format!("archive_{name}"), help);
         Self {
             contacts: Mutex::new(vec![Contact::default(); network.quorum().validators()]),
+            synced_at: Mutex::new(Instant::now()),
             reviews: counter("reviews", "Looks at bundles that did not simply get their quorum"),
             resent: counter("resent_payments", "Pending payments offered to validators again"),
             open_bundles: gauge("open_bundles", "Bundles with a payment whose fate is open"),
@@ -90,8 +97,26 @@ impl Metrics {
         self.monitor.readiness().is_ok()
     }
 
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        now.saturating_duration_since(*self.synced_at.lock()) >= STUCK_AFTER
+    }
+
+    /// It never returns. It must run where nothing waits for the disk, or the metrics would stand still just when the disk does.
+    pub async fn keep_sampling(&self, store: &Store) {
+        let mut sampled = None;
+        loop {
+            let now = Instant::now();
+            self.sample(store, SystemClock.now(), sampled.replace(now).map(|before| now - before));
+            if self.is_stuck(now) {
+                self.monitor
+                    .set_not_ready("it has stored nothing lately; its disk hangs, or is far too slow");
+            }
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+
     /// Updates the metrics that follow from the store, `elapsed` after the last call if there was one.
-    pub fn sample(&self, store: &Store, now: Timestamp, elapsed: Option<Duration>) {
+    fn sample(&self, store: &Store, now: Timestamp, elapsed: Option<Duration>) {
         let status = self.status(store, now);
         let confirmed = status.confirmed - self.confirmed.get();
         self.confirmed.inc_by(confirmed);

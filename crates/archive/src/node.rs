@@ -33,10 +33,7 @@ const LAST_READ_POLL: Duration = Duration::from_millis(2);
 /// Runs an archive until `shutdown`, after which the process must exit. The runtime must be of the multi-threaded kind.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let network = Arc::new(load_network(&config.network)?);
-    let gone = config.skip_lost_history.gone().unwrap_or_default();
-    if let Some(&unknown) = gone.iter().find(|it| it.as_usize() >= network.quorum().validators()) {
-        return Err(Error::NoSuchValidator(unknown));
-    }
+    config.check_gone(&network)?;
     let identity = NodeKeys::load(&config.keys)?.link;
     let server = Server::bind(config.http.clone()).await?;
     // A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.
@@ -125,7 +122,7 @@ impl Node {
             move || block_on(scrubber::run(&store, &metrics, &identity), &stop)
         });
         let writing = on_thread("write", {
-            let stop = stop.clone();
+            let (metrics, stop) = (metrics.clone(), stop.clone());
             move || writer.run(&inbox, &resends, &metrics, &stop)
         });
         let serving = async {
@@ -141,6 +138,7 @@ impl Node {
             then_stop(writing, &stop),
             then_stop(serving, &stop),
             then_stop(watching, &stop),
+            stop.until(metrics.keep_sampling(&frontend.store)),
             stop.until(links::serve(&self.listener, frontend.clone())),
             stop.until(async {
                 self.amendments.catch_up().await;

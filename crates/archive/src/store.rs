@@ -11,6 +11,7 @@ use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal, account_tag};
 use crate::recall::Recall;
 use crate::recent::Recent;
+use crate::scrubber::Needed;
 
 /// The writer changes the journal, then the index, then the summary. A reader that looks at the summary first
 /// therefore finds all that it speaks of: in particular, every vote below a head.
@@ -21,6 +22,7 @@ pub(crate) struct Store {
     pub summary: RwLock<Summary>,
     pub recent: RwLock<Recent>,
     pub recall: RwLock<Recall>,
+    pub needed: Mutex<Needed>,
     /// By account tag. There is at most one entry for each open stream.
     subscribers: Mutex<HashMap<u64, watch::Sender<()>>>,
 }
@@ -41,6 +43,7 @@ impl Store {
             summary: RwLock::new(summary),
             recent: RwLock::default(),
             recall: RwLock::default(),
+            needed: Mutex::default(),
             subscribers: Mutex::default(),
         }
     }

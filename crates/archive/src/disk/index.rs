@@ -4,6 +4,7 @@
 //! and compares it in full, so a collision costs a read and never a wrong answer.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -182,6 +183,12 @@ impl Index {
         self.tallies.inspect([bundle.0], look)?.ok_or(Error::DamagedIndex)
     }
 
+    /// The tallies of the bundles and receipts at these addresses.
+    pub fn tallies_in(&self, addresses: Range<Address>) -> impl Iterator<Item = Result<(Address, Tally)>> {
+        let rows = self.tallies.walk([addresses.start.0]..=[addresses.end.0 - 1]);
+        rows.map(|row| row.map(|([address], tally)| (Address(address), tally)))
+    }
+
     /// Every location at which a payment whose id has this tag has a vote.
     pub fn voted(&self, tag: u64) -> impl Iterator<Item = Result<Location>> {
         locations(&self.voted, tag)
@@ -240,9 +247,18 @@ impl Index {
 
     /// A validator's first record from `from` on. It is a later one if `from` lies in a hole.
     pub fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>> {
+        Ok(self.record_from(validator, from)?.map(|(held, _)| held))
+    }
+
+    /// The same, with its address.
+    pub fn record_from(
+        &self,
+        validator: ValidatorIndex,
+        from: Sequence,
+    ) -> Result<Option<(Sequence, Address)>> {
         let validator = u64::from(validator.0);
         let rows = self.logs.scan([validator, from.0]..=[validator, u64::MAX], Direction::Ascending, 1)?;
-        Ok(rows.first().map(|&([_, held], _)| Sequence(held)))
+        Ok(rows.first().map(|&([_, held], address)| (Sequence(held), address)))
     }
 
     /// How many tallies are held in memory for the next checkpoint. A late stamp brings a whole one back.

@@ -70,7 +70,6 @@ impl Following {
         let links = Links::start(&network, Some(identity));
         let begin = Begin::After(store.summary.read().heads());
         let options = Options { begin, ..Options::default() };
-        metrics.sample(&store, links.now(), None);
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
             stalls: Stalls::new(stalls, links.now()),
@@ -110,8 +109,7 @@ impl Following {
                 }
             }
             if synced.elapsed() >= SYNC_INTERVAL {
-                let elapsed = std::mem::replace(&mut synced, Instant::now()).elapsed();
-                self.metrics.sample(&self.store, SystemClock.now(), Some(elapsed));
+                synced = Instant::now();
                 self.acknowledge().await?;
             }
             if !batch.is_empty() && self.writer.send(Input::Followed(batch)).is_err() {
@@ -228,7 +226,7 @@ impl Following {
         }
         self.metrics.contacts.lock().clone_from(&self.contacts);
         self.metrics.stuck_logs.set(self.skipping.stuck_logs() as i64);
-        if self.metrics.is_ready() {
+        if self.metrics.is_ready() || self.metrics.is_stuck(Instant::now()) {
             return;
         }
         if let Some(awaited) = &self.skipping.waits_for
@@ -277,6 +275,7 @@ impl Following {
     async fn acknowledge(&mut self) -> Result<()> {
         if let Some(finished) = self.syncing.take_if(|syncing| syncing.is_finished()) {
             let durable = finished.await.expect("a sync does not panic")?;
+            *self.metrics.synced_at.lock() = Instant::now();
             for ((validator, _), next) in self.store.network.validators().zip(durable) {
                 self.follower.send(validator, ToValidator::Archived(next));
             }
@@ -285,7 +284,7 @@ impl Following {
         self.syncing.get_or_insert_with(|| {
             tokio::task::spawn_blocking(move || {
                 let written = store.summary.read().validators.iter().map(|log| log.next()).collect();
-                store.journal.sync().map(|()| written)
+                store.journal.sync().map(|()| store.lower_to_undamaged(written))
             })
         });
         Ok(())

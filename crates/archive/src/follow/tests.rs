@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tallyline_protocol::Sequence;
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_reader::Followed;
@@ -32,4 +33,27 @@ async fn an_archive_that_started_on_a_fast_clock_is_level_once_the_clock_is_corr
     assert!(!store.recall.read().has_quorum);
     following.note_level_logs(Sample::EPOCH);
     assert!(store.recall.read().has_quorum);
+}
+
+#[tokio::test]
+async fn an_archive_whose_syncs_do_not_finish_is_not_ready() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let network = Arc::new(sample.network.clone());
+    let writer = Writer::open(network.clone(), Arc::new(FaultyDisk::new()), folder.path(), 24).unwrap();
+    let (store, metrics) = (writer.store.clone(), Arc::new(Metrics::new(&network)));
+    let channels = (std::sync::mpsc::sync_channel(1).0, tokio::sync::mpsc::channel(1).1);
+    let mut following =
+        Following::start(store.clone(), metrics.clone(), &key(1, "archive", 0), None, Vec::new(), channels);
+    store.recall.write().may_answer = true;
+    metrics.monitor.set_ready();
+
+    *metrics.synced_at.lock() -= Duration::from_secs(20);
+    assert!(metrics.keep_sampling(&store).now_or_never().is_none());
+    following.report();
+    assert!(metrics.monitor.readiness().unwrap_err().contains("its disk hangs"));
+    while !metrics.is_ready() {
+        tokio::task::yield_now().await;
+        following.acknowledge().await.unwrap();
+        following.report();
+    }
 }

@@ -4,6 +4,7 @@
 //! checked, and written back in its place. Whatever cannot be had that way keeps the alarm raised, and all else is served.
 //! No salvage is begun from here: one could wait for ever for what no archive gives, and answer nothing meanwhile.
 
+mod needed;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{Bundle, Record, SealHeader, SecretKey, ServiceInfo};
 use tokio::time::sleep;
 
+pub(crate) use self::needed::Needed;
 use crate::address::Address;
 use crate::background;
 use crate::disk::{Damage, Entry, Name};
@@ -55,6 +57,7 @@ pub(crate) async fn run(store: &Store, metrics: &Metrics, identity: &SecretKey) 
     tokio::select! {
         never = scrubber.keep_reading() => never,
         never = scrubber.keep_mending() => never,
+        never = scrubber.keep_finding_needed() => never,
     }
 }
 

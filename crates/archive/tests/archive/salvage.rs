@@ -353,3 +353,51 @@ async fn an_archive_stops_when_it_is_told_to_while_it_reads_its_disk_at_the_star
     drop(archive.0.stdin.take());
     assert!(eventually("it stops", async || archive.0.try_wait().unwrap()).await.success());
 }
+
+/// Record 1 of five logs stamps a bundle, and validator 0 has pruned that. The damage is to hold up the logs in `held`, and no other.
+async fn holds_up_only(held: std::ops::Range<usize>, hurt: impl Fn(&Rig, &Bundle) -> Vec<u8>) {
+    let rig = Rig::silent().await;
+    let logs = &rig.committee.logs;
+    (0..6).for_each(|validator| rig.committee.seal(validator, Vec::new()));
+    let bundle = rig.stamp(&[rig.payment(77, 1, 0, 1)], 0..5, &[]);
+    rig.start_heartbeats(0..6);
+    let archive = rig.start(0).await;
+    eventually("it is acknowledged", async || (logs[0].lock().archived > 1).then_some(())).await;
+    logs[0].lock().prune();
+    archive.stop();
+    hurt(&rig, &bundle);
+    let archive = rig.spawn(0);
+    alarm_becomes(&rig, 0, 1).await;
+    let goes_on = async |validator: usize| {
+        let sealed = logs[validator].lock().next();
+        eventually("it goes on", async || (logs[validator].lock().archived > sealed).then_some(())).await;
+    };
+    for validator in (0..6).filter(|validator| !held.contains(validator)) {
+        goes_on(validator).await;
+    }
+    // These validators go by the highest word that they have had.
+    for log in &logs[held] {
+        let word = || std::mem::take(&mut log.lock().archived);
+        eventually("its word stops at record 1", async || (word() == 1).then_some(())).await;
+    }
+
+    // A salvage gets it from those validators, and then they may prune.
+    archive.stop();
+    remove_index(&rig, 0);
+    let _archive = rig.start(0).await;
+    goes_on(1).await;
+}
+
+#[tokio::test]
+async fn an_archive_lets_no_validator_prune_a_bundle_that_it_knows_to_be_damaged() {
+    holds_up_only(1..5, |rig, bundle| damage_body(rig, 0, bundle)).await;
+}
+
+#[tokio::test]
+async fn an_archive_lets_no_validator_prune_a_record_that_it_knows_to_be_damaged() {
+    holds_up_only(1..2, |rig, _| {
+        let record = wire::encode(&rig.committee.logs[1].lock().log[1]);
+        damage(rig, 0, find(rig, 0, &record))
+    })
+    .await;
+}
