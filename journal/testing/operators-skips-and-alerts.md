@@ -38,3 +38,9 @@ Read only:
 - No alert watches held payments or failed pay-backs.
 
 Not tried: Prometheus itself, the systemd unit, TLS, and an upgrade between two builds.
+
+## Afterwards
+
+Two leads were real, and are fixed: [pruning of what is damaged](../bugs/N-archive-lets-damage-be-pruned.md) and [a bank's new disk](../bugs/N-bank-damaged-file-stops-a-new-disk.md).
+So is [the exit code](../bugs/N-cli-status-and-check-misjudge.md). Held payments and failed pay-backs now have alerts. An archive that hears too few validators stays ready on purpose:
+its answers are true, the fault is not its own, and `ArchiveBehind` fires.

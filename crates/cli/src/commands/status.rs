@@ -19,7 +19,7 @@ use tallyline_protocol::{
     ValidatorInfo,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::bank::PARTLY_RESTORED;
+use tallyline_service::api::bank::{PARTLY_RESTORED, THIS_IS_BANK};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::{Clock, SystemClock, load_network};
 use tokio::time::timeout;
@@ -204,6 +204,10 @@ async fn bank(probe: &Probe, index: BankIndex, info: &BankInfo, http: &str) -> R
     let serving = match ask.await {
         Err(CallError::Refused(problem)) if problem.detail == PARTLY_RESTORED => {
             return Row { ready: false, serving: true, reason: Some(problem.detail), ..row };
+        }
+        Err(CallError::Refused(problem)) if problem.detail.starts_with(THIS_IS_BANK) => {
+            let reason = format!("another bank answers at its URL, and says: {}", problem.detail);
+            return Row { ready: false, reason: Some(reason), ..row };
         }
         Err(CallError::Refused(problem)) => problem.code == "unknown_account",
         answer => answer.is_ok(),

@@ -109,6 +109,33 @@ fn two_members(dir: &Path) {
 }
 
 #[test]
+fn the_check_passes_urls_that_end_in_a_slash() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, part) = (folder.path(), folder.path().join("north/public.toml"));
+    two_members(dir);
+    let slashed = |line: &str| match line.strip_suffix('"') {
+        Some(url) if line.starts_with("http = ") => format!("{url}/\"\n"),
+        _ => format!("{line}\n"),
+    };
+    let text: String = fs::read_to_string(&part).unwrap().lines().map(slashed).collect();
+    assert!(text.matches("/\"").count() >= 3);
+    fs::write(&part, text).unwrap();
+    run(dir, "member check --dir north").expect(0);
+}
+
+#[test]
+fn an_archive_s_config_that_names_no_validator_as_gone_is_a_bad_config() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, config) = (folder.path(), folder.path().join("north/archive.toml"));
+    two_members(dir);
+    let mut settings: toml::Table = fs::read_to_string(&config).unwrap().parse().unwrap();
+    settings.insert("skip_lost_history".into(), vec![9].into());
+    fs::write(&config, settings.to_string()).unwrap();
+    assert!(run(dir, "archive --config north/archive.toml").expect(2).stderr.contains("no validator 9"));
+    assert!(run(dir, "member check --dir north").expect(1).stdout.contains("no validator 9"));
+}
+
+#[test]
 fn the_check_names_each_mistake() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();

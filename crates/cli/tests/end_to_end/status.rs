@@ -87,3 +87,17 @@ fn a_gateway_whose_links_cannot_be_reached_is_not_ready() {
         rig.run("status --network astray.toml").expect(1).stdout.contains("no link to").then_some(())
     });
 }
+
+#[test]
+fn a_bank_whose_url_leads_to_another_is_down() {
+    let rig = Rig::whole();
+    let (dir, url) = (rig.devnet.dir(), |index| &rig.node(Bank.node(index)).http);
+    let file = std::fs::read_to_string(dir.join("network.toml")).unwrap();
+    std::fs::write(dir.join("wrong.toml"), file.replace(url(0), url(1))).unwrap();
+    eventually("bank 0 is down, and the other ready", || {
+        let status = rig.run("status --network wrong.toml");
+        let is_down =
+            |line: &str| line.contains("DOWN: another bank answers") && line.contains("this is bank 1");
+        (status.code == Some(0) && status.stdout.lines().filter(|it| is_down(it)).count() == 1).then_some(())
+    });
+}

@@ -134,6 +134,7 @@ impl FileCheck<'_> {
     fn archive(&mut self) -> Result<String> {
         let config = tallyline_archive::Config::load(&self.path)?;
         let key = self.keys(&config.network, &config.keys, &config.http)?.link.public();
+        config.check_gone(self.network)?;
         self.service("archive", &self.network.file().archives, key, config.listen, &config.http)
     }
 
@@ -165,7 +166,12 @@ impl FileCheck<'_> {
 
     /// Addresses and link keys are outside the network id, so comparing ids would not show that one was changed.
     fn public_part(&mut self) -> Result<String> {
-        let (part, file): (PublicPart, _) = (config::load(&self.path)?, self.network.file());
+        let (mut part, file): (PublicPart, _) = (config::load(&self.path)?, self.network.file());
+        // As in a network file.
+        (part.validators.iter_mut().flat_map(|validator| &mut validator.http))
+            .chain(part.banks.iter_mut().flat_map(|bank| &mut bank.http))
+            .chain(part.gateways.iter_mut().chain(&mut part.archives).map(|service| &mut service.http))
+            .for_each(|url| url.truncate(url.trim_end_matches('/').len()));
         for (role, unchanged) in [
             ("validator", part.validators.iter().all(|entry| file.validators.contains(entry))),
             ("bank", part.banks.iter().all(|entry| self.network.banks().any(|(_, bank)| bank == entry))),
