@@ -1,6 +1,6 @@
 # An archive that had missed a suspension locked a shop's wallet
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** A tester of the clients.
 
@@ -8,11 +8,11 @@ Status: fixed
 
 **Cause.** Archives learnt amendments only from `publish` and from each other, and [a till took `catching_up` for no suspension](N-till-absent-archive-stops-pay-backs.md).
 
-**Fix.** Validators and gateways already read an archive's list each second. They now give it an amendment that it lacks. A till can still sign such a pay-back before then,
-but [the next bill or keep cancels it](N-wallet-suspension-locks-a-payer.md), and the wallet saves the suspension, so it is not signed again until the bank is resumed.
+**Fix.** Validators and gateways already read an archive's list each second. They now give it an amendment that it lacks.
 
-**Tests.** `a_node_gives_an_archive_the_amendment_that_it_has_missed`, those of the other fix, and `wallet/archive-that-missed-a-suspension`.
+**Tests.** `a_node_gives_an_archive_the_amendment_that_it_has_missed` and `wallet/archive-that-missed-a-suspension`.
 
-**Cost.** None that is known, beyond the other fix's.
+**Cost.** None that is known.
 
-**What remains.** If the only archive in reach hides the suspension, the pay-back holds up the shop's bills until another archive is back or the bank is resumed.
+**What remains.** A till can still sign such a pay-back in the seconds before the archive is given the amendment, or if the only archive in reach hides it. That
+[holds up the shop's bills](N-wallet-suspension-locks-a-payer.md) until the shop cancels it or the bank is resumed. Once an archive has shown the suspension, the pay-back is not signed again.

@@ -1,6 +1,6 @@
-# At a suspended bank, one attempt to pay another bank locked a wallet
+# At a suspended bank, one attempt to pay another bank locks a wallet
 
-Status: fixed
+Status: open
 
 **Found by.** A tester of the operator's tools.
 
@@ -8,22 +8,21 @@ Status: fixed
 
 **Cause.** A wallet whose network file lacks the suspension signs the payment, and every later bill waits for its votes.
 
-**Fix.** Three things cannot all hold: a payment takes one round trip, a wallet never cancels unasked, and a suspended bank's customers can always pay each other. To ask an archive before signing would add a round trip to every
-payment between banks, and would still lock a wallet whose archive was slow or behind. So the second has an exception. In both wallets, a bill, a refund or a keep within the bank cancels a *stranded* payment that holds it up.
+**Fix.** None. In both wallets, the bill that is held up names the payment that it waits for, and says that its owner can cancel that or wait for the resumption.
 
-The rule against cancelling is there because the vote may split, so a payment is stranded only if all of these hold:
+**An attempt that was undone.** A bill within the bank cancelled the payment unasked, if a gateway had refused it as `suspended`, a verified amendment barred it, no archive showed more than n − α votes for it,
+and one archive had read the logs beyond the time of the refusal. That cured the script. But an archive does not sign its count of votes, and the time came from the wallet's clock.
+If the suspension caught a payment with nearly a quorum, then an archive that hid those votes, or one that lagged while the wallet's clock was slow, made the wallet split the vote and
+[strand the money for ever](M17-split-vote.md). That is worse than a wait that the owner can end, and it needed an exception to the protocol's rule that no live payment is cancelled unasked.
 
-- A gateway has refused it as `suspended`. So a lying archive cannot cause a cancel with an old suspension.
-- The newest verified amendment bars it, and an archive has just answered. So a lying gateway cannot either.
-- No archive that answers shows more than n − α votes for it, and one has read the logs beyond the first refusal. So one that the suspension caught half stamped is left alone.
+**Other cures.** To ask an archive before signing would add a round trip to every payment between banks, and would still lock a wallet whose archive was slow or behind.
 
-A bill to another bank, `balance` and `restore` cancel nothing of the kind. The wallet saves the suspension, and signs no more such payments.
+A safe cancel needs the word of α validators that they have not stamped the payment *and never will*. A refusal is not signed. Nor would a signature on it be enough, since the bank may be resumed, and
+the payment stamped, before the cancel arrives. The refusal would have to bind the validator, which is a new kind of vote and can itself split. So no small cure is known that rests only on what validators sign.
 
-**Tests.** `a_bill_within_a_suspended_bank_cancels_a_stranded_payment` and `nothing_else_cancels_a_payment_unasked`; the SDK's "a payment is stranded only by a suspension…" and
-"pays back to another bank only once its own is resumed, and meanwhile pays within it"; and `known/suspension-locks-a-payer`.
+**Tests.** `known/suspension-locks-a-payer` shows the bug. `a_bill_behind_a_suspended_payment_cancels_nothing_and_says_what_to_do` and the SDK's "pays back to another bank only once its own is resumed, and meanwhile pays within it"
+check the message, and that nothing is cancelled.
 
-**Cost.** The cancelled payment does not go by itself after the resumption. It is `dead`, and its bill must be paid again. `pay` says that this may happen, and a till pays back again by itself.
-The bill that cancels it takes a few more round trips, and 3 s more while an archive hangs.
+**Cost.** `pay` asks the archives for amendments before it reports a bill that was held up.
 
-**What remains.** With no archive in reach, or with more than n − α votes and fewer than `fatal`, the payment holds up later bills until its owner cancels it or the bank is resumed.
-If the suspension catches a payment with nearly a quorum, and the only archive in reach hides those votes, the cancel can split the vote. So can an archive that lags, if the wallet's clock is behind by more.
+**What remains.** The bug. It loses no money. A wallet whose network file has been through `amendment fetch` since the suspension is not affected.

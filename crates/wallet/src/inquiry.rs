@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tallyline_protocol::{
     Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile, Receipt, ServiceInfo,
-    Stamped, Terms, Timestamp, VoidVotes, wire,
+    Stamped, VoidVotes, wire,
 };
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Endorsed, Lookup, PaymentStatus, Proof, State};
@@ -111,21 +111,6 @@ impl Inquirer {
         self.learn_amendments().await || self.amendments.catch_up_with(PATIENCE).await
     }
 
-    /// Whether the archives bear out a gateway, which said at `refused_at` that a suspension bars this payment, and show so few
-    /// votes for it that a cancel can still have a quorum. One of them must have read the logs beyond that time.
-    pub(crate) async fn is_stranded(&self, payment: &Payment, refused_at: Timestamp) -> bool {
-        let (Terms { payer, payee, .. }, quorum) = (payment.terms, self.network.quorum());
-        let (is_heard, statuses) = tokio::join!(self.await_amendments(), async {
-            self.statuses(payment).await.filter_map(async |it| it.ok()).collect::<Vec<_>>().await
-        });
-        let has_few_votes = |it: &PaymentStatus| {
-            it.state == State::Pending && it.votes <= quorum.validators() - quorum.size()
-        };
-        (is_heard && self.amendments.network().clears(payer.bank, payee.bank) == Err(BankRefusal::Suspended))
-            && statuses.iter().all(has_few_votes)
-            && statuses.iter().any(|it| it.min > refused_at)
-    }
-
     /// The account's current allowance.
     pub async fn allowance(&self, account: &Account) -> Result<Allowance, Error> {
         self.ask_bank(account, "").await.map(|(allowance, _)| allowance)
@@ -133,7 +118,15 @@ impl Inquirer {
 
     /// Asks every archive at once, and stops at the first proof that holds.
     pub async fn look_up(&self, payment: &Payment) -> Finding {
-        let (id, mut answers) = (payment.id(&self.network), self.statuses(payment).await);
+        let (id, lookup) = (payment.id(&self.network), Lookup { payment: Base64(wire::encode(payment)) });
+        let Ok(http) = self.http().await else { return Finding::Nothing };
+        let ask = |archive: &ServiceInfo| {
+            call::<PaymentStatus>(
+                http.post(format!("{}/v1/payments/lookup", archive.http)).json(&lookup),
+                PATIENCE,
+            )
+        };
+        let mut answers: FuturesUnordered<_> = self.archives().iter().map(ask).collect();
         let (mut contested, mut pending) = (false, false);
         while let Some(answer) = answers.next().await {
             let Ok(status) = answer else { continue };
@@ -145,19 +138,6 @@ impl Inquirer {
             pending |= status.state == State::Pending;
         }
         if contested && !pending { Finding::Contested } else { Finding::Nothing }
-    }
-
-    /// Each archive's word on a payment, as it comes.
-    async fn statuses(
-        &self,
-        payment: &Payment,
-    ) -> FuturesUnordered<impl Future<Output = Result<PaymentStatus, CallError>>> {
-        let lookup = Lookup { payment: Base64(wire::encode(payment)) };
-        let Ok(http) = self.http().await else { return FuturesUnordered::new() };
-        let ask = |archive: &ServiceInfo| {
-            call(http.post(format!("{}/v1/payments/lookup", archive.http)).json(&lookup), PATIENCE)
-        };
-        self.archives().iter().map(ask).collect()
     }
 
     /// The validators whose votes for the payment `id` the archives show, verified and added up. It waits for no more

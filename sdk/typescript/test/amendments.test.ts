@@ -2,8 +2,7 @@
 
 import { equal } from "node:assert/strict";
 import { test } from "node:test";
-import { accountOf, fetchAmendments, type Network } from "@tallyline/sdk";
-import { isStranded } from "../src/client/amendments.js";
+import { fetchAmendments, type Network } from "@tallyline/sdk";
 
 test("an archive has as long for its amendments as for any other answer", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
@@ -48,38 +47,4 @@ test("a stale archive that answers first does not hide a later suspension", asyn
   } as unknown as Network;
   await fetchAmendments(network, [0], undefined, () => version === 2);
   equal(version, 3);
-});
-
-test("a payment is stranded only by a suspension, with few votes, and on the word of an archive that does not lag", async (t) => {
-  const [key, signature] = ["11".repeat(32), "00".repeat(64)];
-  const terms = {
-    ...{
-      network: "00".repeat(4),
-      payer: accountOf(0, key),
-      payee: accountOf(1, key),
-      reference: new Uint8Array(),
-    },
-    ...{ offset: 0n, amount: 1n, floor: 0n, issuedAt: 0n, allowance: { limit: 1n, signature } },
-  };
-  const statuses: Record<string, unknown> = {
-    fresh: { state: "pending", votes: 1, min: 1001 },
-    lagging: { state: "pending", votes: 0, min: 1000 },
-    stamped: { state: "pending", votes: 2, min: 0 },
-  };
-  t.mock.method(globalThis, "fetch", async (url: string) => {
-    const status = statuses[new URL(url).host];
-    return status ? Response.json(status) : Promise.reject(new Error("refused"));
-  });
-  const ask = (hosts: string[], code = "suspended") => {
-    const network = { quorum: { validators: 6, size: 5 }, amend: () => {}, refusal: () => ({ code }) };
-    return isStranded(
-      network as never,
-      hosts.map((it) => `http://${it}`),
-      { terms, signature } as never,
-      1,
-    );
-  };
-  equal(await ask(["fresh", "lagging", "down"]), true);
-  equal(await ask(["fresh"], "unknown_bank"), false);
-  for (const hosts of [[], ["down"], ["lagging"], ["fresh", "stamped"]]) equal(await ask(hosts), false);
 });

@@ -730,8 +730,17 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await has(unaware, 2n);
     const refused = rejects(unaware.pay({ payee: payer.account, amount: 1n }), { code: "dead" });
     await eventually("it is signed", () => unaware.payments.length > 0);
-    await Promise.all([unaware.pay({ payee: wallet.account, amount: 1n }), refused]);
-    await rejects(unaware.pay({ payee: payer.account, amount: 1n }), { code: "suspended" });
+    const [id, rent] = [
+      unaware.payments[0]?.id ?? "",
+      { payee: wallet.account, amount: 1n, reference: "rent" },
+    ];
+    await rejects(unaware.pay(rent, { signal: AbortSignal.timeout(3000) }), {
+      wait: { for: "payment", id },
+      message: /cancel it or wait for the bank's resumption/,
+    });
+    equal(unaware.payments.length, 1);
+    await Promise.all([unaware.cancel(id), refused]);
+    await unaware.pay(rent);
     enact("--resume");
     await has(payer, 1000n);
 

@@ -27,6 +27,17 @@ export async function eventually(what: string, holds: () => unknown): Promise<vo
   }
 }
 
+/** A wallet gives up on the archives after 3 s, whatever its patience, and says to retry. A busy machine can be that slow. */
+export async function withArchives<T>(work: () => Promise<T>): Promise<T> {
+  for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(50)) {
+    try {
+      return await work();
+    } catch (error) {
+      if ((error as { code?: string }).code !== "no_archive" || Date.now() > deadline) throw error;
+    }
+  }
+}
+
 export class Devnet {
   readonly network: Network;
   readonly #wallets: Wallet[] = [];

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
 use tallyline_protocol::{
-    Amount, BankRefusal, Network, PROMISED, PayBack, PaymentId, PaymentRequest, Reference, Timestamp,
+    Amount, Network, PROMISED, PayBack, PaymentId, PaymentRequest, Reference, Timestamp,
 };
 use tallyline_service::{Clock, SystemClock, write_atomic};
 use tallyline_wallet::{Declined, Error, Fate, Wait, Wallet};
@@ -78,6 +78,11 @@ pub async fn run(Args { to, amount, reference, request, paying }: Args) -> Resul
             wallet.begin(payee, Amount(amount), reference.unwrap_or(Reference::EMPTY)).await
         }
     };
+    if let Err(Error::Declined(Declined::Waiting(Wait::Payment(earlier)))) = id
+        && let Some(refusal) = wallet.bank_refusal(earlier).await
+    {
+        eprintln!("Validators refuse the earlier payment {earlier} for now: {refusal}.");
+    }
     let id = id.map_err(|error| paying.not_signed(&network, error))?;
     paying.finish(&network, &wallet, id, began, to).await
 }
@@ -109,9 +114,6 @@ impl Paying {
             && let Some(refusal) = wallet.bank_refusal(id).await
         {
             eprintln!("Validators refuse it for now: {refusal}.");
-            if refusal == BankRefusal::Suspended {
-                eprintln!("It may be cancelled if it holds up a payment within the bank.");
-            }
         }
         if let (true, Err(Error::TimedOut { id, state })) = (self.json, &paid) {
             println!("{}", json!({"error": "timed_out", "id": id, "state": state}));

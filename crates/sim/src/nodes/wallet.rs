@@ -89,7 +89,7 @@ impl Wallet {
                 self.due.retain(|&(_, index)| index != tag as usize);
                 self.due.insert((context.now + ms(500), tag as usize));
             }
-            Outcome::Overlaps | Outcome::Suspended => {}
+            Outcome::Overlaps => {}
             Outcome::Holes { route, holes } => self.fill_holes(context, route, &holes),
         }
     }

@@ -77,8 +77,6 @@ pub enum Outcome {
     /// Gateways say that its range is taken. That proves nothing, since a long-confirmed payment gets the
     /// same answer: an archive can tell.
     Overlaps,
-    /// A gateway says that the payer's bank is suspended. That proves nothing, and the courier goes on trying.
-    Suspended,
     /// Validators want the payments in these ranges [sent again](super::Courier::resend) first. The courier goes on trying.
     Holes {
         /// The route that says so.
@@ -91,7 +89,7 @@ pub enum Outcome {
 impl Outcome {
     /// Whether the courier has finished with the payment.
     pub fn is_final(&self) -> bool {
-        !matches!(self, Self::Suspended | Self::Holes { .. })
+        !matches!(self, Self::Holes { .. })
     }
 }
 

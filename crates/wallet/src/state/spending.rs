@@ -252,7 +252,7 @@ impl WalletState {
     }
 
     /// Races the payment `id` with cancels for whatever of its range is not spent, and returns them. Either
-    /// side may win, or the vote may split, so only the payer can choose this, unless a suspension has stranded the payment.
+    /// side may win, or the vote may split, so only the payer can choose this.
     pub fn cancel(&mut self, now: Timestamp, id: PaymentId) -> Result<Vec<PaymentId>, Declined> {
         let outgoing = self.outgoing(id).ok_or(Declined::Unknown(id))?;
         if outgoing.state == PaymentState::Confirmed {

@@ -28,7 +28,7 @@ pub enum Wait {
     #[error("the wallet may be an old copy, and waits for an archive to list what its key has paid")]
     History,
     #[error(
-        "the wallet waits for the validators' votes on its payment {0}, which can be resumed or cancelled"
+        "the wallet waits for the validators' votes on its payment {0}, which can be resumed or cancelled; if a suspension of this account's bank bars it, cancel it or wait for the bank's resumption"
     )]
     Payment(PaymentId),
     #[error(

@@ -37,8 +37,6 @@ pub(super) struct Shared {
     pub waiting: Mutex<Option<HashMap<PaymentId, Vec<Waiter>>>>,
     /// Open payments to take up, though the driver has not just saved them. Locked after the state.
     pub resumed: Mutex<Vec<PaymentId>>,
-    /// When a gateway first said of each open payment that a suspension bars it. It changes whenever one says so.
-    pub refused: watch::Sender<HashMap<PaymentId, Timestamp>>,
     pub changed: Notify,
 }
 
@@ -109,7 +107,6 @@ impl Driver {
             }
             (Entry::Confirmed(id, _) | Entry::Dead(id, _) | Entry::Released(id, _), fate) => {
                 self.tracker.handle_settled(id);
-                self.shared.refused.send_if_modified(|refused| refused.remove(&id).is_some());
                 let waiting = self.shared.waiting.lock().as_mut().and_then(|waiting| waiting.remove(&id));
                 waiting.into_iter().flatten().for_each(|waiter| _ = waiter.send(fate.clone()));
             }
@@ -148,17 +145,13 @@ impl Driver {
     }
 
     fn take_news(&mut self, news: Vec<Delivery>) {
-        for Delivery { id, outcome, .. } in news {
+        for Delivery { outcome, .. } in news {
             match outcome {
                 Outcome::Confirmed(confirmed) => {
                     let receipt = confirmed.receipt(&self.shared.network);
                     let paid = Paid { receipt, confirmation: confirmed.confirmation() };
                     self.shared.state.lock().handle_fate(SystemClock.now(), Fate::Paid(paid));
                 }
-                Outcome::Suspended => self
-                    .shared
-                    .refused
-                    .send_modify(|refused| _ = refused.entry(id).or_insert(SystemClock.now())),
                 Outcome::Holes { route, holes } => self.resend(route, &holes),
                 // A wallet holds only valid payments, and its courier does not stop on "overlaps".
                 Outcome::Invalid(_) | Outcome::Overlaps => {}

@@ -114,7 +114,6 @@ impl Wallet {
             resumed: Mutex::new(if options.resume { state.open() } else { Vec::new() }),
             state: Mutex::new(state),
             waiting: Mutex::new(Some(Default::default())),
-            refused: Default::default(),
             changed: Notify::new(),
         });
         let (progress, saved) = watch::channel(log.next());
@@ -156,8 +155,6 @@ impl Wallet {
     /// Give each bill a reference. Paying the same payee and reference again then gives the first payment and
     /// makes no second, unless the first is dead. Bills that wait together go together, once the first of them
     /// has its receipt.
-    ///
-    /// A bill within a suspended bank cancels a payment to another bank that is in its way, if next to no validator has stamped that.
     pub async fn begin(
         &self,
         payee: Account,
@@ -206,14 +203,14 @@ impl Wallet {
         // The allowance may lack what the wallet has cancelled. One answer says what the bank still owes, and the next
         // brings that if it was given back meanwhile.
         for _ in 0..2 {
-            match self.sign(terms.payer, decide).await? {
+            match self.sign(decide).await? {
                 Err(Error::Declined(Declined::Insufficient { .. }))
                     if self.shared.state.lock().released().0 > 0 => {}
                 decided => return decided,
             }
             self.ask_bank().await?;
         }
-        self.sign(terms.payer, decide).await?
+        self.sign(decide).await?
     }
 
     /// Has the validators record how a request ends, and returns its confirmed keep. That is `proposal`, unless some copy of the
@@ -227,7 +224,7 @@ impl Wallet {
                 if is_confirmed { Ok(id) } else { Err(Declined::Waiting(Wait::Payment(id))) }
             };
             let payment = |id| self.payment(id).expect("a wallet forgets no payment").payment;
-            let (first, second) = match self.sign(self.account(), confirm).await {
+            let (first, second) = match self.sign(confirm).await {
                 Err(Error::Declined(Declined::Tied(first, second))) => (first, second),
                 id => return Ok(Keep::from_terms(&payment(id?).terms).expect("it is a keep")),
             };

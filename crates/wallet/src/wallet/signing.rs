@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::{Account, PaymentId, Retry, Timestamp};
+use tallyline_protocol::{PaymentId, Retry, Timestamp};
 use tallyline_service::{Clock, SystemClock};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -61,7 +61,7 @@ impl Wallet {
             0 => Ok(()),
             _ => Err(Declined::Waiting(Wait::Release)),
         };
-        self.when_ready(None, is_back).await?;
+        self.when_ready(is_back).await?;
         self.save().await
     }
 
@@ -85,7 +85,7 @@ impl Wallet {
             self.shared.inquirer.clears(self.account().bank, payee.bank).await?;
         }
         let queued = Queued::new(self, bill);
-        let signed = self.when_ready(Some(payee), decide).await;
+        let signed = self.when_ready(decide).await;
         drop(queued);
         // A batch may have signed it just as the wait ended.
         let signed = signed.or_else(|error| {
@@ -102,16 +102,15 @@ impl Wallet {
     /// Saves what `decide` signs, once it is that bill's turn.
     pub(super) async fn sign<T>(
         &self,
-        payee: Account,
         decide: impl Fn(&mut WalletState, Timestamp) -> Result<T, Declined>,
     ) -> Result<T, Error> {
-        let signed = self.when_ready(Some(payee), decide).await;
+        let signed = self.when_ready(decide).await;
         self.save().await.and(signed)
     }
 
     /// Works until every point below the next bill is taken, or the wallet has learned what `is_enough`.
     pub(super) async fn catch_up(&self, is_enough: impl Fn(&WalletState) -> bool) -> Result<(), Error> {
-        self.when_ready(None, |state, now| match state.wait(now) {
+        self.when_ready(|state, now| match state.wait(now) {
             Some(wait) if !is_enough(state) => Err(Declined::Waiting(wait)),
             _ => Ok(()),
         })
@@ -125,17 +124,15 @@ impl Wallet {
         }
     }
 
-    /// Asks `decide` until it no longer lacks its turn or money, and meanwhile works for what it lacks. It has a `payee` if it signs.
+    /// Asks `decide` until it no longer lacks its turn or money, and meanwhile works for what it lacks.
     async fn when_ready<T>(
         &self,
-        payee: Option<Account>,
         decide: impl Fn(&mut WalletState, Timestamp) -> Result<T, Declined>,
     ) -> Result<T, Error> {
         let started = Instant::now();
         let (deadline, servers_deadline) = (started + self.patience, started + PATIENCE);
         let (mut asking, mut has_asked_bank, mut failure) = (None, false, None::<Error>);
-        let (mut listing, is_within_bank) =
-            (PROMISED, payee.is_some_and(|it| it.bank == self.account().bank));
+        let mut listing = PROMISED;
         loop {
             let mut saved = self.saved.clone();
             saved.mark_unchanged();
@@ -191,12 +188,8 @@ impl Wallet {
                 }
                 Some(Wait::Payment(id) | Wait::Postdated(id)) => {
                     self.resume(id);
-                    tokio::select! {
-                        changed = timeout_at(deadline, saved.changed()) => {
-                            changed.unwrap_or(Ok(())).map_err(|_| Error::Stopped)
-                        }
-                        () = self.stranded(id), if is_within_bank => self.call_off(id).await,
-                    }
+                    let changed = timeout_at(deadline, saved.changed()).await;
+                    changed.unwrap_or(Ok(())).map_err(|_| Error::Stopped)
                 }
                 Some(Wait::Proofs(range)) => {
                     let listed = self.ask_archives(PATIENCE).await;
@@ -213,32 +206,6 @@ impl Wallet {
                 }
             }
             .err();
-        }
-    }
-
-    /// Waits until a gateway and the archives agree that a suspension has stranded the payment `id`. It then cannot get its votes,
-    /// and a cancel cannot split them.
-    async fn stranded(&self, id: PaymentId) {
-        let mut refusals = self.shared.refused.subscribe();
-        loop {
-            let refused_at = refusals.borrow_and_update().get(&id).copied();
-            let payment = self.shared.state.lock().to_send(id);
-            if let Some((payment, refused_at)) = payment.zip(refused_at)
-                && self.shared.inquirer.is_stranded(&payment, refused_at).await
-            {
-                return;
-            }
-            refusals.changed().await.expect("the wallet holds the sender");
-        }
-    }
-
-    async fn call_off(&self, id: PaymentId) -> Result<(), Error> {
-        tracing::warn!(
-            "payment {id} is being cancelled: this bank is suspended, and it holds up a payment within the bank"
-        );
-        match self.cancel(id).await {
-            Err(Error::Declined(Declined::AlreadyPaid(_))) => Ok(()),
-            cancels => cancels.map(drop),
         }
     }
 

@@ -19,82 +19,34 @@ fn holding(amendment: SignedAmendment) -> Router {
         .route("/v1/amendments/{bank}", get(async move || Json(amendment)))
 }
 
-/// What a wallet is told of its payment to another bank. By default, that a suspension has stranded it.
-#[derive(Clone)]
-struct Told {
-    failure: Failure,
-    is_suspended: bool,
-    /// Each archive's count of its votes, and how far behind the logs that archive is.
-    archives: Vec<(usize, Duration)>,
-}
-
-impl Default for Told {
-    fn default() -> Self {
-        let failure = Failure::Bank(BankRefusal::Suspended);
-        Self { failure, is_suspended: true, archives: vec![(1, Duration::ZERO)] }
-    }
-}
-
-/// Wallet 0 pays another bank, and then `payee`. Returns how the second fared, and the state of the first.
-async fn pay_behind_a_refused_payment(
-    told: Told,
-    payee: u64,
-    patience: Duration,
-) -> (Result<(), Error>, PaymentState) {
+/// The gateway and the archive may both lie, and the payment may have nearly a quorum, which a cancel would split.
+#[tokio::test]
+async fn a_bill_behind_a_suspended_payment_cancels_nothing_and_says_what_to_do() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
-    let mut file = with_bank(&sample, 0).await;
-    for (votes, lag) in told.archives {
-        let (own, amendment) = (sample.account(0), sample.amendment(BankIndex(0), 1, told.is_suspended));
-        let status = async move || {
-            Json(json!({
-                "id": "00".repeat(32), "state": "pending", "payment": "", "payer": own, "payee": own, "offset": "0", "amount": "1",
-                "votes": votes, "caught_up_to": 0, "min": SystemClock.now() - lag,
-            }))
-        };
-        let routes = holding(sample.signed(amendment)).route("/v1/payments/lookup", post(status));
-        file.archives.push(archive_at(serve_routes(routes).await));
-    }
-    let own = sample.clone();
+    let (mut file, own) = (with_bank(&sample, 0).await, sample.account(0));
+    let status = async move || {
+        Json(json!({
+            "id": "00".repeat(32), "state": "pending", "payment": "", "payer": own, "payee": own, "offset": "0", "amount": "1",
+            "votes": 0, "caught_up_to": 0, "min": SystemClock.now(),
+        }))
+    };
+    let archive = holding(sample.signed(sample.amendment(own.bank, 1, true)));
+    file.archives.push(archive_at(serve_routes(archive.route("/v1/payments/lookup", post(status))).await));
+    let voters = sample.clone();
     let route = gateway(move |payment| match payment.terms.payee.bank {
-        BankIndex(0) => receipts(&own, payment, QUORUM),
-        _ => FromGateway::Failed(vec![(payment.id(&own.network), told.failure.clone())]),
+        BankIndex(0) => receipts(&voters, payment, QUORUM),
+        _ => FromGateway::Failed(vec![(payment.id(&voters.network), Failure::Bank(BankRefusal::Suspended))]),
     });
-    Wallet::create(&folder, BankIndex(0), &sample.wallet(0)).unwrap();
-    let options = WalletOptions { routes: vec![route.await], patience, ..Default::default() };
+    Wallet::create(&folder, own.bank, &sample.wallet(0)).unwrap();
+    let options =
+        WalletOptions { routes: vec![route.await], patience: Duration::from_secs(2), ..Default::default() };
     let wallet = Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
     let first = wallet.begin(sample.account(1), Amount(1), Reference::EMPTY).await.unwrap();
-    let second = wallet.pay(sample.account(payee), Amount(2), Reference::EMPTY).await;
-    (second.map(drop), wallet.payment(first).unwrap().state)
-}
-
-fn neighbour() -> u64 {
-    Sample::new(1, 6).banks.len() as u64
-}
-
-#[tokio::test]
-async fn a_bill_within_a_suspended_bank_cancels_a_stranded_payment() {
-    let (second, first) = pay_behind_a_refused_payment(Told::default(), neighbour(), PATIENCE).await;
-    second.unwrap();
-    assert_eq!(first, PaymentState::Dead);
-}
-
-#[tokio::test]
-async fn nothing_else_cancels_a_payment_unasked() {
-    let (fresh, stale) = (Duration::ZERO, Duration::from_secs(3600));
-    let cases = [
-        ("a bill to another bank", Told::default(), 1),
-        ("no refusal", Told { failure: Failure::NoQuorum, ..Told::default() }, neighbour()),
-        ("no suspension", Told { is_suspended: false, ..Told::default() }, neighbour()),
-        ("no archive", Told { archives: vec![], ..Told::default() }, neighbour()),
-        ("an archive that lags", Told { archives: vec![(0, stale)], ..Told::default() }, neighbour()),
-        ("too many votes", Told { archives: vec![(0, fresh), (2, stale)], ..Told::default() }, neighbour()),
-    ];
-    let check = async |(case, told, payee)| {
-        let (second, first) = pay_behind_a_refused_payment(told, payee, Duration::from_secs(2)).await;
-        assert!(matches!(second, Err(Error::Declined(Declined::Waiting(Wait::Payment(_))))), "{case}");
-        assert_eq!(first, PaymentState::Pending, "{case}");
-    };
-    futures_util::future::join_all(cases.map(check)).await;
+    let neighbour = sample.account(sample.banks.len() as u64);
+    let error = wallet.begin(neighbour, Amount(2), Reference::EMPTY).await.unwrap_err();
+    assert!(matches!(error, Error::Declined(Declined::Waiting(Wait::Payment(id))) if id == first), "{error}");
+    assert!(error.to_string().contains("cancel it or wait for the bank's resumption"), "{error}");
+    assert_eq!(Vec::from_iter(wallet.payments().iter().map(|it| it.state)), [PaymentState::Pending]);
 }
 
 #[tokio::test]

@@ -1,10 +1,7 @@
 // Learning from the archives which banks have been added, suspended or resumed.
 
-import { base64 } from "@scure/base";
 import type { SignedAmendment } from "../protocol/amendment.js";
-import { encode } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { Payment, parseAccount } from "../protocol/payment.js";
 import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
 import { Scope } from "./time.js";
@@ -37,37 +34,6 @@ export async function fetchAmendments(
   const hasNone = (error?: { code?: string }) =>
     error?.code === "not_amended" || error?.code === "catching_up";
   return !answers.length || answers.some((it) => it.status === "fulfilled" || hasNone(it.reason));
-}
-
-/**
- * Whether the archives bear out a gateway, which said at `refusedAtMs` that a suspension bars this payment, and show so few
- * votes for it that a cancel can still have a quorum. One of them must have read the logs beyond that time.
- */
-export async function isStranded(
-  network: Network,
-  archives: readonly string[],
-  payment: Payment,
-  refusedAtMs: number,
-  signal?: AbortSignal,
-): Promise<boolean> {
-  type Status = { state: string; votes: number; min: number } | null;
-  const [payer, payee] = [parseAccount(payment.terms.payer).bank, parseAccount(payment.terms.payee).bank];
-  const request = {
-    body: { payment: base64.encode(encode(Payment, payment)) },
-    signal,
-    withinMs: PATIENCE_MS,
-  };
-  const [isHeard, answers] = await Promise.all([
-    fetchAmendments(network, [payer], signal, undefined, archives),
-    Promise.all(archives.map((it) => call<Status>(it, "/v1/payments/lookup", request).catch(() => null))),
-  ]);
-  const [statuses, { validators, size }] = [answers.filter((it) => it !== null), network.quorum];
-  return (
-    isHeard &&
-    network.refusal(payer, payee)?.code === "suspended" &&
-    statuses.every(({ state, votes }) => state === "pending" && votes <= validators - size) &&
-    statuses.some(({ min }) => min > refusedAtMs * 1000)
-  );
 }
 
 /** What a journal holds of an amendment. */

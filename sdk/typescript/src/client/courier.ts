@@ -33,8 +33,6 @@ export interface DeliveryOptions {
   isOld?: boolean;
   /** Told of verified votes for the payment while it has no proof, if they are enough to matter. */
   onVotes?: (votes: Endorsement) => void;
-  /** Told whenever a gateway says that the payer's bank is suspended, which proves nothing. */
-  onSuspended?: () => void;
   /** Sends again the payments in the holes that validators complain of. */
   fill?: (holes: Range[]) => Promise<unknown>;
 }
@@ -140,17 +138,12 @@ export class Courier {
     });
   }
 
-  async #submit(
-    { body, signal, fill, onSuspended }: Delivery,
-    gateway: string,
-    attempt: Attempt,
-  ): Promise<Uint8Array> {
+  async #submit({ body, signal, fill }: Delivery, gateway: string, attempt: Attempt): Promise<Uint8Array> {
     try {
       return await post(gateway, `/v1/payments?attempt=${attempt}`, body, signal);
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;
       if (error.members.code === "dead") return fromBase64(error.members.proof);
-      if (error.code === "bank_refused" && error.members.reason === "suspended") onSuspended?.();
       if (error.code === "too_many_holes") {
         const holes = error.members.holes as { start: string; end: string }[];
         await fill?.(holes.map(({ start, end }) => ({ start: BigInt(start), end: BigInt(end) })));

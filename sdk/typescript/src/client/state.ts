@@ -101,7 +101,7 @@ function describe(wait: Wait): string {
     case "payment":
       if (wait.isPostdated)
         return `the date of its payment ${wait.id}, which is ahead of this clock; \`cancel\` it if the clock was fast`;
-      return `the validators' votes on its payment ${wait.id}, which \`fate\` sends and \`cancel\` calls off`;
+      return `the validators' votes on its payment ${wait.id}, which \`fate\` sends and \`cancel\` calls off; if a suspension of this account's bank bars it, cancel it or wait for the bank's resumption`;
     case "sweep":
       return "the cancel of what it skipped, or what dead payments left behind";
     case "proofs":

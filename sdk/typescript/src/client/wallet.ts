@@ -24,7 +24,7 @@ import { greatest, overlap, type Range } from "../protocol/range.js";
 import { Endorsement, votersIn } from "../protocol/receipt.js";
 import { nonceFor, parseRequest, referenceFor } from "../protocol/request.js";
 import type { SecretKey } from "../protocol/signature.js";
-import { type AmendmentEntry, fetchAmendments, isStranded, SavedAmendments } from "./amendments.js";
+import { type AmendmentEntry, fetchAmendments, SavedAmendments } from "./amendments.js";
 import {
   fetchReceipt,
   forward,
@@ -109,10 +109,6 @@ export class Wallet {
   readonly #forwarding: WorkQueue<SavedReceipt>[];
   readonly #adopted = new Set<Hex>();
   readonly #held = new Set<Hex>();
-  /** When a gateway first said of each payment on its way that a suspension bars it. */
-  readonly #refusedAtMs = new Map<Hex, number>();
-  /** The payments that the archives are being asked about for that reason. */
-  readonly #checking = new Set<Hex>();
   /** How many callers are trying to have a payment with no reference signed. */
   #queued = 0;
   #horizon: bigint | undefined;
@@ -207,7 +203,6 @@ export class Wallet {
   /**
    * Pays a bill and returns the verified receipt. After any error, calling it again with the same reference is safe.
    * It throws `dead` if a rival or a cancel took the money's range; only then does another call sign anew.
-   * A bill within a suspended bank cancels a payment to another bank that is in its way, if next to no validator has stamped that.
    */
   async pay(bill: Bill, waiting: Waiting = {}): Promise<Paid> {
     const fate = await this.fate(await this.#prepare(bill, waiting, false), waiting);
@@ -240,7 +235,7 @@ export class Wallet {
     // An old journal would give it the number of a refund that it has lost, and take that one for this.
     if (refund.number === undefined && !this.isBehind) await until(this.#list(GLANCE_MS), signal);
     const decide = () => this.#state.payBack(Date.now(), original.id, original.payment.terms, refund);
-    const id = await this.#sign(original.payment.terms.payer, decide, waiting, false);
+    const id = await this.#sign(decide, waiting, false);
     let fate = await this.fate(id, waiting);
     // It may have been signed again, with a right date.
     const successor = fate.verdict === "dead" ? this.#state.successor(id) : undefined;
@@ -278,9 +273,7 @@ export class Wallet {
     };
     for (;;) {
       try {
-        return hex.encode(
-          state.get(await this.#sign(this.account, confirm, waiting, false)).payment.terms.reference,
-        );
+        return hex.encode(state.get(await this.#sign(confirm, waiting, false)).payment.terms.reference);
       } catch (error) {
         const before = dead.length;
         for (const id of error instanceof Tied ? error.keeps : []) {
@@ -432,10 +425,6 @@ export class Wallet {
       withheld: () => (this.#held.has(id) || this.#state.isWithheld(id)) && !isLost(),
       fill: (holes) => this.#fill(holes, signal),
       onVotes: (votes) => this.#learn([votes]),
-      onSuspended: () => {
-        if (!this.#refusedAtMs.has(id) && !signal.aborted) this.#refusedAtMs.set(id, Date.now());
-        for (const wake of this.#watchers.splice(0)) wake();
-      },
     });
     // Another payment's votes or the bank's word may settle it first, which ends the delivery.
     const watch = new Scope(signal);
@@ -552,10 +541,6 @@ export class Wallet {
     const banks = [parseAccount(this.account).bank, parseAccount(payee).bank] as const;
     const clears = () => !this.#network.refusal(...banks);
     if (!clears()) await fetchAmendments(this.#network, [...banks], signal, clears, this.#courier.archives);
-    this.#saveAmendments(banks);
-  }
-
-  #saveAmendments(banks: readonly number[]): void {
     for (const bank of this.#open.signal.aborted ? [] : banks) {
       const news = this.#amendments.takeUnsaved(bank);
       if (news) this.#note(news);
@@ -577,7 +562,7 @@ export class Wallet {
       }
     };
     try {
-      return await this.#sign(own.payee, decide, waiting, isHeld, !own.reference?.length);
+      return await this.#sign(decide, waiting, isHeld, !own.reference?.length);
     } catch (error) {
       // A batch may have signed it just as the wait ended.
       const signed = error instanceof NotSigned ? state.paymentFor(own) : undefined;
@@ -589,13 +574,7 @@ export class Wallet {
   }
 
   /** Saves what `decide` signs, once it is that bill's turn. */
-  async #sign(
-    payee: Account,
-    decide: () => Payment,
-    waiting: Waiting,
-    isHeld: boolean,
-    mayBurst = false,
-  ): Promise<Hex> {
+  async #sign(decide: () => Payment, waiting: Waiting, isHeld: boolean, mayBurst = false): Promise<Hex> {
     // The state takes the payment before anything is awaited, so no other call can claim its range.
     const sign = () => {
       const payment = decide();
@@ -611,9 +590,8 @@ export class Wallet {
       if (end) this.#note({ skipped: String(end) });
       return this.#hold(payment, isHeld ? { held: true } : {});
     };
-    const isWithinBank = parseAccount(payee).bank === parseAccount(this.account).bank;
     if (mayBurst) this.#queued++;
-    const id = await this.#whenReady(sign, waiting, isWithinBank).finally(() => {
+    const id = await this.#whenReady(sign, waiting).finally(() => {
       if (mayBurst) this.#queued--;
       this.#endWhatIsOver();
     });
@@ -630,7 +608,7 @@ export class Wallet {
   }
 
   /** Asks `decide` until it no longer lacks its turn or money, and meanwhile works for what it lacks. Time only ends the waiting. */
-  async #whenReady<T>(decide: () => T, { signal }: Waiting, isWithinBank = false): Promise<T> {
+  async #whenReady<T>(decide: () => T, { signal }: Waiting): Promise<T> {
     const [patience, began] = [new Scope(signal).endAfter(this.#patienceMs), performance.now()];
     let [hasAskedBank, listingMs] = [false, GLANCE_MS];
     try {
@@ -648,8 +626,6 @@ export class Wallet {
               !this.#state.isWithheld(wait.id)
             )
               throw lack;
-            if (isWithinBank && wait.for === "payment")
-              this.#callOff(wait.id, patience.signal).catch(() => {});
             await until(this.#step(wait, listingMs), patience.signal).catch((error) => {
               if (signal?.aborted && signal.reason?.name !== "TimeoutError") throw signal.reason;
               if (patience.signal.aborted) throw lack;
@@ -667,20 +643,6 @@ export class Wallet {
     } finally {
       patience.end();
     }
-  }
-
-  /**
-   * Cancels a payment if a gateway and the archives agree that a suspension has stranded it. It then cannot get its votes, and a
-   * cancel cannot split them.
-   */
-  async #callOff(id: Hex, signal: AbortSignal): Promise<void> {
-    const [refusedAtMs, outgoing] = [this.#refusedAtMs.get(id), this.#state.get(id)];
-    if (refusedAtMs === undefined || this.#checking.has(id) || this.#state.isWithheld(id)) return;
-    this.#checking.add(id);
-    const check = isStranded(this.#network, this.#courier.archives, outgoing.payment, refusedAtMs, signal);
-    const isDue = await check.finally(() => this.#checking.delete(id));
-    this.#saveAmendments([parseAccount(this.account).bank]);
-    if (isDue && outgoing.state === "pending" && !signal.aborted) await this.cancel(id);
   }
 
   #step(wait: Wait, listingMs: number): Promise<void> {
@@ -828,7 +790,6 @@ export class Wallet {
       state.settle(entry.id, entry.state, entry.atMs);
       this.#proofs.set(entry.id, async () => entry);
       this.#held.delete(entry.id);
-      this.#refusedAtMs.delete(entry.id);
       const isReceiptOfCancel = entry.state === "confirmed" && isCancel(state.get(entry.id).payment.terms);
       if (isReceiptOfCancel) this.#releases.saved.push({ id: entry.id });
     } else if ("released" in entry) {
