@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from ..journal import OVERTIME_S, SECOND, Journal, now
+from ..processes import Pid
 
 PATIENCE_S = 60
 BACK_WITHIN_S = 30
@@ -24,10 +25,13 @@ BACK_WITHIN_S = 30
 class Node:
     role: str
     index: int
-    pid: int
+    pid: Pid
     argv: list[str]
     data: str
     http: str
+
+    def __post_init__(self) -> None:
+        self.pid = Pid(self.pid)
 
     def __str__(self) -> str:
         return f"{self.role}-{self.index}"
@@ -48,6 +52,8 @@ class Node:
         return False
 
     def is_alive(self) -> bool:
+        if not self.pid.is_current():
+            return False
         try:
             return bool(self._states() - {"Z", "X"})
         except OSError:
@@ -173,7 +179,7 @@ class Rig:
     def signal(self, nodes: list[Node], number: int) -> None:
         for node in nodes:
             if node.is_alive():
-                os.kill(node.pid, number)
+                node.pid.signal(number)
 
     def kill(self, nodes: list[Node]) -> None:
         self.signal(nodes, signal.SIGKILL)
@@ -185,7 +191,7 @@ class Rig:
 
     def start(self, nodes: list[Node], config: Path | None = None, **options) -> None:
         for node in nodes:
-            node.pid = self.spawn(str(node), node.argv[:-1] + [config] if config else node.argv, **options).pid
+            node.pid = Pid(self.spawn(str(node), node.argv[:-1] + [config] if config else node.argv, **options).pid)
 
     def snapshot(self, nodes: list[Node]) -> None:
         """Copies their disks as they are at one instant."""

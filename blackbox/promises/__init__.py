@@ -16,6 +16,7 @@ from pathlib import Path
 from .. import heavy, local
 from ..heavy.rig import PROGRAMS
 from ..local.rig import wait_until
+from ..processes import end_group, has_ended, signal_group
 from .results import ROOT, Result, table
 from .runs import EVERY, RECORDED, SCRIPTS
 
@@ -84,12 +85,8 @@ def _new_folder(out: Path, name: str) -> Path:
 
 def _end(process: subprocess.Popen) -> None:
     """It is asked first, so that it ends its nodes and deletes their disks."""
-    with contextlib.suppress(ProcessLookupError, subprocess.TimeoutExpired):
-        os.killpg(process.pid, signal.SIGINT)
-        process.wait(10)
-    with contextlib.suppress(ProcessLookupError):
-        os.killpg(process.pid, signal.SIGKILL)
-    process.wait()
+    signal_group(process, signal.SIGINT)
+    end_group(process, 10)
 
 
 def _run_all(names: list[str], shares: list[list[int]], out: Path, scale: float) -> None:
@@ -105,10 +102,10 @@ def _run_all(names: list[str], shares: list[list[int]], out: Path, scale: float)
             streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
             process = subprocess.Popen([*argv, name, folder, str(scale)], cwd=ROOT, process_group=0, **streams)
         running.add(process)
-        wait_until(lambda: process.poll() is not None or (folder / RECORDED).exists(), HUNG_AFTER_S)
+        wait_until(lambda: has_ended(process) or (folder / RECORDED).exists(), HUNG_AFTER_S)
         if (folder / RECORDED).exists():
             free.put(share)
-            wait_until(lambda: process.poll() is not None, HUNG_AFTER_S)
+            wait_until(lambda: has_ended(process), HUNG_AFTER_S)
         _end(process)
         running.discard(process)
         if not (folder / RECORDED).exists():

@@ -64,7 +64,9 @@ impl Devnet {
 
 impl Drop for Devnet {
     fn drop(&mut self) {
-        let _already_ended = kill_process(Pid::from_child(&self.0), Signal::TERM);
+        if let Ok(None) = self.0.try_wait() {
+            let _already_ended = kill_process(Pid::from_child(&self.0), Signal::TERM);
+        }
         let _already_reaped = self.0.wait();
     }
 }

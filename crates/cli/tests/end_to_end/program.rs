@@ -72,7 +72,9 @@ impl Background {
     }
 
     pub fn terminate(&mut self) -> Option<i32> {
-        signal(self.0.id(), Signal::TERM);
+        if self.is_running() {
+            signal(self.0.id(), Signal::TERM);
+        }
         self.wait()
     }
 

@@ -1,0 +1,52 @@
+"""Signals that cannot reach a stranger. Once a process is reaped, any new process or thread may be given its id."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+
+class Pid(int):
+    """The id of the process that has it now. Make it while that process is known to run."""
+
+    def __init__(self, _):
+        self._born = self._birth()
+
+    def _birth(self) -> str | None:
+        with contextlib.suppress(OSError, IndexError):
+            return Path(f"/proc/{self}/stat").read_text().rpartition(")")[2].split()[19]
+
+    def is_current(self) -> bool:
+        """Whether it still names that process."""
+        return self._born is not None and self._birth() == self._born
+
+    def signal(self, number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            if self.is_current():
+                os.kill(self, number)
+
+
+def has_ended(child: subprocess.Popen) -> bool:
+    """Unlike `poll`, this does not reap the child, so its id still names its group."""
+    with contextlib.suppress(ChildProcessError):
+        if child.returncode is None:
+            return bool(os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT))
+    return True
+
+
+def signal_group(child: subprocess.Popen, number: int) -> None:
+    """Signals the group that a child leads, unless the child has been reaped."""
+    with contextlib.suppress(ProcessLookupError):
+        if child.returncode is None:
+            os.killpg(child.pid, number)
+
+
+def end_group(child: subprocess.Popen, grace_s: float = 0) -> None:
+    """Gives a child this long to end, and then kills whatever is left of its group."""
+    deadline = time.monotonic() + grace_s
+    while not has_ended(child) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    signal_group(child, signal.SIGKILL)
+    child.wait()
