@@ -171,6 +171,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Wallets, tills, the browser and the explorer](testing/attacks-fifth-clients.md): a killed browser, a full disk, and journals of other accounts.
 - [The operator's procedures once more](testing/operators-skips-and-alerts.md): skips, restores and alerts.
 - [The core on lines that lose packets or are narrow](testing/core-on-real-lines.md), and on full disks.
+- [Slow and dripping peers](testing/slow-and-dripping-peers.md), and links that are replaced.
 - [The core with power cuts, more validators and a wrong clock](testing/core-with-power-cuts-and-more-validators.md).
 - [Self-tests that hold](testing/self-tests-that-hold.md): why the black box's own tests failed now and then.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
