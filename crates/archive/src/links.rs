@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use tallyline_link::{Link, Listener, Receiver, Sender};
 use tallyline_protocol::wire::{self, FromArchive, MAX_BODY_REQUESTS, ToArchive};
-use tallyline_protocol::{BundleRoot, Sequence, ValidatorIndex};
+use tallyline_protocol::{BundleRoot, Record, Sequence, ValidatorIndex};
 use tallyline_service::Problem;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::error::Error;
 use crate::frontend::{Frontend, Pool};
 use crate::query::missed::Receipts;
 use crate::store::Store;
@@ -67,7 +68,7 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -
         }
         ToArchive::Heads => FromArchive::Heads(frontend.store.summary.read().heads()),
         ToArchive::Records(validator, from) => FromArchive::Records(
-            frontend.read(Pool::Bulk, move |held| held.records(validator, from, usize::MAX)).await?,
+            frontend.read(Pool::Bulk, |held| records(held, &frontend.stalls, validator, from)).await?,
         ),
         ToArchive::RecordsSince(validator, time) => FromArchive::Records(
             frontend
@@ -101,7 +102,23 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -
     Ok(answers.send(&answer).await?)
 }
 
-/// Whoever asks may skip all that lies before the answer, so it counts what a salvage has yet to copy.
+/// Whoever asks may have the bundle for which a salvage keeps a record waiting.
+fn records(
+    store: &Store,
+    stalls: &[Stall],
+    validator: ValidatorIndex,
+    from: Sequence,
+) -> crate::error::Result<Vec<Record>> {
+    let mut records = store.records(validator, from, usize::MAX)?;
+    if records.is_empty() {
+        let mut waiting = Stall::incomplete_from(stalls, validator, from);
+        records.extend(waiting.find(|record| record.seal.header.sequence == from).cloned());
+    }
+    Ok(records)
+}
+
+/// Whoever asks may skip all that lies before the answer, so it counts what a salvage has yet to copy, and records whose
+/// bundles are damaged or missing here. It leaves out only records that are damaged themselves.
 fn first_held(
     store: &Store,
     stalls: &[Stall],
@@ -111,7 +128,8 @@ fn first_held(
     let uncopied = from.max(store.summary.read().validators[validator.as_usize()].next());
     let runs = stalls.iter().filter(|stall| stall.validator == validator).flat_map(|stall| &stall.whole);
     let waiting = runs.filter(|run| uncopied < run.end).map(|run| run.start.max(uncopied));
-    Ok(waiting.chain(store.index.first_held(validator, from)?).min())
+    let incomplete = Stall::incomplete_from(stalls, validator, uncopied).map(|it| it.seal.header.sequence);
+    Ok(waiting.chain(incomplete).chain(store.first_whole(validator, from)?).min())
 }
 
 async fn send_bodies(roots: &[BundleRoot], frontend: &Frontend, answers: &mut Sender) -> Result<(), Hangup> {
@@ -119,7 +137,11 @@ async fn send_bodies(roots: &[BundleRoot], frontend: &Frontend, answers: &mut Se
         let read = frontend.read(Pool::Bulk, move |held| {
             let mut frames = Vec::new();
             for root in roots {
-                let body = held.body(&root)?;
+                let body = match held.body(&root) {
+                    // Hanging up would withhold the other bodies, and could not be told from being away.
+                    Err(Error::DamagedJournal(_)) => None,
+                    read => read?,
+                };
                 let notices = if body.is_none() { held.losses(&root)? } else { Vec::new() };
                 frames.extend(
                     notices.into_iter().map(|notice| wire::encode(&FromArchive::Lost(Box::new(notice)))),

@@ -1,11 +1,13 @@
 //! The process: one thread follows, one writes, one recalls, one scrubs, and the runtime serves. If any part fails, all stop.
 //!
 //! If it was the index that failed, they start again with a new one. Nothing is answered until that is built. They also
-//! start again for each pass over a damaged journal.
+//! start again for each pass over a damaged journal, and once an entry that stopped them has been mended.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tallyline_link::{AccessList, Listener};
 use tallyline_protocol::{Network, SecretKey};
 use tallyline_service::amendments::Amendments;
@@ -13,6 +15,7 @@ use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::address::Address;
 use crate::disk::Index;
 use crate::error::{Error, Result};
 use crate::folder::SalvagePlan;
@@ -44,7 +47,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
         Listener::bind_for(access_list, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
 
     let amendments = Amendments::open(&network, &config.data);
-    let node = Node { config, network, amendments, identity, listener, plan: Arc::default(), shutdown };
+    let (plan, mended) = Default::default();
+    let node = Node { config, network, amendments, identity, listener, plan, mended, shutdown };
     let (mut ended, mut has_rebuilt) = (node.run_once(server).await, false);
     while !node.shutdown.is_triggered() {
         match ended {
@@ -54,7 +58,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
             }
             Err(error) => return Err(error),
             // Nothing else ends a life unasked and without an error.
-            Ok(()) => tracing::info!("starting again to go on salvaging"),
+            Ok(()) => tracing::info!("starting again, to go on salvaging or on a mended journal"),
         }
         ended = node.run_once(Server::bind(node.config.http.clone()).await?).await;
     }
@@ -68,6 +72,8 @@ struct Node {
     identity: SecretKey,
     listener: Listener,
     plan: Arc<SalvagePlan>,
+    /// The entries that have stopped it. One that does so again wants more than mending.
+    mended: Mutex<BTreeSet<u64>>,
     shutdown: Shutdown,
 }
 
@@ -145,7 +151,22 @@ impl Node {
                 self.amendments.follow().await
             }),
         );
-        written.and(followed).and(recalled).and(scrubbed).and(served).and(watched)
+        match written.and(followed).and(recalled).and(scrubbed).and(served).and(watched) {
+            Err(Error::DamagedJournal(at)) if self.mended.lock().insert(at) => self.mend(frontend, at).await,
+            ended => ended,
+        }
+    }
+
+    /// Going on without the entry could leave a payment out of an answer, and every start may need it before the scrubber
+    /// gets there. Links are served meanwhile, since another archive may be stopped in the same way.
+    async fn mend(&self, frontend: Frontend, at: u64) -> Result<()> {
+        let mending = on_thread("scrub", {
+            let Frontend { store, metrics, .. } = frontend.clone();
+            let (identity, stop) = (self.identity.clone(), self.shutdown.clone());
+            move || block_on(scrubber::mend_at(&store, &metrics, &identity, Address(at)), &stop)
+        });
+        let stop = self.shutdown.child();
+        tokio::join!(then_stop(mending, &stop), stop.until(links::serve(&self.listener, frontend))).0
     }
 }
 

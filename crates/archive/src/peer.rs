@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyline_link::{Error, Receiver, Result, Sender, connect};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{Network, SecretKey, ServiceInfo};
+use tallyline_protocol::{BundleRoot, Network, SealHeader, SecretKey, ServiceInfo};
 use tokio::time::timeout;
 
 /// Longer than a question may wait for the other's disk.
@@ -33,6 +33,25 @@ impl Peer {
         let exchange = async {
             self.1.send(question).await?;
             self.0.next().await
+        };
+        timeout(ANSWER_TIMEOUT, exchange).await.map_err(|_| Error::TimedOut)?
+    }
+
+    /// Whether it gives a bundle that the record with this header stamps, and whether that record's notice of its loss.
+    pub async fn gives(&mut self, root: BundleRoot, stamper: &SealHeader) -> Result<(bool, bool)> {
+        let exchange = async {
+            self.1.send(&ToArchive::Bodies(vec![root])).await?;
+            let mut has_notice = false;
+            loop {
+                match self.0.next().await? {
+                    FromArchive::Lost(notice) => {
+                        has_notice |= (notice.lost.validator, notice.lost.sequence)
+                            == (stamper.validator, stamper.sequence);
+                    }
+                    FromArchive::Body(_, body) => return Ok((body.is_some(), has_notice)),
+                    _ => return Err(wrong_answer()),
+                }
+            }
         };
         timeout(ANSWER_TIMEOUT, exchange).await.map_err(|_| Error::TimedOut)?
     }

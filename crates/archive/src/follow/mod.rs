@@ -5,6 +5,7 @@
 //!
 //! This runs on a thread of its own. When the writer is behind, the thread blocks, and so the links back up.
 
+mod offers;
 mod skipping;
 mod stalls;
 #[cfg(test)]
@@ -50,8 +51,9 @@ pub(crate) struct Following {
     /// For each log, a point beyond all that its validator had when it was first reached, once that has been taken,
     /// and the log's time there.
     level_at: Vec<Option<(Sequence, Timestamp)>>,
-    /// The start by this archive's clock, or by the level logs if more than β of them put it later. The clock may be as old as the disk.
-    latest_start: Timestamp,
+    /// The start by the validators' word, once enough of them have given it. The clock may be as old as the disk, so it can
+    /// only make this later.
+    latest_start: Option<Timestamp>,
     /// Gives each log's first sequence number that was not yet written when the sync began.
     syncing: Option<JoinHandle<Result<Vec<Sequence>>>>,
 }
@@ -77,7 +79,7 @@ impl Following {
             contacts: vec![Contact::default(); network.quorum().validators()],
             began: Instant::now(),
             started: links.now(),
-            latest_start: links.now(),
+            latest_start: None,
             level_at: vec![None; network.quorum().validators()],
             syncing: None,
             store,
@@ -140,8 +142,8 @@ impl Following {
 
     /// A body that is slow to come may be on our own disk, from before a restart.
     fn find_bodies(&mut self, now: Timestamp) -> Result<()> {
-        for (stall, root) in self.stalls.bodies() {
-            self.follower.fetch(stall.validator, stall.next, root, now);
+        for (stamper, root) in self.stalls.bodies() {
+            self.follower.fetch(stamper.validator, stamper.sequence, root, now);
         }
         for root in self.follower.overdue() {
             if self.store.index.bundle(&root)?.is_some() {
@@ -186,21 +188,30 @@ impl Following {
             self.started = clock - self.began.elapsed();
             let mut times: Vec<_> = self.level_at.iter().flatten().map(|&(_, time)| time).collect();
             times.sort_unstable();
-            let vouched = times.into_iter().nth_back(self.store.network.quorum().byzantine());
-            self.latest_start = vouched.map_or(self.started, |time| time.max(self.started));
+            let liars = self.store.network.quorum().byzantine();
+            let vouched = times.iter().nth_back(liars).filter(|_| times.len() >= self.vouchers_needed());
+            self.latest_start = vouched.map(|&time| time.max(self.started));
         }
+    }
+
+    /// So many validators include more than β honest voters of every confirmed payment. Liars and stopped logs among them
+    /// therefore cannot put the start before any of those.
+    fn vouchers_needed(&self) -> usize {
+        let quorum = self.store.network.quorum();
+        quorum.fatal() + quorum.byzantine()
     }
 
     /// Tells [`crate::recall`] which logs are level.
     fn note_level_logs(&mut self, clock: Timestamp) {
         self.note_level_points(clock);
         let (network, summary) = (&self.store.network, self.store.summary.read());
+        let issued_by = self.latest_start.map(|start| start + MAX_ISSUED_AHEAD);
         let (mut unheard, mut arriving) = (ValidatorSet::default(), ValidatorSet::default());
         for (((validator, _), log), level_at) in
             network.validators().zip(&summary.validators).zip(&self.level_at)
         {
             // A validator that is out of reach may be heard through another archive. No honest clock is this far ahead.
-            let has_passed_start = log.time() > self.latest_start + MAX_ISSUED_AHEAD;
+            let has_passed_start = issued_by.is_some_and(|issued_by| log.time() > issued_by);
             if !has_passed_start && level_at.is_none_or(|(next, _)| log.next() < next) {
                 unheard.insert(validator);
                 if self.follower.progress(validator).connected {
@@ -216,7 +227,7 @@ impl Following {
         drop(summary);
         let mut recall = self.store.recall.write();
         (recall.unheard.logs, recall.arriving) = (unheard, arriving);
-        recall.unheard.issued_by = self.latest_start + MAX_ISSUED_AHEAD;
+        recall.unheard.issued_by = issued_by.unwrap_or(Timestamp(u64::MAX));
         recall.has_quorum |= has_quorum;
     }
 

@@ -14,22 +14,17 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{Network, Seal, SecretKey, Sequence, Timestamp, ValidatorIndex, ValidatorSet};
 use tallyline_reader::Follower;
 use tokio::task::JoinHandle;
 
+use super::offers::{Offers, offers};
 use super::stalls::Stalls;
 use crate::folder::SalvagePlan;
-use crate::peer::{self, Peer, wrong_answer};
 use crate::store::Store;
 
 /// A record that has been received may still be waiting for its body.
 const STANDSTILL: Duration = Duration::from_secs(2);
-const NOWHERE: Sequence = Sequence(u64::MAX);
-
-/// For each log, the record that was asked about, and the lowest from there on that another archive holds.
-type Offers = Vec<(Sequence, Sequence)>;
 
 /// The operator has set the option.
 pub(crate) struct Leave {
@@ -130,7 +125,7 @@ impl Skipping {
     pub async fn skip(
         &mut self,
         follower: &mut Follower,
-        store: &Store,
+        store: &Arc<Store>,
         stalls: &Stalls,
         now: Timestamp,
     ) -> bool {
@@ -158,8 +153,9 @@ impl Skipping {
             self.waits_for = None;
         }
         if self.asking.is_none() && !stuck.is_empty() && now >= self.ask_at {
-            let from = self.logs.iter().map(|log| log.next).collect();
-            self.asking = Some(tokio::spawn(offers(self.network.clone(), self.identity.clone(), from)));
+            let from = stuck.iter().map(|&it| (it, self.logs[it.as_usize()].next)).collect();
+            let asking = offers(store.clone(), self.identity.clone(), from, stalls.bodies().collect());
+            self.asking = Some(tokio::spawn(asking));
         }
         let Some(asked) = self.asking.take_if(|asking| asking.is_finished()) else { return false };
         let offers = asked.await.expect("asking does not panic");
@@ -173,12 +169,10 @@ impl Skipping {
 
         let (mut skip_until, mut needs_pass) = (self.plan.as_ref().map(|plan| plan.skip_until.lock()), false);
         for validator in stuck {
-            let index = validator.as_usize();
-            let (log, (asked, offered)) = (&mut self.logs[index], offers[index]);
+            let log = &mut self.logs[validator.as_usize()];
+            let Some(&offered) = offers.get(&(validator, log.next)) else { continue };
             let is_damaged = stalls.has_more(validator, log.next);
-            let Some(target) = log.target(offered, is_damaged).filter(|_| asked == log.next) else {
-                continue;
-            };
+            let Some(target) = log.target(offered, is_damaged) else { continue };
             if let Some(skip_until) = &mut skip_until
                 && is_damaged
                 && skip_until.get(&validator) < Some(&target)
@@ -204,27 +198,6 @@ impl Skipping {
                 .then_some(validator)
         })
     }
-}
-
-/// Fails with the name of an archive that did not answer.
-async fn offers(network: Arc<Network>, identity: SecretKey, from: Vec<Sequence>) -> Result<Offers, String> {
-    let mut offers: Offers = from.iter().map(|&from| (from, NOWHERE)).collect();
-    for info in peer::others(&network, &identity) {
-        let ask = async {
-            match Peer::connect(info, &identity).await?.ask(&ToArchive::FirstHeld(from.clone())).await? {
-                FromArchive::FirstHeld(held) => Ok(held),
-                _ => Err(wrong_answer()),
-            }
-        };
-        let held = ask.await.map_err(|error| {
-            tracing::warn!(archive = info.name, %error, "nothing is skipped until this archive says what it holds");
-            info.name.clone()
-        })?;
-        for ((_, lowest), held) in offers.iter_mut().zip(held) {
-            *lowest = held.unwrap_or(NOWHERE).min(*lowest);
-        }
-    }
-    Ok(offers)
 }
 
 #[cfg(test)]

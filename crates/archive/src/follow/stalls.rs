@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::{BundleRoot, Sequence, Timestamp, ValidatorIndex};
+use tallyline_protocol::{BundleRoot, SealHeader, Sequence, Timestamp, ValidatorIndex};
 
 use crate::error::Result;
 use crate::store::Store;
@@ -38,8 +38,9 @@ impl Stalls {
     }
 
     /// Nobody else may have a record that names these, so the follower might never ask for them.
-    pub fn bodies(&self) -> impl Iterator<Item = (&Stall, BundleRoot)> {
-        self.0.iter().filter_map(|watched| Some((&watched.stall, watched.stall.body?)))
+    pub fn bodies(&self) -> impl Iterator<Item = (SealHeader, BundleRoot)> {
+        let incomplete = self.0.iter().flat_map(|watched| &watched.stall.incomplete);
+        incomplete.flat_map(|(record, missing)| missing.iter().map(|&root| (record.seal.header, root)))
     }
 
     /// True once a log has got what it lacked and stopped again, or all of them have got past the damaged journal.

@@ -37,6 +37,30 @@ impl Store {
         Ok(records)
     }
 
+    /// The first record from `from` on that reads back.
+    pub fn first_whole(&self, validator: ValidatorIndex, mut from: Sequence) -> Result<Option<Sequence>> {
+        while let Some(held) = self.index.first_held(validator, from)? {
+            match self.records(validator, held, 1) {
+                Err(Error::DamagedJournal(_)) => from = held.next(),
+                read => return read.map(|_| Some(held)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// The bundles that must come before `record` can be taken.
+    pub fn missing_bodies(&self, record: &Record) -> Result<Vec<BundleRoot>> {
+        let (header, mut missing) = (record.seal.header, Vec::new());
+        for stamp in &record.stamps {
+            if self.index.bundle(&stamp.bundle)?.is_none()
+                && !self.index.losses.contains(header.validator, header.sequence, &stamp.bundle)?
+            {
+                missing.push(stamp.bundle);
+            }
+        }
+        Ok(missing)
+    }
+
     /// The loss notices about a bundle. An honest validator stamps one again only for payments that it refused for a while.
     pub fn losses(&self, root: &BundleRoot) -> Result<Vec<LossNotice>> {
         const MOST_FOR_A_VALIDATOR: usize = 4;

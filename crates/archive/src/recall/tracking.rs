@@ -24,6 +24,8 @@ use crate::writer::Input;
 const POLL: Duration = Duration::from_millis(20);
 /// Readiness waits this long, and as long again as the quorum took, for validators and archives that may be lying.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// The writer takes new records between two such turns.
+const REVIEWS_PER_TURN: usize = 32;
 
 /// Runs until the writer stops. It reads the disk, so it needs a thread of its own.
 pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
@@ -33,6 +35,9 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     store.recall.write().unheard.copies = !others.is_empty();
     while !store.recall.read().has_quorum {
         sleep(POLL).await;
+    }
+    if review_open_bundles(&frontend).await?.is_none() {
+        return Ok(());
     }
     let deadline = Instant::now() + began.elapsed() + PATIENCE;
     let Some((boundary, open)) = open_payments(&frontend).await? else { return Ok(()) };
@@ -54,17 +59,36 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     }
 }
 
+/// Where the journal ends, and the bundles before that which have open payments. `None` if the writer has stopped.
+async fn open_bundles(frontend: &Frontend) -> Result<Option<(Address, Vec<Address>)>> {
+    let (reply, replied) = oneshot::channel();
+    _ = frontend.writer.send(Input::OpenBundles(reply));
+    let Ok((boundary, queued)) = replied.await else { return Ok(None) };
+    let parked = frontend.store.index.parked.walk([0]..=[u64::MAX]).map(|row| Ok(Address(row?.0[0])));
+    let bundles = queued.into_iter().map(Ok).chain(parked).collect::<Result<BTreeSet<_>>>()?;
+    Ok(Some((boundary, Vec::from_iter(bundles))))
+}
+
+/// A death reaches its bank's feed only by a review, which may not be due for a minute. `None` if the writer has stopped.
+async fn review_open_bundles(frontend: &Frontend) -> Result<Option<()>> {
+    let Some((_, bundles)) = open_bundles(frontend).await? else { return Ok(None) };
+    for bundles in bundles.chunks(REVIEWS_PER_TURN) {
+        let (reply, written) = oneshot::channel();
+        _ = frontend.writer.send(Input::Review(bundles.to_vec(), reply));
+        let Ok(()) = written.await else { return Ok(None) };
+    }
+    Ok(Some(()))
+}
+
 /// Where the journal ends, and the payments before that which votes from elsewhere could confirm. `None` if the writer
 /// has stopped.
 pub(super) async fn open_payments(frontend: &Frontend) -> Result<Option<(Address, Vec<PaymentId>)>> {
-    let (store, (reply, replied)) = (&frontend.store, oneshot::channel());
+    let store = &frontend.store;
     let logs = store.recall.read().unheard.logs;
-    _ = frontend.writer.send(Input::OpenBundles(reply));
-    let Ok((boundary, queued)) = replied.await else { return Ok(None) };
-    let parked = store.index.parked.walk([0]..=[u64::MAX]).map(|row| Ok(Address(row?.0[0])));
+    let Some((boundary, bundles)) = open_bundles(frontend).await? else { return Ok(None) };
     let (unheard, mut seen, mut open) =
         (Unheard { logs, archives: true, boundary, ..Unheard::default() }, BTreeSet::new(), Vec::new());
-    for bundle in queued.into_iter().map(Ok).chain(parked).collect::<Result<BTreeSet<_>>>()? {
+    for bundle in bundles {
         let mut context = QueryContext::new(store);
         for index in store.index.tally(bundle, |tally| Vec::from_iter(tally.open()))? {
             let id = context.contents(bundle)?.id(index, &store.network);

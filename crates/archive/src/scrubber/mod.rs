@@ -61,6 +61,24 @@ pub(crate) async fn run(store: &Store, metrics: &Metrics, identity: &SecretKey) 
     }
 }
 
+/// Makes one attempt at damage that some other reader has met, and fails if it is still there.
+pub(crate) async fn mend_at(
+    store: &Store,
+    metrics: &Metrics,
+    identity: &SecretKey,
+    at: Address,
+) -> Result<()> {
+    let scrubber = Scrubber { store, metrics, identity, rested: Cell::new(Instant::now()) };
+    if scrubber.after(at).is_none() {
+        scrubber.finish_searches().await;
+        if scrubber.end_of_damage(at).is_none() {
+            scrubber.note_damage(at, Address(at.0 + 1)).await;
+        }
+        scrubber.mend().await?;
+    }
+    scrubber.after(at).map(drop).ok_or(Error::DamagedJournal(at.0))
+}
+
 pub(crate) fn show_alarm(store: &Store, metrics: &Metrics) {
     metrics.damaged.set((!store.journal.damage.lock().is_empty()).into());
 }
@@ -167,7 +185,7 @@ impl Scrubber<'_> {
             if self.after(address).is_some() {
                 continue;
             }
-            // An archive hangs up when it is asked for what is damaged there too, so each question has a link of its own.
+            // An archive hangs up when it is asked for a record that is damaged there too, so each question has a link of its own.
             let Ok(mut peer) = Peer::connect(info, self.identity).await else { break };
             let question = match name {
                 Name::Bundle(root) => ToArchive::Bodies(vec![root]),

@@ -34,6 +34,20 @@ pub(crate) struct Stall {
     pub last: Sequence,
     /// The records after `next` that wait with all their bundles.
     pub whole: Vec<Range<Sequence>>,
+    /// The records that wait and lack bundles, with those. Somebody else may have them, and lack the record.
+    pub incomplete: Vec<(Record, Vec<BundleRoot>)>,
+}
+
+impl Stall {
+    /// The incomplete records of `validator` from `from` on, in the order of their journals.
+    pub fn incomplete_from(
+        stalls: &[Self],
+        validator: ValidatorIndex,
+        from: Sequence,
+    ) -> impl Iterator<Item = &Record> {
+        let all = stalls.iter().filter(move |it| it.validator == validator).flat_map(|it| &it.incomplete);
+        all.map(|(record, _)| record).filter(move |record| record.seal.header.sequence >= from)
+    }
 }
 
 /// How far a pass has got with one log.
@@ -96,7 +110,8 @@ impl Writer {
         }
         let is_linked = || head.is_none_or(|head| head.header.hash(&self.store.network) == previous);
         let follows = strand.unbroken || if sequence == next { is_linked() } else { sequence <= skip_until };
-        let body = if follows { self.missing_body(record)? } else { None };
+        let missing = self.store.missing_bodies(record)?;
+        let body = missing.first().copied().filter(|_| follows);
         strand.unbroken = follows && body.is_none();
         if !strand.unbroken {
             let stall = strand.stall.get_or_insert(Stall {
@@ -105,9 +120,12 @@ impl Writer {
                 body,
                 last: sequence,
                 whole: Vec::new(),
+                incomplete: Vec::new(),
             });
             stall.last = sequence;
-            if sequence > next && self.missing_body(record)?.is_none() {
+            if !missing.is_empty() {
+                stall.incomplete.push((record.clone(), missing));
+            } else if sequence > next {
                 let run = stall.whole.pop_if(|run| run.end == sequence);
                 stall.whole.push(run.map_or(sequence, |run| run.start)..sequence.next());
             }
@@ -116,18 +134,6 @@ impl Writer {
         strand.stall = None;
         self.commit(&[Entry::Record(Cow::Borrowed(record))])?;
         self.announce_quorums(Duration::ZERO)
-    }
-
-    fn missing_body(&self, record: &Record) -> Result<Option<BundleRoot>> {
-        let (index, SealHeader { validator, sequence, .. }) = (&self.store.index, record.seal.header);
-        for stamp in &record.stamps {
-            if index.bundle(&stamp.bundle)?.is_none()
-                && !index.losses.contains(validator, sequence, &stamp.bundle)?
-            {
-                return Ok(Some(stamp.bundle));
-            }
-        }
-        Ok(None)
     }
 
     fn salvage_unordered(&mut self, entry: &Entry) -> Result<()> {

@@ -9,12 +9,14 @@ use tallyline_service::Shutdown;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Writer;
+use super::reviewing::Due;
 use super::searches::Found;
 use crate::address::Address;
 use crate::background;
 use crate::disk::Entry;
 use crate::error::Result;
 use crate::metrics::Metrics;
+use crate::tally::Tally;
 
 const IDLE_TICK: Duration = Duration::from_millis(20);
 /// How long reviewing goes on before new records are looked at again.
@@ -34,6 +36,8 @@ pub(crate) enum Input {
     Copied(String, String),
     /// Asks where the journal ends, and which bundles are in the review queue.
     OpenBundles(oneshot::Sender<(Address, Vec<Address>)>),
+    /// Bundles to review out of turn. The reply says that what was found has been written.
+    Review(Vec<Address>, oneshot::Sender<()>),
 }
 
 impl Writer {
@@ -86,6 +90,14 @@ impl Writer {
                 Ok(Input::Copied(archive, cursor)) => self.commit(&[Entry::Copied { archive, cursor }])?,
                 Ok(Input::OpenBundles(reply)) => {
                     _ = reply.send((self.appender.end(), self.indexer.review_queue.bundles()));
+                }
+                Ok(Input::Review(bundles, reply)) => {
+                    for bundle in bundles {
+                        if self.store.index.tally(bundle, Tally::needs_review)? {
+                            self.review(Due::whole(bundle))?;
+                        }
+                    }
+                    _ = reply.send(());
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,

@@ -198,6 +198,21 @@ async fn a_feed_that_may_lack_a_payment_does_not_end_without_a_horizon() {
 }
 
 #[tokio::test]
+async fn a_refilled_archive_has_reported_every_death_by_the_time_it_is_ready() {
+    let rig = Rig::new().await;
+    let [payment, rival] = [70, 71].map(|amount| rig.payment(0, 1, 0, amount));
+    rig.write_off(1);
+    let archive = rig.start(0).await;
+    rig.stamp(&[payment], [0], &[]);
+    rig.stamp(&[rival], 1..6, &[]);
+    let mut bank = Bank { index: payment.terms.payer.bank.0, ..Bank::default() };
+    rig.follow_feed(&mut bank.clone(), |bank| !bank.void.is_empty()).await;
+    let _archive = rig.replace_disk(0, archive).await;
+    rig.follow_feed(&mut bank, |_| true).await;
+    assert!(bank.void.contains(&rig.id(&payment)), "the feed ends without a death that it once had");
+}
+
+#[tokio::test]
 async fn receipts_outlive_the_loss_of_each_archives_disk_in_turn() {
     let rig = Rig::new().await;
     let [archive, other] = [rig.start(0).await, rig.start(1).await];

@@ -1,6 +1,7 @@
 //! Journals that are damaged when the validators have pruned, so that the archives hold the only copies.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tallyline_service::api::archive::{LogPage, PaymentStatus, State, Status};
 use tallyline_service::{Clock, SystemClock};
 
 use crate::faults::{acknowledged_and_pruned, assert_has_all, pay};
+use crate::process::Process;
 use crate::rig::{Bank, Rig, eventually};
 
 const FILE: &str = "0000000000000000.journal";
@@ -318,6 +320,80 @@ async fn a_salvage_that_may_skip_still_takes_what_the_other_archive_has() {
         damage_stamps(rig, 0, &rig.committee.bundle(payments[180..200].to_vec()));
     })
     .await;
+}
+
+/// Both archives have the same damage. The second goes on serving, and the first is to salvage and may skip.
+async fn one_salvaged_at_a_time(damage: fn(&Rig, usize, &Bundle) -> Vec<u8>) -> (Rig, Vec<Payment>, Process) {
+    let (rig, mut payments, bundle) = only_copies().await;
+    payments.pop();
+    (0..2).for_each(|archive| _ = damage(&rig, archive, &bundle));
+    let other = rig.start(1).await;
+    remove_index(&rig, 0);
+    rig.allow_skipping(0);
+    (rig, payments, other)
+}
+
+#[tokio::test]
+async fn a_salvage_skips_records_that_a_serving_archive_has_damaged_too() {
+    let (rig, payments, _other) = one_salvaged_at_a_time(damage_stamps).await;
+    let _archive = rig.start(0).await;
+    assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
+}
+
+#[tokio::test]
+async fn a_salvage_skips_only_the_bundle_that_a_serving_archive_has_damaged_too() {
+    let (rig, payments, _other) = one_salvaged_at_a_time(damage_body).await;
+    damage_body(&rig, 0, &rig.committee.bundle(payments[100..120].to_vec()));
+    damage_stamps(&rig, 0, &rig.committee.bundle(payments[180..200].to_vec()));
+    let _archive = rig.start(0).await;
+    assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
+}
+
+/// Meanwhile it reads that validator's next records from the other archive, and they wait for the bundle.
+#[tokio::test]
+async fn a_salvage_that_has_read_ahead_skips_once_the_validator_is_back() {
+    let (rig, payments, _other) = one_salvaged_at_a_time(damage_body).await;
+    rig.committee.logs[0].go_away();
+    let _archive = rig.spawn(0);
+    rig.waits_because("until validator 0 says").await;
+    rig.committee.logs[0].come_back();
+    rig.catch_up(0).await;
+    assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
+}
+
+#[tokio::test]
+async fn two_salvages_that_may_skip_lose_no_record_whose_bundle_only_the_other_has() {
+    let (rig, payments, bundle) = only_copies().await;
+    let damaged = damage_stamps(&rig, 0, &bundle);
+    damage_body(&rig, 1, &bundle);
+    for archive in 0..2 {
+        remove_index(&rig, archive);
+        rig.allow_skipping(archive);
+    }
+    let _archives = [rig.spawn(0), rig.spawn(1)];
+    assert_salvaged(&rig, &payments, &damaged).await;
+    assert_eq!(rig.catch_up(1).await.confirmed, payments.len() as u64);
+}
+
+#[tokio::test]
+async fn rot_that_the_writer_meets_before_the_scrubber_is_mended_without_an_exit() {
+    let rig = Rig::new().await;
+    let payment = rig.payment(0, 1, 0, 1);
+    let bundle = rig.stamp(&[payment], 0..4, &[]);
+    // After a restart the bundle is not in memory.
+    rig.start(0).await.stop();
+    let _archives = [rig.start(1).await, rig.start(0).await];
+    let (at, file) =
+        (find(&rig, 0, &bundle.body().0)[0], fs::File::options().write(true).open(journal(&rig, 0)));
+    file.unwrap().write_all_at(&[!bundle.body().0[0]], at as u64).unwrap();
+
+    rig.stamp(&[payment], [4], &[]);
+    eventually("it confirms the payment", async || {
+        let response = rig.request(&format!("/v1/payments/{}", rig.id(&payment))).send().await.ok()?;
+        (response.json::<PaymentStatus>().await.ok()?.state == State::Confirmed).then_some(())
+    })
+    .await;
+    assert!(!rig.data(0).join("damaged-1").exists());
 }
 
 /// The other archive goes on naming that record as the newest of its log, so it is compared again at every start.

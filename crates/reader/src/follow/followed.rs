@@ -22,7 +22,7 @@ pub enum Followed {
     Record(Arc<VerifiedRecord>),
     /// A broken link or a reversed time, once for each kind and validator.
     Evidence(Box<Evidence>),
-    /// The validator no longer has the record that is needed next; its oldest is this one. Unless
+    /// The validator no longer has the record that is to be taken next; its oldest is this one. Unless
     /// [`crate::Options::skip_holes`] is set, its log waits for an archive, and this repeats.
     Pruned(ValidatorIndex, Sequence),
     /// A validator's answer to a bundle that was sent to it.

@@ -336,11 +336,12 @@ impl Follower {
         let chain = &mut self.chains[validator.as_usize()];
         chain.retained_from = first;
         self.bodies.sources.get(Peer::Validator(validator)).retained_from = first;
-        if chain.is_pruned() {
+        // A record that has been received may still wait for a body, which was pruned with it.
+        if chain.progress().pruned {
             self.followed.push_back(Followed::Pruned(validator, first));
-            if self.skip_holes {
-                self.jump(validator, first, now);
-            }
+        }
+        if self.skip_holes && chain.is_pruned() {
+            self.jump(validator, first, now);
         }
     }
 

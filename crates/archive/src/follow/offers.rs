@@ -1,0 +1,136 @@
+//! Asking the other archives what they can still give of the logs that are stuck.
+//!
+//! A record is of use only with its bundles, and each of them may be whole at a different archive, this one included. So no
+//! archive can say by itself that a record is lost. It is passed over only once every other archive has said that it lacks the
+//! record, or that it lacks one and the same bundle. A failure or a silence is never taken for that.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tallyline_protocol::wire::{FromArchive, ToArchive};
+use tallyline_protocol::{BundleRoot, Record, SealHeader, SecretKey, Sequence, ServiceInfo, ValidatorIndex};
+
+use crate::peer::{self, Peer, wrong_answer};
+use crate::store::Store;
+
+const NOWHERE: Sequence = Sequence(u64::MAX);
+
+/// For each record that was asked about, the lowest of its log from there on that can be had.
+pub(super) type Offers = BTreeMap<(ValidatorIndex, Sequence), Sequence>;
+
+/// The error is the name of an archive that must be waited for.
+type Result<T> = std::result::Result<T, String>;
+
+struct Others<'a> {
+    store: &'a Store,
+    peers: Vec<(&'a ServiceInfo, Peer)>,
+}
+
+/// `wanted` are the bundles that records in this archive's damaged journal wait for, which nobody else need offer.
+pub(super) async fn offers(
+    store: Arc<Store>,
+    identity: SecretKey,
+    stuck: Vec<(ValidatorIndex, Sequence)>,
+    wanted: Vec<(SealHeader, BundleRoot)>,
+) -> Result<Offers> {
+    let mut others = Others { store: &store, peers: Vec::new() };
+    for info in peer::others(&store.network, &identity) {
+        others.peers.push((info, Peer::connect(info, &identity).await.map_err(waits_for(info))?));
+    }
+    for (stamper, root) in wanted {
+        // The follower is fetching it, and a pass that skipped before it came would leave its record out.
+        if !matches!(store.index.bundle(&root), Ok(Some(_)))
+            && let Some(holder) = others.holder(root, &stamper, false).await?
+        {
+            return Err(holder.name.clone());
+        }
+    }
+    let mut offers = Offers::new();
+    for (validator, from) in stuck {
+        offers.insert((validator, from), others.lowest(validator, from).await?);
+    }
+    Ok(offers)
+}
+
+impl<'a> Others<'a> {
+    /// An archive that gives the bundle or, if that will do, a notice in its place.
+    async fn holder(
+        &mut self,
+        root: BundleRoot,
+        stamper: &SealHeader,
+        takes_notice: bool,
+    ) -> Result<Option<&'a ServiceInfo>> {
+        for (info, peer) in &mut self.peers {
+            let (has_body, has_notice) = peer.gives(root, stamper).await.map_err(waits_for(info))?;
+            if has_body || (takes_notice && has_notice) {
+                return Ok(Some(info));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn lowest(&mut self, validator: ValidatorIndex, mut from: Sequence) -> Result<Sequence> {
+        loop {
+            let mut firsts = Vec::new();
+            for (info, peer) in &mut self.peers {
+                firsts.push(first_held(peer, validator, from).await.map_err(waits_for(info))?);
+            }
+            let Some(lowest) = firsts.iter().copied().min().filter(|&it| it != NOWHERE) else {
+                return Ok(NOWHERE);
+            };
+            // A liar's record must not speak for another archive's with the same number.
+            for holder in (0..firsts.len()).filter(|&holder| firsts[holder] == lowest) {
+                let (info, peer) = &mut self.peers[holder];
+                let record = record(peer, validator, lowest).await.map_err(waits_for(info))?;
+                // One that is offered and not given is yet to be copied by a salvage.
+                match record.filter(|it| it.clone().verify(&self.store.network).is_ok()) {
+                    Some(record) if self.has_lost_a_bundle(&record).await? => {}
+                    _ => return Ok(lowest),
+                }
+            }
+            from = lowest.next();
+        }
+    }
+
+    async fn has_lost_a_bundle(&mut self, record: &Record) -> Result<bool> {
+        // An index that cannot be read allows no skip.
+        for root in self.store.missing_bodies(record).unwrap_or_default() {
+            if self.holder(root, &record.seal.header, true).await?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+async fn first_held(
+    peer: &mut Peer,
+    validator: ValidatorIndex,
+    from: Sequence,
+) -> tallyline_link::Result<Sequence> {
+    let mut each = vec![NOWHERE; validator.as_usize()];
+    each.push(from);
+    let FromArchive::FirstHeld(held) = peer.ask(&ToArchive::FirstHeld(each)).await? else {
+        return Err(wrong_answer());
+    };
+    Ok(held.get(validator.as_usize()).ok_or_else(wrong_answer)?.unwrap_or(NOWHERE).max(from))
+}
+
+async fn record(
+    peer: &mut Peer,
+    validator: ValidatorIndex,
+    sequence: Sequence,
+) -> tallyline_link::Result<Option<Record>> {
+    let FromArchive::Records(records) = peer.ask(&ToArchive::Records(validator, sequence)).await? else {
+        return Err(wrong_answer());
+    };
+    let is_it = |it: &Record| (it.seal.header.validator, it.seal.header.sequence) == (validator, sequence);
+    Ok(records.into_iter().next().filter(is_it))
+}
+
+fn waits_for(info: &ServiceInfo) -> impl FnOnce(tallyline_link::Error) -> String {
+    |error| {
+        tracing::warn!(archive = info.name, %error, "nothing is skipped until this archive says what it holds");
+        info.name.clone()
+    }
+}
