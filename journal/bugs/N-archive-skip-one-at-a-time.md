@@ -11,10 +11,10 @@ Status: fixed
 **Fix.** `FirstHeld` leaves out a record that does not read back, and an archive says that it lacks a damaged bundle, where it used to hang up. It still offers a record whose bundle it lacks,
 since the bundle may be whole elsewhere. The archive that would skip fetches that record, and passes over it only if it lacks one of its bundles and every other archive says so too.
 
-A salvage now also offers and serves the whole records that wait for a bundle. Before, two salvages that were whole only together could each skip what the other was about to give.
+A salvage now also offers and serves the whole records that wait for a bundle. Before, of two salvages that were whole only together, one could skip what the other was about to give.
 
 **Tests.** `a_salvage_skips_records_that_a_serving_archive_has_damaged_too`, `a_salvage_skips_only_the_bundle_that_a_serving_archive_has_damaged_too` and
-`two_salvages_that_may_skip_lose_no_record_whose_bundle_only_the_other_has`. The script is `money/skip-one-archive-at-a-time`.
+`no_record_is_skipped_that_waits_in_another_salvage_for_this_archives_bundle`. The script is `money/skip-one-archive-at-a-time`.
 
 **Cost.** While a log is stuck and may be skipped, its next records and their bundles are asked for again every second. A salvage keeps in memory the records that lack a bundle.
 

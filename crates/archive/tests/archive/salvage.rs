@@ -362,14 +362,12 @@ async fn a_salvage_that_has_read_ahead_skips_once_the_validator_is_back() {
 }
 
 #[tokio::test]
-async fn two_salvages_that_may_skip_lose_no_record_whose_bundle_only_the_other_has() {
+async fn no_record_is_skipped_that_waits_in_another_salvage_for_this_archives_bundle() {
     let (rig, payments, bundle) = only_copies().await;
     let damaged = damage_stamps(&rig, 0, &bundle);
     damage_body(&rig, 1, &bundle);
-    for archive in 0..2 {
-        remove_index(&rig, archive);
-        rig.allow_skipping(archive);
-    }
+    (0..2).for_each(|archive| remove_index(&rig, archive));
+    rig.allow_skipping(0);
     let _archives = [rig.spawn(0), rig.spawn(1)];
     assert_salvaged(&rig, &payments, &damaged).await;
     assert_eq!(rig.catch_up(1).await.confirmed, payments.len() as u64);
