@@ -363,14 +363,31 @@ async fn a_salvage_that_has_read_ahead_skips_once_the_validator_is_back() {
 
 #[tokio::test]
 async fn no_record_is_skipped_that_waits_in_another_salvage_for_this_archives_bundle() {
-    let (rig, payments, bundle) = only_copies().await;
-    let damaged = damage_stamps(&rig, 0, &bundle);
+    let (rig, mut payments, bundle) = only_copies().await;
+    // Both have lost earlier records, which holds up the second until it may skip too.
+    let earlier = rig.committee.bundle(payments.drain(60..80).collect());
+    for archive in 0..2 {
+        damage_stamps(&rig, archive, &earlier);
+        remove_index(&rig, archive);
+    }
+    damage_stamps(&rig, 0, &bundle);
     damage_body(&rig, 1, &bundle);
-    (0..2).for_each(|archive| remove_index(&rig, archive));
+    rig.committee.forget_bodies();
     rig.allow_skipping(0);
-    let _archives = [rig.spawn(0), rig.spawn(1)];
-    assert_salvaged(&rig, &payments, &damaged).await;
-    assert_eq!(rig.catch_up(1).await.confirmed, payments.len() as u64);
+    let (other, _archive) = (rig.spawn(1), rig.spawn(0));
+    eventually("it skips what both have lost", async || {
+        rig.request("/v1/status").send().await.ok()?.json::<Status>().await.ok()?.horizon
+    })
+    .await;
+    // Time enough for another skip. On a slow machine this shows less, and does not fail.
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert!(!rig.data(0).join("salvaged-1").exists(), "it has skipped the rest too");
+
+    drop(other);
+    rig.allow_skipping(1);
+    let _other = rig.spawn(1);
+    rig.catch_up(0).await;
+    assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
 }
 
 #[tokio::test]
