@@ -41,8 +41,7 @@ The finds are fixed: [the slow clock](../bugs/N-archive-old-disk-on-a-slow-clock
 
 - **The empty archive** is covered by the fix for the slow clock, since no log passes the start until validators have said when that was.
 - **The exceptions feed** did end early, and [is partly fixed](../bugs/N-archive-refill-reports-deaths-late.md).
-- **Acknowledging known damage** is true by reading, and was left. It loses an entry only if no archive has a whole copy, and a salvage that is begun before the validators prune gets it from them.
-  Withholding acknowledgements would stop all pruning, and in the end all payments, for damage that no validator can mend.
+- **Acknowledging known damage** was real, and [has its own record](../bugs/N-archive-lets-damage-be-pruned.md).
 - **The idle gateway** is what [an earlier fix](../bugs/N-core-gateway-ready-with-silent-validators.md) records as remaining, and was left. It gives no wrong answer, and its next payment makes it unready.
 - **The reader** was not reproduced. By reading, `follow` ends without a message only on a signal or a closed pipe, and that one wrote to a file. When tried, SIGTERM and SIGINT gave code 0 and no message,
   SIGHUP and SIGKILL no message either, and it outlived two pauses of 12 s. The kernel had killed nothing for memory. So a signal ended it, and where that came from is not known.

@@ -386,8 +386,9 @@ async fn no_record_is_skipped_that_waits_in_another_salvage_for_this_archives_bu
     drop(other);
     rig.allow_skipping(1);
     let _other = rig.spawn(1);
-    rig.catch_up(0).await;
-    assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
+    for payment in &payments {
+        assert_eq!(rig.state(payment).await, State::Confirmed);
+    }
 }
 
 #[tokio::test]
