@@ -1,6 +1,8 @@
 """D18, D21, B2. An archive's `journal` folder is replaced by a copy of another archive's, and its `index` stays. The index is tied to the
 journal only by length, and archives that have the same entries in another order have journals of the same length.
 
+The script makes that so: both archives go on from one copy, and sales are made until the files show some in each other's places.
+
 `--control` removes the index too. `--own` puts back the archive's own older backup.
 """
 
@@ -8,15 +10,42 @@ import base64
 import collections
 import os
 import shutil
+import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import ARCHIVES, Bug, Customer, Net, Payment, call, need, run, wait
+from rig import ARCHIVES, Bug, Customer, Payment, call, need, run, wait
+
+BUNDLE, RECORD = 1, 2
 
 
-def attempt(net):
-    shop, payers = Customer(net, 0).open(), [Customer(net, 0).open(1000) for _ in range(2)]
+def entries(net, archive):
+    """Each entry of its journal by address, with no header. The first byte is its kind."""
+    data, at, found = net.journal(archive).read_bytes(), 0, {}
+    while (end := at + 8 + int.from_bytes(data[at : at + 4], "little")) <= len(data):
+        found[at], at = data[at + 8 : end], end
+    return found
+
+
+def align(net):
+    """Starts both archives from one copy. A start journals a random number, whose length must be the same in both."""
+    net.stop(*ARCHIVES)
+    shutil.copytree(net.data("archive-0"), common := net.root / "common")
+    own_bytes = lambda name: sum(8 + len(entry) for entry in entries(net, name).values() if entry[0] not in (BUNDLE, RECORD))
+    for _ in range(40):
+        for name in ARCHIVES:
+            shutil.rmtree(net.data(name))
+            shutil.copytree(common, net.data(name))
+        net.start(*ARCHIVES)
+        if len(set(map(own_bytes, ARCHIVES))) == 1:
+            return
+        net.stop(*ARCHIVES, number=signal.SIGKILL)
+    raise RuntimeError("the journals do not line up")
+
+
+def main(net):
+    shop, payers = Customer(net, 0).open(), [Customer(net, 0).open(1_000_000) for _ in range(2)]
     mine, theirs = (net.data(name) / "journal" for name in ARCHIVES)
 
     def pay(payer):
@@ -30,7 +59,7 @@ def attempt(net):
     def sell():
         """Two at a time, at two gateways, so that the archives get some in different orders."""
         with ThreadPoolExecutor(2) as pool:
-            return [sale for _ in range(150) for sale in pool.map(pay, payers)]
+            return [sale for _ in range(20) for sale in pool.map(pay, payers)]
 
     def ask(payment):
         status, found = call("GET", f"{net.http('archive-0')}/v1/payments/{payment.id}")
@@ -39,9 +68,14 @@ def attempt(net):
         is_level = status == 200 and page["caught_up_to"] > payment.issued_at + 1e6 and not page.get("horizon")
         return by_id, "listed" if page.get("payments") else "caught up, and empty" if is_level else f"{status} {page.get('code')}"
 
+    def swapped():
+        ours, others = (entries(net, name) for name in ARCHIVES)
+        return sum(entry[0] == BUNDLE == others.get(at, b"\0")[0] and entry != others[at] for at, entry in ours.items())
+
+    align(net)
     sales = sell()
     shutil.copytree(mine, backup := net.root / "backup", ignore_dangling_symlinks=True) if "--own" in sys.argv else None
-    sales += sell()
+    need(lambda: sales.extend(sell()) or swapped() >= 2, "some sales are in each other's places", 120)
     time.sleep(1)
     need(lambda: set(map(ask, sales)) == {("200 confirmed", "listed")}, "the archive has every sale")
 
@@ -58,17 +92,7 @@ def attempt(net):
     saw = f"of {len(sales)} sales, by id and by reference: {dict(answers)}; ready: {net.is_ready('archive-0')}"
     if any(by_id.startswith(("404", "200 pending")) or listed == "caught up, and empty" for by_id, listed in answers):
         raise Bug(saw)
-    print(saw, flush=True)
-
-
-def main(net):
-    """The index's end must fall between two entries, which it does about one time in three."""
-    attempt(net)
-    net.stop(*net.nodes)
-    for _ in range(int(os.environ.get("ATTEMPTS", 8)) - 1):
-        with Net() as net:
-            attempt(net)
-    return "no sale was denied"
+    return saw
 
 
 run(main)
