@@ -14,6 +14,7 @@ Nothing limited how many accounts one bank opens either. Now an account's key in
 payments that would add a range, with `over_quota`, and nothing is ever dropped. From half of the quota its accounts get 32 holes each, so that a few customers cannot use up the rest. The count is made again from the table at each start.
 
 **Tests.** `a_bank_at_its_quota_adds_no_range_but_its_accounts_and_other_banks_go_on`, `a_customers_holes_leave_half_of_its_banks_quota_for_the_others` and `accounts_that_fill_one_shard_with_holes_leave_it_small_enough_for_the_witness`. The script `security/oversized-checkpoint` said `ok`, but on an overloaded machine it stopped sending after 1.2 of its 4.5 million payments, so that shows little.
+The three tests fail without the quota, the rule for its second half and the limit in a crowded shard, in that order.
 
 **Cost.** An honest payer with over 1,024 holes, in a shard that others have crowded, must fill holes at that validator before it makes more. The keys in the log have changed, and have 112 bits of hash
 where they had 128. There is a new refusal on the wire. A start passes over the table once more, which was not measured.

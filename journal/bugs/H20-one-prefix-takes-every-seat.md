@@ -13,6 +13,7 @@ gateways and archives are not affected.
 the widest to the narrowest, and the first neighbour with two places more gives one up. So a block counts as one against everybody outside it. HTTP connections and pending handshakes follow the same rule.
 
 **Tests.** `a_block_of_addresses_counts_as_one_against_everybody_outside_it`, and the script `security/seats-taken`. The script now waits until all its links are open: on a busy machine it had said `ok` with none.
+The test fails when only single addresses are compared.
 
 **Cost.** In a full room, honest clients who share a network with many others can lose a busy link to a newcomer from elsewhere.
 

@@ -12,7 +12,7 @@ Status: fixed
 bodies, and each validator's loss notices have a bound. In the view, each vote is charged to its own bundle. Each validator's records have a share of memory, counted until their last vote goes, and beyond it votes are copied out with their Merkle paths.
 
 **Tests.** `an_answer_has_no_more_refusals_than_a_bundle_has_payments_and_few_holes_in_each`, `an_archive_cannot_fill_a_frame_with_empty_heads_or_bodies`, `a_frame_is_not_decoded_until_there_is_room_for_its_bytes` and
-`small_bundles_keep_no_more_of_a_liars_large_records_than_its_share`. The bound on loss notices has no test. `reader/liar-pins-a-gigabyte` now ends at 21 and 26 MiB, and `reader/liar-exhausts-follow` at 27 MiB.
+`small_bundles_keep_no_more_of_a_liars_large_records_than_its_share`. `a_liars_notices_are_bounded_and_push_out_neither_its_earliest_nor_anothers` fails without the bound on loss notices. `reader/liar-pins-a-gigabyte` now ends at 21 and 26 MiB, and `reader/liar-exhausts-follow` at 27 MiB.
 
 **Cost.** One more allocation for each record, which was not timed at the peak. Longer lists than honest nodes send are now malformed.
 

@@ -17,7 +17,7 @@ and might then die.
 
 **Tests.** `cli: a_till_whose_takings_are_damaged_and_made_anew_keeps_its_requests_and_skips_no_pay_back`; the SDK's "drops no pay-back for a server's
 error, which cannot pass for the SDK's own". `wallet/pay-back-skipped`, `storage/damaged-till-keeps-a-duplicate` and
-`wallet/sdk-bank-cancels-pay-back` said BUG before, and say ok. Two of them now pay the request's whole reference. The wait for a pending refund has
-no test here.
+`wallet/sdk-bank-cancels-pay-back` said BUG before, and say ok. Two of them now pay the request's whole reference. Without the wait for a pending refund,
+`a_pay_back_of_all_that_is_left_waits_for_an_unfinished_refund` fails, as does its twin in the SDK's `state.test.ts`.
 
 **Cost.** A server's new error code reaches the SDK's callers only in `members` until it is listed in `http.ts`.

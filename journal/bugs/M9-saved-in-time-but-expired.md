@@ -12,7 +12,7 @@ Status: fixed
 expire by the clock. The SDK writes in the same order.
 
 **Tests.** `wallet: a_payment_that_was_saved_in_time_pays_its_request_however_late_that_is_asked`,
-`a_till_that_cannot_write_a_request_takes_no_payment_for_it_and_ends_its_run`; `cli:
+`a_till_that_cannot_write_a_request_takes_no_payment_for_it_and_stops`; `cli:
 a_timely_payment_pays_though_the_till_was_off_and_a_late_one_goes_back`; the SDK's "is paid by a payment that was saved in time, though a
 crash follows at once". `storage/saved-in-time-but-expired` said BUG before, and says ok.
 

@@ -13,5 +13,6 @@ addresses lead to other entries. A ready archive then denied 30 of 600 confirmed
 other run begins between the two. An index that fails this is built again.
 
 **Tests.** `an_index_is_built_again_under_another_journal_of_the_same_length`, `an_index_is_kept_under_its_own_journal`, and `storage/another-journal-under-an-index`.
+The first test fails when only the length is compared, and when only the tag is; the second guards against too much, and fails when every index is built again.
 
 **Cost.** A new kind of journal entry, of under 20 bytes a checkpoint. If the last of them rots, the next start builds the index again, and so begins a salvage.

@@ -13,6 +13,7 @@ is always the same record.
 **Fix.** A damaged record is not compared. The scrubber finds it, raises the alarm and mends it, and the next comparison sees it.
 
 **Tests.** `rot_in_the_last_record_of_a_stopped_log_does_not_stop_the_archive`.
+It fails without the fix: the archive never catches up.
 
 **Cost.** None.
 

@@ -12,6 +12,7 @@ other [ordered a search by `issued_at` and id](N-till-paid-in-time-but-expired.m
 **Fix.** Commit 6c7e838 took the check off that route. The order of a search is the same in every journal, so its cursor needs none.
 
 **Tests.** `a_search_finds_each_confirmed_payment_with_a_reference_once_before_and_after_a_restart` reads a search in pages of two. That commit added no test.
+The test fails with that 400 when the check is put back.
 
 **Cost.** None.
 

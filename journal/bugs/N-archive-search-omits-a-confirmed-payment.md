@@ -14,5 +14,6 @@ is also reviewed again for each new vote, so no dead payment stays listed, and a
 
 **Tests.** `a_contested_payment_is_listed_at_once_whatever_copy_a_known_forger_votes_for`, `a_second_liar_that_votes_for_a_forgery_is_accused_and_leaves_no_dead_payment_listed`, and
 `reader/search-omits-a-confirmed-payment`.
+Both Rust tests fail without the fix.
 
 **Cost.** A row for each payment that is ruled out, and a lookup for each vote in a doubtful copy. The index has a new layout.

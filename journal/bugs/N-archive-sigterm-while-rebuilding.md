@@ -11,6 +11,7 @@ Status: fixed
 **Fix.** A stop ends that wait, and the process exits. A replay and a salvage were already safe against a kill at any moment.
 
 **Tests.** `an_archive_stops_when_it_is_told_to_while_it_reads_its_disk_at_the_start`.
+It fails without the fix: the archive does not stop.
 
 **Cost.** The next start repeats the work since the last checkpoint, or the pass over the damaged journal.
 

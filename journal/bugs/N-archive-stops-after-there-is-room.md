@@ -11,6 +11,7 @@ Status: fixed
 **Fix.** A merge that finds the disk full has changed nothing. The next checkpoint starts it again if there is room for it by then, and fails only if there is not. A bank's books and a till's takings use the same index.
 
 **Tests.** `a_merge_that_found_the_disk_full_fails_no_load_once_there_is_room`.
+It fails without the fix, with "no storage space".
 
 **Cost.** None.
 

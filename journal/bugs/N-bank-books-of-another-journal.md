@@ -13,5 +13,6 @@ logged the words for lost history. An operator who obeyed them and skipped got a
 A hash of the last entry would not do, since two journals can have the same entry at the same count.
 
 **Tests.** `a_bank_refuses_the_shorter_books_of_another_journal`, which fails when only the count is compared, and `money/better-backup`.
+`a_bank_refuses_books_from_before_a_restore_beside_a_whole_mirror` also fails when only the count is compared.
 
 **Cost.** 16 bytes an entry. The formats of the journal and the books changed. A start reads one more entry, and refuses if both copies of that one are damaged.

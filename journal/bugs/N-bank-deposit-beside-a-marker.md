@@ -11,6 +11,7 @@ Status: fixed
 **Fix.** It is refused while the marker is undecided too, with 409 `deposit_conflict` and `retry: later`, whether or not the bank has heard of the payment. That is checked again when the order takes effect.
 
 **Tests.** `a_deposit_under_a_payments_id_waits_while_a_marker_may_send_that_back`.
+It fails when an undecided marker refuses no deposit.
 
 **Cost.** The deposit waits for the marker's fate, as the payment itself does. If every archive has lost that, it waits for ever.
 

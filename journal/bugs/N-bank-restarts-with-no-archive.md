@@ -12,6 +12,7 @@ Status: fixed
 carry out is decided by its marker, and the feeds can only raise a limit.
 
 **Tests.** `a_bank_that_restarts_with_no_archive_answers_with_a_horizon_and_is_not_ready`, `with_no_feed_ended_a_bank_waits_while_any_is_up_and_for_ten_seconds_more`, and `known/bank-restarts-with-no-archive`.
+Both Rust tests fail without the fix, and the first also fails if the bank then calls itself ready.
 
 **Cost.** If both its disks are put back to a time after its last marker while every archive is down, it now gives the lower limits of that time, with a `horizon`, until one is back. Before, it gave none.
 

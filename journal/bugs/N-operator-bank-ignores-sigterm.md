@@ -9,5 +9,6 @@ Status: fixed
 **Fix.** It looks between two writes of the books. The next start goes on from the last.
 
 **Tests.** `bank: a_bank_that_is_told_to_stop_does_not_finish_rebuilding_its_books`.
+It fails when the replay does not look for a stop.
 
 **Cost.** None.

@@ -11,5 +11,6 @@ Status: fixed
 **Fix.** It takes the next number that is free.
 
 **Tests.** `archive: a_second_backup_under_the_same_number_is_salvaged_beside_the_first`.
+It fails when the number that is taken is used again.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ Status: fixed
 **Fix.** The note is written first. The Rust till already changes its mark before it copies.
 
 **Tests.** "pays back what named a request of its mirror, though it was killed while it copied that" in the SDK's `checkout.test.ts`.
+It fails when the note is written last: the payment never goes back.
 
 **Cost.** None.
 

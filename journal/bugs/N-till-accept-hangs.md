@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** The error is dropped, so the wait ends with the reason why the till stopped.
 
-**Tests.** `wallet: a_till_that_cannot_write_a_request_takes_no_payment_for_it_and_ends_its_run` accepts twice.
+**Tests.** `wallet: a_till_that_cannot_write_a_request_takes_no_payment_for_it_and_stops` accepts twice.
+It fails when the error is kept, because `accept` does not return.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ Status: fixed
 **Fix.** Both wallets sign number 0 only for all that is left. That is what the till would sign.
 
 **Tests.** `no_refund_of_a_part_passes_for_the_tills_pay_back`, and its twin in the SDK's `state.test.ts`.
+Each fails when its wallet signs number 0 for a part.
 
 **Cost.** None.
 

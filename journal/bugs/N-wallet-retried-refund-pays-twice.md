@@ -12,6 +12,7 @@ Status: fixed
 To answer with the first would have been a false success for a merchant who meant a second.
 
 **Tests.** `a_refund_with_no_number_is_not_made_again_once_something_else_has_finished_it`, and its twin in the SDK's `state.test.ts`.
+Each fails when its wallet no longer refuses the repeated amount.
 
 **Cost.** A second refund of one amount needs its number.
 

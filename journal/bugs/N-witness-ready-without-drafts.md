@@ -12,5 +12,6 @@ of a draft that it had signed before.
 **Fix.** A witness is ready only once its validator's newest connection has been followed by a comparison in which both disks held the same amendments and drafts.
 
 **Tests.** `a_validator_starts_with_an_amendment_that_it_or_its_witness_cannot_save` and `known/witness-ready-without-drafts`.
+The first fails when the witness is ready with the log alone.
 
 **Cost.** One more round trip on the second link. A validator waits for it only as it starts.

@@ -59,3 +59,25 @@ impl Losses {
         self.0.extract_if(up_to(validator, last), |_, _| true).map(|(_, (notice, _))| notice).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::{PaymentId, Signature};
+
+    use super::*;
+
+    #[test]
+    fn a_liars_notices_are_bounded_and_push_out_neither_its_earliest_nor_anothers() {
+        let (mut losses, bundle, now) = (Losses::default(), BundleRoot([1; 32]), Timestamp::ZERO);
+        let (honest, liar) = (ValidatorIndex(0), ValidatorIndex(1));
+        for (validator, sequence) in [(honest, 9)].into_iter().chain((0..8).rev().map(|it| (liar, it))) {
+            let (sequence, ids) = (Sequence(sequence), vec![PaymentId([2; 32]); MAX_IDS / 2]);
+            let lost = LostBody { validator, sequence, timestamp: now, bundle, ids };
+            losses.insert(LossNotice { lost, signature: Signature([0; 64]) }, now);
+        }
+        let held = [honest, liar].map(|validator| {
+            Vec::from_iter(losses.remove(validator, Sequence(9)).iter().map(|it| it.lost.sequence.0))
+        });
+        assert_eq!(held, [vec![9], vec![0, 1]]);
+    }
+}
