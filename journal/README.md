@@ -169,6 +169,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
   [an archive's skips and refusals](testing/archive-skips-copies-and-refusals.md), [deposits and pay-backs](testing/attacks-deposits-amendments-and-pay-backs.md), and [the last ones](testing/the-last-fixes.md).
 - [Wallets, tills and banks once more](testing/attacks-fourth-clients.md): standing faults, many commands on one folder, and pay-backs that never went.
 - [Wallets, tills, the browser and the explorer](testing/attacks-fifth-clients.md): a killed browser, a full disk, and journals of other accounts.
+- [Attacks on signing a postdated payment again](testing/attacks-on-redating.md): a vote that one liar splits, and a cancel that hides a paid bill.
 - [The operator's procedures once more](testing/operators-skips-and-alerts.md): skips, restores and alerts.
 - [The core on lines that lose packets or are narrow](testing/core-on-real-lines.md), and on full disks.
 - [Slow and dripping peers](testing/slow-and-dripping-peers.md), and links that are replaced.
