@@ -15,4 +15,4 @@ A liar that says `busy` now and then also holds the third copy back until 1.2 s.
 
 **Cost.** None was seen. The simulator's tests of load pass unchanged.
 
-**What remains.** The liar still gets the first copies for up to 4 s, so those payments wait for the next scout or for their second copy. If liars win every scout, three in a row cost the second, as they do with no scouts.
+**What remains.** The liar still gets the first copies for up to 4 s, so those payments wait for the next scout or for their second copy. If liars win every scout, three in a row cost the second, as they do with no scouts. By reading, a winner that closes its link can still steer the next copy, as can any gateway that holds a first attempt.

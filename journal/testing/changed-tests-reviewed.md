@@ -62,3 +62,47 @@ Read by somebody who wrote none of them. Nothing was run.
 The late fixes to the till, the scrubber and the feeds' horizons were read too. No way was found to make the scrubber write a wrong entry, or to make Rust and
 TypeScript end a request differently. What was found is at the end of the files on [the till](../bugs/M8-restored-till-changes-outcome.md),
 [rot](../bugs/L5-unnoticed-rot.md), [the bank's horizon](../bugs/N-bank-limit-too-low-without-a-horizon.md) and [the archive's](../bugs/A1-archive-takes-back-confirmed.md).
+
+## After the fourth fixes
+
+Somebody who wrote none of them read every change from `4b2e675` to `bad96f44` in a test, script, rig, judge or test double, also in those that were added within that span.
+No rate or seed was eased.
+
+### Weaker than they needed to be
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| The SDK's seven tests that use `withArchives` | Partly. A wallet may give up on a slow archive after 3 s. | They repeated any `no_archive` for 120 s. Now only one that took those 3 s is repeated. What they say of money is unchanged, but a wallet that often waits in vain still passes. |
+| `promises/rebound`, taken out of `open.toml` | Not shown. Only a copy of it has passed, at 7,000 a second. It had failed at 9,000, and its default is 22,000. | Put back, until the script itself passes. `overload/outage-rebound` did, three times, and stays out. |
+| `no_record_is_skipped_that_waits_in_another_salvage_for_this_archives_bundle` | Its story was made harder, and no reason is recorded for dropping `assert_has_all`. | **Still weaker.** It checks each whole payment's receipt, but no longer the bank's feed, the stream, the count, open bundles or the second archive. Requiring that the feed has at least those payments would close most of that. |
+
+### Rightly changed
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| The heavy recorder's second before the archives' last status | Yes. It asked 61 ms after its own sweep. | As strict: all else had been quiet for 4 s, and the count is exact. |
+| `a_validator_starts_with_an_amendment_that_it_or_its_witness_cannot_save`, `known/witness-ready-without-drafts` | Yes. They demanded a ready witness with a file on one disk. | Stricter, and as strict. |
+| `what_neither_copy_has_is_named` | Yes. It demanded the refusal that kept a bank from a new disk. | As strict: a scrub and a read must name the record, and the first and newest files must still refuse. |
+| The tests of a second refund of one amount, in Rust, the SDK and `wallet/refund-on-a-snapshot` | Yes. They demanded what made a retry pay twice. | As strict: the refusal, and then the same totals. |
+| `money/refill-with-a-validator-gone` names the validator | Yes. It demanded the rule that let a lying archive make holes. | As strict, for a procedure with one more step. |
+| `known/suspended-bank-second-index` sets `index` | It would no longer have reached its attack. | As strict. |
+| `wallet/suspension-keeps-a-request-open` and `wallet/dead-flood` leave `open.toml` | No. | The same stories. The case of four votes is listed in the first one's place. |
+| Three tests of searches give four votes in place of two or three | Yes. So few can be no receipt, and no longer hold a search back. | As strict, with the same bound on work. |
+| `a_batch_gathers_for_one_seal_interval_but_a_full_one_never_waits` | It had the old size of a batch. | As strict: an exact count. A new test has the largest size. |
+| `storage/another-journal-under-an-index` | Yes. It met its case by chance. | Stricter: it goes on until the files show the case. |
+| The tests of an unasked cancel, and of a witness that is unready without its validator | Both rules were added and undone within the span. | The first have their opposites. The second was only deleted. |
+| The heavy judge's check of dead payments has moved | Too loose. | Stricter: it also hears the audit and the archives. |
+| The black box's tills, `status`, the archive rig's `problem`, a restored bank's pay-backs, padded histories, a till given its mirror, a salvage with a validator away, the hung archive | Too loose. | Stricter. |
+| The hunt for planted bugs | Slow. | The same seeds of each kind, in turns, and one more kind. |
+| `SKIP` | New. | Only the two new scripts that need `tc` give it, and it counts for no promise. |
+| Signals in the rigs; a bank's longer journal entries; the SDK journal's first line; `Wait::Postdated`; moved set-ups | No. | No judgement changed. |
+
+### The rebound's fixes and the scouts, read as an attacker
+
+No way was found to lose an answer, or to grow memory without bound.
+
+- **Joining.** A payment is queued again at most once, within its origin's share. But [a forger who has a payment can have it shed](../bugs/N-gateway-liar-holds-a-payment.md) again and again. That is older than the rule, and is open.
+- **The window.** The new cut needs 525 ms with no timed receipt, which a minority of validators cannot cause at a busy gateway. It does not lower the limit for new payments, and is never to nothing.
+- **Batches.** The order of service is unchanged. A flood can only bring back the old size.
+- **Scouts.** By reading, a winner can still steer the next copy, by closing its link: `instead_of` counts from the route that was taken, and by the payment's age, which the liar chooses.
+  Later copies are then counted from there. Any gateway that holds a first attempt can do that, and it costs only time.

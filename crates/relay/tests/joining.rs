@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::ValidatorIndex;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::Attempt;
-use tallyline_relay::{Client, Dispatcher, Origin, Output};
+use tallyline_protocol::{Payment, ValidatorIndex};
+use tallyline_relay::{Client, Dispatcher, Measure, Origin, Output};
 
 /// The validators say nothing, so the window closes. Then a payment comes as each of these attempts, 50 ms apart. Returns when it
 /// is refused, in ms from the first.
@@ -42,4 +42,53 @@ fn a_first_attempt_is_not_shed_with_the_copy_that_it_has_joined() {
     assert_eq!(refused_at_ms(&[First, First]), [330]);
     assert_eq!(refused_at_ms(&[Retry, First]), [460]);
     assert_eq!(refused_at_ms(&[Backlog, First, Retry, First, First]), [460]);
+}
+
+/// A forger sends a thousand forgeries whenever its last are shed, with the payment behind them if it `has_payment`. The payer
+/// sends that every 600 ms. Returns whether it is in a bundle within 3 s.
+fn is_bundled_beside_a_forger(has_payment: bool) -> bool {
+    let sample = Sample::new(1, 6);
+    let mut relay = Dispatcher::new(Arc::new(sample.network.clone()));
+    (0..6).for_each(|validator| relay.handle_connected(Sample::EPOCH, ValidatorIndex(validator)));
+    let [payer, forger] = [1, 2].map(|it| Client { session: it, origin: Origin(it) });
+    let (payment, other) = (sample.payment(0, 1, 0, 1), sample.payment(2, 1, 0, 1));
+    let mut forgeries = (0u64..).map(|number| {
+        let mut signature = other.signature;
+        signature.0[32..40].copy_from_slice(&number.to_le_bytes());
+        Payment { signature, ..other }
+    });
+    relay.handle_submit(Sample::EPOCH, forger, Attempt::First, forgeries.by_ref().take(16).collect());
+
+    let mut burst_at_ms = 500;
+    for at_ms in 0..3550 {
+        let now = Sample::EPOCH + Duration::from_millis(at_ms);
+        if at_ms == burst_at_ms {
+            let burst = forgeries.by_ref().take(1000).chain(has_payment.then_some(payment));
+            relay.handle_submit(now, forger, Attempt::First, burst.collect());
+        }
+        if at_ms % 600 == 550 {
+            let attempt = if at_ms == 550 { Attempt::First } else { Attempt::Retry };
+            relay.handle_submit(now, payer, attempt, vec![payment]);
+        }
+        relay.handle_timeout(now);
+        while let Some(job) = relay.poll_job(now) {
+            relay.handle_done(now, job.run(&sample.network));
+        }
+        while let Some(output) = relay.poll_output() {
+            match output {
+                Output::Measure(Measure::Bundled(_)) => return true,
+                Output::Reply(2, reply) if format!("{reply:?}").contains("Busy") => burst_at_ms = at_ms + 2,
+                _ => {}
+            }
+        }
+    }
+    false
+}
+
+/// A known miss: see journal/bugs/N-gateway-liar-holds-a-payment.md.
+#[test]
+#[should_panic(expected = "the payer's copies were shed with the forger's")]
+fn a_payment_is_not_shed_with_a_forgers_copy_of_it() {
+    assert!(is_bundled_beside_a_forger(false));
+    assert!(is_bundled_beside_a_forger(true), "the payer's copies were shed with the forger's");
 }

@@ -27,13 +27,17 @@ export async function eventually(what: string, holds: () => unknown): Promise<vo
   }
 }
 
-/** A wallet gives up on the archives after 3 s, whatever its patience, and says to retry. A busy machine can be that slow. */
+/** A wallet gives an archive 3 s, and then says to retry. A busy machine can be that slow. A sooner refusal is not excused. */
 export async function withArchives<T>(work: () => Promise<T>): Promise<T> {
   for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(50)) {
+    const began = performance.now();
     try {
       return await work();
     } catch (error) {
-      if ((error as { code?: string }).code !== "no_archive" || Date.now() > deadline) throw error;
+      // A timer may fire a little early.
+      const hasWaited = performance.now() - began > 2900;
+      if ((error as { code?: string }).code !== "no_archive" || !hasWaited || Date.now() > deadline)
+        throw error;
     }
   }
 }
