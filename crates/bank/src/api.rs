@@ -11,7 +11,7 @@ use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use sha2::{Digest, Sha256};
-use tallyline_protocol::{Account, Amount, Offset, PaymentId, PublicKey, Retry, VoidVotes, wire};
+use tallyline_protocol::{Account, Amount, Offset, PaymentId, PublicKey, Retry, Timestamp, VoidVotes, wire};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{
     AccountState, CompleteQuery, CreditQuery, Deposit, Recovery, Release, THIS_IS_BANK,
@@ -113,7 +113,7 @@ async fn state(
     ),
     responses(
         (status = 200, description = "The payment has been credited to the account", body = AccountState),
-        (status = "default", description = "`malformed`, `unknown_account`, `not_credited` or `catching_up`",
+        (status = "default", description = "`malformed`, `unknown_account`, `not_credited` (with a `horizon` if credits may be missing) or `catching_up`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -125,13 +125,21 @@ async fn credit(
     let key = api.key_of(&account)?;
     api.check_caught_up()?;
     api.check_not_missing(key).await?;
-    let absent = api.check_complete();
+    // Read first, since the books can only gain on them.
+    let (horizon, absent) = (api.follower.horizon(), api.check_complete());
     if !api.at_disk(move |bank| bank.is_credited(key, &(issued_at, id))).await? {
         absent?;
-        let detail = "that payment has not been credited to this account";
-        return Err(Problem::new(StatusCode::NOT_FOUND, "not_credited", Retry::Later, detail));
+        return Err(not_credited(horizon));
     }
     api.state(key).await
+}
+
+/// It has the same `horizon` as the account's totals.
+fn not_credited(horizon: Option<Timestamp>) -> Problem {
+    let problem = |detail| Problem::new(StatusCode::NOT_FOUND, "not_credited", Retry::Later, detail);
+    let Some(horizon) = horizon else { return problem("that payment has not been credited to this account") };
+    problem("the books show no such credit, but the bank is catching up, and may lack any that was issued by `horizon`")
+        .with("horizon", horizon)
 }
 
 /// Counts votes for a cancel or a dead payment, as if a feed had brought them. It is durable before the answer.

@@ -701,6 +701,27 @@ async fn a_bank_that_restarts_with_no_archive_answers_with_a_horizon_and_is_not_
 }
 
 #[tokio::test]
+async fn a_bank_denies_no_credit_without_a_horizon_while_it_may_lack_some() {
+    let mut rig = Rig::start().await;
+    let denial = async |rig: &Rig, payment| match rig.credit(0, &payment).await {
+        Err(CallError::Refused(problem)) if problem.code == "not_credited" => {
+            problem.extensions.get("horizon").map(|it| Timestamp(it.as_u64().unwrap()))
+        }
+        answer => panic!("{answer:?}"),
+    };
+    let [paid, unpaid] = [0, 30].map(|offset| rig.sample.payment(1, 0, offset, 30));
+    rig.stop().await;
+    rig.archives.iter().for_each(|archive| archive.lock().is_broken = true);
+    rig.publish_payment(0, paid, 5);
+    rig.restart_without(&[]).await;
+    assert!(denial(&rig, paid).await >= Some(paid.terms.issued_at));
+
+    rig.archives.iter().for_each(|archive| archive.lock().is_broken = false);
+    rig.until(0, |state| state.limit == 1030 && state.horizon.is_none()).await;
+    assert_eq!(denial(&rig, unpaid).await, None);
+}
+
+#[tokio::test]
 async fn a_bank_says_that_credits_may_be_missing_until_every_archive_has_them_all() {
     let mut rig = Rig::start().await;
     rig.archives.iter().for_each(|archive| archive.lock().horizon = Some(Timestamp(7)));

@@ -48,6 +48,8 @@ pub enum ToWitness {
     /// Opens a link that is only about amendments. The two ends exchange those in effect. Then, as often as the validator
     /// likes, it sends a bare [`Drafts`](tallyline_protocol::Drafts), and the witness answers with that merged into its own.
     Amendments,
+    /// The same, from the command that signs a draft. That saves no amendment in effect, so it shows nothing about the validator's disk.
+    Signing,
 }
 
 /// What every acknowledgement says about the witness.

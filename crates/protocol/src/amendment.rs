@@ -13,7 +13,7 @@ use crate::signature::{PublicKey, SecretKey, Signature};
 use crate::units::{BankIndex, ValidatorIndex};
 
 /// What a bank is, from this version on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Amendment {
     /// The network that it amends.

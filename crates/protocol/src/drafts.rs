@@ -7,7 +7,7 @@
 //! A draft that seems to have failed may still take effect, years later, with a signature that a liar kept back. So a
 //! bank joins suspended, and pays other banks only after a second amendment, which is signed once the first is in effect.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +19,12 @@ use crate::units::BankIndex;
 /// them all up.
 const MAX_STEP: u16 = 16;
 
-/// The last amendment signed for each bank, whether or not it found a quorum.
+/// The last amendment recorded for each bank and key, whether or not it found a quorum.
+///
+/// An old copy may bring back a draft whose signing failed, and of which a rival has been signed since. Nothing tells which
+/// of the two was signed. So both are kept, and each rules out the other.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Drafts(BTreeMap<BankIndex, Amendment>);
+pub struct Drafts(BTreeSet<Amendment>);
 
 /// Why a validator will not sign an amendment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,8 +52,12 @@ impl Drafts {
     /// Notes `draft` as signed, if it may be. The result must be on both disks before the signature is made.
     pub fn record(&mut self, network: &Network, draft: &Amendment) -> Result<(), DraftError> {
         network.check_amendment(draft)?;
-        let own = self.0.get(&draft.bank);
-        if self.holds(draft) {
+        let others = || self.0.iter().filter(|own| own.bank == draft.bank && *own != draft);
+        if network.bank(draft.bank).is_none() && others().any(|own| own.key != draft.key) {
+            return Err(DraftError::RivalKey(draft.bank));
+        }
+        let last_other = others().map(|own| own.version).max().unwrap_or(0);
+        if self.0.contains(draft) && last_other < draft.version {
             return Ok(());
         }
         if network.bank(draft.bank).is_none_or(|known| known.name != draft.name)
@@ -60,9 +67,7 @@ impl Drafts {
         }
         if network.bank(draft.bank).is_none() {
             let (last, _) = network.banks().last().expect("a network has a bank");
-            if own.is_some_and(|own| own.key != draft.key) {
-                return Err(DraftError::RivalKey(draft.bank));
-            } else if draft.bank.0 > last.0 + MAX_STEP {
+            if draft.bank.0 > last.0 + MAX_STEP {
                 return Err(DraftError::FarIndex(last));
             } else if network.keys().any(|key| key == draft.key) {
                 return Err(DraftError::RepeatedKey);
@@ -70,25 +75,27 @@ impl Drafts {
                 return Err(DraftError::JoinsUnsuspended(draft.bank));
             }
         }
-        let highest = network.version_of(draft.bank).max(own.map_or(0, |own| own.version));
+        let highest = network.version_of(draft.bank).max(last_other);
         if draft.version <= highest || draft.version - highest > MAX_STEP.into() {
             return Err(DraftError::Version(highest));
         }
-        self.0.insert(draft.bank, draft.clone());
+        self.insert(draft);
         Ok(())
     }
 
-    /// Whether `draft` is the last that was signed for its bank.
-    pub fn holds(&self, draft: &Amendment) -> bool {
-        self.0.get(&draft.bank) == Some(draft)
+    /// Adds another copy. The result is the same at either end, and allows no rival of a draft in either.
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|draft| self.insert(draft));
     }
 
-    /// Takes from another copy whatever is newer there.
-    pub fn merge(&mut self, other: &Self) {
-        for (bank, theirs) in &other.0 {
-            if self.0.get(bank).is_none_or(|ours| ours.version < theirs.version) {
-                self.0.insert(*bank, theirs.clone());
-            }
+    /// A draft is forgotten only for a later one with its key, which rules out all that it did.
+    fn insert(&mut self, draft: &Amendment) {
+        let replaces = |new: &Amendment, old: &Amendment| {
+            (new.bank, new.key) == (old.bank, old.key) && new.version > old.version
+        };
+        if !self.0.iter().any(|own| replaces(own, draft)) {
+            self.0.retain(|own| !replaces(draft, own));
+            self.0.insert(draft.clone());
         }
     }
 }

@@ -91,6 +91,28 @@ fn a_validator_signs_one_amendment_for_a_version_and_one_key_for_an_index() {
 }
 
 #[test]
+fn copies_with_rival_drafts_merge_to_one_that_allows_neither() {
+    let sample = Sample::new(1, 6);
+    let ours = |version| sample.amendment(ADDED, version, true);
+    let other_key = |version| Amendment { key: key(1, "rival", 0).public(), ..ours(version) };
+    let other_name = Amendment { name: "other".into(), ..ours(2) };
+    for (rival, has_our_key) in
+        [(other_key(1), false), (other_key(2), false), (other_key(3), false), (other_name, true)]
+    {
+        let (pair, mut copies) = ([ours(2), rival], [Drafts::default(), Drafts::default()]);
+        copies.iter_mut().zip(&pair).for_each(|(copy, draft)| copy.record(&sample.network, draft).unwrap());
+        let [mut merged, mut reversed] = copies.clone();
+        merged.merge(&copies[1]);
+        reversed.merge(&copies[0]);
+        assert_eq!(merged, reversed);
+        assert!(pair.iter().all(|draft| merged.record(&sample.network, draft).is_err()), "{pair:?}");
+        assert_eq!(merged.record(&sample.network, &ours(4)).is_ok(), has_our_key);
+        // Once a quorum has chosen, it goes along.
+        assert_eq!(merged.record(&amended(&sample, &[(ADDED, 4, true)]), &ours(5)), Ok(()));
+    }
+}
+
+#[test]
 fn no_draft_lets_a_bank_pay_until_its_index_is_in_effect() {
     let (sample, mut drafts) = (Sample::new(1, 6), Drafts::default());
     let draft = |version, suspended| sample.amendment(ADDED, version, suspended);

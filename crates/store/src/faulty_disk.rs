@@ -40,6 +40,7 @@ struct Folder {
     changes: u64,
     last_change: Option<u64>,
     capacity_bytes: Option<u64>,
+    is_quota: bool,
 }
 
 struct Contents {
@@ -134,6 +135,11 @@ impl FaultyDisk {
     /// Limits the total size of the files, or lifts the limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.folder.lock().capacity_bytes = bytes;
+    }
+
+    /// Makes that limit a quota, which fails a write with another error, and which the free space does not show.
+    pub fn limit_by_quota(&self) {
+        self.folder.lock().is_quota = true;
     }
 
     /// The folder, unless the machine has crashed since that boot.
@@ -299,7 +305,10 @@ impl Disk for FaultyDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let folder = self.folder.lock();
-        folder.room().map_or_else(|| folder.real.as_deref().map_or(Ok(u64::MAX), Disk::free_bytes), Ok)
+        folder
+            .room()
+            .filter(|_| !folder.is_quota)
+            .map_or_else(|| folder.real.as_deref().map_or(Ok(u64::MAX), Disk::free_bytes), Ok)
     }
 }
 
@@ -321,7 +330,8 @@ impl File for Handle {
             self.contents.remember(number, start.min(length)..end, length)?;
             self.contents.file.write_at(offset, &bytes[..end - start])?;
         }
-        if end == wanted_end { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+        let full = if folder.is_quota { io::ErrorKind::QuotaExceeded } else { io::ErrorKind::StorageFull };
+        if end == wanted_end { Ok(()) } else { Err(full.into()) }
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

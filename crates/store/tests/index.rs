@@ -215,6 +215,21 @@ fn a_merge_that_found_the_disk_full_fails_no_load_once_there_is_room() {
 }
 
 #[test]
+fn a_merge_that_exceeded_a_quota_is_tried_again() {
+    let disk = FaultyDisk::new();
+    let load = before_a_merge(&disk);
+    disk.set_capacity(Some(4 << 20));
+    disk.limit_by_quota();
+    let index = open(&disk).unwrap();
+    load(&index, 2).unwrap();
+    assert!(index.finish_merges().is_err());
+
+    disk.set_capacity(Some(64 << 20));
+    index.finish_merges().unwrap();
+    assert_eq!(disk.list().unwrap().len(), 2);
+}
+
+#[test]
 fn a_merge_that_finds_a_damaged_page_is() {
     let disk = FaultyDisk::new();
     let load = before_a_merge(&disk);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tallyline_chain::ToWitness;
 use tallyline_link::{Listener, Receiver, Sender};
-use tallyline_service::amendments::{Amendments, drafts};
+use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
@@ -37,9 +37,10 @@ impl Acceptor {
                 links.spawn(async move {
                     let (mut receiver, sender) = link.split();
                     match receiver.next().await {
-                        Ok(ToWitness::Amendments) => {
+                        Ok(first @ (ToWitness::Amendments | ToWitness::Signing)) => {
+                            let readiness = matches!(first, ToWitness::Amendments).then_some(&readiness);
                             let (amendments, data) = &*copies.lock().await;
-                            let serving = keep_amendments(amendments, data, &readiness, receiver, sender);
+                            let serving = keep_amendments(amendments, data, readiness, receiver, sender);
                             let _hung = timeout(SIGNER_PATIENCE, serving).await;
                         }
                         Err(error) => tracing::debug!(%error, "a link ended before its first message"),
@@ -58,16 +59,20 @@ impl Acceptor {
 }
 
 /// Exchanges the amendments in effect. Then answers each copy of the validator's drafts with the witness's own, once
-/// that includes it on disk.
+/// that includes it on disk. Only a running validator's link bears on `readiness`, and it tries again until both have saved all.
 async fn keep_amendments(
     amendments: &Amendments,
     data: &Path,
-    readiness: &Readiness,
+    readiness: Option<&Readiness>,
     mut receiver: Receiver,
     mut sender: Sender,
 ) -> Option<()> {
-    let session = readiness.session();
+    let session = readiness.and_then(Readiness::session);
+    let report = |are_equal| readiness.inspect(|it| it.handle_amendments(session, are_equal));
     let exchanged = amendments.exchange(&mut receiver, &mut sender).await;
+    if let Err(ExchangeError::UnsavedThere | ExchangeError::NotTaken(NotTaken::Unsaved(_))) = exchanged {
+        report(false);
+    }
     exchanged.inspect_err(|error| tracing::warn!(%error, "cannot exchange amendments")).ok()?;
     loop {
         let (data, theirs) = (data.to_owned(), receiver.next().await.ok()?);
@@ -75,7 +80,7 @@ async fn keep_amendments(
         let merged =
             merged.inspect_err(|error| tracing::error!(%error, "cannot keep the signed amendments")).ok()?;
         if merged == theirs {
-            readiness.handle_amendments(session);
+            report(true);
         }
         sender.send(&merged).await.ok()?;
     }

@@ -42,10 +42,14 @@ impl Readiness {
         });
     }
 
-    /// Both disks hold the same amendments and drafts, by a comparison that began during this session.
-    pub fn handle_amendments(&self, session: Option<Session>) {
+    /// Both disks hold the same amendments and drafts or not, by a comparison that began during this session.
+    pub fn handle_amendments(&self, session: Option<Session>, are_equal: bool) {
         if session.is_some() {
-            self.change(|state| state.has_amendments |= state.session == session);
+            self.change(|state| {
+                if state.session == session {
+                    state.has_amendments = are_equal;
+                }
+            });
         }
     }
 

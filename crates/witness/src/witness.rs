@@ -85,7 +85,7 @@ impl Witness {
                 repaired => repaired.map(|_| FromWitness::Saved { through: None, status: self.status(now) }),
             },
             ToWitness::Discard { from, term } => self.discard(from, term, now),
-            ToWitness::Amendments => Ok(FromWitness::OutOfStep),
+            ToWitness::Amendments | ToWitness::Signing => Ok(FromWitness::OutOfStep),
         }
     }
 

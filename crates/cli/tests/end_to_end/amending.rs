@@ -217,6 +217,25 @@ fn a_validator_signs_no_rival_after_losing_one_disk_and_then_the_other() {
     assert!(!rig.devnet.dir().join("ours-1").exists());
 }
 
+/// The witness's backup has a draft whose signing failed. Here it comes from another validator's witness.
+#[test]
+fn a_witness_that_comes_back_with_a_rival_draft_turns_ready_and_the_rival_is_never_signed() {
+    let mut rig = Rig::bare();
+    for (validator, name) in [(0, "west"), (1, "east")] {
+        rig.run(&format!("member init --dir {name} --name {name} --bank host --one-disk")).expect(0);
+        propose(&rig, &format!("--add {name}/public.toml"), &format!("add-{name}"));
+        sign(&rig, validator, &format!("add-{name}")).expect(0);
+    }
+    rig.kill(Witness, 0..1);
+    let [ours, backup] = [0, 1].map(|index| rig.node(Witness.node(index)).data.join("amendments/signed"));
+    fs::copy(backup, ours).unwrap();
+    rig.restart(Witness, 0..1);
+    rig.wait_ready();
+    rig.kill(Validator, 0..1);
+    rig.wipe(Validator, 0..1);
+    assert!(sign(&rig, 0, "add-east").expect(1).stderr.contains("has signed another key for bank 2"));
+}
+
 #[test]
 fn signing_outlasts_a_witness_that_hangs_up_during_the_handshake() {
     let rig = Rig::bare();
@@ -338,6 +357,40 @@ fn a_validator_starts_with_an_amendment_that_it_or_its_witness_cannot_save() {
     files.iter().for_each(|file| fs::remove_dir(file).unwrap());
     rig.wait_ready();
     eventually("both are saved", || files.iter().all(|file| file.is_file()).then_some(()));
+}
+
+#[test]
+fn a_witness_is_not_ready_while_either_disk_lacks_a_later_amendment() {
+    let mut rig = Rig::bare();
+    let files =
+        [Validator.node(0), Witness.node(1)].map(|node| rig.node(node).data.join("amendments/bank-0.json"));
+    files.iter().for_each(|file| fs::create_dir_all(file).unwrap());
+    propose(&rig, "--suspend 0", "draft");
+    (0..5).for_each(|validator| drop(sign(&rig, validator, "draft").expect(0)));
+    let is_ready = |index| rig.readiness(rig.node(Witness.node(index))).is_ok();
+    eventually("both witnesses say so", || {
+        publish(&rig, "draft", 0..5);
+        (!is_ready(0) && !is_ready(1)).then_some(())
+    });
+    files.iter().for_each(|file| fs::remove_dir(file).unwrap());
+    rig.wait_ready();
+    assert!(files.iter().all(|file| file.is_file()));
+}
+
+#[test]
+fn signing_makes_no_witness_ready() {
+    let mut rig = Rig::bare();
+    enact(&rig, "--suspend 0").expect(0);
+    rig.kill(Validator, 0..1);
+    let file = rig.node(Validator.node(0)).data.join("amendments/bank-0.json");
+    fs::remove_file(&file).and_then(|()| fs::create_dir(&file)).unwrap();
+    rig.restart(Validator, 0..1);
+    eventually("the validator is ready", || rig.readiness(rig.node(Validator.node(0))).ok());
+    // It is stopped, so that no comparison of its own puts the witness right.
+    rig.kill(Validator, 0..1);
+    propose(&rig, "--suspend 1", "next");
+    sign(&rig, 0, "next").expect(0);
+    assert!(rig.readiness(rig.node(Witness.node(0))).is_err());
 }
 
 #[test]

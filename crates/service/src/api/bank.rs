@@ -3,7 +3,7 @@
 //! | Route | Who | Answer |
 //! |---|---|---|
 //! | `GET /v1/accounts/{account}` | anyone | [`AccountState`]; 404 `unknown_account`; 503 `catching_up` |
-//! | `GET /v1/accounts/{account}/credits/{id}` | anyone | [`CreditQuery`] → [`AccountState`], if that payment is in its limit; 404 `not_credited` |
+//! | `GET /v1/accounts/{account}/credits/{id}` | anyone | [`CreditQuery`] → [`AccountState`], if that payment is in its limit; 404 `not_credited`, with the same `horizon` |
 //! | `POST /v1/accounts/{account}/releases` | anyone | [`Release`] → [`AccountState`], once the votes are counted; 422 `invalid_proof` |
 //! | `PUT /v1/accounts/{account}` | the operator | opens it → [`AccountState`] |
 //! | `PUT /v1/accounts/{account}/deposits/{name}` | the operator | [`Deposit`] → [`AccountState`]; 409 `deposit_conflict`, `deposit_too_large` |

@@ -1,6 +1,9 @@
 //! What can go wrong with an index, and with tables that are kept in one.
 
-use std::io;
+use std::io::{
+    self,
+    ErrorKind::{QuotaExceeded, StorageFull},
+};
 
 /// Why an [`Index`](super::Index) or [`Tables`](crate::Tables) cannot be opened, read or written.
 #[derive(Debug, thiserror::Error)]
@@ -21,7 +24,9 @@ pub(crate) type Result<T> = std::result::Result<T, TablesError>;
 impl TablesError {
     pub(super) fn is_full_disk(&self) -> bool {
         let Self::Disk(error) = self else { return false };
-        error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull)
+        error
+            .downcast_ref::<io::Error>()
+            .is_some_and(|error| matches!(error.kind(), StorageFull | QuotaExceeded))
     }
 }
 

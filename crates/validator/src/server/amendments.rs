@@ -28,8 +28,6 @@ pub enum SigningError {
     Refused(#[from] DraftError),
     #[error("the witness must record an amendment before it is signed, and did not: {0}")]
     Witness(#[from] ExchangeError),
-    #[error("the witness holds another amendment with this version; propose a higher one")]
-    Rival,
     #[error("the record of signed amendments cannot be read or written: {0}")]
     Disk(#[from] std::io::Error),
 }
@@ -139,34 +137,39 @@ impl Witnessed {
 
     /// The witness is ready only once it has been shown that this disk has all that its own has.
     async fn make_equal(&self) -> Result<(), SigningError> {
-        let (mut witness, drafts) = self.merge().await?;
-        Ok(witness.merge(&drafts).await.map(drop)?)
+        let (mut witness, mut drafts) = self.merge(ToWitness::Amendments).await?;
+        loop {
+            let theirs = witness.merge(&drafts).await?;
+            if theirs == drafts {
+                return Ok(());
+            }
+            drafts = self.merge_locally(theirs).await?;
+        }
     }
 
     /// Puts a draft on both disks. If this stops half-way, the same draft can be recorded again, and no rival can.
     async fn record(&self, draft: &Amendment) -> Result<(), SigningError> {
-        let (mut witness, mut drafts) = self.merge().await?;
-        drafts.record(&self.in_effect.network(), draft)?;
-        if !witness.merge(&drafts).await?.holds(draft) {
-            return Err(SigningError::Rival);
-        }
-        self.merge_locally(drafts).await?;
-        Ok(())
+        let (mut witness, mut drafts) = self.merge(ToWitness::Signing).await?;
+        let network = self.in_effect.network();
+        drafts.record(&network, draft)?;
+        // A rival may have reached either disk meanwhile.
+        witness.merge(&drafts).await?.record(&network, draft)?;
+        Ok(self.merge_locally(drafts).await?.record(&network, draft)?)
     }
 
     /// Returns the link on which the copies were made equal, and the drafts that they hold.
-    async fn merge(&self) -> Result<(DraftsLink, Drafts), SigningError> {
+    async fn merge(&self, opening: ToWitness) -> Result<(DraftsLink, Drafts), SigningError> {
         let ours = self.merge_locally(Drafts::default()).await?;
-        let mut link = self.open().await?;
+        let mut link = self.open(opening).await?;
         let theirs = link.merge(&ours).await?;
         Ok((link, self.merge_locally(theirs).await?))
     }
 
-    async fn open(&self) -> Result<DraftsLink, ExchangeError> {
+    async fn open(&self, opening: ToWitness) -> Result<DraftsLink, ExchangeError> {
         let WitnessAddress { address, link_key } = &self.witness;
         let (mut receiver, mut sender) =
             connect(address, link_key, Some(&self.link_key), MAX_FRAME_BYTES).await?.split();
-        sender.send(&ToWitness::Amendments).await?;
+        sender.send(&opening).await?;
         self.in_effect.exchange(&mut receiver, &mut sender).await?;
         Ok(DraftsLink(receiver, sender))
     }
