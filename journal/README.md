@@ -175,6 +175,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [The core on lines that lose packets or are narrow](testing/core-on-real-lines.md), and on full disks.
 - [Slow and dripping peers](testing/slow-and-dripping-peers.md), and links that are replaced.
 - [The core with power cuts, more validators and a wrong clock](testing/core-with-power-cuts-and-more-validators.md).
+- [An archive's skips, mending and readiness](testing/skips-mending-and-readiness.md), with six and eleven validators.
 - [Self-tests that hold](testing/self-tests-that-hold.md): why the black box's own tests failed now and then.
 - [Banks with no archive, and a witness's readiness](testing/banks-with-no-archive-and-witness-readiness.md).
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
