@@ -41,11 +41,13 @@ pub async fn connect(
     identity: Option<&SecretKey>,
     max_frame: usize,
 ) -> Result<Link> {
+    // Before dialling, since the first in a process is slow, and the server's deadline runs from the connection.
+    let connector = TlsConnector::from(tls::client(expect, identity));
     let dialing = async { dial(&Vec::from_iter(lookup_host(address).await?)).await.0 };
     let socket = timeout(CONNECT_TIMEOUT, dialing).await.map_err(|_| Error::TimedOut)??;
     let peer_address = socket.peer_addr()?;
     let name = ServerName::from(peer_address.ip());
-    let handshake = TlsConnector::from(tls::client(expect, identity)).connect(name, prepare(socket)?);
+    let handshake = connector.connect(name, prepare(socket)?);
     let stream = timeout(PATIENCE, handshake).await.map_err(|_| Error::TimedOut)?;
     Ok(Link::new(stream.map_err(explain)?.into(), peer_address, max_frame))
 }

@@ -36,7 +36,10 @@ pub(crate) const WRONG_KEY: Error =
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     use aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() })
+    let provider = CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() };
+    // A process's first random byte costs some 75 ms of CPU, which must not count against a handshake's deadline.
+    provider.secure_random.fill(&mut [0]).expect("the system has randomness");
+    Arc::new(provider)
 });
 
 pub(crate) fn client(expect: &PublicKey, identity: Option<&SecretKey>) -> Arc<ClientConfig> {
