@@ -13,6 +13,8 @@ Release programs and the SDK at `df9162c6`, on a devnet of six validators. The s
 
 A split of three to three killed both payments.
 
+The fix [was undone](../bugs/N-wallet-payment-of-a-fast-clock.md). The first two scripts are kept, and pass. The other two went with what they tested.
+
 ## Only read
 
 No fault was seen in retried refunds, refunds by hand, the deposit beside an undecided marker, the first line of the SDK's journals, or remembered amendments.

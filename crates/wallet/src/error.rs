@@ -24,6 +24,8 @@ pub enum Error {
     Released(PaymentId),
     #[error("the bank has not credited payment {0}, so it cannot be paid back yet")]
     NotCredited(PaymentId),
+    #[error("this machine's clock is over 30 s ahead of the archives', so nothing was signed; put it right")]
+    FastClock,
     #[error("no archive has a receipt for payment {0}")]
     NoReceipt(PaymentId),
     #[error(transparent)]
@@ -106,7 +108,7 @@ impl Error {
             Self::Declined(declined) => declined.retry(),
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
-            Self::BankUnchecked(_) => Retry::Later,
+            Self::BankUnchecked(_) | Self::FastClock => Retry::Later,
             Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) | Self::Undecided(_) => {
                 Retry::Later
             }

@@ -8,11 +8,11 @@ use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tallyline_protocol::{
-    Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile, Receipt, ServiceInfo,
-    Stamped, VoidVotes, wire,
+    Account, Allowance, BankIndex, BankRefusal, MAX_ISSUED_AHEAD, Network, Payment, PaymentId, ProofFile,
+    Receipt, ServiceInfo, Stamped, Timestamp, VoidVotes, wire,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{Endorsed, Lookup, PaymentStatus, Proof, State};
+use tallyline_service::api::archive::{Endorsed, Lookup, PaymentStatus, Proof, State, Status};
 use tallyline_service::api::bank::{AccountState, Release};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
@@ -197,6 +197,23 @@ impl Inquirer {
             }
         }
         lacking
+    }
+
+    /// Whether the archives say that validators would refuse the date `now`. Nothing proves it, so it takes two, and none that disagrees.
+    pub async fn is_ahead(&self, now: Timestamp) -> bool {
+        let Ok(http) = self.http().await else { return false };
+        let ask =
+            |archive: &ServiceInfo| call::<Status>(http.get(format!("{}/v1/status", archive.http)), PATIENCE);
+        let (mut answers, mut agreeing): (FuturesUnordered<_>, _) =
+            (self.archives().iter().map(ask).collect(), 0);
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(status) if now.since(status.now) > MAX_ISSUED_AHEAD => agreeing += 1,
+                Ok(_) => return false,
+                Err(_) => {}
+            }
+        }
+        agreeing >= 2
     }
 
     /// Fails unless some archive is ready.

@@ -297,59 +297,20 @@ fn a_payment_and_a_cancel_with_a_wrong_date_give_way_to_a_fresh_cancel() {
     assert_ne!(bench.pay_bill(40, "rent").unwrap(), id);
 }
 
-/// Has the probe confirmed that a bill waits for behind the payment `id`, of 40.
-fn probe(bench: &mut Bench, id: PaymentId) {
-    assert_eq!(bench.pay_bill(1, "next"), Err(Declined::Waiting(Wait::Sweep)));
-    let [probe] = bench.wallet.sweep(bench.now).unwrap()[..] else { panic!("one point is enough") };
-    assert_eq!(bench.wallet.wait(bench.now), Some(Wait::Payment(probe)));
-    assert_eq!((bench.range(id), bench.range(probe)), (0..40, 40..41));
-    bench.confirm(probe);
-}
-
-/// A payment of 40 that was signed a day fast, and perhaps called off then. The clock is right again.
-fn postdated(bill: &str, is_called_off: bool) -> (Bench, PaymentId) {
-    let mut bench = Bench::new();
-    bench.now = Sample::EPOCH + 24 * 60 * MINUTE;
-    let id = bench.pay_bill(40, bill).unwrap();
-    if is_called_off {
-        bench.wallet.cancel(bench.now, id).unwrap();
-    }
-    bench.now = Sample::EPOCH;
-    (bench, id)
-}
-
 #[test]
-fn a_payment_of_a_fast_clock_is_signed_again_once_the_validators_show_that_it_is_early() {
-    for is_called_off in [false, true] {
-        let (mut bench, id) = postdated("rent", is_called_off);
-        probe(&mut bench, id);
-        let rival = *bench.wallet.rivals(id).find(|it| it.payment.terms.issued_at == bench.now).unwrap();
-        let (terms, own) = (rival.payment.terms, bench.payment(id).terms);
-        assert_eq!(
-            (terms.range(), terms.payee),
-            (own.range(), if is_called_off { own.payer } else { own.payee })
-        );
-        assert_eq!((bench.wallet.to_send(id), bench.wallet.to_send(rival.id)), (None, Some(rival.payment)));
-        bench.confirm(rival.id);
+fn a_postdated_payment_gets_no_rival_until_its_payer_cancels_it() {
+    for bill in ["rent", ""] {
+        let mut bench = Bench::new();
+        bench.now = Sample::EPOCH + 24 * 60 * MINUTE;
+        let id = bench.pay_bill(40, bill).unwrap();
+        bench.now = Sample::EPOCH;
+        assert_eq!(bench.pay_bill(1, "next"), Err(Declined::Waiting(Wait::Postdated(id))));
+        assert_eq!((bench.wallet.sweep(bench.now), bench.wallet.open()), (Ok(Vec::new()), vec![id]));
+
+        let [cancel] = bench.wallet.cancel(bench.now, id).unwrap()[..] else { panic!("one is enough") };
+        bench.confirm(cancel);
         assert_eq!((bench.state(id), bench.wallet.wait(bench.now)), (PaymentState::Dead, None));
-        assert_eq!(bench.pay_bill(40, "rent") == Ok(rival.id), !is_called_off);
     }
-}
-
-#[test]
-fn one_with_no_reference_is_left_to_its_payer() {
-    let (mut bench, id) = postdated("", false);
-    assert_eq!(bench.pay_bill(1, "next"), Err(Declined::Waiting(Wait::Postdated(id))));
-    assert_eq!(bench.wallet.sweep(bench.now), Ok(Vec::new()));
-}
-
-#[test]
-fn a_clock_that_is_slow_now_gives_no_payment_a_rival() {
-    let mut bench = Bench::new();
-    let id = bench.pay_bill(40, "rent").unwrap();
-    bench.now = Timestamp(Sample::EPOCH.0 - 3_600_000_000);
-    probe(&mut bench, id);
-    assert_eq!((bench.wallet.open(), bench.wallet.wait(bench.now)), (vec![id], Some(Wait::Payment(id))));
 }
 
 #[test]

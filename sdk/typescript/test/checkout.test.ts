@@ -15,6 +15,7 @@ import {
   type TillOptions,
   type Wallet,
 } from "@tallyline/sdk";
+import { isAhead } from "../src/client/archives.js";
 import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
 import { network as otherNetwork } from "./vectors.js";
@@ -643,17 +644,26 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await eventually("it has gone back", () => paidBack(wallet).includes(wrong.id));
   });
 
-  test("a refund of a fast clock goes through once, and holds up no bill, when the clock is right again", async (t) => {
-    const [wallet, payer] = await Promise.all([customer(), customer()]);
-    const paid = await payer.pay({ payee: wallet.account, amount: 100n });
-    await has(wallet, 1100n);
-    const now = Date.now;
-    const fast = t.mock.method(Date, "now", () => now() + 86_400_000);
-    const refund = wallet.refund(paid, { amount: 30n, number: 1 });
-    await eventually("it is signed", () => wallet.payments.length).finally(() => fast.mock.restore());
-    await wallet.pay({ payee: payer.account, amount: 1n, reference: "rent" });
-    notEqual((await refund).id, wallet.payments[0]?.id);
-    await Promise.all([has(payer, 931n), has(wallet, 1069n)]);
+  test("signs no pay-back while two archives find its clock fast, and heeds no single one", async (t) => {
+    const [shop, payer, now] = [await merchant(t), await customer(), Date.now];
+    const first = await shop.open();
+    const request = await first.till.request({ amount: 100n, reference: "tea" });
+    await first.close();
+    const wrong = await payer.pay({ ...billOf(request), amount: 1n });
+    await archived(wrong.id);
+
+    const [fast, codes] = [t.mock.method(Date, "now", () => now() + 86_400_000), new Set<string>()];
+    const { wallet } = await shop.open({
+      onSetback: (_, error) => codes.add((error as { code: string }).code),
+    });
+    await eventually("it has decided", () => codes.has("fast_clock") || paidBack(wallet).length > 0);
+    deepEqual(paidBack(wallet), []);
+    fast.mock.restore();
+    await has(payer, 1000n);
+
+    const [slow, right] = [await liar(t, says(200, { now: 0 })), devnet.node("archive", 0).http];
+    for (const archives of [[slow], [slow, NOWHERE], [slow, right]])
+      equal(await isAhead(archives, now()), false);
   });
 
   test("an old journal's refund with no number is the next one", async (t) => {

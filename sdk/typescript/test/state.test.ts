@@ -350,31 +350,13 @@ test("a refund with no number is not made again once something else has finished
   deepEqual([refund(1) === first, refund(2) === first], [true, false]);
 });
 
-test("a payment that seems postdated is signed again only if the validators' time shows that it is early", () => {
-  for (const isCalledOff of [false, true]) {
+test("a postdated payment gets no rival until its payer cancels it", () => {
+  for (const reference of ["rent", ""]) {
     const { wallet, hold } = funded();
-    const id = hold(wallet.pay(24 * HOUR_MS, { payee: terms.payee, amount: 10n, reference: "rent" }));
-    if (isCalledOff) wallet.cancel(24 * HOUR_MS, id).map(hold);
-    deepEqual(wallet.wait(0), { for: "sweep" });
-    const [probe = ""] = wallet.sweep(0).map(hold);
-    deepEqual(wallet.wait(0), { for: "payment", id: probe });
-    wallet.settle(probe, "confirmed", 0);
-    // The clock is slow now, or the payment is only prepared.
-    deepEqual(wallet.redate(0, BigInt(24 * HOUR_MS) * 1000n, new Set()), []);
-    deepEqual(wallet.redate(0, 0n, new Set([id])), []);
-    deepEqual(wallet.wait(0), { for: "payment", id });
-
-    const [rival = ""] = wallet.redate(0, 0n, new Set()).map(hold);
-    const change = isCalledOff ? { payee: terms.payer, reference: new Uint8Array() } : {};
-    deepEqual(wallet.get(rival).payment.terms, { ...wallet.get(id).payment.terms, issuedAt: 0n, ...change });
-    deepEqual([wallet.isWithheld(id), wallet.isWithheld(rival)], [true, false]);
+    const id = hold(wallet.pay(24 * HOUR_MS, { payee: terms.payee, amount: 10n, reference }));
+    deepEqual([wallet.wait(0), wallet.sweep(0)], [{ for: "payment", id, isPostdated: true }, []]);
+    equal(wallet.cancel(0, id).length, 1);
   }
-});
-
-test("one with no reference is left to its payer", () => {
-  const { wallet, hold, pay } = funded();
-  const id = hold(pay(24 * HOUR_MS));
-  deepEqual([wallet.wait(0), wallet.sweep(0)], [{ for: "payment", id, isPostdated: true }, []]);
 });
 
 test("a bad bill claims no range", () => {

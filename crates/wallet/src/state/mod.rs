@@ -11,7 +11,6 @@ mod batch;
 mod entry;
 mod floor;
 mod keeping;
-mod redating;
 mod releases;
 mod replay;
 mod spending;
@@ -79,8 +78,6 @@ pub struct WalletState {
     waiting: BTreeMap<u64, WaitingBill>,
     tickets: u64,
     batch: Option<Batch>,
-    /// The cancel that this process last signed to learn the validators' time. See [`redating`].
-    probe: Option<PaymentId>,
     /// The highest floor that any payment names. Validators may refuse a cancel below it.
     highest_floor: Offset,
     floor: Floor,
@@ -124,7 +121,6 @@ impl WalletState {
             waiting: BTreeMap::new(),
             tickets: 0,
             batch: None,
-            probe: None,
             highest_floor: Offset(0),
             floor: Floor::default(),
             outgoing: BTreeMap::new(),
@@ -252,12 +248,11 @@ impl WalletState {
         others.filter(move |&&other| other != id).map(|other| &self.outgoing[other])
     }
 
-    /// The payment `id`, if it is open and the payer has neither called it off nor signed it again.
+    /// The payment `id`, if it is open and the payer has not called it off.
     pub fn to_send(&self, id: PaymentId) -> Option<Payment> {
         let payment = self.outgoing(id).filter(|outgoing| outgoing.state.is_open())?.payment;
         let is_cancel = |payment: &Payment| payment.terms.is_self_payment();
-        let replaces = |rival: &Payment| is_cancel(rival) || redating::redates(&rival.terms, &payment.terms);
-        (is_cancel(&payment) || !self.rivals(id).any(|rival| replaces(&rival.payment))).then_some(payment)
+        (is_cancel(&payment) || !self.rivals(id).any(|rival| is_cancel(&rival.payment))).then_some(payment)
     }
 
     /// The payments that start in `range`, after the last that starts below it.
@@ -277,14 +272,13 @@ impl WalletState {
     }
 
     fn confirm(&mut self, now: Timestamp, paid: Paid) {
-        let (id, timestamp) = (paid.confirmation.id(), paid.confirmation.timestamp());
+        let id = paid.confirmation.id();
         if self.is_unsettled(id) {
             self.look_for_twin(id, &paid.receipt.0);
             let deaths = self.deaths_by(id, &paid.receipt.0);
             self.record(Entry::Confirmed(id, now), Some(Grounds::Fate(Fate::Paid(paid))));
             deaths.into_iter().for_each(|proof| self.mark_dead(now, proof));
             self.sign_batch(now, id);
-            self.redate(now, id, timestamp);
         }
     }
 

@@ -133,9 +133,7 @@ impl WalletState {
         }
         // Until then, a refund that ended long ago may look unfinished.
         self.require_complete(now)?;
-        let mut earlier = self.pay_backs(original);
-        // One that was signed again with a right date counts once.
-        earlier.dedup_by_key(|(number, it)| (*number, it.payment.terms.range()));
+        let earlier = self.pay_backs(original);
         let amount_of = |outgoing: &OutgoingPayment| outgoing.payment.terms.amount;
         let left = Amount(
             earlier

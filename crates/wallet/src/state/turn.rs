@@ -52,7 +52,11 @@ pub(super) fn reach(terms: &Terms) -> Offset {
 
 /// A cancel that validators refuse for its date holds no range: a fresh one may race it, since their votes add up.
 pub(super) fn is_postdated_cancel(outgoing: &OutgoingPayment, now: Timestamp) -> bool {
-    outgoing.payment.terms.is_self_payment() && outgoing.payment.terms.issued_at > now + MAX_ISSUED_AHEAD
+    outgoing.payment.terms.is_self_payment() && is_postdated(outgoing, now)
+}
+
+fn is_postdated(outgoing: &OutgoingPayment, now: Timestamp) -> bool {
+    outgoing.payment.terms.issued_at > now + MAX_ISSUED_AHEAD
 }
 
 impl WalletState {
@@ -120,18 +124,6 @@ impl WalletState {
             return (self.unsure().next().is_some() && !self.unclaimed(now).is_empty())
                 .then_some(Wait::Sweep);
         };
-        Some(match self.holder(now) {
-            Some(holder) => self.wait_behind(now, holder),
-            None if hole.start < self.highest_floor => {
-                Wait::Proofs(Range { start: hole.start, end: hole.end.min(self.highest_floor) })
-            }
-            None => Wait::Sweep,
-        })
-    }
-
-    /// The payment that is on its way to take the lowest point that is not taken.
-    pub(super) fn holder(&self, now: Timestamp) -> Option<&OutgoingPayment> {
-        let hole = self.lowest_untaken()?;
         let point = Range { start: hole.start, end: Offset(hole.start.0 + 1) };
         // Below a floor a cancel gets no more votes. If its own are too few, the rest are other payments'.
         let is_stalled = |it: &OutgoingPayment| {
@@ -143,10 +135,18 @@ impl WalletState {
         };
         // Nearly always it starts there, and the others need not be searched.
         let mut all = self.payments_around(point).chain(self.open.keys().map(|id| &self.outgoing[id]));
-        all.find(holds)
+        Some(match all.find(holds) {
+            // It gets no rival unasked: it is valid once its date comes, and whoever has seen both can then split the vote.
+            Some(outgoing) if is_postdated(outgoing, now) => Wait::Postdated(outgoing.id),
+            Some(outgoing) => Wait::Payment(outgoing.id),
+            None if hole.start < self.highest_floor => {
+                Wait::Proofs(Range { start: hole.start, end: hole.end.min(self.highest_floor) })
+            }
+            None => Wait::Sweep,
+        })
     }
 
-    /// Cancels what [`super::Balance::unclaimed`] counts, and a probe's point if one is due, and returns the cancels. None touches a payment that is alive.
+    /// Cancels what [`super::Balance::unclaimed`] counts, and returns the cancels. None touches a payment that is alive.
     ///
     /// Each is cut at the edges of the dead ones. So if known payments kill it, their votes take the whole of its range.
     pub fn sweep(&mut self, now: Timestamp) -> Result<Vec<PaymentId>, Declined> {
@@ -161,7 +161,7 @@ impl WalletState {
                 pieces.push(Range { start: std::mem::replace(&mut start, end), end });
             }
         }
-        Ok([self.cancel_each(now, pieces)?, self.sign_probe(now)?].concat())
+        self.cancel_each(now, pieces)
     }
 
     /// The dead payments that cover some of `range`. Their own votes may be what takes it.

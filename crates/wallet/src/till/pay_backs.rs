@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{PayBack, Terms};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, PayBack, Terms};
 use tallyline_service::api::client::CallError;
+use tallyline_service::{Clock, SystemClock};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -98,6 +99,11 @@ impl PayBacks {
         };
         while let Some(earlier) = unfinished() {
             wallet.fate_within(earlier.id, PATIENCE).await?;
+        }
+        // A postdated pay-back would hold up every later bill and keep. A fresh receipt shows that the clock is not fast.
+        let now = SystemClock.now();
+        if now.since(paid.confirmation.timestamp()) > MAX_ISSUED_AHEAD && self.inquirer.is_ahead(now).await {
+            return Err(Error::FastClock);
         }
         match wallet.begin_refund(paid, refund).await {
             // The merchant has refunded all of it already.

@@ -5,6 +5,7 @@ import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { type Paid, verifyFate } from "../protocol/proof.js";
 import { call, fromBase64 } from "./http.js";
+import { MAX_ISSUED_AHEAD_MS } from "./state.js";
 
 /** An archive that takes longer than this over a page has not answered. */
 export const PATIENCE_MS = 3000;
@@ -42,6 +43,19 @@ export function isProvedDead(
     return true;
   };
   return Promise.any(archives.map(prove)).catch(() => false);
+}
+
+/** Whether the archives say that validators would refuse this date. Nothing proves it, so it takes two, and none that disagrees. */
+export function isAhead(archives: readonly string[], nowMs: number, signal?: AbortSignal): Promise<boolean> {
+  let agreeing = 0;
+  const disagrees = async (archive: string) => {
+    const { now } = await call<{ now: number }>(archive, "/v1/status", { signal, withinMs: PATIENCE_MS });
+    ensure(Number.isFinite(now), "malformed", `${archive} gives no time`);
+    if (nowMs - now / 1000 <= MAX_ISSUED_AHEAD_MS) return false;
+    agreeing++;
+    throw new TallylineError("fast_clock", `the clock is ahead of ${archive}`);
+  };
+  return Promise.any(archives.map(disagrees)).catch(() => agreeing >= 2);
 }
 
 export interface SavedReceipt {

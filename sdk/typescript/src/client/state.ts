@@ -14,11 +14,6 @@
 // can work out from its terms. The process that signed it and holds its receipt may sign many of those at once, up to that
 // point. Another copy either adopts that payment, or finds in its own journal that it was busy, and in both cases it skips
 // to the reach. It then cancels what it has skipped, a *sweep*, and so kills or meets whatever was signed there.
-//
-// A payment that was signed under a fast clock would hold up every later bill until its date. The wallet's clock only raises that
-// suspicion, since it may be slow now. So it cancels one free point, a *probe*, whose receipt gives the validators' own time. If the
-// payment is dated well after that, next to no validator can have stamped it, and a rival cannot split the vote. That rival is the
-// same payment with a right date. One with no reference is left for its payer to cancel: nothing would tell him that another had paid.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hex } from "@scure/base";
@@ -54,9 +49,7 @@ import { covers, cutAtEdges, Line } from "./line.js";
 
 const FLOOR_AGE_MS = 3_600_000;
 /** Validators refuse a payment that is issued further ahead of their clocks. */
-const MAX_ISSUED_AHEAD_MS = 30_000;
-/** Twice that, so that a payment's date does not come while its rival is on its way. */
-const FAR_AHEAD_MICROS = 60_000_000n;
+export const MAX_ISSUED_AHEAD_MS = 30_000;
 /** A sweep uses up the points that it covers. This bound lets a line last for millions of sweeps. */
 const MAX_REACH = 1n << 40n;
 /** How long a request's first keep waits for its receipt before it may be repeated. */
@@ -114,18 +107,11 @@ function describe(wait: Wait): string {
 export const reachOf = (terms: Terms) => least(terms.allowance.limit, rangeOf(terms).end + MAX_REACH);
 
 /** A cancel that validators refuse for its date holds no range: a fresh one may race it, since their votes add up. */
-const isPostdatedCancel = ({ payment: { terms } }: OutgoingPayment, nowMs: number) =>
-  isCancel(terms) && terms.issuedAt > BigInt(nowMs + MAX_ISSUED_AHEAD_MS) * 1000n;
+const isPostdatedCancel = (outgoing: OutgoingPayment, nowMs: number) =>
+  isCancel(outgoing.payment.terms) && isPostdated(outgoing, nowMs);
 
-/** Whether `rival` is the payment `terms` again, with a right date. */
-const redates = (rival: Terms, terms: Terms) =>
-  terms.issuedAt > rival.issuedAt + FAR_AHEAD_MICROS && isSameClaim(rival, terms);
-
-const isSameClaim = (a: Terms, b: Terms) =>
-  a.offset === b.offset &&
-  a.amount === b.amount &&
-  a.payee === b.payee &&
-  hex.encode(a.reference) === hex.encode(b.reference);
+const isPostdated = ({ payment: { terms } }: OutgoingPayment, nowMs: number) =>
+  terms.issuedAt > BigInt(nowMs + MAX_ISSUED_AHEAD_MS) * 1000n;
 
 /** A payment that may yet die is neither an answer nor a reason to refuse. */
 function ensureSettled(outgoing: OutgoingPayment): OutgoingPayment {
@@ -193,8 +179,6 @@ export class WalletState {
   readonly waiting = new Set<Bill>();
   /** The plan of a leader that this process has signed. It is never saved: another process sweeps its ranges. */
   #batch: { leader: Hex; plan: [Bill, Range][]; end: bigint } | undefined;
-  /** The cancel that this process last signed to learn the validators' time. */
-  probe: Hex | undefined;
   /** How much the bank last said that it has released. It decides only whether to wait, and to go on sending. */
   releasedByBank: bigint | undefined;
   /** Until the bank has given one, not even a keep fits. */
@@ -333,79 +317,18 @@ export class WalletState {
     if (leader) return { for: "payment", id: leader };
     const hole = this.untaken;
     if (!hole) return this.unclaimed(nowMs).length > 0 ? { for: "sweep" } : undefined;
-    const holder = this.#holder(nowMs);
-    if (holder) return this.#waitBehind(nowMs, holder);
-    if (hole.start >= this.#highestFloor) return { for: "sweep" };
-    return { for: "proofs", range: { start: hole.start, end: least(hole.end, this.#highestFloor) } };
-  }
-
-  /** The payment that is on its way to take the lowest point that is not taken. */
-  #holder(nowMs: number): OutgoingPayment | undefined {
-    const hole = this.untaken;
-    if (!hole) return undefined;
     const point = { start: hole.start, end: hole.start + 1n };
     // Below a floor a cancel gets no more votes. If its own are too few, the rest are other payments'.
     const isStalled = ({ id, payment }: OutgoingPayment) =>
       hole.start < this.#highestFloor && isCancel(payment.terms) && this.line.votersOf(id).size > 0;
-    return this.pending.find(
+    const holder = this.pending.find(
       (it) => overlap(claimOf(it), point) && !isPostdatedCancel(it, nowMs) && !isStalled(it),
     );
-  }
-
-  #waitBehind(nowMs: number, holder: OutgoingPayment): Wait {
-    if (!this.#isSuspect(nowMs, holder)) return { for: "payment", id: holder.id };
-    if (!this.#mayReplace(holder)) return { for: "payment", id: holder.id, isPostdated: true };
-    const probe = this.probe === undefined ? undefined : this.#outgoing.get(this.probe);
-    if (probe && claimOf(probe).start >= claimOf(holder).end && !isPostdatedCancel(probe, nowMs)) {
-      if (probe.state === "pending") return { for: "payment", id: probe.id };
-      // The validators did not find it early.
-      if (probe.state === "confirmed") return { for: "payment", id: holder.id };
-    }
-    return { for: this.spendable < 0n ? "release" : "sweep" };
-  }
-
-  #isSuspect(nowMs: number, it: OutgoingPayment): boolean {
-    const { terms } = it.payment;
-    const isFarAhead = !isCancel(terms) && terms.issuedAt > BigInt(nowMs) * 1000n + FAR_AHEAD_MICROS;
-    return isFarAhead && this.#rivals(it).every((rival) => isPostdatedCancel(rival, nowMs));
-  }
-
-  #mayReplace(suspect: OutgoingPayment): boolean {
-    return suspect.payment.terms.reference.length > 0 || this.#rivals(suspect).length > 0;
-  }
-
-  #rivals(of: OutgoingPayment): OutgoingPayment[] {
-    return this.pending.filter((it) => it !== of && overlap(claimOf(it), claimOf(of)));
-  }
-
-  /** A probe, if that is what the next bill waits for. */
-  #signProbe(nowMs: number): Payment[] {
-    const holder = this.#holder(nowMs);
-    if (!holder || this.#waitBehind(nowMs, holder).for !== "sweep") return [];
-    const probe = this.#sign(
-      nowMs,
-      this.account,
-      { start: this.#next, end: this.#next + 1n },
-      new Uint8Array(),
-    );
-    this.probe = paymentId(this.network, probe.terms);
-    return [probe];
-  }
-
-  /** The rivals to `hold` for the payments that the timestamp of the probe's receipt shows to be early, except for the `unsent`. */
-  redate(nowMs: number, timestamp: bigint, unsent: ReadonlySet<Hex>): Payment[] {
-    const probe = this.get(this.probe ?? "").payment.terms;
-    // The receipt may have been long in coming.
-    const latestMs = nowMs + Number(greatest(0n, timestamp - probe.issuedAt) / 1000n);
-    return this.pending
-      .filter((it) => !unsent.has(it.id) && claimOf(it).end <= probe.offset && this.#isSuspect(latestMs, it))
-      .filter((it) => this.#mayReplace(it))
-      .flatMap((it) => {
-        const terms = { ...it.payment.terms, issuedAt: BigInt(nowMs) * 1000n };
-        // Its payer may have called it off, by a cancel with the same wrong date.
-        const isUnwanted = this.#rivals(it).length > 0;
-        return isUnwanted ? this.cancel(nowMs, it.id) : signPayment(this.network, this.key, terms);
-      });
+    // It gets no rival unasked: it is valid once its date comes, and whoever has seen both can then split the vote.
+    if (holder && isPostdated(holder, nowMs)) return { for: "payment", id: holder.id, isPostdated: true };
+    if (holder) return { for: "payment", id: holder.id };
+    if (hole.start >= this.#highestFloor) return { for: "sweep" };
+    return { for: "proofs", range: { start: hole.start, end: least(hole.end, this.#highestFloor) } };
   }
 
   /** The points that are not taken, or not surely released, and that no payment is on its way to take. */
@@ -428,7 +351,7 @@ export class WalletState {
   }
 
   /**
-   * The cancels for what is unclaimed, and a probe if one is due. Each is cut at the edges of the dead payments. So if known payments kill it, their
+   * The cancels for what is unclaimed. Each is cut at the edges of the dead payments. So if known payments kill it, their
    * votes take the whole of its range.
    */
   sweep(nowMs: number): Payment[] {
@@ -437,8 +360,7 @@ export class WalletState {
     return this.unclaimed(nowMs)
       .flatMap((hole) => uncovered(hole, [{ start: 0n, end: this.#highestFloor }]))
       .flatMap((hole) => cutAtEdges(hole, claims))
-      .map((piece) => this.#sign(nowMs, this.account, piece, new Uint8Array()))
-      .concat(this.#signProbe(nowMs));
+      .map((piece) => this.#sign(nowMs, this.account, piece, new Uint8Array()));
   }
 
   /** Whether a payment with no reference that ends here may be signed beside others. */
@@ -531,10 +453,7 @@ export class WalletState {
     ensure(canBePaidBack(original), "not_refundable", `payment ${id} is itself a pay-back, or a cancel`);
     // Until then, a refund that ended long ago may look unfinished.
     if (this.isBehind) this.#ensureTurn(nowMs);
-    // One that was signed again with a right date counts once.
-    const earlier = this.payBacks(id).filter(
-      (it, _, all) => it === all.find((other) => isSameClaim(other.payment.terms, it.payment.terms)),
-    );
+    const earlier = this.payBacks(id);
     const left = earlier.reduce((left, { payment }) => left - payment.terms.amount, original.amount);
     const numberOf = ({ payment }: OutgoingPayment) => payBackOf(payment.terms)?.number ?? AUTOMATIC;
     const isAskedFor = (outgoing: OutgoingPayment) =>
@@ -681,12 +600,12 @@ export class WalletState {
     ];
   }
 
-  /** Whether sending the payment would work against a cancel of it, or against itself with a right date. */
+  /** Whether sending the payment would work against a cancel of it. */
   isWithheld(id: Hex): boolean {
     const { terms } = this.get(id).payment;
-    const replaces = ({ payment }: OutgoingPayment) =>
-      (isCancel(payment.terms) && compete(payment.terms, terms)) || redates(payment.terms, terms);
-    return !isCancel(terms) && this.pending.some(replaces);
+    const isItsCancel = ({ payment }: OutgoingPayment) =>
+      isCancel(payment.terms) && compete(payment.terms, terms);
+    return !isCancel(terms) && this.pending.some(isItsCancel);
   }
 
   /** The payment that is not dead, if there is one, for the same bill as a dead one. */

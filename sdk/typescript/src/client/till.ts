@@ -15,11 +15,12 @@ import { type Account, isCancel, parseAccount } from "../protocol/payment.js";
 import { type Paid, verifyProof } from "../protocol/proof.js";
 import type { PaymentRequest } from "../protocol/request.js";
 import { fetchAmendments } from "./amendments.js";
-import { forward, noArchive, PATIENCE_MS, type SavedReceipt } from "./archives.js";
+import { forward, isAhead, noArchive, PATIENCE_MS, type SavedReceipt } from "./archives.js";
 import { events, fromBase64 } from "./http.js";
 import type { Disposition, Holdup, Outcome } from "./outcome.js";
 import { type Progress, WorkQueue } from "./queue.js";
 import { type Order, type RequestEntry, Requests } from "./requests.js";
+import { MAX_ISSUED_AHEAD_MS } from "./state.js";
 import { backoffMs, pause, Scope, until, type Waiting } from "./time.js";
 import type { Wallet } from "./wallet.js";
 
@@ -328,6 +329,18 @@ export class Till {
     const refusal = network.refusal(own, other);
     // The wallet finds out about a bank that has been added.
     if (refusal?.code === "suspended") throw refusal;
+    // A postdated pay-back would hold up every later bill and keep. A fresh receipt shows that the clock is not fast.
+    const nowMs = Date.now();
+    const isFresh = nowMs - Number(paid.timestamp / 1000n) <= MAX_ISSUED_AHEAD_MS;
+    if (!isFresh && (await isAhead(this.#archives, nowMs, signal))) {
+      const advice = "so nothing is paid back; put it right";
+      throw new TallylineError(
+        "fast_clock",
+        `this machine's clock is over 30 s ahead of the archives', ${advice}`,
+        true,
+      );
+    }
+    signal.throwIfAborted();
     const payBacks = (state: string) =>
       wallet.payments.filter((it) => it.state === state && payBackOf(it.payment.terms)?.original === paid.id);
     // One that has no receipt by then goes on by itself, and is asked after again.

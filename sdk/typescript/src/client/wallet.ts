@@ -236,11 +236,7 @@ export class Wallet {
     if (refund.number === undefined && !this.isBehind) await until(this.#list(GLANCE_MS), signal);
     const decide = () => this.#state.payBack(Date.now(), original.id, original.payment.terms, refund);
     const id = await this.#sign(decide, waiting, false);
-    let fate = await this.fate(id, waiting);
-    // It may have been signed again, with a right date.
-    const successor = fate.verdict === "dead" ? this.#state.successor(id) : undefined;
-    if (successor?.payment.terms.amount === fate.payment.terms.amount)
-      fate = await this.fate(successor.id, waiting);
+    const fate = await this.fate(id, waiting);
     ensure(
       fate.verdict === "confirmed",
       "dead",
@@ -506,12 +502,6 @@ export class Wallet {
     this.#record(entry).then(forward, () => {});
     if (state === "confirmed" && !this.#open.signal.aborted) {
       for (const payment of this.#state.signBatch(Date.now(), id)) this.#hold(payment);
-      const probe = id === this.#state.probe ? verifyFate(this.#network, id, proof) : undefined;
-      if (probe?.verdict === "confirmed") {
-        for (const rival of this.#state.redate(Date.now(), probe.timestamp, this.#held)) {
-          this.#fate(this.#hold(rival), {}).catch(() => {});
-        }
-      }
     }
     this.#deliveries.get(id)?.scope.end();
   }
