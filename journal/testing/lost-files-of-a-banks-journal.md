@@ -16,6 +16,8 @@ Each once:
 - A zeroed first sector in the only copy is carried to a new folder, and a shorter backup then mends the whole file.
 - With the newest file gone from both it refuses, with or without books. So it does without the oldest, though the guide says that a bank goes on after damage to an old file.
 
+`money/recovery` passed all 18 procedures, and the money added up after 24,833 payments. It took 607 s under a load average of 100 to 240, which is more than the 600 s that `reproductions/run` allows.
+
 ## Leads
 
 - By reading, `pair_at(0)` panics if the file that drops out of the mirror's list is the oldest.
