@@ -83,6 +83,23 @@ fn any_flipped_byte_or_lost_file_is_repaired_whether_the_log_is_open_or_not() {
     }
 }
 
+/// Each file is kept in both folders, or lost from one or the other.
+#[test]
+fn any_number_of_files_that_are_lost_while_the_log_is_open_are_repaired() {
+    let names = files(&filled().0[0]);
+    for case in 0..3usize.pow(names.len() as u32) {
+        let (disks, mut log) = filled();
+        for (place, (name, _)) in names.iter().enumerate() {
+            if let Some(disk) = disks.get(case / 3usize.pow(place as u32) % 3) {
+                disk.remove(name).unwrap();
+            }
+        }
+        scrub(&mut log).unwrap();
+        extend(&mut log, RECORDS + 2).unwrap();
+        assert_each_does_alone(&disks, RECORDS + 2);
+    }
+}
+
 #[test]
 fn each_copy_repairs_the_other_though_both_are_damaged_in_one_file() {
     let (disks, mut log) = filled();

@@ -55,19 +55,11 @@ impl MirroredLog {
     /// filled. Reading that record says so.
     pub fn open(disks: [Arc<dyn Disk>; 2], options: Options, owner: &[u8]) -> Result<Self> {
         let (one, other) = (survey(&*disks[0], owner)?, survey(&*disks[1], owner)?);
-        let files: Vec<_> = one.0.union(&other.0).copied().collect();
-        let is_odd = |id: &SegmentId| one.0.contains(id) != other.0.contains(id);
         let (noted, mut repaired) = (one.1.max(other.1), [0; 2]);
-        if files.first().map_or(noted > 0, |oldest| oldest.first > 0) {
+        if one.0.union(&other.0).next().map_or(noted > 0, |oldest| oldest.first > 0) {
             return Err(MirrorError::Lost(0));
         }
-        // Oldest first, so that a crash leaves each copy with no hole, and a fork is found before it is copied.
-        for (id, next) in files.iter().zip(files.iter().skip(1).map(Some).chain([None])) {
-            if is_odd(id) || next.is_none_or(is_odd) {
-                let (end, is_closed) = next.map_or((noted, false), |next| (next.first, true));
-                Pair { disks: disks.clone(), id: *id, end, is_closed }.repair(&mut repaired)?;
-            }
-        }
+        even_out(&disks, [one.0, other.0], noted, &mut repaired)?;
         let mut log = Self { logs: open_logs(&disks, options)?, disks, options, repaired };
         if log.next() == 0 {
             log.append(&[Record { head: owner.to_vec().into(), payload: Default::default() }])?;
@@ -120,11 +112,11 @@ impl MirroredLog {
 
     /// Repairs each of two files from the other, and fails if some record is in neither.
     pub fn repair(&mut self, pair: &Pair) -> Result<()> {
-        // The files may have grown since they were checked, and the newest are about to be opened again.
-        let mut lost = None;
-        for number in [pair.id.first, self.next() - 1] {
-            lost = lost.or(self.pair_at(number).expect("the record exists").repair(&mut self.repaired)?);
-        }
+        // The files may have grown since they were checked.
+        let lost = self.pair_at(pair.id.first).expect("the record exists").repair(&mut self.repaired)?;
+        // A log that is opened without one of its files would not know of it, and so never have it repaired.
+        let files = [files_in(&self.disks[0].list()?), files_in(&self.disks[1].list()?)];
+        even_out(&self.disks, files, self.next(), &mut self.repaired)?;
         self.logs = open_logs(&self.disks, self.options)?;
         lost.map_or(Ok(()), |number| Err(MirrorError::Lost(number)))
     }
@@ -138,13 +130,36 @@ impl MirroredLog {
 fn survey(disk: &dyn Disk, owner: &[u8]) -> Result<(BTreeSet<SegmentId>, u64)> {
     disk.sync()?;
     let names = disk.list()?;
-    let files: BTreeSet<_> = names.iter().filter_map(|name| SegmentId::parse(name)).collect();
+    let files = files_in(&names);
     if files.contains(&SegmentId::default())
         && Segment::open(disk, SegmentId::default())?.head(0).is_ok_and(|head| head != owner)
     {
         return Err(MirrorError::Foreign);
     }
     Ok((files, Watermark::recover(disk, &names, "owed")?.value))
+}
+
+fn files_in(names: &[String]) -> BTreeSet<SegmentId> {
+    names.iter().filter_map(|name| SegmentId::parse(name)).collect()
+}
+
+/// Gives each folder the files that only the other has, and repairs the newest, which must reach `length`.
+fn even_out(
+    disks: &[Arc<dyn Disk>; 2],
+    [one, other]: [BTreeSet<SegmentId>; 2],
+    length: u64,
+    repaired: &mut [u64; 2],
+) -> Result<()> {
+    let files: Vec<_> = one.union(&other).copied().collect();
+    let is_odd = |id: &SegmentId| one.contains(id) != other.contains(id);
+    // Oldest first, so that a crash leaves each copy with no hole, and a fork is found before it is copied.
+    for (id, next) in files.iter().zip(files.iter().skip(1).map(Some).chain([None])) {
+        if is_odd(id) || next.is_none_or(is_odd) {
+            let (end, is_closed) = next.map_or((length, false), |next| (next.first, true));
+            Pair { disks: disks.clone(), id: *id, end, is_closed }.repair(repaired)?;
+        }
+    }
+    Ok(())
 }
 
 /// Opening drops what follows a damaged header in the newest file, so that file must have been repaired first.
