@@ -26,6 +26,11 @@ pub fn pay(rig: &Rig, round: u64) -> Vec<Payment> {
 
 /// The bank, from wherever it had got to, and a new stream both get every payment, and each is counted once.
 pub async fn assert_has_all(rig: &Rig, bank: &mut Bank, payments: &[Payment]) {
+    assert_has_all_beside(rig, bank, payments, 0).await;
+}
+
+/// The same, where exactly `open` other bundles have lost votes that would decide them.
+pub async fn assert_has_all_beside(rig: &Rig, bank: &mut Bank, payments: &[Payment], open: u64) {
     let expected: BTreeSet<PaymentId> = payments.iter().map(|payment| rig.id(payment)).collect();
     rig.follow_feed(bank, |bank| bank.confirmed.iter().copied().collect::<BTreeSet<_>>() == expected).await;
     let (mut stream, mut streamed) = (rig.stream(1, "").await, BTreeSet::new());
@@ -33,7 +38,7 @@ pub async fn assert_has_all(rig: &Rig, bank: &mut Bank, payments: &[Payment]) {
         streamed.insert(stream.next().await.id);
     }
     assert_eq!(streamed, expected);
-    eventually("nothing is open", async || (rig.catch_up(0).await.open_bundles == 0).then_some(())).await;
+    eventually("no more is open", async || (rig.catch_up(0).await.open_bundles == open).then_some(())).await;
     assert_eq!(rig.catch_up(0).await.confirmed, payments.len() as u64);
     for payment in payments.iter().step_by(payments.len() / 10 + 1) {
         assert_eq!(rig.state(payment).await, State::Confirmed);

@@ -9,7 +9,7 @@ use tallyline_protocol::{Bundle, Payment, Terms, wire};
 use tallyline_service::api::archive::{LogPage, PaymentStatus, State, Status};
 use tallyline_service::{Clock, SystemClock};
 
-use crate::faults::{acknowledged_and_pruned, assert_has_all, pay};
+use crate::faults::{acknowledged_and_pruned, assert_has_all, assert_has_all_beside, pay};
 use crate::process::Process;
 use crate::rig::{Bank, Rig, eventually};
 
@@ -389,6 +389,9 @@ async fn no_record_is_skipped_that_waits_in_another_salvage_for_this_archives_bu
     for payment in &payments {
         assert_eq!(rig.state(payment).await, State::Confirmed);
     }
+    // Half of the earlier payments keep three votes on a bundle of their own, which therefore stays open.
+    assert_has_all_beside(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments, 1).await;
+    assert_eq!(rig.catch_up(1).await.confirmed, payments.len() as u64);
 }
 
 #[tokio::test]
