@@ -8,8 +8,8 @@ A second reader, for which validator 0 holds nothing back, is the control. $RATE
 
 from rig import *
 
-HOLD, FAR, RATE = (float(os.environ.get(*it)) for it in [("HOLD", 0.54), ("FAR", 0.08), ("RATE", 100)])
-BACKLOG_S, WATCHED_S = 20, int(os.environ.get("SECONDS", 50))
+HOLD, FAR, RATE = (float(os.environ.get(*it)) for it in [("HOLD", 0.61), ("FAR", 0.15), ("RATE", 300)])
+BACKLOG_S, WATCHED_S = 20, 50
 
 
 async def in_front(net, name: str, hold: float) -> str:
