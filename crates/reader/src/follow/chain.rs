@@ -261,10 +261,18 @@ impl Chain {
         }
     }
 
-    /// The next record, if the consumer has all its bodies.
-    pub(super) fn take(&mut self, bodies: &mut Bodies, now: Timestamp) -> Option<Arc<VerifiedRecord>> {
+    /// The next record, if it was made no later than `until` and the consumer has all its bodies.
+    pub(super) fn take(
+        &mut self,
+        bodies: &mut Bodies,
+        until: Timestamp,
+        now: Timestamp,
+    ) -> Option<Arc<VerifiedRecord>> {
         self.waits_alone = false;
-        let (record, _) = self.queue.front().filter(|_| self.looked_at.0 > 0)?;
+        let (record, _) = self
+            .queue
+            .front()
+            .filter(|(record, _)| self.looked_at.0 > 0 && record.header().timestamp <= until)?;
         let stamper = (self.validator, record.header().sequence);
         let stamps = if self.needs_votes_of(record) { &record.stamps[..] } else { &[] };
         // The consumer may have dropped a body that it held a moment ago, so the last pass covers them all.

@@ -213,8 +213,8 @@ impl Follower {
                 chain.jump_to(sequence);
                 self.bodies.withdraw(chain.validator);
             }
-            chain.look_ahead(&mut self.bodies, self.pace.until, now);
-            while let Some(record) = chain.take(&mut self.bodies, now) {
+            chain.look_ahead(&mut self.bodies, self.pace.fetch_until(), now);
+            while let Some(record) = chain.take(&mut self.bodies, self.pace.until, now) {
                 let notices = self.bodies.take_losses(chain.validator, record.header().sequence);
                 self.followed.extend(notices.into_iter().map(Followed::Lost));
                 self.followed.push_back(Followed::Record(record));
@@ -224,7 +224,7 @@ impl Follower {
         self.pace.update(&self.chains, now);
         self.pace.end_turn(&mut self.chains, now);
         for chain in &mut self.chains {
-            chain.look_ahead(&mut self.bodies, self.pace.until, now);
+            chain.look_ahead(&mut self.bodies, self.pace.fetch_until(), now);
             let again = chain.handle_timeout(now);
             self.transmits.extend(again.map(|start| (chain.validator, ToValidator::Follow(start))));
         }

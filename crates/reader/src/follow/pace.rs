@@ -3,23 +3,30 @@
 //! While the reader is behind, the logs are read in step. Otherwise the quickest validator's whole history would arrive
 //! first, and the consumer would have to keep all of it pending.
 //!
+//! Bodies are asked for further ahead than records are taken. A source that has been quick can still hold back any one body
+//! until another source is asked, so the reader must get through much more of the logs in one step than that wait takes.
+//!
 //! A log that a quorum can do without may have a backlog too, or be a flood. In each turn it gets what the needed logs
 //! took, and a little more. That little is counted by the turn and not by the second. A reader with time to spare takes
 //! hundreds of turns a second and soon reads the backlog; a busy one takes few, and leaves it for later. Archives keep
 //! all that they read, so in bytes that little is bounded by the second too.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use tallyline_protocol::{Quorum, Timestamp};
 
 use super::bodies::Bodies;
 use super::chain::Chain;
+use super::sources::SLOW_ANSWER;
 use crate::timing::MAX_ROUND_TRIP;
 
 /// What all logs together may add to a turn, in records. That is about a millisecond of deciding.
 const EXTRA_PER_TURN: usize = 300;
 /// A log may save up this many turns' extra, so that a short stall of its link is made up at once.
 const SAVED_TURNS: isize = 32;
+/// How far bodies are asked for beyond the records that may be taken.
+const LOOKAHEAD: Duration = SLOW_ANSWER.saturating_mul(4);
 
 #[derive(Debug)]
 pub(super) struct Pace {
@@ -28,7 +35,7 @@ pub(super) struct Pace {
     pub(super) waits_for_quorum: bool,
     /// How far the logs that a quorum needs have been read, if they have a backlog.
     pub(super) backlog_at: Option<Timestamp>,
-    /// No record made later than this is looked at for now.
+    /// No record made later than this is taken for now.
     pub(super) until: Timestamp,
 }
 
@@ -44,9 +51,14 @@ impl Pace {
         let moving = slowest(positions().filter_map(|(_, position)| position).collect());
         let all =
             || slowest(positions().map(|(chain, position)| position.unwrap_or(chain.reached())).collect());
-        // Logs are read a little beyond it, so that the next bodies are on their way.
+        // Logs are read a little beyond it, since they do not all stamp a bundle at the same time.
         self.until = if self.waits_for_quorum { all() } else { moving } + 2 * MAX_ROUND_TRIP;
         self.backlog_at = (moving < Timestamp(u64::MAX)).then_some(moving);
+    }
+
+    /// No body is asked for on behalf of a record made later than this.
+    pub(super) fn fetch_until(&self) -> Timestamp {
+        if self.waits_for_quorum { self.until } else { self.until + LOOKAHEAD }
     }
 
     /// Gives every log its credit for the next turn. If a quorum needs logs that have a backlog, that grows with each turn.

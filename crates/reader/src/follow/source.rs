@@ -76,7 +76,11 @@ impl Source {
         }
     }
 
+    /// To lose a link is to drop the requests that were owed on it.
     pub(super) fn set_link(&mut self, round_trip: Option<Duration>) {
+        if !self.owed.is_empty() {
+            self.penalize();
+        }
         self.round_trip = round_trip;
         self.latency = self.latency.max(round_trip.unwrap_or_default());
         self.unsent.clear();

@@ -214,22 +214,27 @@ impl Sources {
         offers.min_by_key(|&(is_answering, offer)| (!is_answering, offer.latency)).map(|(_, offer)| offer)
     }
 
-    /// The archives that are answering take turns. They serve many readers, so they are given the longest wait.
+    /// The quickest archive goes first. Then those that are answering take turns, since a denial can be quick too. They serve
+    /// many readers, so they are given the longest wait.
     fn archive_offer(&self, root: &BundleRoot, wanted: &Wanted, waited: Option<Duration>) -> Option<Offer> {
         let count = self.archives.len();
-        let (lone, turn) = (self.is_lone(wanted), wanted.tries as usize / 2 % count.max(1));
+        let (lone, turn) = (self.is_lone(wanted), wanted.last_archive.map_or(0, |last| last + 1));
         if lone && self.solvent_stamper(wanted).is_none() {
             return None;
         }
         let in_turn = (turn..count)
             .chain(0..turn)
             .filter(|&archive| self.archives[archive].can_be_asked(root, lone, waited));
-        let archive = in_turn.min_by_key(|&archive| self.archives[archive].latency() > SLOW_ANSWER)?;
+        let latency = |archive: &usize| self.archives[*archive].latency();
+        let archive = match wanted.last_archive {
+            None => in_turn.min_by_key(latency),
+            Some(_) => in_turn.min_by_key(|archive| latency(archive) > SLOW_ANSWER),
+        }?;
         Some(Offer { peer: Peer::Archive(archive), sequence: Sequence(0), latency: SLOW_ANSWER })
     }
 
-    /// The latency up to which a validator is asked at first sight.
+    /// The latency up to which a validator is asked at first sight. In a backlog, to show a stamp first is no sign of being near.
     fn prompt_latency(&self) -> Duration {
-        if self.catching_up { SLOW_ANSWER } else { 2 * (self.near + TICK) }
+        if self.catching_up { self.near + TICK } else { 2 * (self.near + TICK) }
     }
 }

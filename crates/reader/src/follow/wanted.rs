@@ -31,6 +31,7 @@ pub(super) struct Wanted {
     /// Who was asked last and when, and how many requests there have been.
     pub(super) last: Option<(Peer, Timestamp)>,
     pub(super) tries: u32,
+    pub(super) last_archive: Option<usize>,
     /// Whether a stamper has denied having it. In a backlog, the others are likely to have pruned it too.
     pub(super) is_denied: bool,
     due: Timestamp,
@@ -65,6 +66,9 @@ impl WantList {
         (wanted.asked, wanted.due) = (asked, due);
         if let Some(peer) = asked {
             (wanted.last, wanted.tries) = (Some((peer, now)), wanted.tries.saturating_add(1));
+        }
+        if let Some(Peer::Archive(archive)) = asked {
+            wanted.last_archive = Some(archive);
         }
         self.timers.push(Reverse((due, wanted.number, root)));
     }

@@ -9,5 +9,6 @@ mod missed;
 mod model;
 mod narrow;
 mod rig;
+mod slow;
 mod stage;
 mod world;

@@ -16,11 +16,32 @@ pub enum Answer {
     Archive(usize, FromArchive),
 }
 
+impl Answer {
+    /// Validators' links are numbered first, then archives'.
+    pub fn link(&self) -> usize {
+        match self {
+            Self::Validator(from, _) => from.as_usize(),
+            Self::Archive(from, _) => usize::from(VALIDATORS) + from,
+        }
+    }
+
+    pub fn is_body(&self) -> bool {
+        matches!(self, Self::Validator(_, FromValidator::Body(..)) | Self::Archive(_, FromArchive::Body(..)))
+    }
+
+    pub fn deliver(self, follower: &mut Follower, now: Timestamp) {
+        match self {
+            Self::Validator(from, message) => follower.handle_message(from, message, now),
+            Self::Archive(from, message) => follower.handle_archive_message(from, message, now),
+        }
+    }
+}
+
 /// The links that have something to send share it equally. Each is in order, and loses nothing.
 #[derive(Default)]
 pub struct NarrowLine {
     bytes_per_tick: usize,
-    /// Validators' links, then archives'. Each answer has the bytes that are still to cross.
+    /// Each answer has the bytes that are still to cross.
     links: BTreeMap<usize, VecDeque<(usize, Answer)>>,
     /// The first so many links carry only so many bytes in a tick.
     trickling: (usize, usize),
@@ -34,12 +55,12 @@ impl NarrowLine {
     }
 
     pub fn push(&mut self, answer: Answer) {
-        let (link, bytes) = match &answer {
-            Answer::Validator(from, message) => (from.as_usize(), wire::encode(message).len()),
-            Answer::Archive(from, message) => (usize::from(VALIDATORS) + from, wire::encode(message).len()),
+        let bytes = match &answer {
+            Answer::Validator(_, message) => wire::encode(message).len(),
+            Answer::Archive(_, message) => wire::encode(message).len(),
         };
         self.sent += bytes;
-        self.links.entry(link).or_default().push_back((bytes, answer));
+        self.links.entry(answer.link()).or_default().push_back((bytes, answer));
     }
 
     pub fn deliver(&mut self, follower: &mut Follower, now: Timestamp) {
@@ -49,10 +70,7 @@ impl NarrowLine {
             let mut room = if link < self.trickling.0 { self.trickling.1 } else { share };
             while let Some((bytes, answer)) = queue.pop_front_if(|(bytes, _)| *bytes <= room) {
                 room -= bytes;
-                match answer {
-                    Answer::Validator(from, message) => follower.handle_message(from, message, now),
-                    Answer::Archive(from, message) => follower.handle_archive_message(from, message, now),
-                }
+                answer.deliver(follower, now);
             }
             queue.iter_mut().take(1).for_each(|(bytes, _)| *bytes -= room);
         }
@@ -60,7 +78,7 @@ impl NarrowLine {
 }
 
 /// Logs with a record for every 100 ms, each of which stamps so many bundles of so many payments. The reader has no link yet.
-fn backlog(archives: &[Serves], records: u64, bundles: u64, payments: usize) -> Rig {
+pub fn backlog(archives: &[Serves], records: u64, bundles: u64, payments: usize) -> Rig {
     let mut rig = Rig::with_archives(
         &Options { begin: Begin::After(Vec::new()), ..Options::default() },
         Some(archives),

@@ -33,6 +33,8 @@ pub struct Rig {
     pub on_the_way: VecDeque<(Timestamp, ValidatorIndex, FromValidator)>,
     /// What bodies and pages must cross, if anything.
     pub narrow: Option<NarrowLine>,
+    /// If set, the bodies that are given wait here for the test to hand them on.
+    pub intercepted: Option<Vec<Answer>>,
 }
 
 /// A scripted validator, and its link to the reader.
@@ -83,6 +85,7 @@ impl Rig {
             delay,
             on_the_way,
             narrow: None,
+            intercepted: None,
         }
     }
 
@@ -159,6 +162,14 @@ impl Rig {
         self.validators[usize::from(validator)].wake(to);
     }
 
+    fn send(&mut self, answer: Answer) {
+        match (&mut self.narrow, &mut self.intercepted) {
+            (Some(line), _) => line.push(answer),
+            (_, Some(bodies)) if answer.is_body() => bodies.push(answer),
+            _ => answer.deliver(&mut self.core.follower, self.now),
+        }
+    }
+
     pub fn run(&mut self, length: Duration) {
         let end = self.now + length;
         while self.now < end {
@@ -170,10 +181,7 @@ impl Rig {
                 }
             }
             while let Some((_, from, answer)) = self.on_the_way.pop_front_if(|(at, ..)| *at <= self.now) {
-                match &mut self.narrow {
-                    Some(line) => line.push(Answer::Validator(from, answer)),
-                    None => self.core.follower.handle_message(from, answer, self.now),
-                }
+                self.send(Answer::Validator(from, answer));
             }
             for (from, validator) in (0..).map(ValidatorIndex).zip(&mut self.validators) {
                 for _ in 0..validator.speed {
@@ -190,10 +198,7 @@ impl Rig {
                     self.receipts_asked += ids.len();
                 }
                 for answer in self.archive_answers(self.archives[archive], question) {
-                    match &mut self.narrow {
-                        Some(line) => line.push(Answer::Archive(archive, answer)),
-                        None => self.core.follower.handle_archive_message(archive, answer, self.now),
-                    }
+                    self.send(Answer::Archive(archive, answer));
                 }
             }
             if let Some(line) = &mut self.narrow {
