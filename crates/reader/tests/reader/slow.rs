@@ -54,11 +54,10 @@ fn a_validator_that_gives_bodies_late_does_not_set_the_pace() {
         });
         times.push(took);
     }
-    eprintln!("TIMES {times:?}");
-    assert!(times.iter().all(|&took| took < ms(24_000)), "{times:?}");
+    assert!(times.iter().all(|&took| took < ms(15_000)), "{times:?}");
 }
 
-/// The other archive alone would take 3 s.
+/// The other archive alone would take 2 s.
 #[test]
 fn an_archive_that_is_slow_or_hangs_up_is_not_asked_first() {
     let mut times = Vec::new();
@@ -68,7 +67,6 @@ fn an_archive_that_is_slow_or_hangs_up_is_not_asked_first() {
             times.push(time_to_read(rig, |link| if link == slow { delay } else { Some(ms(50)) }));
         }
     }
-    eprintln!("TIMES {times:?}");
     assert!(times.iter().all(|&took| took < ms(6000)), "{times:?}");
 }
 
