@@ -1,6 +1,6 @@
 # A forger who has a payment can have every gateway shed it
 
-Status: open
+Status: fixed
 
 **Found by.** A [review](../testing/changed-tests-reviewed.md#after-the-fourth-fixes) of the rule for first attempts that join a copy.
 
@@ -10,13 +10,22 @@ without that copy, it was bundled at once. It has not been tried with real proce
 
 A lying gateway has each payment that it is sent, and can do this at every other gateway, to many payments with one flood. That breaks D39 and D41. No money is lost, and no answer is false.
 
-**Cause.** A payment that is already in hand takes no second place in the queues. It waits in the lane of whoever sent it first, here a suspect's, and all who have joined it are shed with it.
-The [rule for first attempts](Z2-new-payments-after-an-outage.md) does not help. It leaves out a copy that calls itself a first attempt, and a joiner that is a retry, and it remembers only
-the first origin to join, which can be the forger's. The bug is older than that rule.
+**Cause.** A payment that was already in hand took no second place in the queues. It waited in the lane of whoever sent it first, here a suspect's, and all who had joined it were shed with it.
+The [rule for first attempts](Z2-new-payments-after-an-outage.md) did not help. It left out a copy that called itself a first attempt, and a joiner that was a retry, and it remembered only
+the first origin to join, which could be the forger's. Also, 64 sessions that awaited one payment shut its payer out for as long as it was in hand.
 
-**Fix.** None yet. Each origin that sends a payment needs a place in its own lane, and must be shed only from that. By reading, 64 sessions that await one payment also shut its payer out
-for as long as it is in hand, so that bound must go by origin too.
+**Fix.** Each origin that sends a waiting payment takes a place in its own lane, and is shed only from that. The first place to be served admits the payment for all of them, so it is bundled once.
+The other places are then void. They are dropped when their turn comes, and take no room in a bundle. The rule for first attempts now works within one origin.
+The bound of 64 sessions is for each origin. Sessions beyond a payment's first 64 come out of one allowance of 2²⁰ for the whole relay.
 
-**Tests.** `relay: a_payment_is_not_shed_with_a_forgers_copy_of_it` shows the bug, and is expected to fail.
+**Tests.** `relay: a_payment_is_not_shed_with_a_forgers_copy_of_it`, `each_origin_is_shed_only_when_its_own_copy_has_waited_too_long` and
+`a_crowd_around_a_payment_neither_shuts_out_its_payer_nor_has_it_bundled_twice`. All three fail without the fix.
 
-**What remains.** All of it. A payer can still go straight to the validators with `--direct`.
+**Cost.** A copy counts against its own origin's share of the queue, where it was free, and a void one does so until its turn or its time comes. A waiting payment takes about 60 bytes more, an awaiting session 16 bytes
+and not 8, and the allowance up to 16 MB. Speed was not measured. No format changed.
+
+**What remains.** None of this has been tried with real processes, and no test fills the allowance. By reading:
+
+- Whoever keeps a million sessions waiting, on payments that each have 64 already, brings the old bound back.
+- Clients behind one address are one origin over HTTP, and share a place.
+- An admitted payment belongs to the origin whose place was served. The earlier votes that it needs count against that origin's budget, and if that copy called itself backlog while its bank is suspended, all who await it are refused at once.

@@ -101,7 +101,7 @@ No rate or seed was eased.
 
 No way was found to lose an answer, or to grow memory without bound.
 
-- **Joining.** A payment is queued again at most once, within its origin's share. But [a forger who has a payment can have it shed](../bugs/N-gateway-liar-holds-a-payment.md) again and again. That is older than the rule, and is open.
+- **Joining.** A payment is queued again at most once, within its origin's share. But [a forger who has a payment can have it shed](../bugs/N-gateway-liar-holds-a-payment.md) again and again. That is older than the rule, and has since been fixed.
 - **The window.** The new cut needs 525 ms with no timed receipt, which a minority of validators cannot cause at a busy gateway. It does not lower the limit for new payments, and is never to nothing.
 - **Batches.** The order of service is unchanged. A flood can only bring back the old size.
 - **Scouts.** By reading, a winner can still steer the next copy, by closing its link: `instead_of` counts from the route that was taken, and by the payment's age, which the liar chooses.

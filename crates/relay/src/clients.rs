@@ -1,17 +1,25 @@
 //! Who awaits each payment, and the replies to them.
+//!
+//! Anyone who has seen a payment can send it. So each origin that sends it has a place in its own lane of the intake, and is
+//! shed only from that. The first place to be served admits the payment for all of them. The others are then void, and the
+//! intake drops them as it comes to them.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use foldhash::HashMap;
-use tallyline_protocol::PaymentId;
 use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
+use tallyline_protocol::{PaymentId, Timestamp};
 
 use crate::flight::{Flight, Key, Positions};
-use crate::intake::Origin;
+use crate::intake::{Origin, Waiting};
 use crate::output::{Measure, Output};
 
-const MAX_SESSIONS_AWAITING_ONE_PAYMENT: usize = 64;
+/// How many sessions may always await one payment, and the most that one origin may have there.
+const SESSIONS_PER_PAYMENT: usize = 64;
+/// How many more may await payments, all told, so that a crowd around a payment does not shut out its payer. They take 16 MB.
+const MAX_EXTRA_SESSIONS: usize = 1 << 20;
 /// So that a message fits in a frame: a failure that lists holes can take 10 kB, and any other 36 bytes.
 const FAILURES_PER_MESSAGE: usize = 4096;
 const FAILURES_WITH_HOLES_PER_MESSAGE: usize = 64;
@@ -34,17 +42,52 @@ pub(crate) enum Registered {
     Refused,
 }
 
+/// Both lists are in order of origin.
 #[derive(Debug)]
 struct Awaited {
-    sessions: Vec<u64>,
-    /// Who first sent it as a first attempt while it was in hand.
-    joined_as_first: Option<Origin>,
+    clients: Vec<Client>,
+    /// One for each origin, until the payment is admitted. Then there are none.
+    places: Vec<Place>,
+}
+
+/// Where an origin's copy waits in the intake.
+#[derive(Debug)]
+struct Place {
+    origin: Origin,
+    attempt: Attempt,
+    since: Timestamp,
+    /// Whether the origin has sent a first attempt.
+    has_first: bool,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Clients {
     awaiting: HashMap<Key, Awaited>,
+    extra_sessions: usize,
     outputs: VecDeque<Output>,
+}
+
+impl Place {
+    fn of(&Waiting { origin, attempt, since, .. }: &Waiting) -> Self {
+        Self { origin, attempt, since, has_first: attempt == Attempt::First }
+    }
+}
+
+impl Awaited {
+    fn clients_of(&self, origin: Origin) -> Range<usize> {
+        self.clients.partition_point(|it| it.origin < origin)
+            ..self.clients.partition_point(|it| it.origin <= origin)
+    }
+
+    /// The index of a copy's place, unless that is void.
+    fn place_of(&self, copy: &Waiting) -> Option<usize> {
+        let at = self.places.binary_search_by_key(&copy.origin, |place| place.origin).ok()?;
+        (self.places[at].attempt == copy.attempt && self.places[at].since == copy.since).then_some(at)
+    }
+
+    fn extra_sessions(&self) -> usize {
+        self.clients.len().saturating_sub(SESSIONS_PER_PAYMENT)
+    }
 }
 
 impl Clients {
@@ -56,45 +99,86 @@ impl Clients {
         self.outputs.pop_front()
     }
 
-    /// Notes that a client awaits a payment. If nobody does yet, `queue` says whether it was let in.
+    /// Notes that a session awaits a payment. If its origin needs a place in the intake, `queue` says whether it got one.
     pub fn register(
         &mut self,
-        Client { session, origin }: Client,
-        attempt: Attempt,
-        key: Key,
-        queue: impl FnOnce() -> bool,
+        session: u64,
+        copy: Waiting,
+        queue: impl FnOnce(Waiting) -> bool,
     ) -> Registered {
-        let awaited = match self.awaiting.entry(key) {
+        let (client, place) = (Client { session, origin: copy.origin }, Place::of(&copy));
+        let awaited = match self.awaiting.entry(copy.key()) {
             Entry::Occupied(awaited) => awaited.into_mut(),
-            Entry::Vacant(place) if queue() => {
-                place.insert(Awaited { sessions: vec![session], joined_as_first: None });
+            Entry::Vacant(vacant) => {
+                if !queue(copy) {
+                    return Registered::Refused;
+                }
+                vacant.insert(Awaited { clients: vec![client], places: vec![place] });
                 return Registered::New;
             }
-            Entry::Vacant(_) => return Registered::Refused,
         };
-        if !awaited.sessions.contains(&session) {
-            if awaited.sessions.len() == MAX_SESSIONS_AWAITING_ONE_PAYMENT {
-                return Registered::Refused;
-            }
-            awaited.sessions.push(session);
+        let own = awaited.clients_of(client.origin);
+        let is_new = !awaited.clients[own.clone()].contains(&client);
+        let is_extra = is_new && awaited.clients.len() >= SESSIONS_PER_PAYMENT;
+        if is_extra && (own.len() == SESSIONS_PER_PAYMENT || self.extra_sessions == MAX_EXTRA_SESSIONS) {
+            return Registered::Refused;
         }
-        if attempt == Attempt::First {
-            awaited.joined_as_first.get_or_insert(origin);
+        match awaited.places.binary_search_by_key(&client.origin, |place| place.origin) {
+            Ok(at) => awaited.places[at].has_first |= place.has_first,
+            Err(_) if awaited.places.is_empty() => {}
+            Err(at) => {
+                if !queue(copy) {
+                    return Registered::Refused;
+                }
+                awaited.places.insert(at, place);
+            }
+        }
+        if is_new {
+            awaited.clients.insert(own.end, client);
+            self.extra_sessions += usize::from(is_extra);
         }
         Registered::Joined
     }
 
-    /// Who has sent a first attempt of a payment that was already in hand.
-    pub fn joined_as_first(&self, key: &Key) -> Option<Origin> {
-        self.awaiting.get(key)?.joined_as_first
+    /// A copy's turn has come. Returns whether it admits the payment, which it does unless its place is void.
+    pub fn admit(&mut self, copy: &Waiting) -> bool {
+        let awaited = self.awaiting.get_mut(&copy.key()).filter(|awaited| awaited.place_of(copy).is_some());
+        awaited.map(|awaited| awaited.places = Vec::new()).is_some()
+    }
+
+    /// A copy has waited too long. Returns the sessions that are shed with it, which are all of its own origin.
+    ///
+    /// A first attempt must not be shed with an earlier retry, so then it asks `queue` for a place among the first attempts.
+    pub fn expire(
+        &mut self,
+        now: Timestamp,
+        copy: &Waiting,
+        queue: impl FnOnce(Waiting) -> bool,
+    ) -> Vec<u64> {
+        let Entry::Occupied(mut entry) = self.awaiting.entry(copy.key()) else { return Vec::new() };
+        let awaited = entry.get_mut();
+        let Some(at) = awaited.place_of(copy) else { return Vec::new() };
+        let first = Waiting { attempt: Attempt::First, since: now, ..*copy };
+        let place = Place::of(&first);
+        if copy.attempt != Attempt::First && awaited.places[at].has_first && queue(first) {
+            awaited.places[at] = place;
+            return Vec::new();
+        }
+        awaited.places.remove(at);
+        self.extra_sessions -= awaited.extra_sessions();
+        let shed = awaited.clients.drain(awaited.clients_of(copy.origin)).map(|it| it.session).collect();
+        self.extra_sessions += awaited.extra_sessions();
+        if awaited.places.is_empty() {
+            entry.remove();
+        }
+        shed
     }
 
     /// Sends receipts to all who await these payments.
     pub fn confirm(&mut self, flight: &Flight, confirmed: Positions) {
         let mut by_session: BTreeMap<u64, Vec<usize>> = BTreeMap::new();
         for position in confirmed.iter() {
-            let awaited = self.awaiting.remove(&flight.key(position)).expect("open payments are awaited");
-            for session in awaited.sessions {
+            for session in self.finish(&flight.key(position)) {
                 by_session.entry(session).or_default().push(position);
             }
         }
@@ -118,7 +202,7 @@ impl Clients {
                 Failure::Busy { .. } => 1,
                 _ => 2,
             }] += 1;
-            for session in self.awaiting.remove(&key).expect("a payment fails once").sessions {
+            for session in self.finish(&key) {
                 by_session.entry(session).or_default().push((key.0, failure.clone()));
             }
         }
@@ -135,5 +219,12 @@ impl Clients {
             failed.chunks(if has_holes { FAILURES_WITH_HOLES_PER_MESSAGE } else { FAILURES_PER_MESSAGE });
         self.outputs
             .extend(messages.map(|failed| Output::Reply(session, FromGateway::Failed(failed.to_vec()))));
+    }
+
+    /// Forgets an admitted payment, and returns the sessions that awaited it.
+    fn finish(&mut self, key: &Key) -> impl Iterator<Item = u64> + use<> {
+        let awaited = self.awaiting.remove(key).expect("an admitted payment is awaited until its one reply");
+        self.extra_sessions -= awaited.extra_sessions();
+        awaited.clients.into_iter().map(|client| client.session)
     }
 }

@@ -133,7 +133,7 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
     }
     for ((waiting, verdict), is_doubtful) in batch.iter().zip(verdicts).zip(is_doubtful) {
         let conduct = packed.conduct.entry(waiting.origin).or_default();
-        let key = (waiting.id, waiting.payment.signature);
+        let key = waiting.key();
         match verdict {
             Ok(id) if seen.insert(id) => {
                 conduct.0 += 1;

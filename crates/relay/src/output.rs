@@ -39,7 +39,7 @@ pub enum Measure {
     Took(Stage, Duration),
     /// A bundle of this many payments was made.
     Bundled(usize),
-    /// This many payments were already in hand when they were submitted, and cost nothing more.
+    /// This many payments were already in hand when they were submitted, and are not bundled again.
     Joined(usize),
     /// This many payments got a receipt.
     Confirmed(usize),

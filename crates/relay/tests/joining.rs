@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::Attempt;
+use tallyline_protocol::wire::{Attempt, FromGateway};
 use tallyline_protocol::{Payment, ValidatorIndex};
 use tallyline_relay::{Client, Dispatcher, Measure, Origin, Output};
 
@@ -85,10 +85,70 @@ fn is_bundled_beside_a_forger(has_payment: bool) -> bool {
     false
 }
 
-/// A known miss: see journal/bugs/N-gateway-liar-holds-a-payment.md.
 #[test]
-#[should_panic(expected = "the payer's copies were shed with the forger's")]
 fn a_payment_is_not_shed_with_a_forgers_copy_of_it() {
     assert!(is_bundled_beside_a_forger(false));
     assert!(is_bundled_beside_a_forger(true), "the payer's copies were shed with the forger's");
+}
+
+/// Each client sends one and the same payment at its time in ms. The validators say nothing, and no bundle is cut before
+/// `cuts_from_ms`. Returns how often the payment is bundled, and which sessions are refused, and when.
+fn copies(sent: &[(u64, Client, Attempt)], cuts_from_ms: u64) -> (usize, Vec<(u64, u64)>) {
+    let sample = Sample::new(1, 6);
+    let mut relay = Dispatcher::new(Arc::new(sample.network.clone()));
+    (0..6).for_each(|validator| relay.handle_connected(Sample::EPOCH, ValidatorIndex(validator)));
+    let (payment, mut bundled, mut refused) = (sample.payment(0, 1, 0, 1), 0, Vec::new());
+    for at_ms in (0..1000).step_by(10) {
+        let now = Sample::EPOCH + Duration::from_millis(at_ms);
+        for &(_, client, attempt) in sent.iter().filter(|it| it.0 == at_ms) {
+            relay.handle_submit(now, client, attempt, vec![payment]);
+        }
+        relay.handle_timeout(now);
+        while at_ms >= cuts_from_ms
+            && let Some(job) = relay.poll_job(now)
+        {
+            relay.handle_done(now, job.run(&sample.network));
+        }
+        while let Some(output) = relay.poll_output() {
+            match output {
+                Output::Measure(Measure::Bundled(payments)) => bundled += payments,
+                Output::Reply(session, FromGateway::Failed(_)) => refused.push((session, at_ms)),
+                _ => {}
+            }
+        }
+    }
+    (bundled, refused)
+}
+
+fn link(session: u64) -> Client {
+    Client { session, origin: Origin(session) }
+}
+
+#[test]
+fn each_origin_is_shed_only_when_its_own_copy_has_waited_too_long() {
+    use Attempt::{Backlog, First, Retry};
+    for (theirs, shed_at_ms) in [(First, 330), (Retry, 130), (Backlog, 130)] {
+        for (ours, patience_ms) in [(First, 330), (Retry, 130), (Backlog, 130)] {
+            let (_, mut refused) = copies(&[(0, link(1), theirs), (100, link(2), ours)], u64::MAX);
+            // Shedding any trusted first attempt is a sign of overload, which shortens the wait of all the others.
+            let ours_at_ms = if (theirs, ours) == (First, First) { 340 } else { 100 + patience_ms };
+            refused.sort_unstable();
+            assert_eq!(refused, [(1, shed_at_ms), (2, ours_at_ms)], "{theirs:?}, then {ours:?}");
+        }
+    }
+    assert_eq!(copies(&[(0, link(1), Retry), (100, link(2), Retry)], 200), (1, vec![(1, 130)]));
+}
+
+#[test]
+fn a_crowd_around_a_payment_neither_shuts_out_its_payer_nor_has_it_bundled_twice() {
+    for payer_at_ms in [0, 100] {
+        let payer = (payer_at_ms, link(1000), Attempt::First);
+        let links: Vec<_> =
+            (0..200).map(|session| (0, link(session), Attempt::First)).chain([payer]).collect();
+        assert_eq!(copies(&links, 0), (1, vec![]));
+        // One origin's sessions are still bounded.
+        let request = |session| (0, Client { session, origin: Origin(0) }, Attempt::First);
+        let requests: Vec<_> = (0..65).map(request).chain([payer]).collect();
+        assert_eq!(copies(&requests, 0), (1, vec![(64, 0)]));
+    }
 }
