@@ -14,4 +14,10 @@ Status: partly fixed
 
 **Cost.** Readiness waits for one review of each open bundle. That was not timed.
 
-**What remains.** By reading, a death still comes late, with no `horizon`, if it needs a log that is not level or a long search. Until then a bank that has lost its own books shows too low a limit.
+**What remains.** A death still comes late, with no `horizon`, if it needs a log that is not level or, by reading, a long search. Until then a bank that has lost its own books would show too low a limit, though that was not run.
+
+`storage/exceptions-lack-a-death` shows it, and is expected to fail. Two rivals have three votes each, and an archive refills while one validator and the other archive are down. Its feed ends with one of the two deaths.
+`tracking::update_horizons` raises a horizon only for a payment that could be confirmed, and only at its payee's bank, while a death goes to the payer's. With `--lone` the dead payment's only vote is in the missing log, so the archive cannot tell which bank to warn.
+
+A fix has not been tried. Every bank's exceptions could have `Unheard::horizon` while `Unheard::could_reveal` holds, and until the bundles that were copied have been reviewed. It must not last for as long as a validator is down,
+since a bank passes a feed's horizon on to every wallet.

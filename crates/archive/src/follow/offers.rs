@@ -15,8 +15,21 @@ use crate::store::Store;
 
 const NOWHERE: Sequence = Sequence(u64::MAX);
 
-/// For each record that was asked about, the lowest of its log from there on that can be had.
-pub(super) type Offers = BTreeMap<(ValidatorIndex, Sequence), Sequence>;
+#[derive(Default)]
+pub(super) struct Offers {
+    /// For each record that was asked about, what there is of its log from there on.
+    pub logs: BTreeMap<(ValidatorIndex, Sequence), Offer>,
+    /// Whether some archive, this one included, has a record with a bundle that none has. A validator may still have that.
+    pub lacks_a_bundle: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Offer {
+    /// The lowest record that another archive has.
+    pub first: Sequence,
+    /// The lowest that can be had with its bundles.
+    pub whole: Sequence,
+}
 
 /// The error is the name of an archive that must be waited for.
 type Result<T> = std::result::Result<T, String>;
@@ -37,17 +50,21 @@ pub(super) async fn offers(
     for info in peer::others(&store.network, &identity) {
         others.peers.push((info, Peer::connect(info, &identity).await.map_err(waits_for(info))?));
     }
+    let mut offers = Offers::default();
     for (stamper, root) in wanted {
+        if matches!(store.index.bundle(&root), Ok(Some(_))) {
+            continue;
+        }
         // The follower is fetching it, and a pass that skipped before it came would leave its record out.
-        if !matches!(store.index.bundle(&root), Ok(Some(_)))
-            && let Some(holder) = others.holder(root, &stamper, false).await?
-        {
+        if let Some(holder) = others.holder(root, &stamper, false).await? {
             return Err(holder.name.clone());
         }
+        offers.lacks_a_bundle = true;
     }
-    let mut offers = Offers::new();
     for (validator, from) in stuck {
-        offers.insert((validator, from), others.lowest(validator, from).await?);
+        let offer = others.offer(validator, from).await?;
+        offers.lacks_a_bundle |= offer.first < offer.whole;
+        offers.logs.insert((validator, from), offer);
     }
     Ok(offers)
 }
@@ -69,15 +86,17 @@ impl<'a> Others<'a> {
         Ok(None)
     }
 
-    async fn lowest(&mut self, validator: ValidatorIndex, mut from: Sequence) -> Result<Sequence> {
+    async fn offer(&mut self, validator: ValidatorIndex, mut from: Sequence) -> Result<Offer> {
+        let mut first = NOWHERE;
         loop {
             let mut firsts = Vec::new();
             for (info, peer) in &mut self.peers {
                 firsts.push(first_held(peer, validator, from).await.map_err(waits_for(info))?);
             }
             let Some(lowest) = firsts.iter().copied().min().filter(|&it| it != NOWHERE) else {
-                return Ok(NOWHERE);
+                return Ok(Offer { first, whole: NOWHERE });
             };
+            first = first.min(lowest);
             // A liar's record must not speak for another archive's with the same number.
             for holder in (0..firsts.len()).filter(|&holder| firsts[holder] == lowest) {
                 let (info, peer) = &mut self.peers[holder];
@@ -85,7 +104,7 @@ impl<'a> Others<'a> {
                 // One that is offered and not given is yet to be copied by a salvage.
                 match record.filter(|it| it.clone().verify(&self.store.network).is_ok()) {
                     Some(record) if self.has_lost_a_bundle(&record).await? => {}
-                    _ => return Ok(lowest),
+                    _ => return Ok(Offer { first, whole: lowest }),
                 }
             }
             from = lowest.next();

@@ -7,9 +7,13 @@
 //! operator's that the validator is gone for good. One that is only out of reach may have all that a lying archive calls lost,
 //! and all that this archive's own journal has lost.
 //!
+//! A bundle is shared by many logs. So a record whose bundle no archive has is passed over only once every validator's log has
+//! been read to its end or stands at something that is pruned, or that validator is gone.
+//!
 //! The option is set for one start, and some validator is nearly always away then. So it also holds, from then on, for a log
 //! that has yet to get past the archive's horizon: the operator has given up that time already.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +22,7 @@ use tallyline_protocol::{Network, Seal, SecretKey, Sequence, Timestamp, Validato
 use tallyline_reader::Follower;
 use tokio::task::JoinHandle;
 
-use super::offers::{Offers, offers};
+use super::offers::{Offer, Offers, offers};
 use super::stalls::Stalls;
 use crate::folder::SalvagePlan;
 use crate::store::Store;
@@ -63,6 +67,8 @@ pub(super) struct Skipping {
     logs: Vec<Log>,
     asking: Option<JoinHandle<Result<Offers, String>>>,
     ask_at: Timestamp,
+    /// A validator that may have had a bundle to give when the asking began. The answers may be older than what it gave since.
+    unread: Option<ValidatorIndex>,
     pub waits_for: Option<Awaited>,
 }
 
@@ -98,7 +104,7 @@ impl Skipping {
             Log { next, since: now, retained_from, held_elsewhere, is_gone, is_stuck: false }
         };
         let (logs, plan) = (network.validators().map(log).collect(), leave.map(|leave| leave.plan));
-        Self { network, identity, plan, logs, asking: None, ask_at: now, waits_for: None }
+        Self { network, identity, plan, logs, asking: None, ask_at: now, unread: None, waits_for: None }
     }
 
     pub fn handle_pruned(&mut self, validator: ValidatorIndex, first: Sequence) {
@@ -155,22 +161,32 @@ impl Skipping {
         if self.asking.is_none() && !stuck.is_empty() && now >= self.ask_at {
             let from = stuck.iter().map(|&it| (it, self.logs[it.as_usize()].next)).collect();
             let asking = offers(store.clone(), self.identity.clone(), from, stalls.bodies().collect());
-            self.asking = Some(tokio::spawn(asking));
+            (self.asking, self.unread) = (Some(tokio::spawn(asking)), self.unread_log(follower, store));
         }
         let Some(asked) = self.asking.take_if(|asking| asking.is_finished()) else { return false };
         let offers = asked.await.expect("asking does not panic");
         (self.ask_at, self.waits_for) =
             (now + STANDSTILL / 2, offers.as_ref().err().cloned().map(Awaited::Archive));
         let Ok(offers) = offers else { return false };
-        if let Some(validator) = self.awaited_by_salvage(store, stalls) {
+        if let Some(validator) = self.unread.filter(|_| offers.lacks_a_bundle) {
             self.waits_for = Some(Awaited::Validator(validator));
             return false;
+        }
+        // A log that stands at a hole may lead to the bundle, so it goes on first.
+        let is_at_hole = |&(&(validator, next), offer): &(&(ValidatorIndex, Sequence), &Offer)| {
+            let is_pruned = next < self.logs[validator.as_usize()].retained_from;
+            is_pruned && next < offer.first && !stalls.has_more(validator, next)
+        };
+        let mut offered: BTreeMap<_, _> =
+            offers.logs.iter().filter(is_at_hole).map(|(&at, offer)| (at, offer.first)).collect();
+        if offered.is_empty() || !offers.lacks_a_bundle {
+            offered = offers.logs.iter().map(|(&at, offer)| (at, offer.whole)).collect();
         }
 
         let (mut skip_until, mut needs_pass) = (self.plan.as_ref().map(|plan| plan.skip_until.lock()), false);
         for validator in stuck {
             let log = &mut self.logs[validator.as_usize()];
-            let Some(&offered) = offers.get(&(validator, log.next)) else { continue };
+            let Some(&offered) = offered.get(&(validator, log.next)) else { continue };
             let is_damaged = stalls.has_more(validator, log.next);
             let Some(target) = log.target(offered, is_damaged) else { continue };
             if let Some(skip_until) = &mut skip_until
@@ -188,14 +204,14 @@ impl Skipping {
         needs_pass
     }
 
-    /// A validator that may still have something of its log that a damaged journal lost. If that is a bundle, other logs lack it
-    /// too, so none is skipped meanwhile.
-    fn awaited_by_salvage(&self, store: &Store, stalls: &Stalls) -> Option<ValidatorIndex> {
-        let summary = store.summary.read();
+    /// A validator that is not gone, and whose log goes on with something that it has not said is pruned.
+    fn unread_log(&self, follower: &Follower, store: &Store) -> Option<ValidatorIndex> {
+        let not_level = store.recall.read().unheard.logs;
         self.network.validators().zip(&self.logs).find_map(|((validator, _), log)| {
-            let next = summary.validators[validator.as_usize()].next();
-            (stalls.has_more(validator, next) && next >= log.retained_from && !log.is_gone)
-                .then_some(validator)
+            let progress = follower.progress(validator);
+            let is_read = progress.connected && !progress.behind && !not_level.contains(validator);
+            let is_pruned = log.is_stuck && log.next < log.retained_from;
+            (!is_read && !is_pruned && !log.is_gone).then_some(validator)
         })
     }
 }

@@ -204,6 +204,54 @@ async fn a_salvage_skips_the_damaged_record_of_a_validator_that_is_named_as_gone
     assert!(status.await.validators[5].whole_since.is_some());
 }
 
+/// Only validator 5 has a bundle, and is away. The second archive has the records that stamp it, and the first is to refill.
+/// If `has_hole`, neither has the beginning of that validator's log.
+async fn refill_waits_for_a_bundle_that_is_away(has_hole: bool) {
+    let rig = Rig::new().await;
+    let logs = &rig.committee.logs;
+    if has_hole {
+        rig.committee.seal(5, Vec::new());
+        let mut log = logs[5].lock();
+        log.archived = log.next();
+        log.prune();
+    }
+    (0..2).for_each(|archive| rig.allow_skipping(archive));
+    let (archive, other, payment) = (rig.spawn(0), rig.start(1).await, rig.payment(0, 1, 0, 1));
+    let bundle = rig.stamp(&[payment], 1..6, &[]);
+    for log in &logs[..5] {
+        let sealed = log.lock().next();
+        eventually("it is acknowledged", async || (log.lock().archived >= sealed).then_some(())).await;
+        log.lock().prune();
+    }
+    rig.catch_up(1).await;
+    drop(archive);
+    other.stop();
+    damage_body(&rig, 1, &bundle);
+    fs::remove_dir_all(rig.data(0)).unwrap();
+    logs[5].go_away();
+
+    let _archives = [rig.spawn(1), rig.spawn(0)];
+    eventually("it has skipped, or chosen to wait", async || {
+        let response = rig.request("/ready").send().await.ok()?;
+        let is_ready = response.status().is_success();
+        (is_ready || response.text().await.ok()?.contains("until validator 5 says")).then_some(())
+    })
+    .await;
+    logs[5].come_back();
+    assert!(rig.catch_up(0).await.validators[..5].iter().all(|log| log.whole_since.is_none()));
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+}
+
+#[tokio::test]
+async fn a_refill_skips_no_record_whose_bundle_is_at_a_validator_that_is_away() {
+    refill_waits_for_a_bundle_that_is_away(false).await;
+}
+
+#[tokio::test]
+async fn a_refill_skips_no_record_whose_bundle_lies_beyond_a_hole_in_another_log() {
+    refill_waits_for_a_bundle_that_is_away(true).await;
+}
+
 async fn alarm_becomes(rig: &Rig, archive: usize, value: u8) {
     let url = format!("{}/metrics", rig.committee.url(archive));
     eventually("the alarm changes", async || {
