@@ -110,22 +110,51 @@ The scripts that they name are in [reproductions/](../../reproductions).
 
 | | Bug | Status |
 |---|---|---|
+|  | [A signed draft can be left on one disk, and a rival signed when that is lost](N-amendment-draft-on-one-disk.md) | open |
+|  | [A paused `amendment sign` keeps its validator from starting](N-amendment-paused-signer.md) | open |
+|  | [Rival drafts on the two disks keep a witness from being ready, or let both be signed](N-amendments-rival-drafts-on-two-disks.md) | fixed |
+|  | [A witness is ready while an amendment is on one disk](N-amendments-witness-ready-with-one-copy.md) | fixed |
 |  | [After a lost disk, an archive called a dead payment unknown](N-archive-dead-becomes-unknown.md) | fixed |
 |  | [Replacing the archives' disks in turn lost the evidence against a liar](N-archive-evidence-not-refilled.md) | fixed |
 |  | [An archive that started on a fast clock stayed unready after the clock was corrected](N-archive-fast-clock.md) | fixed |
 |  | [A liar's forged copies of one payment slow an archive's writer](N-archive-forged-copies-stall-the-writer.md) | fixed |
 |  | [A liar's votes for future seals fill an archive's journal](N-archive-future-votes.md) | fixed |
 |  | [A history that was paged across an archive's refill lacked payments, or doubled them](N-archive-history-pages-across-refill.md) | fixed |
+|  | [An archive whose disk hung stayed ready, and its gauges stood still](N-archive-hung-disk-raises-no-alert.md) | fixed |
+|  | [An archive believed an index that was built from another journal](N-archive-index-of-another-journal.md) | fixed |
+|  | [An archive believed an index of another layout](N-archive-index-without-a-version.md) | fixed |
+|  | [An archive let validators prune what it knew to be damaged](N-archive-lets-damage-be-pruned.md) | fixed |
 |  | [One lying archive made an honest one skip history that validators still had](N-archive-lying-archive-makes-a-hole.md) | fixed |
+|  | [An archive on an old disk and a slow clock denied a payment that it had confirmed](N-archive-old-disk-on-a-slow-clock.md) | fixed |
 |  | [N. A restarted archive believed pages whose sync had failed](N-archive-page-cache.md) | fixed |
+|  | [A refilled archive ended its feed of exceptions without deaths that it had reported](N-archive-refill-reports-deaths-late.md) | partly fixed |
 |  | [A refilling archive answered with an empty log, no evidence and no amendments](N-archive-refilling-answers-less.md) | fixed |
 |  | [Damage in the last record of a stopped log stopped an archive at every start](N-archive-rot-in-a-stopped-log.md) | fixed |
+|  | [Rot in an open bundle stopped an archive at every start](N-archive-rot-in-an-open-bundle.md) | fixed |
+|  | [A salvage waited for a validator that was back](N-archive-salvage-awaits-a-validator-that-is-back.md) | fixed |
+|  | [A salvage gave up a record that its validator still had](N-archive-salvage-skips-an-absent-validator.md) | fixed |
+|  | [A search by reference refused its own second page](N-archive-search-has-no-second-page.md) | fixed |
+|  | [A search left out a confirmed payment that had once been contested](N-archive-search-omits-a-confirmed-payment.md) | fixed |
 |  | [An archive ignored SIGTERM while it rebuilt its index or salvaged a journal](N-archive-sigterm-while-rebuilding.md) | fixed |
-|  | [After skipping lost history, archives never read the log of a validator that was away](N-archive-skip-with-a-validator-away.md) | partly fixed |
+|  | [A refill skipped whole records whose bundle was at a validator that was only away](N-archive-skip-of-a-bundle-that-is-away.md) | fixed |
+|  | [A salvage never skipped damage that the serving archives shared](N-archive-skip-one-at-a-time.md) | fixed |
+|  | [After skipping lost history, archives never read the log of a validator that was away](N-archive-skip-with-a-validator-away.md) | fixed |
+|  | [An archive stopped for a full disk after there was room again](N-archive-stops-after-there-is-room.md) | fixed |
 |  | [A liar's first record keeps its log out of audits, and out of nothing else](N-audit-first-record-names-a-predecessor.md) | fixed |
+|  | [An audit on a narrow line dropped the bodies that it had fetched](N-audit-narrow-line.md) | fixed |
 |  | [`settle` deleted other files in its `index` folder](N-audit-settle-deletes-other-files.md) | fixed |
 |  | [An audit fails although its sources together have every record](N-audit-sources-not-joined.md) | fixed |
+|  | [A bank believed books that were built from another journal](N-bank-books-of-another-journal.md) | fixed |
+|  | [A bank with an old file damaged in both copies did not start once either disk was replaced](N-bank-damaged-file-stops-a-new-disk.md) | fixed |
+|  | [A payment could be both made good by a deposit and paid back](N-bank-deposit-beside-a-marker.md) | fixed |
+|  | [A bank showed a payment as held after it had been made good](N-bank-held-after-a-deposit.md) | fixed |
 |  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | fixed |
+|  | [A running bank whose mirror lost two files got only one back](N-bank-mirror-loses-two-files.md) | fixed |
+|  | [After lost history, rebuilt books owed old pay-backs for ever, and those shut out new ones](N-bank-old-pay-backs-after-a-hole.md) | fixed |
+|  | [A stranger's flood kept wallets' votes from their bank](N-bank-releases-flood.md) | fixed |
+|  | [A bank's repair of its journal as it started raised no alert](N-bank-repair-at-start-not-counted.md) | fixed |
+|  | [A bank that restarted while every archive was down gave no allowance](N-bank-restarts-with-no-archive.md) | fixed |
+|  | [An abandoned draft kept an added bank from starting](N-bank-second-index.md) | fixed |
 |  | [An audit lacked an honest payment whose receipt was handed in](N-check-audit-lacks-handed-in.md) | fixed |
 |  | [With every gateway down, only Rust wallets can pay](N-check-clients-need-a-gateway.md) | open |
 |  | [A forker's later votes keep a payment from the validators that missed it](N-check-forkers-votes-stop-resending.md) | fixed |
@@ -136,54 +165,82 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [With skewed clocks a request never ends](N-check-request-never-ends.md) | fixed |
 |  | [`pay --reference ""` pays again on every run](N-cli-empty-reference.md) | fixed |
 |  | [A node that is stopped during a handshake aborts](N-cli-exit-aborts-a-handshake.md) | fixed |
+|  | [`status` called a replaced bank ready, and `member check` misjudged two files](N-cli-status-and-check-misjudge.md) | fixed |
 |  | [Wallets dropped the bank's horizon, and showed too low a balance as final](N-clients-balance-ignores-horizon.md) | fixed |
 |  | [Three clients mishandled an archive's new refusals](N-clients-new-refusals.md) | fixed |
 |  | [A long audit failed, because it asked an archive for its heads only once](N-core-audit-asks-for-heads-once.md) | fixed |
 |  | [A gateway stayed ready while its validators were paused](N-core-gateway-ready-with-silent-validators.md) | fixed |
 |  | [A gateway answered `no_quorum` for a payment that the archives had confirmed](N-core-no-quorum-for-a-confirmed-payment.md) | fixed |
+|  | [A liar that won a scout chose where the next copies went](N-courier-liar-wins-a-scout.md) | fixed |
+|  | [The explorer listed cancels as money received and paid](N-explorer-counts-cancels.md) | fixed |
 |  | [Two gateways that are cut off from the validators cost a payment up to 9 s](N-gateway-cut-off-holds-payments.md) | fixed |
+|  | [An idle gateway could stay unready for good](N-gateway-idle-stays-unready.md) | fixed |
+|  | [A forger who has a payment can have every gateway shed it](N-gateway-liar-holds-a-payment.md) | fixed |
 |  | [A gateway refuses a confirmed payment for good while the archives are slow](N-gateway-overlaps-is-final.md) | fixed |
+|  | [A starved program lost its first handshake](N-link-first-handshake-seeds-randomness.md) | fixed |
 |  | [`amendment sign` failed while the witness's disk was slow](N-link-handshake-waits-for-a-disk.md) | fixed |
+|  | [After lost packets, a validator stayed out for up to 2 s](N-link-mended-line-stays-silent.md) | fixed |
 |  | [A bank refuses to start, and no procedure says what to do](N-money-copies-gone-different-ways.md) | fixed |
 |  | [After a skip, no earlier sale can be refunded, and tills return nothing](N-money-held-payment-never-goes-back.md) | fixed |
 |  | [The procedure for a skip left customers without what the archives had lost](N-money-skip-loses-credits-and-releases.md) | fixed |
+|  | [A slash at the end of a URL hid a node](N-network-slash-after-a-url.md) | fixed |
 |  | [A bank did not stop on SIGTERM while it rebuilt its books](N-operator-bank-ignores-sigterm.md) | fixed |
 |  | [A bank refused a backup that was taken while it ran, in words that no procedure had](N-operator-books-ahead-of-the-journal.md) | fixed |
 |  | [`compose.yaml` had both copies of a bank's journal on one disk](N-operator-compose-has-one-disk.md) | fixed |
 |  | [A validator that had signed an amendment did not start while its witness's disk was full](N-operator-full-witness-after-an-amendment.md) | fixed |
 |  | [A second `damaged-9` stopped an archive](N-operator-second-backup-stops-an-archive.md) | fixed |
+|  | [`amendment sign`, run as root, left files that the validator could not use](N-operator-signing-as-root.md) | fixed |
 |  | [The procedure for a skip made money when the bank started on a backup](N-operator-skip-on-a-backup.md) | fixed |
 |  | [`status` and `/ready` called a bank ready that answered 503 for every account](N-operator-status-of-a-restored-bank.md) | fixed |
+|  | [A reader on a narrow line hardly got through a backlog](N-reader-narrow-line.md) | fixed |
+|  | [One slow or lying source kept a reader from catching up](N-reader-one-source-paces-a-backlog.md) | fixed |
 |  | [A small reader took minutes to fetch what it had to forget](N-reader-refetches-slowly.md) | fixed |
 |  | [A liar could keep a gateway from using an honest validator's earlier vote](N-relay-places-never-asked-again.md) | fixed |
 |  | [A hung archive delays the SDK's first payment to an added bank](N-sdk-added-bank-waits.md) | fixed |
 |  | [The SDK's balance left out what had just been swept](N-sdk-balance-during-a-sweep.md) | fixed |
+|  | [The SDK answered from the journal of another network or account](N-sdk-foreign-journal.md) | fixed |
+|  | [An SDK till that was killed while it copied its mirror skipped pay-backs](N-sdk-killed-while-copying-mirror.md) | fixed |
+|  | [A bank with no archive denies a credit that it had made](N-storage-bank-denies-a-credit.md) | fixed |
+|  | [A merge that exceeds a quota is never tried again](N-storage-merge-over-quota.md) | fixed |
 |  | [With one archive down and the other restarted, nothing went back to another bank](N-till-absent-archive-stops-pay-backs.md) | fixed |
 |  | [`wallet accept` said that a payment had not paid the request that it then paid](N-till-accept-denies-a-sale.md) | fixed |
 |  | [N. Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
-|  | [A stranger keeps a request from expiring with dead payments of the right amount](N-till-dead-flood.md) | open |
+|  | [An archive that had missed a suspension locked a shop's wallet](N-till-archive-missed-a-suspension.md) | partly fixed |
+|  | [A stranger kept a request from expiring with dead payments of the right amount](N-till-dead-flood.md) | fixed |
 |  | [A shop with no money ends only one request while its bank is down](N-till-empty-shop-needs-its-bank.md) | open |
 |  | [A keep that was signed under a fast clock held its request open](N-till-keep-of-a-fast-clock.md) | fixed |
 |  | [While a quorum was slow no request ended, and the shop signed keep after keep](N-till-keeps-outrun-a-slow-quorum.md) | fixed |
+|  | [Late payments at a far archive kept a request open, and none went back](N-till-late-payments-hold-a-request.md) | fixed |
 |  | [`request --mirror` made a new mirror where a disk was not mounted](N-till-mirror-made-on-a-mount-point.md) | fixed |
+|  | [A till that was given its mirror again paid nothing back, and went back to an earlier expiry](N-till-mirror-named-again.md) | fixed |
 |  | [A till's mirror that was put back stayed old, and a late mirror dropped pay-backs](N-till-mirror-stays-old.md) | fixed |
 |  | [A shop that has spent everything cannot sign a keep](N-till-no-unit-for-a-keep.md) | fixed |
 |  | [A request that was paid in time expired, and the till paid the sale back](N-till-paid-in-time-but-expired.md) | fixed |
+|  | [A refund of a part could pass for the till's pay-back](N-till-partial-refund-as-pay-back.md) | fixed |
 |  | [A pay-back that the shop could not afford made each of its payments take 2.5 s](N-till-pay-backs-hold-the-wallet.md) | fixed |
 |  | [A till shows as received a payment that the bank has paid back](N-till-received-though-paid-back.md) | fixed |
 |  | [A stranger kept a request from expiring with payments to someone else](N-till-reference-flood.md) | fixed |
+|  | [`refund` refused the refund by hand that the till advised](N-till-refund-by-hand-is-refused.md) | fixed |
 |  | [A released keep of a returned payment held its request open](N-till-released-keep.md) | fixed |
 |  | [A till called a payment a duplicate, and never paid it back](N-till-reopened-request-keeps-duplicate.md) | fixed |
 |  | [A till paid nothing back to another bank while its archives took over a second to answer](N-till-slow-archives-stop-pay-backs.md) | fixed |
 |  | [At a suspended bank, one cent from a stranger stopped a shop's wallet](N-till-suspended-shop-is-locked.md) | fixed |
 |  | [A half-stamped payment from a suspended bank keeps a request open](N-till-suspension-keeps-a-request-open.md) | partly fixed |
+|  | [Validators pruned on the word of archives that had since lost their disks](N-validator-prunes-for-a-lost-archive.md) | fixed |
 |  | [A validator with two old disks signs before a slow archive can stop it](N-validator-signs-before-a-slow-archive.md) | fixed |
 |  | [A wallet whose bank is down cannot spend the units that led its batches](N-wallet-batch-holds-a-unit.md) | fixed |
+|  | [Wallets forgot amendments, and the SDK asked for them at the wrong archives](N-wallet-forgets-amendments.md) | fixed |
 |  | [A liar's hidden vote ended a cancel that the bank never released](N-wallet-hidden-vote-ends-a-cancel.md) | fixed |
+|  | [An old wallet listed fewer payments and said nothing, and took a lost refund for a new one](N-wallet-list-hides-lost-payments.md) | fixed |
 |  | [A wallet did not ask for what it lacked, and paid nothing more](N-wallet-never-catches-up.md) | fixed |
+|  | [A payment that was signed under a fast clock holds up the wallet until its date](N-wallet-payment-of-a-fast-clock.md) | partly fixed |
 |  | [`pay` may exit before the archives have its receipt](N-wallet-receipt-waits-for-next-use.md) | fixed |
 |  | [`refund` from a restored wallet said that it lacked money which it had](N-wallet-refund-from-a-backup.md) | fixed |
 |  | [`refund` handed its receipt to no archive](N-wallet-refund-keeps-its-receipt.md) | fixed |
 |  | [An unfinished refund shortened a pay-back](N-wallet-refund-shortens-pay-back.md) | fixed |
+|  | [A refund with no number was made twice when it was retried](N-wallet-retried-refund-pays-twice.md) | fixed |
 |  | [Two copies that sign one bill at the same instant can pay another twice](N-wallet-same-instant.md) | fixed |
 |  | [A batch was cancelled because its leader was slow](N-wallet-slow-leader-cancels-batch.md) | fixed |
+|  | [A stale archive hid a later suspension from a wallet](N-wallet-stale-archive-hides-a-suspension.md) | fixed |
+|  | [At a suspended bank, one attempt to pay another bank locks a wallet](N-wallet-suspension-locks-a-payer.md) | open |
+|  | [A witness was ready without its validator's drafts](N-witness-ready-without-drafts.md) | fixed |
