@@ -178,6 +178,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [An archive's skips, mending and readiness](testing/skips-mending-and-readiness.md), with six and eleven validators.
 - [Self-tests that hold](testing/self-tests-that-hold.md): why the black box's own tests failed now and then.
 - [Banks with no archive, and a witness's readiness](testing/banks-with-no-archive-and-witness-readiness.md).
+- [Rival drafts, a backlog's pace, and a till with a fast clock](testing/rival-drafts-pacing-and-fast-tills.md).
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 
 ## Measurements of earlier versions
