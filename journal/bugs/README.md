@@ -112,6 +112,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |---|---|---|
 |  | [A signed draft can be left on one disk, and a rival signed when that is lost](N-amendment-draft-on-one-disk.md) | open |
 |  | [A paused `amendment sign` keeps its validator from starting](N-amendment-paused-signer.md) | open |
+|  | [A witness that cannot read its drafts keeps its validator from starting](N-amendment-unreadable-drafts.md) | open |
 |  | [Rival drafts on the two disks keep a witness from being ready, or let both be signed](N-amendments-rival-drafts-on-two-disks.md) | fixed |
 |  | [A witness is ready while an amendment is on one disk](N-amendments-witness-ready-with-one-copy.md) | fixed |
 |  | [After a lost disk, an archive called a dead payment unknown](N-archive-dead-becomes-unknown.md) | fixed |
