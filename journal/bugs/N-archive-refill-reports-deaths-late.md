@@ -8,11 +8,12 @@ Status: partly fixed
 
 **Cause.** A death is reported by a review, and readiness did not wait for those. One can be due as much as 50 s later.
 
-**Fix.** Once a quorum of the logs is level, every open bundle is reviewed before the archive turns ready.
+**Fix.** Every open bundle is reviewed just before the archive turns ready. At first that was done as soon as a quorum of the logs was level, and the test failed once on a busy machine. By reading, the dead payment's
+only vote was in the last log. Now the review comes after the wait for the other logs, and for the first 3 s that wait includes validators that are not connected yet. The test is unchanged.
 
 **Tests.** `a_refilled_archive_has_reported_every_death_by_the_time_it_is_ready`.
 
-**Cost.** Readiness waits for one review of each open bundle. That was not timed.
+**Cost.** Readiness waits for one review of each open bundle. That was not timed. With a validator down, an archive is ready no sooner than 3 s after its start.
 
 **What remains.** A death still comes late, with no `horizon`, if it needs a log that is not level or, by reading, a long search. Until then a bank that has lost its own books would show too low a limit, though that was not run.
 

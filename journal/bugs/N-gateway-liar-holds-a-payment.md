@@ -16,16 +16,16 @@ the first origin to join, which could be the forger's. Also, 64 sessions that aw
 
 **Fix.** Each origin that sends a waiting payment takes a place in its own lane, and is shed only from that. The first place to be served admits the payment for all of them, so it is bundled once.
 The other places are then void. They are dropped when their turn comes, and take no room in a bundle. The rule for first attempts now works within one origin.
-The bound of 64 sessions is for each origin. Sessions beyond a payment's first 64 come out of one allowance of 2²⁰ for the whole relay.
+The bound of 64 sessions is for each origin. Sessions beyond a payment's first 64 come out of one allowance of 16,384 for the whole relay. It was 2²⁰ at first, which made [a crowd](N-gateway-crowd-stalls-it.md) much dearer.
 
 **Tests.** `relay: a_payment_is_not_shed_with_a_forgers_copy_of_it`, `each_origin_is_shed_only_when_its_own_copy_has_waited_too_long` and
 `a_crowd_around_a_payment_neither_shuts_out_its_payer_nor_has_it_bundled_twice`. All three fail without the fix.
 
 **Cost.** A copy counts against its own origin's share of the queue, where it was free, and a void one does so until its turn or its time comes. A waiting payment takes about 60 bytes more, an awaiting session 16 bytes
-and not 8, and the allowance up to 16 MB. Speed was not measured. No format changed.
+and not 8. Speed was not measured. No format changed.
 
-**What remains.** None of this has been tried with real processes, and no test fills the allowance. By reading:
+**What remains.** `security/forger-or-crowd-has-the-payment` and `security/same-payments-many-origins` pass on real processes, and were not run on the old code. By reading:
 
-- Whoever keeps a million sessions waiting, on payments that each have 64 already, brings the old bound back.
+- Whoever keeps 16,384 sessions waiting, on payments that each have 64 already, brings the old bound of 64 sessions back.
 - Clients behind one address are one origin over HTTP, and share a place.
 - An admitted payment belongs to the origin whose place was served. The earlier votes that it needs count against that origin's budget, and if that copy called itself backlog while its bank is suspended, all who await it are refused at once.

@@ -174,6 +174,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A gateway answered `no_quorum` for a payment that the archives had confirmed](N-core-no-quorum-for-a-confirmed-payment.md) | fixed |
 |  | [A liar that won a scout chose where the next copies went](N-courier-liar-wins-a-scout.md) | fixed |
 |  | [The explorer listed cancels as money received and paid](N-explorer-counts-cancels.md) | fixed |
+|  | [A crowd that sends the same payments stalls a gateway](N-gateway-crowd-stalls-it.md) | partly fixed |
 |  | [Two gateways that are cut off from the validators cost a payment up to 9 s](N-gateway-cut-off-holds-payments.md) | fixed |
 |  | [An idle gateway could stay unready for good](N-gateway-idle-stays-unready.md) | fixed |
 |  | [A forger who has a payment can have every gateway shed it](N-gateway-liar-holds-a-payment.md) | fixed |

@@ -18,8 +18,9 @@ use crate::output::{Measure, Output};
 
 /// How many sessions may always await one payment, and the most that one origin may have there.
 const SESSIONS_PER_PAYMENT: usize = 64;
-/// How many more may await payments, all told, so that a crowd around a payment does not shut out its payer. They take 16 MB.
-const MAX_EXTRA_SESSIONS: usize = 1 << 20;
+/// How many more may await payments, all told, so that a crowd around a payment does not shut out its payer. Few, since
+/// their receipts are made while everyone else waits.
+const MAX_EXTRA_SESSIONS: usize = 1 << 14;
 /// So that a message fits in a frame: a failure that lists holes can take 10 kB, and any other 36 bytes.
 const FAILURES_PER_MESSAGE: usize = 4096;
 const FAILURES_WITH_HOLES_PER_MESSAGE: usize = 64;

@@ -36,9 +36,6 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     while !store.recall.read().has_quorum {
         sleep(POLL).await;
     }
-    if review_open_bundles(&frontend).await?.is_none() {
-        return Ok(());
-    }
     let deadline = Instant::now() + began.elapsed() + PATIENCE;
     let Some((boundary, open)) = open_payments(&frontend).await? else { return Ok(()) };
     {
@@ -54,7 +51,7 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
         std::future::pending().await
     };
     tokio::select! {
-        failed = watch(&frontend, open.clone(), &reports, deadline) => failed,
+        failed = watch(&frontend, open.clone(), &reports, began, deadline) => failed,
         never = copying => never,
     }
 }
@@ -107,6 +104,7 @@ async fn watch(
     frontend: &Frontend,
     mut open: Vec<PaymentId>,
     reports: &[Cell<Report>],
+    started: Instant,
     deadline: Instant,
 ) -> Result<()> {
     let store = &frontend.store;
@@ -117,16 +115,23 @@ async fn watch(
         let not_copied = reports.iter().filter(|report| !report.is_copied);
         frontend.metrics.peers_not_copied.set(not_copied.clone().count() as i64);
         frontend.metrics.unrecalled_payments.set(open.len() as i64);
-        {
+        let wait_ends = {
             let mut recall = store.recall.write();
             recall.unheard.copies = not_copied.clone().next().is_some();
-            let is_waiting = !open.is_empty()
-                || !recall.arriving.is_empty()
-                || not_copied.clone().any(|report| !report.has_failed);
-            recall.may_answer |= !is_waiting || began >= deadline;
-        }
+            // Just after the start, a validator that is not connected may only be the last to be dialled.
+            let logs = if began < started + PATIENCE { recall.unheard.logs } else { recall.arriving };
+            let is_waiting =
+                !open.is_empty() || !logs.is_empty() || not_copied.clone().any(|report| !report.has_failed);
+            !recall.may_answer && (!is_waiting || began >= deadline)
+        };
         // However many payments a cheat has left undecided, they get a tenth of a core.
-        sleep(POLL.max(10 * began.elapsed())).await;
+        let rest = POLL.max(10 * began.elapsed());
+        // Last of all, so that it covers the logs that readiness has waited for.
+        if wait_ends {
+            let Some(()) = review_open_bundles(frontend).await? else { return Ok(()) };
+            store.recall.write().may_answer = true;
+        }
+        sleep(rest).await;
     }
 }
 
