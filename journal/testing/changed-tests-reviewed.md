@@ -72,7 +72,7 @@ No rate or seed was eased.
 
 | Test | Was the old one wrong? | Verdict |
 |---|---|---|
-| The SDK's seven tests that use `withArchives` | Partly. A wallet may give up on a slow archive after 3 s. | They repeated any `no_archive` for 120 s. Now only one that took those 3 s is repeated. What they say of money is unchanged, but a wallet that often waits in vain still passes. |
+| The SDK's seven tests that use `withArchives` | Partly. A wallet may give up on a slow archive after 3 s. | They repeated any `no_archive` for 120 s. Now only one that took those 3 s is repeated. What they say of money is unchanged, but a wallet that often waits in vain still passes. **Since undone:** the tests are as they were, and the function is gone. |
 | `promises/rebound`, taken out of `open.toml` | Not shown. Only a copy of it has passed, at 7,000 a second. It had failed at 9,000, and its default is 22,000. | Put back, until the script itself passes. `overload/outage-rebound` did, three times, and stays out. |
 | `no_record_is_skipped_that_waits_in_another_salvage_for_this_archives_bundle` | Its story was made harder, and no reason is recorded for dropping `assert_has_all`. | It had lost the checks of the bank's feed, the stream, the count, open bundles and the second archive. All are back. Only "nothing is open" had failed, and rightly: ten payments whose other votes both archives have lost keep three on a bundle of their own. It now requires exactly one open bundle. |
 

@@ -27,21 +27,6 @@ export async function eventually(what: string, holds: () => unknown): Promise<vo
   }
 }
 
-/** A wallet gives an archive 3 s, and then says to retry. A busy machine can be that slow. A sooner refusal is not excused. */
-export async function withArchives<T>(work: () => Promise<T>): Promise<T> {
-  for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(50)) {
-    const began = performance.now();
-    try {
-      return await work();
-    } catch (error) {
-      // A timer may fire a little early.
-      const hasWaited = performance.now() - began > 2900;
-      if ((error as { code?: string }).code !== "no_archive" || !hasWaited || Date.now() > deadline)
-        throw error;
-    }
-  }
-}
-
 export class Devnet {
   readonly network: Network;
   readonly #wallets: Wallet[] = [];

@@ -24,7 +24,7 @@ import { JournalWriter } from "../src/journal/journal.js";
 import { paymentId, signPayment } from "../src/protocol/payment.js";
 import { proofFile } from "../src/protocol/proof.js";
 import { Endorsement } from "../src/protocol/receipt.js";
-import { Devnet, eventually, PATIENCE_MS, TALLYLINE, withArchives } from "./devnet.js";
+import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
 describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
@@ -217,8 +217,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       const { id } = await wallet.pay(rent);
       await archived(id);
       const archives = [await relayed(t, () => sleep(delayMs))];
-      const old = await devnet.wallet(key, { journal: inMemory([]), archives });
-      equal((await withArchives(() => old.pay(rent))).id, id);
+      equal((await (await devnet.wallet(key, { journal: inMemory([]), archives })).pay(rent)).id, id);
     }
   });
 
@@ -264,8 +263,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       await wallet.close();
 
       const old = await devnet.wallet(key, { journal: inMemory(lines.slice(0, kept)) });
-      const pay = () => withArchives(() => old.pay(rent));
-      await pay().catch(pay);
+      await old.pay(rent).catch(() => old.pay(rent));
       for (const body of held) equal(await passOn(body), null, `after ${kept} lines`);
       equal(await old.balance(), 890n);
     }
@@ -297,8 +295,8 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   /** Has an old copy pay the batch's last bill, and then lets the held payments go. */
   const paysRentOnce = async (key: SecretKey, lines: string[], held: Set<string>) => {
     const old = await devnet.wallet(key, { journal: inMemory(lines), patienceMs: PATIENCE_MS });
-    const pay = () => withArchives(() => old.pay(bill(10n, "rent")));
-    const { id } = await pay().catch(pay);
+    const rent = bill(10n, "rent");
+    const { id } = await old.pay(rent).catch(() => old.pay(rent));
     for (const body of held) {
       const { terms } = decode(Payment, Buffer.from(body, "latin1"));
       if (old.payments.every((it) => it.id !== paymentId(devnet.network, terms)))
@@ -479,8 +477,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await wallet.close();
     const alone = await devnet.wallet(key, { journal: inMemory([]), archives: ["http://127.0.0.1:1"] });
     await rejects(alone.balance(), { code: "no_archive" });
-    const empty = await devnet.wallet(key, { journal: inMemory([]) });
-    equal(await withArchives(() => empty.balance()), 990n);
+    equal(await (await devnet.wallet(key, { journal: inMemory([]) })).balance(), 990n);
   });
 
   test("gives up on an archive that repeats itself", async (t) => {
@@ -714,14 +711,14 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
     const { id } = await (await devnet.wallet(key)).pay(rent);
     const old = await devnet.wallet(key, { journal: await devnet.journal("older") });
-    equal((await withArchives(() => old.pay(rent))).id, id);
+    equal((await old.pay(rent)).id, id);
   });
 
   test("is restored from its key alone", async () => {
     const [key, lunch] = [await devnet.customer(), bill(100n, "lunch")];
     const paid = await (await devnet.wallet(key)).pay(lunch);
     const restored = await devnet.wallet(key, { journal: await devnet.journal("restored") });
-    await withArchives(() => restored.restore());
+    await restored.restore();
     equal((await restored.pay(lunch)).id, paid.id);
     await restored.pay(bill(1n));
     equal(await restored.balance(), 899n);
