@@ -9,11 +9,16 @@ Once the rotten disk was replaced too, no archive confirmed the sale.
 
 **Cause.** [An earlier fix](N-archive-skip-one-at-a-time.md) let a record be passed over when no archive has its bundle. Only a salvage also waited for the validators.
 
-**Fix.** There is one rule for a refill, an old disk and a salvage. If a record lacks a bundle that no archive has, nothing is skipped until each validator's log has been read to its end or stands at something that is pruned,
-or that validator is named as gone. A log that stands at a hole goes on first, since the bundle may lie beyond it.
+**Fix.** There is one rule for a refill, an old disk and a salvage. A record is passed over for lack of a bundle only once every validator that is not named as gone has been asked for that bundle, and then every other archive again.
+A validator gives a bundle only for the seal that stamps it, so the archive reads all that each one retains, on a link of its own (`follow/hunt.rs`).
 
-**Tests.** `a_refill_skips_no_record_whose_bundle_is_at_a_validator_that_is_away` and `a_refill_skips_no_record_whose_bundle_lies_beyond_a_hole_in_another_log`. The script is `storage/skip-of-a-bundle-that-is-away`.
+The first fix waited until the follower had read each log to its end, or stood at something pruned. That still lost a bundle which lay further on in such a log: beyond another bundle that was lost for good, or beyond a record that another archive
+was slow to give. No order of the skips could cure it, since two logs can each stand at a bundle that only the other has. The follower's position now plays no part.
 
-**Cost.** While a bundle is lost, any validator that is down or withholds its log holds up every skip, until it is named as gone. `/ready` says which.
+**Tests.** `a_refill_skips_no_record_whose_bundle_is_at_a_validator_that_is_away`, and the three that begin `a_refill_skips_no_record_whose_bundle_lies_beyond`: a hole, a lost bundle, and a record that is slow to come.
+The script is `storage/skip-of-a-bundle-that-is-away`.
 
-**What remains.** By reading, if one log stands at a bundle that is lost for good, and further on its validator has the only copy of a second, other logs that stand at the second are skipped in the same turn.
+**Cost.** While a bundle is lost, any validator that is down, or withholds its log or a body that it says it has, holds up every skip, until it is named as gone. `/ready` says which.
+For each lost bundle, the records that the validators retain and the archive has not taken are read once more, without their bodies. That was not timed on long logs.
+
+**What remains.** A validator that is named as gone is not asked, even if it is up.

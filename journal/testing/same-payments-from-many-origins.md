@@ -19,4 +19,4 @@ The same frames over 64 links took under 1 s, twice. By reading, `Clients::confi
 ## Leads, by reading
 
 - Void copies count in `Intake::due`, so 256 links that send one payment may have a bundle of one cut ahead of the cadence.
-- `unread_log` takes a log that has stood for 2 s at a pruned record as read, even if another archive can give that record. Other logs could then be skipped just before it reaches the bundle.
+- `unread_log` takes a log that has stood for 2 s at a pruned record as read, even if another archive can give that record. Other logs could then be skipped just before it reaches the bundle. That was real, and is [fixed](../bugs/N-archive-skip-of-a-bundle-that-is-away.md).

@@ -5,6 +5,7 @@
 //!
 //! This runs on a thread of its own. When the writer is behind, the thread blocks, and so the links back up.
 
+mod hunt;
 mod offers;
 mod skipping;
 mod stalls;
@@ -122,6 +123,8 @@ impl Following {
 
     fn drain(&mut self, now: Timestamp) -> Result<Vec<Followed>> {
         let (mut batch, arrived) = (Vec::new(), Instant::now());
+        // The follower finds these on the disk, as it does any body that is overdue.
+        batch.extend(self.skipping.found.drain(..).map(|bundle| Followed::Bundle(Arc::new(bundle))));
         while let Some(followed) = self.follower.poll_followed() {
             match &followed {
                 Followed::Heads(seals) => {

@@ -4,8 +4,7 @@
 //! archive can say by itself that a record is lost. It is passed over only once every other archive has said that it lacks the
 //! record, or that it lacks one and the same bundle. A failure or a silence is never taken for that.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{BundleRoot, Record, SealHeader, SecretKey, Sequence, ServiceInfo, ValidatorIndex};
@@ -15,20 +14,11 @@ use crate::store::Store;
 
 const NOWHERE: Sequence = Sequence(u64::MAX);
 
-#[derive(Default)]
 pub(super) struct Offers {
-    /// For each record that was asked about, what there is of its log from there on.
-    pub logs: BTreeMap<(ValidatorIndex, Sequence), Offer>,
-    /// Whether some archive, this one included, has a record with a bundle that none has. A validator may still have that.
-    pub lacks_a_bundle: bool,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Offer {
-    /// The lowest record that another archive has.
-    pub first: Sequence,
-    /// The lowest that can be had with its bundles.
-    pub whole: Sequence,
+    /// For each record that was asked about, the lowest of its log from there on that can be had with its bundles.
+    pub logs: BTreeMap<(ValidatorIndex, Sequence), Sequence>,
+    /// The bundles that no archive has, and for lack of which a record would be passed over. A validator may still have them.
+    pub lacking: BTreeSet<BundleRoot>,
 }
 
 /// The error is the name of an archive that must be waited for.
@@ -37,20 +27,20 @@ type Result<T> = std::result::Result<T, String>;
 struct Others<'a> {
     store: &'a Store,
     peers: Vec<(&'a ServiceInfo, Peer)>,
+    lacking: BTreeSet<BundleRoot>,
 }
 
 /// `wanted` are the bundles that records in this archive's damaged journal wait for, which nobody else need offer.
 pub(super) async fn offers(
-    store: Arc<Store>,
-    identity: SecretKey,
+    store: &Store,
+    identity: &SecretKey,
     stuck: Vec<(ValidatorIndex, Sequence)>,
     wanted: Vec<(SealHeader, BundleRoot)>,
 ) -> Result<Offers> {
-    let mut others = Others { store: &store, peers: Vec::new() };
-    for info in peer::others(&store.network, &identity) {
-        others.peers.push((info, Peer::connect(info, &identity).await.map_err(waits_for(info))?));
+    let mut others = Others { store, peers: Vec::new(), lacking: BTreeSet::new() };
+    for info in peer::others(&store.network, identity) {
+        others.peers.push((info, Peer::connect(info, identity).await.map_err(waits_for(info))?));
     }
-    let mut offers = Offers::default();
     for (stamper, root) in wanted {
         if matches!(store.index.bundle(&root), Ok(Some(_))) {
             continue;
@@ -59,14 +49,13 @@ pub(super) async fn offers(
         if let Some(holder) = others.holder(root, &stamper, false).await? {
             return Err(holder.name.clone());
         }
-        offers.lacks_a_bundle = true;
+        others.lacking.insert(root);
     }
+    let mut logs = BTreeMap::new();
     for (validator, from) in stuck {
-        let offer = others.offer(validator, from).await?;
-        offers.lacks_a_bundle |= offer.first < offer.whole;
-        offers.logs.insert((validator, from), offer);
+        logs.insert((validator, from), others.offer(validator, from).await?);
     }
-    Ok(offers)
+    Ok(Offers { logs, lacking: others.lacking })
 }
 
 impl<'a> Others<'a> {
@@ -86,17 +75,15 @@ impl<'a> Others<'a> {
         Ok(None)
     }
 
-    async fn offer(&mut self, validator: ValidatorIndex, mut from: Sequence) -> Result<Offer> {
-        let mut first = NOWHERE;
+    async fn offer(&mut self, validator: ValidatorIndex, mut from: Sequence) -> Result<Sequence> {
         loop {
             let mut firsts = Vec::new();
             for (info, peer) in &mut self.peers {
                 firsts.push(first_held(peer, validator, from).await.map_err(waits_for(info))?);
             }
             let Some(lowest) = firsts.iter().copied().min().filter(|&it| it != NOWHERE) else {
-                return Ok(Offer { first, whole: NOWHERE });
+                return Ok(NOWHERE);
             };
-            first = first.min(lowest);
             // A liar's record must not speak for another archive's with the same number.
             for holder in (0..firsts.len()).filter(|&holder| firsts[holder] == lowest) {
                 let (info, peer) = &mut self.peers[holder];
@@ -104,7 +91,7 @@ impl<'a> Others<'a> {
                 // One that is offered and not given is yet to be copied by a salvage.
                 match record.filter(|it| it.clone().verify(&self.store.network).is_ok()) {
                     Some(record) if self.has_lost_a_bundle(&record).await? => {}
-                    _ => return Ok(Offer { first, whole: lowest }),
+                    _ => return Ok(lowest),
                 }
             }
             from = lowest.next();
@@ -115,6 +102,7 @@ impl<'a> Others<'a> {
         // An index that cannot be read allows no skip.
         for root in self.store.missing_bodies(record).unwrap_or_default() {
             if self.holder(root, &record.seal.header, true).await?.is_none() {
+                self.lacking.insert(root);
                 return Ok(true);
             }
         }

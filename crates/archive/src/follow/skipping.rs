@@ -7,22 +7,25 @@
 //! operator's that the validator is gone for good. One that is only out of reach may have all that a lying archive calls lost,
 //! and all that this archive's own journal has lost.
 //!
-//! A bundle is shared by many logs. So a record whose bundle no archive has is passed over only once every validator's log has
-//! been read to its end or stands at something that is pruned, or that validator is gone.
+//! A bundle is shared by many logs. So a record is passed over for lack of one only once a [`Hunt`] has asked every validator that
+//! is not gone for it. Where the follower stands in their logs plays no part. The archives are asked after that, since a validator
+//! prunes only what they have taken.
 //!
 //! The option is set for one start, and some validator is nearly always away then. So it also holds, from then on, for a log
 //! that has yet to get past the archive's horizon: the operator has given up that time already.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Network, Seal, SecretKey, Sequence, Timestamp, ValidatorIndex, ValidatorSet};
+use tallyline_protocol::{
+    Bundle, Network, Seal, SecretKey, Sequence, Timestamp, ValidatorIndex, ValidatorSet,
+};
 use tallyline_reader::Follower;
 use tokio::task::JoinHandle;
 
-use super::offers::{Offer, Offers, offers};
+use super::hunt::Hunt;
+use super::offers::{Offers, offers};
 use super::stalls::Stalls;
 use crate::folder::SalvagePlan;
 use crate::store::Store;
@@ -65,11 +68,19 @@ pub(super) struct Skipping {
     identity: SecretKey,
     plan: Option<Arc<SalvagePlan>>,
     logs: Vec<Log>,
-    asking: Option<JoinHandle<Result<Offers, String>>>,
+    asking: Option<JoinHandle<Answers>>,
     ask_at: Timestamp,
-    /// A validator that may have had a bundle to give when the asking began. The answers may be older than what it gave since.
-    unread: Option<ValidatorIndex>,
+    /// For the bundles that the archives last lacked. The asking takes it along, and brings it back.
+    hunt: Hunt,
+    /// What the hunt has brought, and is yet to be written.
+    pub found: Vec<Bundle>,
     pub waits_for: Option<Awaited>,
+}
+
+struct Answers {
+    hunt: Hunt,
+    found: Vec<Bundle>,
+    offers: Result<Offers, String>,
 }
 
 struct Log {
@@ -104,7 +115,8 @@ impl Skipping {
             Log { next, since: now, retained_from, held_elsewhere, is_gone, is_stuck: false }
         };
         let (logs, plan) = (network.validators().map(log).collect(), leave.map(|leave| leave.plan));
-        Self { network, identity, plan, logs, asking: None, ask_at: now, unread: None, waits_for: None }
+        let (hunt, found) = Default::default();
+        Self { network, identity, plan, logs, asking: None, ask_at: now, hunt, found, waits_for: None }
     }
 
     pub fn handle_pruned(&mut self, validator: ValidatorIndex, first: Sequence) {
@@ -160,28 +172,17 @@ impl Skipping {
         }
         if self.asking.is_none() && !stuck.is_empty() && now >= self.ask_at {
             let from = stuck.iter().map(|&it| (it, self.logs[it.as_usize()].next)).collect();
-            let asking = offers(store.clone(), self.identity.clone(), from, stalls.bodies().collect());
-            (self.asking, self.unread) = (Some(tokio::spawn(asking)), self.unread_log(follower, store));
+            let (store, identity, wanted) = (store.clone(), self.identity.clone(), stalls.bodies().collect());
+            let mut hunt = std::mem::take(&mut self.hunt);
+            self.asking = Some(tokio::spawn(async move {
+                let found = hunt.read_on(&store.network, &identity).await;
+                Answers { hunt, found, offers: offers(&store, &identity, from, wanted).await }
+            }));
         }
         let Some(asked) = self.asking.take_if(|asking| asking.is_finished()) else { return false };
-        let offers = asked.await.expect("asking does not panic");
-        (self.ask_at, self.waits_for) =
-            (now + STANDSTILL / 2, offers.as_ref().err().cloned().map(Awaited::Archive));
-        let Ok(offers) = offers else { return false };
-        if let Some(validator) = self.unread.filter(|_| offers.lacks_a_bundle) {
-            self.waits_for = Some(Awaited::Validator(validator));
-            return false;
-        }
-        // A log that stands at a hole may lead to the bundle, so it goes on first.
-        let is_at_hole = |&(&(validator, next), offer): &(&(ValidatorIndex, Sequence), &Offer)| {
-            let is_pruned = next < self.logs[validator.as_usize()].retained_from;
-            is_pruned && next < offer.first && !stalls.has_more(validator, next)
-        };
-        let mut offered: BTreeMap<_, _> =
-            offers.logs.iter().filter(is_at_hole).map(|(&at, offer)| (at, offer.first)).collect();
-        if offered.is_empty() || !offers.lacks_a_bundle {
-            offered = offers.logs.iter().map(|(&at, offer)| (at, offer.whole)).collect();
-        }
+        self.ask_at = now + STANDSTILL / 2;
+        let answers = asked.await.expect("asking does not panic");
+        let Some(Offers { logs: offered, .. }) = self.handle_answers(answers, store) else { return false };
 
         let (mut skip_until, mut needs_pass) = (self.plan.as_ref().map(|plan| plan.skip_until.lock()), false);
         for validator in stuck {
@@ -204,15 +205,21 @@ impl Skipping {
         needs_pass
     }
 
-    /// A validator that is not gone, and whose log goes on with something that it has not said is pruned.
-    fn unread_log(&self, follower: &Follower, store: &Store) -> Option<ValidatorIndex> {
-        let not_level = store.recall.read().unheard.logs;
-        self.network.validators().zip(&self.logs).find_map(|((validator, _), log)| {
-            let progress = follower.progress(validator);
-            let is_read = progress.connected && !progress.behind && !not_level.contains(validator);
-            let is_pruned = log.is_stuck && log.next < log.retained_from;
-            (!is_read && !is_pruned && !log.is_gone).then_some(validator)
-        })
+    /// Returns the offers if nobody can give more than they say.
+    fn handle_answers(&mut self, Answers { hunt, found, offers }: Answers, store: &Store) -> Option<Offers> {
+        self.found.extend(found);
+        (self.hunt, self.waits_for) = (hunt, offers.as_ref().err().cloned().map(Awaited::Archive));
+        let offers = offers.ok()?;
+        if offers.lacking.is_empty() {
+            self.hunt = Hunt::default();
+        } else if !self.hunt.covers(&offers.lacking) {
+            let logs = self.network.validators().zip(&self.logs);
+            let gone = logs.filter(|(_, log)| log.is_gone).map(|((validator, _), _)| validator).collect();
+            self.hunt = Hunt::new(store, offers.lacking, gone);
+            return None;
+        }
+        self.waits_for = self.hunt.awaited().map(Awaited::Validator);
+        self.waits_for.is_none().then_some(offers)
     }
 }
 

@@ -252,6 +252,61 @@ async fn a_refill_skips_no_record_whose_bundle_lies_beyond_a_hole_in_another_log
     refill_waits_for_a_bundle_that_is_away(true).await;
 }
 
+/// The second archive has a payment's five records, and its bundle is damaged. Every voter has pruned it but validator 5, which has
+/// pruned only what `before` puts in its log. The first archive has an empty disk, and may skip.
+async fn bundle_only_at_the_last_validator(before: impl FnOnce(&Rig)) -> (Rig, Payment) {
+    let rig = Rig::silent().await;
+    before(&rig);
+    let (logs, payment) = (&rig.committee.logs, rig.payment(0, 1, 0, 1));
+    let kept_from = logs[5].lock().next();
+    // More than a follower reads ahead of a record that waits.
+    (0..1600).for_each(|_| rig.committee.seal(5, Vec::new()));
+    let bundle = rig.stamp(&[payment], 1..6, &[]);
+    let sealed: Vec<_> = logs[..5].iter().map(|log| log.lock().next()).chain([kept_from]).collect();
+    rig.start_heartbeats(0..6);
+    rig.start(1).await.stop();
+    for (log, sealed) in logs.iter().zip(sealed) {
+        let mut log = log.lock();
+        log.archived = sealed;
+        log.prune();
+    }
+    damage_body(&rig, 1, &bundle);
+    rig.allow_skipping(0);
+    (rig, payment)
+}
+
+#[tokio::test]
+async fn a_refill_skips_no_record_whose_bundle_lies_beyond_a_lost_bundle_in_another_log() {
+    let mut lost = None;
+    let (rig, payment) = bundle_only_at_the_last_validator(|rig| {
+        lost = Some(rig.stamp(&[rig.payment(2, 3, 0, 1)], 1..6, &[]));
+    })
+    .await;
+    damage_body(&rig, 1, &lost.unwrap());
+    let _archives = [rig.spawn(1), rig.spawn(0)];
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+}
+
+/// The other archive is salvaging, and offers the second record of validator 5 long before it can give it.
+#[tokio::test]
+async fn a_refill_skips_no_record_whose_bundle_lies_beyond_a_record_that_is_slow_to_come() {
+    let (rig, payment) =
+        bundle_only_at_the_last_validator(|rig| (0..2).for_each(|_| rig.committee.seal(5, Vec::new()))).await;
+    let first = wire::encode(&rig.committee.logs[5].lock().log[0]);
+    damage(&rig, 1, find(&rig, 1, &first));
+    remove_index(&rig, 1);
+    let (other, _archive) = (rig.spawn(1), rig.spawn(0));
+    let status = eventually("it is ready", async || {
+        rig.request("/v1/status").send().await.ok()?.json::<Status>().await.ok().filter(|it| it.ready)
+    });
+    assert!(status.await.validators[..5].iter().all(|log| log.whole_since.is_none()), "it has made holes");
+
+    drop(other);
+    rig.allow_skipping(1);
+    let _other = rig.spawn(1);
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+}
+
 async fn alarm_becomes(rig: &Rig, archive: usize, value: u8) {
     let url = format!("{}/metrics", rig.committee.url(archive));
     eventually("the alarm changes", async || {
