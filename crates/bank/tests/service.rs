@@ -752,6 +752,23 @@ async fn a_bank_says_that_credits_may_be_missing_while_a_feed_of_exceptions_is_u
 }
 
 #[tokio::test]
+async fn a_bank_that_has_read_a_whole_feed_of_exceptions_passes_on_no_later_horizon_of_that_feed() {
+    let rig = Rig::start().await;
+    rig.until(0, |state| state.horizon.is_none()).await;
+    // Once it has taken the second page, it has seen the first end.
+    for (offset, limit) in [(0, 1030), (30, 1060)] {
+        rig.publish(0, (1, 0, offset, 30), 5);
+        {
+            let mut archive = rig.archives[0].lock();
+            let proofs = std::mem::take(&mut archive.proofs);
+            archive.exceptions =
+                Some(Holdings { proofs, horizon: Some(Timestamp(7)), ..Holdings::default() }.into());
+        }
+        assert_eq!(rig.until(0, |state| state.limit == limit).await.horizon, None);
+    }
+}
+
+#[tokio::test]
 async fn deposits_leave_room_for_credits_and_come_back_the_same_from_the_mirror() {
     let (mut rig, ceiling) = (Rig::start().await, (1 << 63) - 1);
     for amount in [u64::MAX, ceiling - 999] {

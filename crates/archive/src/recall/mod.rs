@@ -14,6 +14,7 @@
 //! it says that it has not seen it, and which logs it lacks, since their validators may never come back.
 
 mod copying;
+mod deaths;
 mod tracking;
 
 use foldhash::HashMap;
@@ -36,6 +37,8 @@ pub(crate) struct Recall {
     /// For each list that may lack a payment, by the tag of its payee or search or the number of its bank, when the
     /// latest such was issued.
     pub horizons: HashMap<u64, Timestamp>,
+    /// Any bank's exceptions may lack the void votes of a payment that was issued no later than this.
+    pub deaths_horizon: Option<Timestamp>,
 }
 
 /// Who may have votes that the archive once held.

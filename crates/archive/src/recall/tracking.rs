@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use super::Unheard;
 use super::copying::{Copier, Report};
+use super::deaths::{report_the_rest, review_open_bundles};
 use crate::address::Address;
 use crate::disk::{Search, account_tag, search_tag};
 use crate::error::Result;
@@ -21,11 +22,9 @@ use crate::query::QueryContext;
 use crate::store::Store;
 use crate::writer::Input;
 
-const POLL: Duration = Duration::from_millis(20);
+pub(super) const POLL: Duration = Duration::from_millis(20);
 /// Readiness waits this long, and as long again as the quorum took, for validators and archives that may be lying.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// The writer takes new records between two such turns.
-const REVIEWS_PER_TURN: usize = 32;
 
 /// Runs until the writer stops. It reads the disk, so it needs a thread of its own.
 pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
@@ -39,8 +38,9 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     let deadline = Instant::now() + began.elapsed() + PATIENCE;
     let Some((boundary, open)) = open_payments(&frontend).await? else { return Ok(()) };
     {
-        let unheard = &mut store.recall.write().unheard;
-        (unheard.boundary, unheard.archives) = (boundary, !others.is_empty());
+        let mut recall = store.recall.write();
+        (recall.unheard.boundary, recall.unheard.archives) = (boundary, !others.is_empty());
+        recall.deaths_horizon = Some(recall.unheard.issued_by);
     }
     let reports = vec![Cell::new(Report::default()); others.len()];
     let copiers = others.into_iter().zip(&reports).map(|(info, report)| {
@@ -52,29 +52,19 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     };
     tokio::select! {
         failed = watch(&frontend, open.clone(), &reports, began, deadline) => failed,
+        Err(error) = report_the_rest(&frontend) => Err(error),
         never = copying => never,
     }
 }
 
 /// Where the journal ends, and the bundles before that which have open payments. `None` if the writer has stopped.
-async fn open_bundles(frontend: &Frontend) -> Result<Option<(Address, Vec<Address>)>> {
+pub(super) async fn open_bundles(frontend: &Frontend) -> Result<Option<(Address, Vec<Address>)>> {
     let (reply, replied) = oneshot::channel();
     _ = frontend.writer.send(Input::OpenBundles(reply));
     let Ok((boundary, queued)) = replied.await else { return Ok(None) };
     let parked = frontend.store.index.parked.walk([0]..=[u64::MAX]).map(|row| Ok(Address(row?.0[0])));
     let bundles = queued.into_iter().map(Ok).chain(parked).collect::<Result<BTreeSet<_>>>()?;
     Ok(Some((boundary, Vec::from_iter(bundles))))
-}
-
-/// A death reaches its bank's feed only by a review, which may not be due for a minute. `None` if the writer has stopped.
-async fn review_open_bundles(frontend: &Frontend) -> Result<Option<()>> {
-    let Some((_, bundles)) = open_bundles(frontend).await? else { return Ok(None) };
-    for bundles in bundles.chunks(REVIEWS_PER_TURN) {
-        let (reply, written) = oneshot::channel();
-        _ = frontend.writer.send(Input::Review(bundles.to_vec(), reply));
-        let Ok(()) = written.await else { return Ok(None) };
-    }
-    Ok(Some(()))
 }
 
 /// Where the journal ends, and the payments before that which votes from elsewhere could confirm. `None` if the writer
@@ -128,7 +118,7 @@ async fn watch(
         let rest = POLL.max(10 * began.elapsed());
         // Last of all, so that it covers the logs that readiness has waited for.
         if wait_ends {
-            let Some(()) = review_open_bundles(frontend).await? else { return Ok(()) };
+            let Some(_) = review_open_bundles(frontend).await? else { return Ok(()) };
             store.recall.write().may_answer = true;
         }
         sleep(rest).await;

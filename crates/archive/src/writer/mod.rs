@@ -30,6 +30,7 @@ use tallyline_reader::{Followed, Resender};
 pub(crate) use thread::Input;
 
 use self::doubts::Doubts;
+pub(crate) use self::searches::Found;
 use self::searches::Searches;
 use crate::address::{Address, Bitmap, Location};
 use crate::background;

@@ -49,7 +49,7 @@ impl Writer {
         let address = self.appender.end();
         self.commit(&[Entry::Receipt(Cow::Borrowed(receipt))])?;
         self.compare_or_keep(&unlogged)?;
-        self.review(Due::whole(address))
+        self.review(Due::whole(address)).map(drop)
     }
 
     /// Takes verified votes.

@@ -48,6 +48,8 @@ pub(super) struct Findings {
     pub void: Vec<VoidReport>,
     /// The payments that there was no time for.
     pub unfinished: Bitmap,
+    /// Those that wait for a long search.
+    pub unsearched: Bitmap,
     pub evidence: Vec<Evidence>,
     /// The payments that more validators could vote for, and those validators.
     pub pending: Vec<(Location, ValidatorSet)>,
@@ -280,6 +282,7 @@ impl<'a> Review<'a> {
                     return Judgement::against(&mut self.context, known, rivals, *floors);
                 }
                 let copy = self.findings.outcome.bundle.location(index);
+                self.findings.unsearched.insert(index);
                 self.searches.push(account_tag(&known.payment.terms.payer), copy);
                 Judgement::against(&mut self.context, known, &[], ValidatorSet::default())
             }

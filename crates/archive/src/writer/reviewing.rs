@@ -50,7 +50,7 @@ impl Writer {
 
     /// Reviews the next bundle that is due, and says whether there was one.
     pub fn review_next(&mut self, now: Duration) -> Result<bool> {
-        self.poll_due(now)?.map_or(Ok(false), |due| self.review(due).map(|()| true))
+        self.poll_due(now)?.map_or(Ok(false), |due| self.review(due).map(|_| true))
     }
 
     /// The next bundle to submit to validators.
@@ -82,8 +82,8 @@ impl Writer {
         Ok(None)
     }
 
-    /// Announces whatever fates can now be told among a bundle's open payments.
-    pub fn review(&mut self, Due { bundle, only, resend }: Due) -> Result<()> {
+    /// Announces whatever fates can now be told among a bundle's open payments. Returns those that it has left for later.
+    pub fn review(&mut self, Due { bundle, only, resend }: Due) -> Result<Bitmap> {
         let forkers = self.store.summary.read().forkers();
         let is_completing = resend && self.resender.has_room_for_doubtful(forkers);
         let findings = self.start_review(bundle).completing(is_completing).run(only.as_ref())?;
@@ -98,14 +98,20 @@ impl Writer {
         }
         // Their payees are paid already, so they go after all that is pending.
         findings.forked.iter().for_each(|&(location, to)| self.resender.add_doubtful(location, to, forkers));
-        self.record(findings, resend)
+        let left = findings.unfinished.iter().chain(findings.unsearched.iter()).collect();
+        self.record(findings, resend).map(|()| left)
     }
 
     /// Reviews a payment again, with what a long search has found.
-    pub fn handle_found(&mut self, found @ Found { copy, .. }: Found) -> Result<()> {
+    pub fn handle_found(&mut self, found: Found) -> Result<()> {
         if found.rivals.is_empty() && found.floors.is_empty() {
             return Ok(());
         }
+        self.review_one(found)
+    }
+
+    /// The same, even if nothing is in its way: it may be a cancel whose votes no review has come to.
+    pub fn review_one(&mut self, found @ Found { copy, .. }: Found) -> Result<()> {
         let review = self.start_review(copy.address());
         let findings = review.with_found(&found).run(Some(&[copy.index()].into_iter().collect()))?;
         self.record(findings, false)

@@ -24,6 +24,17 @@ pub(crate) struct Found {
     pub floors: ValidatorSet,
 }
 
+impl Found {
+    /// It takes as long as it must, so it is not for the writer's thread.
+    pub fn search(store: &Store, copy: Location) -> Result<Self> {
+        let mut context = QueryContext::new(store);
+        let payment = context.payment(copy)?;
+        let known = context.with_votes(payment)?;
+        let judged = context.judge(&known)?;
+        Ok(Self { copy, rivals: judged.rival_ids(), floors: judged.opposition.floors })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Searches(Mutex<Queue>);
 
@@ -47,12 +58,7 @@ impl Searches {
 
     /// Makes the next search, if any is waiting.
     pub fn run_next(&self, store: &Store) -> Result<Option<Found>> {
-        let Some(copy) = self.pop() else { return Ok(None) };
-        let mut context = QueryContext::new(store);
-        let payment = context.payment(copy)?;
-        let known = context.with_votes(payment)?;
-        let judged = context.judge(&known)?;
-        Ok(Some(Found { copy, rivals: judged.rival_ids(), floors: judged.opposition.floors }))
+        self.pop().map(|copy| Found::search(store, copy)).transpose()
     }
 
     pub fn len(&self) -> usize {

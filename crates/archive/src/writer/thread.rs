@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::Writer;
 use super::reviewing::Due;
 use super::searches::Found;
-use crate::address::Address;
+use crate::address::{Address, Location};
 use crate::background;
 use crate::disk::Entry;
 use crate::error::Result;
@@ -36,8 +36,10 @@ pub(crate) enum Input {
     Copied(String, String),
     /// Asks where the journal ends, and which bundles are in the review queue.
     OpenBundles(oneshot::Sender<(Address, Vec<Address>)>),
-    /// Bundles to review out of turn. The reply says that what was found has been written.
-    Review(Vec<Address>, oneshot::Sender<()>),
+    /// Bundles to review out of turn. The reply says that what was found has been written, and which payments are left.
+    Review(Vec<Address>, oneshot::Sender<Vec<Location>>),
+    /// Such payments, with what is in their way. The reply says that they have been reviewed.
+    Found(Vec<Found>, oneshot::Sender<()>),
 }
 
 impl Writer {
@@ -92,11 +94,18 @@ impl Writer {
                     _ = reply.send((self.appender.end(), self.indexer.review_queue.bundles()));
                 }
                 Ok(Input::Review(bundles, reply)) => {
+                    let mut left = Vec::new();
                     for bundle in bundles {
                         if self.store.index.tally(bundle, Tally::needs_review)? {
-                            self.review(Due::whole(bundle))?;
+                            left.extend(
+                                self.review(Due::whole(bundle))?.iter().map(|it| bundle.location(it)),
+                            );
                         }
                     }
+                    _ = reply.send(left);
+                }
+                Ok(Input::Found(found, reply)) => {
+                    found.into_iter().try_for_each(|found| self.review_one(found))?;
                     _ = reply.send(());
                 }
                 Err(RecvTimeoutError::Timeout) => {}

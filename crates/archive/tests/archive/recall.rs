@@ -1,5 +1,6 @@
 //! An archive that has lost some of what it knew takes nothing back.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -210,6 +211,55 @@ async fn a_refilled_archive_has_reported_every_death_by_the_time_it_is_ready() {
     let _archive = rig.replace_disk(0, archive).await;
     rig.follow_feed(&mut bank, |_| true).await;
     assert!(bank.void.contains(&rig.id(&payment)), "the feed ends without a death that it once had");
+}
+
+/// How many void payments the exceptions of bank 0 have, if they end just now with no horizon.
+async fn deaths_if_whole(rig: &Rig) -> Option<usize> {
+    let (mut cursor, mut void) = (String::new(), BTreeSet::new());
+    loop {
+        let page: FeedPage =
+            rig.get(&format!("/v1/banks/0/exceptions?wait_ms=0&cursor={cursor}")).await.ok()?;
+        void.extend(page.verify(rig.network()).unwrap().void.iter().map(|void| void.id));
+        if !page.more {
+            return page.horizon.is_none().then_some(void.len());
+        }
+        cursor = page.cursor;
+    }
+}
+
+/// The only archive refills while validator 5 is away, whose log is therefore read only after it has turned ready.
+async fn deaths_wait_for_the_last_log(deaths: usize, stamp: impl Fn(&Rig)) {
+    let rig = Rig::new().await;
+    rig.write_off(1);
+    stamp(&rig);
+    let archive = rig.start(0).await;
+    eventually("it reports them", async || (deaths_if_whole(&rig).await == Some(deaths)).then_some(())).await;
+    rig.committee.logs[5].go_away();
+    let _archive = rig.replace_disk(0, archive).await;
+    assert_eq!(deaths_if_whole(&rig).await, None, "the feed seems whole");
+    assert_eq!(rig.get::<FeedPage>("/v1/banks/0/feed?wait_ms=0").await.unwrap().horizon, None);
+
+    rig.committee.logs[5].come_back();
+    assert_eq!(eventually("the horizon ends", async || deaths_if_whole(&rig).await).await, deaths);
+}
+
+#[tokio::test]
+async fn exceptions_have_a_horizon_until_a_death_that_only_a_late_log_shows_is_reported() {
+    deaths_wait_for_the_last_log(1, |rig| {
+        rig.stamp(&[rig.payment(0, 1, 0, 70)], [5], &[]);
+        rig.stamp(&[rig.payment(0, 1, 0, 71)], 0..5, &[]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn exceptions_have_a_horizon_until_deaths_that_need_long_searches_are_reported() {
+    deaths_wait_for_the_last_log(100, |rig| {
+        // The rival that kills them is the last in their payer's order.
+        rig.stamp(&Vec::from_iter((0..100).map(|offset| rig.payment(0, 1, offset, 1))), [5], &[]);
+        rig.stamp(&[rig.payment(0, 1, 0, 1000)], 0..5, &[]);
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -68,6 +68,11 @@ impl CatchUp {
         !self.awaited.is_empty() || self.ended.values().any(|reach| reach.caught_up_to < time)
     }
 
+    /// Whether a feed has last ended with no horizon, and no sooner than `time`.
+    pub fn is_whole(&self, feed: FeedName, time: Timestamp) -> bool {
+        self.ended.get(&feed).is_some_and(|reach| reach.horizon.is_none() && reach.caught_up_to >= time)
+    }
+
     /// Whether any feed of credits has ended.
     pub fn has_credits(&self) -> bool {
         self.first_end.is_some()

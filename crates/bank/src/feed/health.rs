@@ -74,6 +74,9 @@ impl Health {
         }
         let (feed, before) = ((archive.link_key, kind), self.horizon());
         match *progress {
+            // An archive that has restarted may lack what it once reported, but this bank has read that. A credit that may be
+            // missing raises the horizon of the other feed too.
+            Progress::Ended(_) if kind == Kind::Exceptions && self.catch_up.is_whole(feed, self.started) => {}
             Progress::Ended(reach) => {
                 let seconds = (reach.caught_up_to.min(SystemClock.now()).0 / 1_000_000) as i64;
                 if kind == Kind::Credits {
