@@ -292,8 +292,11 @@ async fn a_refill_skips_no_record_whose_bundle_lies_beyond_a_lost_bundle_in_anot
 async fn a_refill_skips_no_record_whose_bundle_lies_beyond_a_record_that_is_slow_to_come() {
     let (rig, payment) =
         bundle_only_at_the_last_validator(|rig| (0..2).for_each(|_| rig.committee.seal(5, Vec::new()))).await;
-    let first = wire::encode(&rig.committee.logs[5].lock().log[0]);
-    damage(&rig, 1, find(&rig, 1, &first));
+    let log = rig.committee.logs[5].lock().log.clone();
+    // If it knew which record stamps the bundle, it would ask that validator itself.
+    for record in [&log[0], log.iter().find(|record| !record.stamps.is_empty()).unwrap()] {
+        damage(&rig, 1, find(&rig, 1, &wire::encode(record)));
+    }
     remove_index(&rig, 1);
     let (other, _archive) = (rig.spawn(1), rig.spawn(0));
     let status = eventually("it is ready", async || {
