@@ -1,6 +1,6 @@
 # A signed draft can be left on one disk, and a rival signed when that is lost
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix to rival drafts.
 
@@ -11,10 +11,14 @@ Status: open
 
 **Cause.** The two copies are compared only at a new link, an amendment or a signing, and a damaged file is taken for an empty one. The command does not ask the witness again after its last write.
 
-**Fix.** None yet. To try: compare the copies as the log is scrubbed, refuse to sign while one is damaged and the other missing, and merge with the witness once more before signing.
+**Fix.** A damaged copy is now *lost*, which is not the same as empty. Only a copy with drafts in it mends a lost one. An empty one takes on the loss, so replacing the damaged disk does not hide it,
+and `amendment sign` refuses and says what to put back. A running validator compares the two copies every 5 s, and both are read from the disk and not from its cache.
+The command signs only once the witness has answered after the last write to the validator's disk. A witness that was replaced meanwhile has broken that link, and the command starts again.
 
-**Tests.** `known/rot-in-the-drafts` and `known/signer-outlives-a-witness`, which are expected to fail.
+**Tests.** `cli: a_copy_that_rots_or_cannot_be_read_is_mended_while_both_nodes_run`, `with_one_copy_damaged_and_the_other_gone_nothing_is_signed_until_one_is_put_back` and
+`a_signer_that_outlives_a_witness_s_disk_leaves_the_draft_on_the_new_one`; `protocol: a_lost_copy_allows_nothing_until_a_copy_with_drafts_is_found`; `known/rot-in-the-drafts` and `known/signer-outlives-a-witness`.
 
-**Cost.** None.
+**Cost.** A link to the witness every 5 s, and one more round trip to sign. The file and the witness's answer have another format. A file in an older format counts as damaged, so an upgrade forgets no draft silently.
 
-**What remains.** All of it. Two rival amendments take effect only if more than β validators sign both, by this bug or by lying.
+**What remains.** If one copy is damaged and the other is put back from a backup that has some drafts but not the newest, with no comparison between the two faults, the old copy is believed.
+Both disks have then lost that draft, which is beyond what a pair promises.

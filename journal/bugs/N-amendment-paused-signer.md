@@ -1,6 +1,6 @@
 # A paused `amendment sign` keeps its validator from starting
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix to rival drafts.
 
@@ -8,10 +8,11 @@ Status: open
 
 **Cause.** `drafts::merge` waits for the lock on `amendments` even if it has nothing to add, and the start waits for that merge.
 
-**Fix.** None yet. To try: take no lock when there is nothing to add, and name the wait otherwise.
+**Fix.** A start [no longer waits for the drafts](N-amendment-unreadable-drafts.md), and the witness exchanges the amendments in effect without waiting for a signer. A merge takes the lock only if it has something to add.
+It never waits for it, but fails and is tried again.
 
-**Tests.** `known/paused-signer-stops-a-validator`, which is expected to fail.
+**Tests.** `cli: a_validator_votes_while_a_paused_signer_holds_the_lock`; `known/paused-signer-stops-a-validator`.
 
 **Cost.** None.
 
-**What remains.** All of it. The command holds the lock for a few syncs.
+**What remains.** While a paused command holds the lock, no other signs, and the witness is not ready if it has a draft that the validator's disk lacks.

@@ -1,6 +1,6 @@
 # A witness that cannot read its drafts keeps its validator from starting
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix to rival drafts.
 
@@ -8,10 +8,11 @@ Status: open
 
 **Cause.** `drafts::load` mends a file with a bad checksum, but passes on any other error. The witness then drops the link, and the start waits for the two copies to be compared.
 
-**Fix.** None yet. To try: name the error in `/ready`, and take such a file for damaged once [a damaged file is no longer taken for an empty one](N-amendment-draft-on-one-disk.md).
+**Fix.** A start waits only for the amendments in effect, since no vote depends on a draft. A file that fails with `EIO` counts as [damaged](N-amendment-draft-on-one-disk.md), and is made again from the other copy.
+Any other error, at either disk, leaves the file alone. The validator logs it, `amendment sign` refuses with it, and the witness does not turn ready.
 
-**Tests.** `known/unreadable-drafts-stop-a-validator`, which is expected to fail.
+**Tests.** `cli: a_validator_votes_while_either_copy_cannot_be_opened` and `a_copy_that_rots_or_cannot_be_read_is_mended_while_both_nodes_run`; `known/unreadable-drafts-stop-a-validator`.
 
-**Cost.** None.
+**Cost.** A validator on a new disk can be ready before it has the drafts. Its witness is not, and the procedure waits for both.
 
-**What remains.** All of it. By reading, the validator's own file does the same.
+**What remains.** If the validator's own file stops opening while both run, the witness stays ready until their next connection about the log. Nothing is signed meanwhile.

@@ -14,5 +14,3 @@ cannot save does not hold it up. The validator warns and keeps trying. It still 
 **Tests.** `service: merging_drafts_that_are_saved_already_writes_no_file` and `cli: a_validator_starts_with_an_amendment_that_it_or_its_witness_cannot_save`.
 
 **Cost.** The last message of an exchange of amendments may now be `false`.
-
-**What remains.** By reading, a start still waits for room if the witness's disk is full and its own file of drafts is also lost or damaged.

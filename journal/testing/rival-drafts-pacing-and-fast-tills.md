@@ -23,6 +23,13 @@ One run each.
 - **A lying archive**, with the honest one 200 ms away. It denied bodies at once or late, gave wrong ones, dropped some or all, or gave pages 2.9 s late. 20 s of pruned history took 3.1 to 6.7 s, against 1.6 s, with the same 6,000 payments.
 - **A backlog with clocks 2 s off either way**, and one validator down, at 1,000 payments a second. A reader paused for 25 s, a new one, and an archive that was killed three times as it caught up, all ended with the 55,000 payments.
 
+## Since then
+
+All four are fixed, and so are the first three leads below: an old file refuses a signature, no start waits for the drafts, and the pair compare their amendments every 5 s.
+
+`rival_drafts_never_both_take_effect` was run eight times against each of four broken rules. It failed every time with no rule for versions, and with no draft remembered.
+It failed seven times with no rule for keys, and four times when a validator ignored the versions of its own drafts. Two tests with fixed cases, beside it, fail for both of those.
+
 ## Leads, by reading
 
 - A file of drafts in the format before 9d49669b should count as damaged, and so as empty, on both disks. Such an upgrade would forget every draft, with only a warning.

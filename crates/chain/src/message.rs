@@ -46,7 +46,7 @@ pub enum ToWitness {
     /// Entries that the witness said were damaged on its disk.
     Repair(Vec<Entry>),
     /// Opens a link that is only about amendments. The two ends exchange those in effect. Then, as often as the validator
-    /// likes, it sends a bare [`Drafts`](tallyline_protocol::Drafts), and the witness answers with that merged into its own.
+    /// likes, it sends a bare [`Drafts`](tallyline_protocol::Drafts), and the witness answers with a `Result`: that merged into its own, or why it cannot keep them.
     Amendments,
     /// The same, from the command that signs a draft. That saves no amendment in effect, so it shows nothing about the validator's disk.
     Signing,

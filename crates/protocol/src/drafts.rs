@@ -24,7 +24,11 @@ const MAX_STEP: u16 = 16;
 /// An old copy may bring back a draft whose signing failed, and of which a rival has been signed since. Nothing tells which
 /// of the two was signed. So both are kept, and each rules out the other.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Drafts(BTreeSet<Amendment>);
+pub struct Drafts {
+    signed: BTreeSet<Amendment>,
+    /// A copy was damaged, and no other has been found. `signed` is then empty.
+    is_lost: bool,
+}
 
 /// Why a validator will not sign an amendment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,18 +50,31 @@ pub enum DraftError {
     JoinsUnsuspended(BankIndex),
     #[error("the bank's name has a control character")]
     UnprintableName,
+    #[error(
+        "the record of what this validator has signed is damaged, and neither its disk nor its witness's has a whole copy; \
+         put back `amendments/signed` on either from a backup made since it last signed, or see \"A lost disk\" in docs/operations.md"
+    )]
+    Lost,
 }
 
 impl Drafts {
+    /// Stands for a damaged copy. That is not an empty one: anything may have been signed.
+    pub fn lost() -> Self {
+        Self { signed: BTreeSet::new(), is_lost: true }
+    }
+
     /// Notes `draft` as signed, if it may be. The result must be on both disks before the signature is made.
     pub fn record(&mut self, network: &Network, draft: &Amendment) -> Result<(), DraftError> {
+        if self.is_lost {
+            return Err(DraftError::Lost);
+        }
         network.check_amendment(draft)?;
-        let others = || self.0.iter().filter(|own| own.bank == draft.bank && *own != draft);
+        let others = || self.signed.iter().filter(|own| own.bank == draft.bank && *own != draft);
         if network.bank(draft.bank).is_none() && others().any(|own| own.key != draft.key) {
             return Err(DraftError::RivalKey(draft.bank));
         }
         let last_other = others().map(|own| own.version).max().unwrap_or(0);
-        if self.0.contains(draft) && last_other < draft.version {
+        if self.signed.contains(draft) && last_other < draft.version {
             return Ok(());
         }
         if network.bank(draft.bank).is_none_or(|known| known.name != draft.name)
@@ -84,8 +101,12 @@ impl Drafts {
     }
 
     /// Adds another copy. The result is the same at either end, and allows no rival of a draft in either.
+    ///
+    /// Only a copy with drafts in it mends a lost one. An empty copy may be a new disk's, so it takes on the loss, which then
+    /// outlasts the damaged disk.
     pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|draft| self.insert(draft));
+        other.signed.iter().for_each(|draft| self.insert(draft));
+        self.is_lost = (self.is_lost || other.is_lost) && self.signed.is_empty();
     }
 
     /// A draft is forgotten only for a later one with its key, which rules out all that it did.
@@ -93,9 +114,9 @@ impl Drafts {
         let replaces = |new: &Amendment, old: &Amendment| {
             (new.bank, new.key) == (old.bank, old.key) && new.version > old.version
         };
-        if !self.0.iter().any(|own| replaces(own, draft)) {
-            self.0.retain(|own| !replaces(draft, own));
-            self.0.insert(draft.clone());
+        if !self.signed.iter().any(|own| replaces(own, draft)) {
+            self.signed.retain(|own| !replaces(draft, own));
+            self.signed.insert(draft.clone());
         }
     }
 }

@@ -113,6 +113,22 @@ fn copies_with_rival_drafts_merge_to_one_that_allows_neither() {
 }
 
 #[test]
+fn a_lost_copy_allows_nothing_until_a_copy_with_drafts_is_found() {
+    let (sample, mut whole) = (Sample::new(1, 6), Drafts::default());
+    let draft = sample.amendment(ADDED, 1, true);
+    whole.record(&sample.network, &draft).unwrap();
+    for (other, expected) in
+        [(Drafts::default(), Drafts::lost()), (Drafts::lost(), Drafts::lost()), (whole.clone(), whole)]
+    {
+        for (mut ours, theirs) in [(Drafts::lost(), other.clone()), (other, Drafts::lost())] {
+            ours.merge(&theirs);
+            assert_eq!(ours, expected);
+        }
+    }
+    assert_eq!(Drafts::lost().record(&sample.network, &draft), Err(DraftError::Lost));
+}
+
+#[test]
 fn no_draft_lets_a_bank_pay_until_its_index_is_in_effect() {
     let (sample, mut drafts) = (Sample::new(1, 6), Drafts::default());
     let draft = |version, suspended| sample.amendment(ADDED, version, suspended);

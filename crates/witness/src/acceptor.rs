@@ -1,9 +1,9 @@
 //! Sorts the validator's links by their first message.
 //!
 //! A link about the log replaces the last such link. One about amendments is served beside it, so that signing
-//! costs the validator no votes. Those are served one at a time, which keeps two signers from each missing the other.
+//! costs the validator no votes. Their drafts are served one link at a time, so that of two rival signers the first succeeds.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use crate::readiness::Readiness;
 use crate::requests::Requests;
 
-/// A signer needs a few round trips and syncs. One that has hung must not keep the next waiting for ever.
+/// A signer's next step needs a round trip and a few syncs. One that has hung must not keep the next waiting for ever.
 const SIGNER_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Acceptor {
@@ -29,7 +29,8 @@ impl Acceptor {
     pub fn open(listener: Listener, amendments: Amendments, data: PathBuf, readiness: Readiness) -> Self {
         let ((found, sessions), mut sorting) = (mpsc::channel(1), JoinSet::new());
         sorting.spawn(async move {
-            let (copies, mut links) = (Arc::new(Mutex::new((amendments, data))), JoinSet::new());
+            let (copies, mut links) =
+                (Arc::new(Copies { amendments, data: Mutex::new(data) }), JoinSet::new());
             loop {
                 let (link, found, copies) = (listener.accept().await, found.clone(), copies.clone());
                 let readiness = readiness.clone();
@@ -39,9 +40,7 @@ impl Acceptor {
                     match receiver.next().await {
                         Ok(first @ (ToWitness::Amendments | ToWitness::Signing)) => {
                             let readiness = matches!(first, ToWitness::Amendments).then_some(&readiness);
-                            let (amendments, data) = &*copies.lock().await;
-                            let serving = keep_amendments(amendments, data, readiness, receiver, sender);
-                            let _hung = timeout(SIGNER_PATIENCE, serving).await;
+                            copies.serve(readiness, receiver, sender).await;
                         }
                         Err(error) => tracing::debug!(%error, "a link ended before its first message"),
                         Ok(first) => drop(found.send((Requests::after(first, receiver), sender)).await),
@@ -58,30 +57,42 @@ impl Acceptor {
     }
 }
 
-/// Exchanges the amendments in effect. Then answers each copy of the validator's drafts with the witness's own, once
-/// that includes it on disk. Only a running validator's link bears on `readiness`, and it tries again until both have saved all.
-async fn keep_amendments(
-    amendments: &Amendments,
-    data: &Path,
-    readiness: Option<&Readiness>,
-    mut receiver: Receiver,
-    mut sender: Sender,
-) -> Option<()> {
-    let session = readiness.and_then(Readiness::session);
-    let report = |are_equal| readiness.inspect(|it| it.handle_amendments(session, are_equal));
-    let exchanged = amendments.exchange(&mut receiver, &mut sender).await;
-    if let Err(ExchangeError::UnsavedThere | ExchangeError::NotTaken(NotTaken::Unsaved(_))) = exchanged {
-        report(false);
-    }
-    exchanged.inspect_err(|error| tracing::warn!(%error, "cannot exchange amendments")).ok()?;
-    loop {
-        let (data, theirs) = (data.to_owned(), receiver.next().await.ok()?);
-        let (merged, theirs) = spawn_blocking(move || (drafts::merge(&data, &theirs), theirs)).await.ok()?;
-        let merged =
-            merged.inspect_err(|error| tracing::error!(%error, "cannot keep the signed amendments")).ok()?;
-        if merged == theirs {
-            report(true);
+/// The witness's copies of the amendments in effect and of the drafts.
+struct Copies {
+    amendments: Amendments,
+    /// The folder with the drafts.
+    data: Mutex<PathBuf>,
+}
+
+impl Copies {
+    /// Exchanges the amendments in effect. Then answers each copy of the validator's drafts with the witness's own, once that
+    /// includes it on disk. Only a running validator's link bears on `readiness`, and it tries again until both have saved all.
+    async fn serve(
+        &self,
+        readiness: Option<&Readiness>,
+        mut receiver: Receiver,
+        mut sender: Sender,
+    ) -> Option<()> {
+        let session = readiness.and_then(Readiness::session);
+        let report = |are_equal| readiness.inspect(|it| it.handle_amendments(session, are_equal));
+        // A validator's start waits for this, so it does not wait for a signer.
+        let exchanged =
+            timeout(SIGNER_PATIENCE, self.amendments.exchange(&mut receiver, &mut sender)).await.ok()?;
+        if let Err(ExchangeError::UnsavedThere | ExchangeError::NotTaken(NotTaken::Unsaved(_))) = exchanged {
+            report(false);
         }
-        sender.send(&merged).await.ok()?;
+        exchanged.inspect_err(|error| tracing::warn!(%error, "cannot exchange amendments")).ok()?;
+
+        let data = self.data.lock().await;
+        loop {
+            let (data, theirs) = (data.clone(), timeout(SIGNER_PATIENCE, receiver.next()).await.ok()?.ok()?);
+            let (merged, theirs) =
+                spawn_blocking(move || (drafts::merge(&data, &theirs), theirs)).await.ok()?;
+            let merged =
+                merged.inspect_err(|error| tracing::error!(%error, "cannot keep the signed amendments"));
+            report(merged.as_ref().is_ok_and(|merged| *merged == theirs));
+            let answer = merged.map_err(|error| error.to_string());
+            timeout(SIGNER_PATIENCE, sender.send(&answer)).await.ok()?.ok()?;
+        }
     }
 }

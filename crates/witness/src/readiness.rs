@@ -59,7 +59,7 @@ impl Readiness {
         self.monitor.set_not_ready(match *state {
             State { has_log: false, .. } => "comparing logs with the validator, and copying what either lacks",
             State { has_amendments: false, .. } => {
-                "comparing amendments with the validator, which needs a second connection and room on both disks"
+                "comparing amendments with the validator, which needs a second connection, and that both can read and write their `amendments` folders; the validator's log says what fails"
             }
             _ => return self.monitor.set_ready(),
         });

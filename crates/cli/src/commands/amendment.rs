@@ -119,7 +119,7 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
                 SIGNING_TIMEOUT,
                 tallyline_validator::sign_amendment(&config, &network, &signed.amendment),
             );
-            let signature = signing.await.context("the witness did not answer, so nothing was signed")??;
+            let signature = signing.await.context("the witness did not answer, or another process holds the lock on `amendments`, so nothing was signed")??;
             signed.signatures.retain(|earlier| earlier.validator != signature.validator);
             signed.signatures.push(signature);
             write(&network, &signed, &out.unwrap_or(draft), json)

@@ -20,11 +20,11 @@ use crate::lying::{alone, offences};
 use crate::program::{Background, PATIENCE, Ran, eventually, run};
 use crate::rig::Rig;
 
-fn propose(rig: &Rig, change: &str, draft: &str) {
+pub fn propose(rig: &Rig, change: &str, draft: &str) {
     rig.run(&format!("amendment propose --network network.toml {change} --out {draft}")).expect(0);
 }
 
-fn sign(rig: &Rig, validator: usize, draft: &str) -> Ran {
+pub fn sign(rig: &Rig, validator: usize, draft: &str) -> Ran {
     rig.run(&format!(
         "amendment sign --config config/validator-{validator}.toml {draft} --out {draft}-{validator}"
     ))

@@ -13,6 +13,7 @@ mod crashes;
 mod devnet;
 mod disks;
 mod disputes;
+mod drafts;
 mod examples;
 mod following;
 mod forming;

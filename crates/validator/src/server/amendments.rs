@@ -1,10 +1,14 @@
 //! Amendments at a validator: those in effect, and the drafts that it has signed. Its witness keeps a copy of both, as it
 //! does of the log, so losing one disk loses neither.
+//!
+//! Votes depend on the amendments in effect, and never on the drafts. Trouble with those stops only the signing of amendments,
+//! and keeps the witness from being ready, which tells the operator to replace neither disk.
 
 use std::convert::Infallible;
-use std::io::ErrorKind::{BrokenPipe, ConnectionReset, QuotaExceeded, StorageFull, UnexpectedEof};
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof, WouldBlock};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tallyline_chain::{MAX_FRAME_BYTES, ToWitness};
 use tallyline_link::{Backoff, Receiver, Sender, connect};
@@ -15,8 +19,12 @@ use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts}
 use tallyline_service::{ConfigError, NodeKeys};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::config::{Config, WitnessAddress};
+
+/// The two disks are compared this often, so a copy that rots is mended this soon.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Why an amendment was not signed.
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +36,9 @@ pub enum SigningError {
     Refused(#[from] DraftError),
     #[error("the witness must record an amendment before it is signed, and did not: {0}")]
     Witness(#[from] ExchangeError),
-    #[error("the record of signed amendments cannot be read or written: {0}")]
+    #[error("the witness cannot read or write `amendments/signed` in its data folder: {0}")]
+    WitnessDisk(String),
+    #[error("`amendments/signed` in the validator's data folder cannot be read or written: {0}")]
     Disk(#[from] std::io::Error),
 }
 
@@ -50,32 +60,22 @@ pub async fn sign_amendment(
     let mut backoff = Backoff::new();
     loop {
         match copies.record(draft).await {
-            Err(error) if error.is_lost_link() => backoff.wait().await,
+            Err(error) if error.is_transient() => backoff.wait().await,
             recorded => return recorded.map(|()| draft.sign(index, &keys.signing)),
         }
     }
 }
 
 impl SigningError {
-    /// Whether the amendments were exchanged, and only a write failed.
-    fn is_unsaved(&self) -> bool {
-        match self {
-            Self::Witness(ExchangeError::UnsavedThere | ExchangeError::NotTaken(NotTaken::Unsaved(_))) => {
-                true
-            }
-            Self::Disk(error) => matches!(error.kind(), StorageFull | QuotaExceeded),
-            _ => false,
-        }
-    }
-
-    /// Whether the witness is running, and was only too slow for one of the link's time limits.
-    fn is_lost_link(&self) -> bool {
+    /// Whether the witness is running, and was only too slow for one of the link's time limits, or another process is writing.
+    fn is_transient(&self) -> bool {
         use tallyline_link::Error::{Closed, Io, TimedOut, Truncated};
         match self {
             Self::Witness(ExchangeError::Link(Io(error))) => {
                 matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe)
             }
             Self::Witness(ExchangeError::Link(error)) => matches!(error, Closed | TimedOut | Truncated),
+            Self::Disk(error) => error.kind() == WouldBlock,
             _ => false,
         }
     }
@@ -87,7 +87,7 @@ pub(super) struct Witnessed {
     pub(super) in_effect: Amendments,
     /// What both disks are known to hold, once they have been compared.
     on_both_disks: watch::Sender<Option<Arc<Network>>>,
-    /// Whether all that the witness had is in effect here, saved or not.
+    /// Whether every amendment that the witness had is in effect here, saved or not.
     is_compared: watch::Sender<bool>,
     witness: WitnessAddress,
     link_key: SecretKey,
@@ -101,25 +101,24 @@ impl Witnessed {
         Self { in_effect, on_both_disks, is_compared, witness, link_key, data }
     }
 
-    /// Makes each copy whole from the other, now and after every amendment.
+    /// Makes each copy whole from the other: now, after every amendment, and every few seconds.
     pub(super) async fn keep_in_step(&self) -> Infallible {
-        let mut changes = self.in_effect.watch();
+        let (mut changes, mut backoff, mut reported) = (self.in_effect.watch(), Backoff::new(), None);
         loop {
-            let (network, mut backoff) = (changes.borrow_and_update().clone(), Backoff::new());
-            while let Err(error) = self.make_equal().await {
-                if error.is_unsaved() && !self.is_compared.send_replace(true) {
-                    tracing::warn!(%error, "starting with amendments that are not on both disks yet");
-                }
-                tracing::debug!(%error, "cannot compare amendments with the witness");
-                backoff.wait().await;
+            let network = changes.borrow_and_update().clone();
+            let trouble = self.compare(network).await.err().map(|error| error.to_string());
+            if trouble.is_none() {
+                backoff.reset();
+            } else if trouble != reported {
+                tracing::warn!(reason = trouble, "the amendments and drafts may not be on both disks");
             }
-            self.on_both_disks.send_replace(Some(network));
-            self.is_compared.send_replace(true);
-            changes.changed().await.expect("`in_effect` has the sender");
+            let rest = if trouble.is_some() { backoff.next_delay() } else { SCRUB_INTERVAL };
+            reported = trouble;
+            let _is_due = timeout(rest, changes.changed()).await;
         }
     }
 
-    /// Waits until the validator has whatever its witness had. It needs no room on either disk, since pruning waits for it.
+    /// Waits until the validator has whatever its witness had in effect. It needs no room on either disk, since pruning waits for it.
     pub(super) async fn compared(&self) {
         self.is_compared.subscribe().wait_for(|&it| it).await.expect("`self` has the sender");
     }
@@ -135,34 +134,43 @@ impl Witnessed {
         Ok(version)
     }
 
-    /// The witness is ready only once it has been shown that this disk has all that its own has.
-    async fn make_equal(&self) -> Result<(), SigningError> {
-        let (mut witness, mut drafts) = self.merge(ToWitness::Amendments).await?;
-        loop {
-            let theirs = witness.merge(&drafts).await?;
-            if theirs == drafts {
-                return Ok(());
-            }
-            drafts = self.merge_locally(theirs).await?;
+    /// The witness is ready only once this has shown it that the two disks hold the same.
+    async fn compare(&self, network: Arc<Network>) -> Result<(), SigningError> {
+        let opened = self.open(ToWitness::Amendments).await;
+        if let Ok(_) | Err(ExchangeError::UnsavedThere | ExchangeError::NotTaken(NotTaken::Unsaved(_))) =
+            opened
+        {
+            self.is_compared.send_replace(true);
         }
+        let mut witness = opened?;
+        self.on_both_disks.send_replace(Some(network));
+        let drafts = self.make_equal(&mut witness, Drafts::default()).await?;
+        if drafts == Drafts::lost() { Err(DraftError::Lost.into()) } else { Ok(()) }
     }
 
     /// Puts a draft on both disks. If this stops half-way, the same draft can be recorded again, and no rival can.
     async fn record(&self, draft: &Amendment) -> Result<(), SigningError> {
-        let (mut witness, mut drafts) = self.merge(ToWitness::Signing).await?;
+        let mut witness = self.open(ToWitness::Signing).await?;
+        let mut drafts = self.make_equal(&mut witness, Drafts::default()).await?;
         let network = self.in_effect.network();
         drafts.record(&network, draft)?;
+        let drafts = witness.merge(&drafts).await?;
         // A rival may have reached either disk meanwhile.
-        witness.merge(&drafts).await?.record(&network, draft)?;
-        Ok(self.merge_locally(drafts).await?.record(&network, draft)?)
+        Ok(self.make_equal(&mut witness, drafts).await?.record(&network, draft)?)
     }
 
-    /// Returns the link on which the copies were made equal, and the drafts that they hold.
-    async fn merge(&self, opening: ToWitness) -> Result<(DraftsLink, Drafts), SigningError> {
-        let ours = self.merge_locally(Drafts::default()).await?;
-        let mut link = self.open(opening).await?;
-        let theirs = link.merge(&ours).await?;
-        Ok((link, self.merge_locally(theirs).await?))
+    /// Adds `drafts` to this disk, and returns what both disks then hold.
+    ///
+    /// The witness has the last word, after the last write here. So however long this process was paused, there was a moment
+    /// when both had it all, and a disk that is replaced after that is refilled from the other.
+    async fn make_equal(&self, witness: &mut DraftsLink, mut drafts: Drafts) -> Result<Drafts, SigningError> {
+        loop {
+            let ours = self.merge_locally(drafts).await?;
+            drafts = witness.merge(&ours).await?;
+            if drafts == ours {
+                return Ok(drafts);
+            }
+        }
     }
 
     async fn open(&self, opening: ToWitness) -> Result<DraftsLink, ExchangeError> {
@@ -184,8 +192,9 @@ impl Witnessed {
 struct DraftsLink(Receiver, Sender);
 
 impl DraftsLink {
-    async fn merge(&mut self, ours: &Drafts) -> Result<Drafts, ExchangeError> {
-        self.1.send(ours).await?;
-        Ok(self.0.next().await?)
+    async fn merge(&mut self, ours: &Drafts) -> Result<Drafts, SigningError> {
+        self.1.send(ours).await.map_err(ExchangeError::Link)?;
+        let answer: Result<Drafts, String> = self.0.next().await.map_err(ExchangeError::Link)?;
+        answer.map_err(SigningError::WitnessDisk)
     }
 }
