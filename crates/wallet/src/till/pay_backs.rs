@@ -17,7 +17,7 @@ use super::{Disposition, Requests};
 use crate::inquiry::PATIENCE;
 use crate::queue::WorkQueue;
 use crate::retry::PROMISED;
-use crate::{Declined, Error, Inquirer, OutgoingPayment, Paid, Refund};
+use crate::{Declined, Error, Inquirer, OutgoingPayment, Paid, Refund, Wallet};
 
 /// The queue of pay-backs. It starts from the first taking again when any process gives the till a request that an earlier payment may
 /// have named.
@@ -83,12 +83,11 @@ impl PayBacks {
             }
             self.inquirer.clears(payee.bank, payer.bank).await?;
         }
-        let outcome = self.pay_back(paid, refund).await;
+        let outcome = self.requests.wallet.with(|wallet| self.pay_back(wallet, paid, refund)).await;
         outcome.inspect_err(|error| tracing::warn!(%id, %error, "a payment is not paid back yet"))
     }
 
-    async fn pay_back(&self, paid: &Paid, refund: Refund) -> Result<(), Error> {
-        let wallet = self.requests.wallet.get().await?;
+    async fn pay_back(&self, wallet: Wallet, paid: &Paid, refund: Refund) -> Result<(), Error> {
         // A merchant's refund counts against the pay-back, and may yet die.
         let unfinished = || {
             let is_for_it = |it: &OutgoingPayment| {

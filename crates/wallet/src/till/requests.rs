@@ -225,7 +225,7 @@ impl Requests {
                 return Ok((opened.state(), false));
             } else if let Some(proposal) = opened.proposal(now, &findings) {
                 // The wallet has saved its keep. After a crash here, it gives the same one again.
-                match async { self.wallet.get().await?.keep(proposal).await }.await {
+                match self.wallet.with(async move |wallet| wallet.keep(proposal).await).await {
                     Ok(keep) => self.with(reference, move |opened| opened.keep = Some(keep)).await?,
                     Err(Error::Declined(Declined::Returned(_))) => {
                         self.with(reference, move |opened| opened.handle_returned(proposal)).await?
@@ -276,7 +276,8 @@ impl Requests {
         }
         match self.ask_bank().await {
             Ok((allowance, _)) => {
-                let secret = self.wallet.get().await?.prepare_for_requests(allowance).await?;
+                let secret =
+                    self.wallet.with(async move |it| it.prepare_for_requests(allowance).await).await?;
                 self.on_disk(move |it| it.files.set_secret(secret)).await.map(|()| secret)
             }
             Err(Error::Bank(CallError::Refused(problem))) if problem.code == "unknown_account" => {

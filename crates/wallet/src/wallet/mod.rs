@@ -3,8 +3,8 @@
 mod driver;
 mod signing;
 mod storage;
+mod turnstile;
 
-use std::future::ready;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -90,9 +90,7 @@ impl Wallet {
         options: WalletOptions,
     ) -> Result<Self, Error> {
         let mut state = WalletState::new(network.clone(), Identity::load(folder.as_ref())?);
-        let log =
-            patiently(|| ready(storage::open(folder.as_ref())), |error| matches!(error, Error::InUse(_)))
-                .await?;
+        let log = turnstile::enter(folder.as_ref()).await?;
         storage::replay(&log.reader(), &network, &mut state)?;
         state.handle_opened();
         let last_resort = options.routes.is_empty();
@@ -375,6 +373,15 @@ impl Wallet {
     /// The wallet's account.
     pub fn account(&self) -> Account {
         self.shared.state.lock().account()
+    }
+
+    /// Whether anybody waits to open it.
+    pub(crate) fn is_awaited(&self) -> bool {
+        turnstile::is_awaited(&self.shared.folder)
+    }
+
+    pub(crate) fn folder(&self) -> &Path {
+        &self.shared.folder
     }
 
     fn timed_out(&self, id: PaymentId) -> Error {

@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use tallyline_protocol::{Allowance, BankIndex, Offset, SignedAmendment, Stamp, Timestamp};
 use tallyline_service::api::archive::{Amended, Status};
 use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Declined, Entry, Paid, Refund};
+use tallyline_wallet::{Declined, Disposition, Entry, Paid, Refund, Requests};
 
 use super::*;
 
@@ -229,4 +229,40 @@ async fn a_stale_archive_that_answers_first_does_not_hide_a_later_suspension() {
         inquirer.clears(BankIndex(0), BankIndex(1)).await.is_err()
     };
     assert!(refuses().await || refuses().await || refuses().await);
+}
+
+/// No keep gets a quorum, and each would wait for longer than the test. The two overlap, and begin again as soon as they fail.
+#[tokio::test]
+async fn a_till_whose_work_never_ends_lets_its_owner_into_the_wallet_and_then_goes_on() {
+    let (sample, [purse, folder]) = (Sample::new(1, 6), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let network = Arc::new(Network::new(with_bank(&sample, 0).await).unwrap());
+    let (votes, (sends, mut sent)) = (Arc::new(Mutex::new(QUORUM - 1)), tokio::sync::watch::channel(false));
+    let (voters, given) = (sample.clone(), votes.clone());
+    let route = gateway(move |payment| {
+        sends.send_replace(true);
+        receipts(&voters, payment, *given.lock())
+    });
+    let options = WalletOptions { routes: vec![route.await], patience: 10 * PATIENCE, ..Default::default() };
+    Wallet::create(&purse, sample.account(0).bank, &sample.wallet(0)).unwrap();
+    let (requests, purse) =
+        (Requests::new(&folder, network.clone(), sample.account(0)), purse.path().to_owned());
+    let open = move || Wallet::open(purse.clone(), network.clone(), options.clone());
+    requests.use_wallet(open.clone());
+
+    let mut sales = Vec::new();
+    for (payer, label) in [(1, "tea"), (2, "cake")] {
+        // It outlasts the date of a sample's votes.
+        let life = Sample::EPOCH.since(SystemClock.now()) + 10 * PATIENCE;
+        let reference = requests.open(Amount(5), label, life).await.unwrap().reference;
+        let (sale, requests) =
+            (paid(&sample, Terms { reference, ..sample.terms(payer, 0, 0, 5) }, payer), requests.clone());
+        sales.push(tokio::spawn(async move {
+            while requests.disposition(&sale).await.unwrap() != Disposition::Paid {}
+        }));
+        timeout(PATIENCE, sent.wait_for(|&it| it)).await.unwrap().unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    timeout(PATIENCE, async { while open().await.is_err() {} }).await.expect("the owner is let in");
+    *votes.lock() = QUORUM;
+    timeout(PATIENCE, futures_util::future::try_join_all(sales)).await.unwrap().unwrap();
 }
