@@ -85,12 +85,14 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   });
 
   test("has many in flight, and never signs beyond its allowance", async () => {
-    const wallet = await devnet.wallet(await devnet.customer(200n));
+    // The last two learn that there is no money only when all the others have their votes.
+    const wallet = await devnet.wallet(await devnet.customer(200n), { patienceMs: PATIENCE_MS });
     const outcomes = await Promise.allSettled(Array.from({ length: 22 }, () => wallet.pay(bill(10n))));
     const refusals = outcomes.flatMap((outcome) =>
       outcome.status === "rejected" ? [outcome.reason.code] : [],
     );
     deepEqual(refusals, ["insufficient", "insufficient"]);
+    equal(wallet.payments.length, 20);
   });
 
   test("has many bills in flight, and cancels nothing for that", async (t) => {
