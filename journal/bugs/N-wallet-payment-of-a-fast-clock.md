@@ -20,7 +20,7 @@ Lost money and a wrong answer are worse than a wait. Any rival that is signed un
 That decides nothing, and the pay-back is made once the clock is right. It takes two archives, so that one liar cannot stop pay-backs even while the others are down.
 
 **Tests.** `a_postdated_payment_gets_no_rival_until_its_payer_cancels_it` and `a_till_postpones_a_pay_back_only_while_two_archives_and_all_that_answer_find_its_clock_fast`,
-their twins in the SDK's `state.test.ts` and `checkout.test.ts`, and the three scripts.
+their twins in the SDK's `state.test.ts` and `checkout.test.ts`, and the three scripts. With the signing again put back, the first test and its twin fail.
 
 **Cost.** Before it pays back a payment that is over 30 s old, a till asks the archives for the time. That takes up to 3 s if they hang.
 

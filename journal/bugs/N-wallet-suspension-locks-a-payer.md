@@ -21,7 +21,7 @@ A safe cancel needs the word of α validators that they have not stamped the pay
 the payment stamped, before the cancel arrives. The refusal would have to bind the validator, which is a new kind of vote and can itself split. So no small cure is known that rests only on what validators sign.
 
 **Tests.** `known/suspension-locks-a-payer` shows the bug. `a_bill_behind_a_suspended_payment_cancels_nothing_and_says_what_to_do` and the SDK's "pays back to another bank only once its own is resumed, and meanwhile pays within it"
-check the message, and that nothing is cancelled.
+check the message, and that nothing is cancelled. With the unasked cancel put back, both fail because the bill is paid.
 
 **Cost.** `pay` asks the archives for amendments before it reports a bill that was held up.
 

@@ -106,3 +106,19 @@ No way was found to lose an answer, or to grow memory without bound.
 - **Batches.** The order of service is unchanged. A flood can only bring back the old size.
 - **Scouts.** By reading, a winner can still steer the next copy, by closing its link: `instead_of` counts from the route that was taken, and by the payment's age, which the liar chooses.
   Later copies are then counted from there. Any gateway that holds a first attempt can do that, and it costs only time.
+
+## After the fifth fixes
+
+Somebody who wrote none of them read every change from `bad96f44` to `9020cbcc` in a test, script, rig or test double that was there before. No rate, limit or seed was eased.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| Three Rust tests of signing a postdated payment again, now `a_postdated_payment_gets_no_rival_until_its_payer_cancels_it` | Yes. The first demanded the rival that can split a vote. | Nearly as strict. A clock that is slow now is the same case to a wallet, and a postdated cancel has a test of its own. It no longer asked for the same bill twice, and now does, and must get the same payment. |
+| Their two twins in the SDK, now one | Yes, likewise. | **Weaker than the Rust one.** It only counted the cancels. It now asks for the bill again, and requires that the payment is withheld after its cancel, and that the wallet is then free. |
+| The SDK's "a refund of a fast clock goes through once" | Yes. It demanded a second signing. | Rightly gone. No test now has a postdated refund, which waits as a bill does. |
+| `wallet/unnamed-payment-of-a-fast-clock` | Its control was the signing again. | As strict. The story is the same, and the control now has a right clock. |
+| `no_record_is_skipped_that_waits_in_another_salvage_for_this_archives_bundle`, and `assert_has_all` | Too loose. | Stricter. The count of open bundles is exact, and is still zero for every other caller. |
+| The reader's rig and its narrow line | No. | The same answers arrive in the same order, unless a test intercepts bodies, which only the new ones do. |
+| The SDK's `withArchives` | Too loose. | Stricter. |
+| The faulty disk's quota; the planted bug `sign-a-rival-key` | No. | The quota is off unless asked for. The same check is taken out, where it now is. |
+| `open.toml` | No. | It only gained scripts. |

@@ -305,6 +305,9 @@ fn a_postdated_payment_gets_no_rival_until_its_payer_cancels_it() {
         let id = bench.pay_bill(40, bill).unwrap();
         bench.now = Sample::EPOCH;
         assert_eq!(bench.pay_bill(1, "next"), Err(Declined::Waiting(Wait::Postdated(id))));
+        if !bill.is_empty() {
+            assert_eq!(bench.pay_bill(40, bill), Ok(id), "asking for the same bill again signs nothing new");
+        }
         assert_eq!((bench.wallet.sweep(bench.now), bench.wallet.open()), (Ok(Vec::new()), vec![id]));
 
         let [cancel] = bench.wallet.cancel(bench.now, id).unwrap()[..] else { panic!("one is enough") };

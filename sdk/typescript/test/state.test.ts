@@ -355,7 +355,15 @@ test("a postdated payment gets no rival until its payer cancels it", () => {
     const { wallet, hold } = funded();
     const id = hold(wallet.pay(24 * HOUR_MS, { payee: terms.payee, amount: 10n, reference }));
     deepEqual([wallet.wait(0), wallet.sweep(0)], [{ for: "payment", id, isPostdated: true }, []]);
-    equal(wallet.cancel(0, id).length, 1);
+    // Asking for the same bill again signs nothing new.
+    if (reference) equal(hold(wallet.pay(0, { payee: terms.payee, amount: 10n, reference })), id);
+    equal(wallet.payments.length, 1);
+
+    const [cancel = "", ...others] = wallet.cancel(0, id).map(hold);
+    deepEqual([others, wallet.isWithheld(id)], [[], true]);
+    wallet.settle(cancel, "confirmed", 0);
+    wallet.settle(id, "dead", 0);
+    equal(wallet.wait(0), undefined);
   }
 });
 
