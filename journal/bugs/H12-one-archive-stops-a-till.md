@@ -14,6 +14,7 @@ the id.
 `undecided` and holds up nothing. One archive is enough to expire a request, except in a known backup. The SDK skips a repeat unverified.
 
 **Tests.** `cli: with_one_archive_down_a_till_goes_on_and_its_requests_end`, and the SDK's "goes on and ends with one archive down". The till's two
-findings in `wallet/one-archive-down` are gone. The SDK's skipping of repeats has no test, since only time shows it.
+findings in `wallet/one-archive-down` are gone. The SDK's "does not verify a repeat, so one whose proof is spoiled costs it nothing" fails if repeats are verified.
+The pause after a repeat that comes under a false id has no test, since only time shows it.
 
 **Cost.** See [M8](M8-restored-till-changes-outcome.md) for what still waits for every archive.

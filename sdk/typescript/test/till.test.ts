@@ -90,6 +90,22 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     ]);
   });
 
+  test("does not verify a repeat, so one whose proof is spoiled costs it nothing", async (t) => {
+    const [wallet, payee] = [await devnet.wallet(await devnet.customer()), stranger()];
+    const [first, last] = [await wallet.pay({ payee, amount: 1n }), await wallet.pay({ payee, amount: 2n })];
+    const events = [first, { ...first, proof: first.proof.slice(0, -1) }, last].map(
+      ({ id, proof }) => `data: ${JSON.stringify({ id, cursor: "x", proof: base64.encode(proof) })}\n\n`,
+    );
+    const archive = await liar(t, (response) => {
+      if (response.req.url?.includes("/incoming")) response.write(events.join(""));
+    });
+    // A proof that fails ends the stream, so the last payment would never be reached.
+    deepEqual(await takings(payee, 1, { archives: [archive], signal: AbortSignal.timeout(PATIENCE_MS) }), [
+      [0, 1n],
+      [1, 2n],
+    ]);
+  });
+
   test("starts again when its cursor is refused", async (t) => {
     const [wallet, payee] = [await devnet.wallet(await devnet.customer()), stranger()];
     const unsent = [await wallet.pay({ payee, amount: 1n }), await wallet.pay({ payee, amount: 2n })];

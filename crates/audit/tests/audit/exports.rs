@@ -187,6 +187,48 @@ fn a_source_that_drips_is_left_for_the_next_with_or_without_a_cut() {
     });
 }
 
+/// Gives one body of validator 5's log in each answer, a second late, and counts those answers.
+struct DrippingBodies<'a>(&'a Transcript, AtomicUsize);
+
+impl Source for DrippingBodies<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        self.0.records(validator, from)
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        if wanted[0].validator != ValidatorIndex(5) {
+            return self.0.bodies(wanted);
+        }
+        self.1.fetch_add(1, Relaxed);
+        std::thread::sleep(Duration::from_secs(1));
+        self.0.bodies(&wanted[..1])
+    }
+}
+
+#[test]
+fn a_liar_that_drips_the_bodies_which_only_it_has_is_given_up_with_or_without_a_cut() {
+    const BODIES: u64 = 200;
+    let mut transcript = Transcript::busy(3);
+    for offset in 0..BODIES {
+        transcript.submit(&[transcript.sample.payment(8, 1, offset, 1)], [5]);
+    }
+    let (transcript, cut) = (&transcript, transcript.cut());
+    std::thread::scope(|threads| {
+        for goal in [Goal::Newest, Goal::Cut(&cut)] {
+            threads.spawn(move || {
+                let (liar, folder) = (DrippingBodies(transcript, AtomicUsize::new(0)), tempdir().unwrap());
+                let outcome = extend(transcript.network(), folder.path(), &[&liar], goal);
+                assert!(liar.1.into_inner() < BODIES as usize);
+                if let Goal::Cut(_) = goal {
+                    return assert_eq!(named(outcome).0, 5);
+                }
+                assert!(matches!(outcome.unwrap()[..], [Flaw { validator: ValidatorIndex(5), .. }]));
+                assert_eq!(audit(transcript.network(), folder.path()).unwrap().count(Fate::Confirmed), 6);
+            });
+        }
+    });
+}
+
 #[test]
 fn a_log_grows_in_one_extension_by_little_more_than_an_honest_one() {
     let (mut transcript, folder) = (Transcript::busy(30), tempdir().unwrap());

@@ -1,6 +1,7 @@
 //! Separate banks form a network without sharing a secret or editing a file, as docs/operations.md says.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -106,6 +107,29 @@ fn two_members(dir: &Path) {
     run(dir, "network assemble --name test --out north/network.toml north/public.toml south/public.toml")
         .expect(0);
     run(dir, "member check --dir north").expect(0);
+}
+
+/// It only reads the file, since starting it takes Docker.
+#[test]
+fn the_compose_file_has_a_bank_s_mirror_on_a_disk_of_its_own_and_checks_public_nodes_over_https_too() {
+    const COMPOSE: &str = include_str!("../../../../deploy/compose.yaml");
+    let folder = tempfile::tempdir().unwrap();
+    two_members(folder.path());
+    let config = |role: &str| -> toml::Table {
+        fs::read_to_string(folder.path().join(format!("north/{role}.toml"))).unwrap().parse().unwrap()
+    };
+    let service =
+        |role: &str| COMPOSE.split("\n\n").find(|it| it.starts_with(&format!("  {role}:"))).unwrap();
+
+    // A named volume would be on Docker's one disk, and only a path begins with a slash.
+    let mirror = format!(":{}", config("bank")["mirror"].as_str().unwrap());
+    assert!(service("bank").split('"').any(|it| it.starts_with('/') && it.ends_with(&mirror)));
+    for role in ["gateway", "archive", "bank"] {
+        let listen: SocketAddr = config(role)["http"]["listen"].as_str().unwrap().parse().unwrap();
+        for url in ["http", "https"].map(|scheme| format!("{scheme}://127.0.0.1:{}/ready", listen.port())) {
+            assert!(service(role).contains(&url), "the {role}'s health check lacks {url}");
+        }
+    }
 }
 
 #[test]
