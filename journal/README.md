@@ -181,6 +181,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Self-tests that hold](testing/self-tests-that-hold.md): why the black box's own tests failed now and then.
 - [Banks with no archive, and a witness's readiness](testing/banks-with-no-archive-and-witness-readiness.md).
 - [Rival drafts, a backlog's pace, and a till with a fast clock](testing/rival-drafts-pacing-and-fast-tills.md).
+- [Lost files of a log, and an archive's readiness](testing/lost-files-and-an-archives-readiness.md), with a full allowance of sessions.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 
 ## Measurements of earlier versions
