@@ -17,6 +17,8 @@ def scenario(rig):
     rig.run("amendment", "propose", "--network", rig.network, "--suspend", 0, "--out", "draft.json")
     rig.run("amendment", "sign", "--config", "m5/validator.toml", "draft.json", "--out", "first.json")
     for attempt in range(30):
+        # Only a new draft is written, and so needs the lock.
+        rig.run("amendment", "propose", "--network", rig.network, "--suspend", 0, "--version", attempt + 2, "--out", "draft.json")
         argv = [TALLYLINE, "amendment", "sign", "--config", "m5/validator.toml", "draft.json", "--out", f"{attempt}.json"]
         signer = rig.spawn(argv, "sign.log")
         has_lock = lambda: f" {signer.pid} " in Path("/proc/locks").read_text()
