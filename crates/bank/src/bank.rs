@@ -11,7 +11,7 @@ use tallyline_protocol::{
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, PARTLY_RESTORED, Recovery};
 use tallyline_service::{NodeKeys, Shutdown, load_network};
-use tallyline_store::MirrorError;
+use tallyline_store::{MirrorError, Round};
 use tokio::sync::{Notify, watch};
 
 use crate::database::{Database, Position, Rota};
@@ -235,16 +235,16 @@ impl Bank {
         }))
     }
 
-    /// Checks the journal's files that hold record `number`, if any do, and returns the number after them. Writes wait
+    /// Checks the journal's next files, if the round has any left, and returns what is left of it. Writes wait
     /// only if the files need repairing.
-    pub fn scrub(&self, number: u64) -> Result<Option<(Condition, u64)>, Error> {
-        let Some(pair) = self.in_turn(|journal| Ok(journal.pair_at(number)))? else { return Ok(None) };
+    pub fn scrub(&self, mut round: Round) -> Result<Option<(Condition, Round)>, Error> {
+        let Some(pair) = self.in_turn(|journal| Ok(journal.next_pair(&mut round)))? else { return Ok(None) };
         let repair = |journal: &mut Journal| match journal.repair(&pair) {
             Err(MirrorError::Lost(record)) => Ok(Condition::Lost(record)),
             repaired => Ok(repaired.map(|()| Condition::Repaired)?),
         };
         let condition = if pair.is_whole()? { Condition::Whole } else { self.in_turn(repair)? };
-        Ok(Some((condition, pair.end())))
+        Ok(Some((condition, round)))
     }
 
     /// Says whether it came to the end.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{BankIndex, NetworkId, wire};
-use tallyline_store::{MirrorError, MirroredLog, Options, Pair, RealDisk, Record};
+use tallyline_store::{MirrorError, MirroredLog, Options, Pair, RealDisk, Record, Round};
 
 use crate::Error;
 use crate::ledger::News;
@@ -76,9 +76,9 @@ impl Journal {
         self.log.repaired().iter().filter(|&&records| records > 0).count() as u64
     }
 
-    /// See [`MirroredLog::pair_at`].
-    pub fn pair_at(&self, number: u64) -> Option<Pair> {
-        self.log.pair_at(number)
+    /// See [`MirroredLog::next_pair`].
+    pub fn next_pair(&self, round: &mut Round) -> Option<Pair> {
+        self.log.next_pair(round)
     }
 
     pub fn repair(&mut self, pair: &Pair) -> Result<(), MirrorError> {

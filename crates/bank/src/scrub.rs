@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyline_service::{Clock, Monitor, SystemClock};
+use tallyline_store::Round;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -25,11 +26,11 @@ pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error>
     let lost = monitor.gauge("bank_lost_files", "Files of the journal that are damaged in both copies");
     let scrubbed = monitor.gauge("bank_scrubbed_seconds", "When the whole journal was last checked");
     loop {
-        let (mut number, mut lost_files) = (0, 0);
+        let (mut round, mut lost_files) = (Round::default(), 0);
         loop {
             let (bank, began) = (bank.clone(), Instant::now());
-            let found = spawn_blocking(move || bank.scrub(number)).await.map_err(std::io::Error::other)??;
-            let Some((condition, end)) = found else { break };
+            let found = spawn_blocking(move || bank.scrub(round)).await.map_err(std::io::Error::other)??;
+            let Some((condition, rest)) = found else { break };
             match condition {
                 Condition::Whole => {}
                 Condition::Repaired => _ = repaired.inc(),
@@ -43,7 +44,7 @@ pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error>
                     lost.set(lost.get().max(lost_files));
                 }
             }
-            number = end;
+            round = rest;
             sleep(began.elapsed() * REST).await;
         }
         lost.set(lost_files);

@@ -8,6 +8,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::name::SegmentId;
 use crate::segment::Segment;
+use crate::watermark::Watermark;
 use crate::{Disk, Error, Result};
 
 /// How many closed segments stay open and indexed, at up to 512 kB each.
@@ -20,18 +21,19 @@ pub(crate) struct Shared {
     /// Held alone by `truncate` and `reset`, the only calls that give a number a new meaning, and shared
     /// by reads and by pruning.
     pub numbering: RwLock<()>,
-    /// Keeps two pruners from removing segments out of order.
-    pub pruning: Mutex<()>,
+    /// How far pruning has gone, if the log keeps [that mark](crate::start). It is taken after `numbering`, and keeps
+    /// two pruners from removing segments out of order.
+    pub start: Mutex<Option<Watermark>>,
     poisoned: AtomicBool,
 }
 
 impl Shared {
-    pub fn new(disk: Arc<dyn Disk>, catalog: Catalog) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, catalog: Catalog, start: Option<Watermark>) -> Self {
         Self {
             disk,
             catalog: Mutex::new(catalog),
             numbering: RwLock::new(()),
-            pruning: Mutex::new(()),
+            start: Mutex::new(start),
             poisoned: AtomicBool::new(false),
         }
     }

@@ -45,6 +45,7 @@ mod record;
 mod recovery;
 mod scratch_disk;
 mod segment;
+mod start;
 mod tables;
 mod watermark;
 
@@ -54,7 +55,7 @@ pub use faulty_disk::{FaultyDisk, Snapshot};
 pub use folder::{FolderLock, create_folder_durably};
 pub use index::{Direction, Index, Load, TablesError, View};
 pub use log::{Log, Options};
-pub use mirrored::{MirrorError, MirroredLog, Pair};
+pub use mirrored::{MirrorError, MirroredLog, Pair, Round};
 pub use pruner::Pruner;
 pub use reader::LogReader;
 pub use real_disk::RealDisk;

@@ -12,7 +12,7 @@ use crate::record::Header;
 use crate::recovery::{Recovered, recover};
 use crate::segment::{MAX_RECORDS, Segment};
 use crate::watermark::Watermark;
-use crate::{Disk, Error, LogReader, Pruner, Result};
+use crate::{Disk, Error, LogReader, Pruner, Result, start};
 
 /// Appends are gathered into one write for each sync, unless they come to more than this.
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
@@ -47,19 +47,27 @@ impl Log {
     /// Opens the log in a folder, drops a torn tail and makes the rest durable. An empty folder gives an
     /// empty log that starts at 0. Files that are not the log's are left alone.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        Self::recovered(recover(&*disk, Segment::open, 0)?, disk, options)
+        Self::recovered(recover(&*disk, Segment::open, 0)?, None, disk, options)
     }
 
     /// [`open`](Self::open), for a log that can be repaired from elsewhere. A damaged header then costs
-    /// only its own record, and not those after it, unless it was among the last to be synced.
+    /// only its own record, and not those after it, unless it was among the last to be synced. And the records of a lost
+    /// oldest file read as damaged, not as pruned.
     pub fn open_past_damage(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        Self::recovered(recover(&*disk, Segment::open_past_damage, disk.salt().get())?, disk, options)
+        let mut recovered = recover(&*disk, Segment::open_past_damage, disk.salt().get())?;
+        let start = start::recover(&*disk, &mut recovered.catalog)?;
+        Self::recovered(recovered, Some(start), disk, options)
     }
 
-    fn recovered(recovered: Recovered, disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+    fn recovered(
+        recovered: Recovered,
+        start: Option<Watermark>,
+        disk: Arc<dyn Disk>,
+        options: Options,
+    ) -> Result<Self> {
         let last = recovered.catalog.last.clone();
         Ok(Self {
-            shared: Arc::new(Shared::new(disk, recovered.catalog)),
+            shared: Arc::new(Shared::new(disk, recovered.catalog, start)),
             options,
             link: last.link()?,
             synced: last.next(),
@@ -184,14 +192,22 @@ impl Log {
     pub fn reset(&mut self, first: u64) -> Result<()> {
         let shared = self.shared.clone();
         let _numbering = shared.numbering.write();
+        let mut start = shared.start.lock();
         self.change(|log| {
             let closed = log.shared.catalog.lock().closed.clone();
             let old = log.last.id;
+            if let Some(start) = &mut *start {
+                *start = start::mark(&*log.shared.disk, old.epoch + 1)?;
+                start.raise(&*log.shared.disk, first)?;
+            }
             // This is the moment of the reset. After a crash, recovery removes what is left of the old epoch.
             let fresh = Segment::create(&*log.shared.disk, SegmentId { epoch: old.epoch + 1, first, ..old })?;
             log.adopt(Catalog::new(VecDeque::new(), Arc::new(fresh)))?;
             for id in closed.iter().map(|closed| closed.id).chain([old]) {
                 log.shared.disk.remove(&id.name())?;
+            }
+            if start.is_some() {
+                start::keep_only(&*log.shared.disk, old.epoch + 1)?;
             }
             Ok(())
         })

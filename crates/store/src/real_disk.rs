@@ -3,7 +3,7 @@
 use std::fs::{self, OpenOptions};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -26,8 +26,20 @@ impl RealDisk {
         Ok(Self { folder: FolderLock::acquire(&path).map_err(at(&path))?, path })
     }
 
+    /// The path, if it still leads to the folder that is held. Under a disk that was unmounted lies a folder on another disk.
+    fn checked_path(&self) -> io::Result<&Path> {
+        let identity =
+            |it: io::Result<fs::Metadata>| it.map(|it| (it.dev(), it.ino())).map_err(at(&self.path));
+        if identity(fs::metadata(&self.path))? != identity(self.folder.0.metadata())? {
+            return Err(at(&self.path)(io::Error::other(
+                "the folder was unmounted or replaced while in use",
+            )));
+        }
+        Ok(&self.path)
+    }
+
     fn open_file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
-        let path = self.path.join(name);
+        let path = self.checked_path()?.join(name);
         let file =
             OpenOptions::new().read(true).write(true).create_new(create).open(&path).map_err(at(&path))?;
         Ok(Arc::new(RealFile { file, path, reserved: AtomicU64::new(0) }))
@@ -42,7 +54,7 @@ fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
 impl Disk for RealDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path).map_err(at(&self.path))? {
+        for entry in fs::read_dir(self.checked_path()?).map_err(at(&self.path))? {
             let entry = entry.map_err(at(&self.path))?;
             if !entry.file_type()?.is_dir() {
                 names.extend(entry.file_name().into_string());
@@ -60,7 +72,7 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name)).map_err(at(&self.path))
+        fs::remove_file(self.checked_path()?.join(name)).map_err(at(&self.path))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -6,15 +6,15 @@ use crate::{Disk, Result};
 
 /// It has no contents that could be torn or damaged.
 pub struct Watermark {
-    extension: &'static str,
+    extension: String,
     /// 0 if it was never raised.
     pub value: u64,
 }
 
 impl Watermark {
     /// Finds the watermark among `names`. A crash may have left lower ones beside it.
-    pub fn recover(disk: &dyn Disk, names: &[String], extension: &'static str) -> Result<Self> {
-        let mut mark = Self { extension, value: 0 };
+    pub fn recover(disk: &dyn Disk, names: &[String], extension: &str) -> Result<Self> {
+        let mut mark = Self { extension: extension.to_owned(), value: 0 };
         let parse = |name: &String| name.split_once('.')?.0.parse().ok().filter(|&at| mark.name(at) == *name);
         let mut values: Vec<u64> = names.iter().filter_map(parse).collect();
         values.sort_unstable();

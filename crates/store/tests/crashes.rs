@@ -146,22 +146,24 @@ proptest! {
         segment_bytes in 0..2000u64,
         runs in prop::collection::vec(run(), 1..10),
     ) {
-        let disk = FaultyDisk::new();
-        let open = || Log::open(Arc::new(disk.clone()), Options { segment_bytes });
-        let mut checker = Checker::default();
-        for run in runs {
-            disk.fail_after(run.fail_after);
-            if let Ok(mut log) = open() {
-                checker.check_opened(&log);
-                if run.steps.iter().any(|step| checker.take(&mut log, step).is_err()) {
-                    prop_assert!(matches!(log.sync(), Err(Error::Poisoned)));
+        for open in [Log::open, Log::open_past_damage] {
+            let disk = FaultyDisk::new();
+            let open = || open(Arc::new(disk.clone()), Options { segment_bytes });
+            let mut checker = Checker::default();
+            for run in &runs {
+                disk.fail_after(run.fail_after);
+                if let Ok(mut log) = open() {
+                    checker.check_opened(&log);
+                    if run.steps.iter().any(|step| checker.take(&mut log, step).is_err()) {
+                        prop_assert!(matches!(log.sync(), Err(Error::Poisoned)));
+                    }
+                }
+                match run.power_loss {
+                    Some(seed) => disk.crash(seed),
+                    None => disk.kill(),
                 }
             }
-            match run.power_loss {
-                Some(seed) => disk.crash(seed),
-                None => disk.kill(),
-            }
+            checker.check_opened(&open().unwrap());
         }
-        checker.check_opened(&open().unwrap());
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyline_store::{Error, FaultyDisk, Log, MAX_HEAD_BYTES, Options, RealDisk};
+use tallyline_store::{Disk, Error, FaultyDisk, Log, MAX_HEAD_BYTES, Options, RealDisk};
 
 /// Three records to a segment.
 const OPTIONS: Options = Options { segment_bytes: 400 };
@@ -150,4 +150,47 @@ fn records_spelled_out_inside_a_damaged_one_are_not_taken_for_the_log_s_own() {
             }
         }
     }
+}
+
+#[test]
+fn lost_oldest_files_read_as_damaged_and_not_as_pruned() {
+    type Change = fn(&mut Log);
+    let changes: [(Change, u64); 4] = [
+        (|_| (), 0),
+        (|log| log.pruner().prune(7).unwrap(), 6),
+        (|log| log.reset(100).unwrap(), 100),
+        (|log| log.pruner().prune(7).and_then(|()| log.reset(2)).unwrap(), 2),
+    ];
+    for ((change, first), lost) in changes.into_iter().flat_map(|change| [(change, 1), (change, 2)]) {
+        let disk = FaultyDisk::new();
+        let open = || Log::open_past_damage(Arc::new(disk.clone()), OPTIONS).unwrap();
+        let mut log = open();
+        fill(&mut log, 9);
+        change(&mut log);
+        fill(&mut log, 9);
+        let mut files: Vec<_> = disk.list().unwrap().into_iter().filter(|it| it.ends_with(".log")).collect();
+        files.sort();
+        files[..lost].iter().for_each(|name| disk.remove(name).unwrap());
+
+        let (log, kept) = (open(), first + 3 * lost as u64);
+        assert_eq!(log.first(), first);
+        for number in first..log.next() {
+            assert_eq!(matches!(log.reader().read(number), Err(Error::Corrupt { .. })), number < kept);
+        }
+        log.pruner().prune(kept).unwrap();
+        assert_eq!(open().first(), kept);
+    }
+}
+
+/// A disk that is unmounted leaves such a folder, on the disk below it.
+#[test]
+fn a_folder_that_takes_the_place_of_the_one_in_use_is_not_used() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("mirror");
+    let disk = RealDisk::open(&path).unwrap();
+    std::fs::rename(&path, parent.path().join("away")).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    std::fs::write(path.join("other"), b"").unwrap();
+    assert!(disk.list().unwrap_err().to_string().contains("unmounted or replaced"));
+    assert!(disk.create("new").is_err() && disk.open("other").is_err() && disk.remove("other").is_err());
 }

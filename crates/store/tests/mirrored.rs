@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use tallyline_store::{Disk, FaultyDisk, MirrorError, MirroredLog, Options, Record};
+use tallyline_store::{Disk, FaultyDisk, MirrorError, MirroredLog, Options, Record, Round};
 
 /// About five records a file.
 const OPTIONS: Options = Options { segment_bytes: 250 };
@@ -29,12 +29,11 @@ fn filled() -> ([FaultyDisk; 2], MirroredLog) {
 }
 
 fn scrub(log: &mut MirroredLog) -> Result<(), MirrorError> {
-    let mut number = 0;
-    while let Some(pair) = log.pair_at(number) {
+    let mut round = Round::default();
+    while let Some(pair) = log.next_pair(&mut round) {
         if !pair.is_whole()? {
             log.repair(&pair)?;
         }
-        number = pair.end();
     }
     Ok(())
 }
@@ -81,6 +80,17 @@ fn any_flipped_byte_or_lost_file_is_repaired_whether_the_log_is_open_or_not() {
             assert_each_does_alone(&disks, RECORDS + 2);
         }
     }
+}
+
+#[test]
+fn a_round_ends_though_the_log_grows_at_every_step() {
+    let (disks, mut log) = filled();
+    let (mut round, files) = (Round::default(), files(&disks[0]).len());
+    let steps = (RECORDS..200).take_while(|&length| {
+        extend(&mut log, length).unwrap();
+        log.next_pair(&mut round).is_some()
+    });
+    assert_eq!(steps.count(), files);
 }
 
 /// Each file is kept in both folders, or lost from one or the other.

@@ -47,9 +47,16 @@ pub struct MirroredLog {
     repaired: [u64; 2],
 }
 
+/// One pass over a log's files. It ends where the log did when it began, so a busy writer cannot keep it from ending.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Round {
+    next: u64,
+    end: Option<u64>,
+}
+
 impl MirroredLog {
     /// Opens or makes the log, and fills each copy from the other. It checks only the newest files and those that one
-    /// folder lacks: see [`Self::pair_at`] for the rest. The options must never change.
+    /// folder lacks: see [`Self::next_pair`] for the rest. The options must never change.
     ///
     /// A record of an older file that neither copy has does not keep it from opening, whether or not a folder is being
     /// filled. Reading that record says so.
@@ -97,8 +104,16 @@ impl MirroredLog {
         Err(MirrorError::Lost(number))
     }
 
-    /// The files that hold a record, if there is such a record. They can be checked while the log is being written.
-    pub fn pair_at(&self, number: u64) -> Option<Pair> {
+    /// The next files of a round. They can be checked while the log is being written.
+    pub fn next_pair(&self, round: &mut Round) -> Option<Pair> {
+        let end = *round.end.get_or_insert(self.next());
+        let pair = self.pair_at(round.next).filter(|_| round.next < end)?;
+        round.next = pair.end;
+        Some(pair)
+    }
+
+    /// The files that hold a record, if there is such a record.
+    fn pair_at(&self, number: u64) -> Option<Pair> {
         let reader = self.logs[0].reader();
         let catalog = reader.0.catalog.lock();
         let later = catalog.closed.partition_point(|closed| closed.id.first <= number);

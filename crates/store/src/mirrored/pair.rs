@@ -24,11 +24,6 @@ pub struct Pair {
 struct Half(Option<Segment>);
 
 impl Pair {
-    /// The number after its last record.
-    pub fn end(&self) -> u64 {
-        self.end
-    }
-
     /// Whether every record reads back from both files, opened afresh.
     pub fn is_whole(&self) -> Result<bool> {
         let [one, other] = self.halves()?;
