@@ -159,6 +159,20 @@ fn a_bill_is_paid_again_only_once_its_payment_is_proved_dead() {
 }
 
 #[test]
+fn a_wallet_that_is_behind_refuses_no_bill_for_a_payment_that_may_be_dead() {
+    let mut bench = Bench::new();
+    let wrong = bench.pay_bill(90, "rent").unwrap();
+    let cancel = bench.wallet.cancel(bench.now, wrong).unwrap()[0];
+    bench.wallet.handle_restored();
+    assert_eq!(bench.pay_bill(9, "rent"), Err(Declined::Waiting(Wait::History)));
+    bench.wallet.handle_history(Vec::new(), true);
+    assert!(matches!(bench.pay_bill(9, "rent"), Err(Declined::Waiting(_))));
+    bench.confirm(cancel);
+    bench.sweep();
+    bench.pay_bill(9, "rent").unwrap();
+}
+
+#[test]
 fn a_cancel_stops_the_sending_and_its_receipt_proves_the_death() {
     let mut bench = Bench::new();
     let id = bench.pay(10);

@@ -716,6 +716,33 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal((await old.pay(rent)).id, id);
   });
 
+  test("refuses no bill for a payment that was cancelled while it was behind", async () => {
+    const [key, lines]: [SecretKey, string[]] = [await devnet.customer(), []];
+    const wallet = await devnet.wallet(key, { journal: inMemory(lines) });
+    const wrong = await wallet.prepare(bill(900n, "rent"));
+    const kept = [...lines];
+    await wallet.cancel(wrong);
+    const { id } = await wallet.pay(bill(90n, "rent"));
+    await Promise.all([archived(id), wallet.close()]);
+    const old = await devnet.wallet(key, { journal: inMemory(kept), patienceMs: PATIENCE_MS });
+    const [, paid] = await Promise.all([old.restore(), old.pay(bill(90n, "rent"))]);
+    equal(paid.id, id);
+  });
+
+  test("gives no balance that lacks a cancel which has no votes yet", async (t) => {
+    let gate: Promise<unknown> = Promise.resolve();
+    const slow = await liar(t, async (response, body) => {
+      await gate;
+      says(200, await passOn(body))(response);
+    });
+    const options = { gateways: [slow], patienceMs: PATIENCE_MS };
+    const wallet = await devnet.wallet(await devnet.customer(), options);
+    const id = await wallet.prepare(bill(900n));
+    gate = sleep(2000);
+    const [fate, balance] = await Promise.all([wallet.cancel(id), wallet.balance()]);
+    deepEqual([fate.verdict, balance], ["dead", 1000n]);
+  });
+
   test("is restored from its key alone", async () => {
     const [key, lunch] = [await devnet.customer(), bill(100n, "lunch")];
     const paid = await (await devnet.wallet(key)).pay(lunch);

@@ -207,8 +207,12 @@ impl WalletState {
         amount: Amount,
         reference: Reference,
     ) -> Result<PaymentId, Declined> {
-        if let Some(&OutgoingPayment { id, payment, .. }) = self.payment_for(payee, reference) {
+        if let Some(&OutgoingPayment { id, payment, state, .. }) = self.payment_for(payee, reference) {
             let same = payment.terms.amount == amount;
+            // A wallet that is behind may have yet to learn that it died.
+            if !same && state.is_open() {
+                self.require_complete(now)?;
+            }
             return if same { Ok(id) } else { Err(Declined::ReferenceTaken(id)) };
         }
         if payee == self.account() {

@@ -281,7 +281,8 @@ impl Wallet {
             let Terms { payee, amount, reference, .. } = proof.payment.terms;
             let alive = || self.shared.state.lock().payment_for(payee, reference).copied();
             if !reference.as_bytes().is_empty() {
-                self.catch_up(|state| state.is_complete() || state.payment_for(payee, reference).is_some())
+                let is_same = |other: &OutgoingPayment| other.payment.terms.amount == amount;
+                self.catch_up(|it| it.is_complete() || it.payment_for(payee, reference).is_some_and(is_same))
                     .await?;
             }
             let other = alive().ok_or(Error::Dead(proof))?;

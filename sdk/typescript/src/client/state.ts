@@ -548,6 +548,8 @@ export class WalletState {
     const [bytes, earlier] = [bytesOf(reference), this.paymentFor({ payee, reference })];
     if (earlier) {
       const same = earlier.payment.terms.amount === amount;
+      // A wallet that is behind may have yet to learn that it died.
+      if (!same && earlier.state === "pending" && this.isBehind) this.#ensureTurn(nowMs);
       ensure(same, "reference_taken", `payment ${earlier.id} is for the same bill, but another amount`);
       return earlier.payment;
     }

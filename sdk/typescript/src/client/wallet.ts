@@ -191,10 +191,10 @@ export class Wallet {
     if (!isHeard && this.payments.length === 0 && this.#courier.archives.length > 0) {
       if (!(await until(this.#list(PATIENCE_MS), waiting.signal))) throw noArchive();
     }
-    // Another call may have done the sweep, whose money is not back until the bank has released it.
-    const { isBehind, returning } = this.#state;
-    if (isBehind || returning > 0n || this.#state.unclaimed(Date.now()).length > 0)
-      await this.reclaim(waiting);
+    // Another call may have begun the sweep, whose money is not back until it has its votes and the bank has released it.
+    const { isBehind, returning, pending } = this.#state;
+    const isSweeping = returning > 0n || pending.some(({ payment }) => isCancel(payment.terms));
+    if (isBehind || isSweeping || this.#state.unclaimed(Date.now()).length > 0) await this.reclaim(waiting);
     const spendable = greatest(this.#state.spendable, 0n);
     await this.#writer.saved();
     return spendable;
