@@ -173,6 +173,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Attacks on signing a postdated payment again](testing/attacks-on-redating.md): a vote that one liar splits, and a cancel that hides a paid bill.
 - [The operator's procedures once more](testing/operators-skips-and-alerts.md): skips, restores and alerts.
 - [Lost files of a bank's journal](testing/lost-files-of-a-banks-journal.md): what it repairs, and when it refuses to start.
+- [Lost files and unmounted disks](testing/lost-files-and-unmounted-disks.md): what the scrubs of a bank and a validator miss.
 - [The core on lines that lose packets or are narrow](testing/core-on-real-lines.md), and on full disks.
 - [Slow and dripping peers](testing/slow-and-dripping-peers.md), and links that are replaced.
 - [The core with power cuts, more validators and a wrong clock](testing/core-with-power-cuts-and-more-validators.md).
