@@ -562,6 +562,23 @@ async fn a_bank_with_an_old_file_damaged_in_both_copies_outlives_either_disk_if_
 }
 
 #[tokio::test]
+async fn a_bank_whose_oldest_file_is_gone_from_both_copies_goes_on_only_if_it_has_its_books() {
+    let mut rig = bank_with_an_old_file().await;
+    let oldest = [first_file(&rig.config.data.join("orders")), first_file(&rig.config.mirror)];
+    let whole = std::fs::read(&oldest[0]).unwrap();
+    oldest.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    rig.restart_without(&[]).await;
+    assert_eq!(rig.state(0).await.unwrap().deposited, 1300);
+    rig.stop().await;
+    std::fs::remove_dir_all(rig.config.data.join("books")).unwrap();
+    let refusal = tallyline_bank::run(rig.config.clone(), Shutdown::new()).await.unwrap_err().to_string();
+    assert!(refusal.contains("in both copies"), "{refusal}");
+    std::fs::write(&oldest[1], whole).unwrap();
+    rig.restart_without(&[]).await;
+    assert_eq!(rig.state(0).await.unwrap().deposited, 1300);
+}
+
+#[tokio::test]
 async fn a_running_bank_finds_and_repairs_damage_to_an_old_file_of_its_mirror() {
     let mut rig = bank_with_an_old_file().await;
     let (whole, started) = (std::fs::read(first_file(&rig.config.mirror)).unwrap(), Instant::now());

@@ -162,7 +162,7 @@ fn what_neither_copy_has_is_named() {
         disks.iter().for_each(|disk| flip(disk, &name, 3));
         assert!(matches!(scrub(&mut log), Err(MirrorError::Lost(_))));
         disks[1].remove(&name).unwrap();
-        let is_older = !name.contains("00000000000000000000") && name < files(&disks[0]).pop().unwrap().0;
+        let is_older = name < files(&disks[0]).pop().unwrap().0;
         match open(&[FaultyDisk::new(), disks[1].clone()]) {
             Ok(mut log) if is_older => {
                 let Err(MirrorError::Lost(number)) = scrub(&mut log) else { panic!("{name} is not missed") };
@@ -190,6 +190,34 @@ fn an_older_file_that_is_damaged_in_both_copies_is_copied_as_it_is_to_a_new_disk
         extend(&mut log, RECORDS + 2).unwrap();
         // Nothing but that byte is gone, though neither disk is left.
         disks.iter().for_each(|disk| flip(disk, &name, at));
+        assert_each_does_alone(&disks, RECORDS + 2);
+    }
+}
+
+/// It is lost either before a start, or just before a later file is repaired.
+#[test]
+fn the_oldest_file_can_be_gone_from_both_copies_and_a_backup_brings_it_back() {
+    for is_open in [false, true] {
+        let (disks, mut log) = filled();
+        let names = files(&disks[0]);
+        let (name, mut backup) = (&names[0].0, vec![0; names[0].1 as usize]);
+        disks[0].open(name).unwrap().read_at(0, &mut backup).unwrap();
+        disks.iter().for_each(|disk| disk.remove(name).unwrap());
+        if is_open {
+            let mut round = Round::default();
+            let newest = std::iter::from_fn(|| log.next_pair(&mut round)).last().unwrap();
+            log.repair(&newest).unwrap();
+        } else {
+            log = open(&disks).unwrap();
+        }
+        assert!(matches!(scrub(&mut log), Err(MirrorError::Lost(0))));
+        assert!(matches!(log.read(1), Err(MirrorError::Lost(1))));
+        assert_eq!(log.repaired(), [0, 0]);
+        extend(&mut log, RECORDS + 2).unwrap();
+
+        let file = disks[1].open(name).unwrap();
+        file.write_at(0, &backup).and_then(|()| file.sync()).unwrap();
+        scrub(&mut open(&disks).unwrap()).unwrap();
         assert_each_does_alone(&disks, RECORDS + 2);
     }
 }

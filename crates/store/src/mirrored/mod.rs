@@ -63,9 +63,6 @@ impl MirroredLog {
     pub fn open(disks: [Arc<dyn Disk>; 2], options: Options, owner: &[u8]) -> Result<Self> {
         let (one, other) = (survey(&*disks[0], owner)?, survey(&*disks[1], owner)?);
         let (noted, mut repaired) = (one.1.max(other.1), [0; 2]);
-        if one.0.union(&other.0).next().map_or(noted > 0, |oldest| oldest.first > 0) {
-            return Err(MirrorError::Lost(0));
-        }
         even_out(&disks, [one.0, other.0], noted, &mut repaired)?;
         let mut log = Self { logs: open_logs(&disks, options)?, disks, options, repaired };
         if log.next() == 0 {
@@ -159,14 +156,16 @@ fn files_in(names: &[String]) -> BTreeSet<SegmentId> {
 }
 
 /// Gives each folder the files that only the other has, and repairs the newest, which must reach `length`.
+///
+/// If neither has the oldest, both get an empty one. Its records then count as lost, and not as pruned.
 fn even_out(
     disks: &[Arc<dyn Disk>; 2],
     [one, other]: [BTreeSet<SegmentId>; 2],
     length: u64,
     repaired: &mut [u64; 2],
 ) -> Result<()> {
-    let files: Vec<_> = one.union(&other).copied().collect();
-    let is_odd = |id: &SegmentId| one.contains(id) != other.contains(id);
+    let files = Vec::from_iter(&(&one | &other) | &BTreeSet::from([SegmentId::default()]));
+    let is_odd = |id: &SegmentId| !(one.contains(id) && other.contains(id));
     // Oldest first, so that a crash leaves each copy with no hole, and a fork is found before it is copied.
     for (id, next) in files.iter().zip(files.iter().skip(1).map(Some).chain([None])) {
         if is_odd(id) || next.is_none_or(is_odd) {

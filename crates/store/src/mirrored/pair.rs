@@ -84,7 +84,9 @@ impl Pair {
             let reached = halves[side].0.as_ref().map(Segment::next);
             if reached.is_none_or(|reached| reached < end) {
                 self.copy(side, &halves, end)?;
-                repaired[side] += self.end.saturating_sub(reached.unwrap_or(self.id.first));
+                if halves[1 - side].0.is_some() {
+                    repaired[side] += self.end.saturating_sub(reached.unwrap_or(self.id.first));
+                }
             }
         }
         if end < self.end {
