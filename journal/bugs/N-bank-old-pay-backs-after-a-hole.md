@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A new kind of entry, and one write of the journal for each round that finishes a pay-back.
 
-**What remains.** A bank that has lost both copies can still repeat for ever a pay-back whose receipt every archive has lost. That pays nothing twice, delays others by a round, and raises the new alert `BankPayBacksFailing`.
+**What remains.** A bank that has lost both copies can still [repeat for ever](N-bank-pay-back-outlives-its-receipt.md) a pay-back whose receipt every archive has lost. That pays nothing twice, delays others by a round, and raises the new alert `BankPayBacksFailing`.
