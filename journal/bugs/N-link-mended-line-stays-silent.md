@@ -20,5 +20,5 @@ Three earlier runs gave no verdict, since the machine was too busy for their set
 **Cost.** A slow peer gets one bare connection for each silence. One that is out of reach gets five packets a second for each link, and each such link holds two more sockets at most.
 A congested path that is silent for that long, and also loses the attempt, has its link replaced, and what was on its way is sent again.
 
-**What remains.** A reader's links still wait for TCP, since it is the validator that sends on them. So a reader can hear from a validator that has returned some seconds after gateways do.
+**What remains.** A reader's links were left out, and [fixed later](N-reader-mended-line-delays-a-credit.md).
 A path that is cut during a silence that began as a slow peer's also waits for TCP, or for 5 s.

@@ -28,6 +28,8 @@ pub(crate) struct Activity {
     reads: AtomicU64,
     /// Whether something has been written since the last read.
     is_waiting: AtomicBool,
+    /// Whether the owner is reading, and the peer should speak unasked.
+    is_listening: AtomicBool,
 }
 
 impl Activity {
@@ -38,6 +40,10 @@ impl Activity {
 
     pub(crate) fn handle_write(&self) {
         self.is_waiting.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn set_listening(&self, is_listening: bool) {
+        self.is_listening.store(is_listening, Ordering::Relaxed);
     }
 
     pub(crate) fn reads(&self) -> u64 {
@@ -67,7 +73,7 @@ pub(crate) async fn stranded(activity: &Activity, peer: SocketAddr) {
         sleep(INTERVAL).await;
         let reads = activity.reads();
         let is_silent = || activity.reads() == reads;
-        if !activity.is_waiting.load(Ordering::Relaxed) {
+        if !activity.is_waiting.load(Ordering::Relaxed) && !activity.is_listening.load(Ordering::Relaxed) {
             continue;
         }
         sleep(2 * INTERVAL).await;

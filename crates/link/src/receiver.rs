@@ -51,6 +51,12 @@ impl<S: AsyncRead + Unpin> Receiver<S> {
         self.max_frame = max_frame;
     }
 
+    /// Says whether the peer owes heartbeats that are being read. Its silence then counts for [`crate::Link::stranded`] as a
+    /// missing answer does.
+    pub fn set_listening(&self, is_listening: bool) {
+        self.activity.set_listening(is_listening);
+    }
+
     /// The next frame. Cancel-safe.
     pub async fn frame(&mut self) -> Result<Bytes> {
         let bytes = self.length().await?;

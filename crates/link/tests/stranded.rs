@@ -85,3 +85,21 @@ async fn a_link_that_comes_back_by_itself_is_kept() {
         } => {}
     }
 }
+
+/// A reader sends nothing on the link that carries a log, and sometimes stops reading it.
+#[tokio::test]
+async fn a_link_that_only_listens_is_given_up_too_but_not_while_it_is_left_unread() {
+    let (client, _server, door) = link_through_a_door().await;
+    let (mut stranded, (receiver, _sender)) = (Box::pin(client.stranded()), client.split());
+    tokio::select! {
+        _ = &mut stranded => panic!("the link was given up"),
+        called = timeout(A_WHILE, door.accept()) => assert!(called.is_err()),
+    }
+    let _cut = cut(&door).await;
+    receiver.set_listening(true);
+    assert!(timeout(2 * A_WHILE, &mut stranded).await.is_err(), "a new link would not help yet");
+    tokio::select! {
+        ended = timeout(DEADLINE, stranded) => drop(ended.unwrap()),
+        _ = mend(&door) => {}
+    }
+}

@@ -116,6 +116,7 @@ impl Dialer {
         let info = self.network.validator(self.validator).expect("the index came from the network");
         let dial = || connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES);
         let (log, requests) = tokio::try_join!(dial(), dial())?;
+        let stranded = log.stranded();
         let ((log_in, log_out), (replies_in, mut requests_out)) = (log.split(), requests.split());
         let greeting = Greeting::to_read(self.network.id());
         requests_out.send(&ToValidator::Greeting(Box::new(greeting))).await?;
@@ -130,12 +131,13 @@ impl Dialer {
         let (mut tasks, this) = (JoinSet::new(), self.clone());
         tasks.spawn(log_drain.run(log_out));
         tasks.spawn(drain.run(requests_out));
+        tasks.spawn(async { Err(stranded.await) });
         tasks.spawn(async move {
             this.receive(replies_in, replies, Duration::MAX, |message| this.unpack(message, &owed)).await
         });
         let this = self.clone();
         tasks.spawn(async move { this.receive(log_in, records, IDLE_TIMEOUT, |message| message).await });
-        tasks.join_next().await.expect("there are four").expect("no link's task panics")
+        tasks.join_next().await.expect("there are five").expect("no link's task panics")
     }
 
     async fn receive<T>(
@@ -146,7 +148,10 @@ impl Dialer {
         prepare: impl Fn(FromValidator) -> T + Sync,
     ) -> tallyline_link::Result<()> {
         loop {
+            // A log that waits for room in the inbox is silent through no fault of the path.
+            link.set_listening(true);
             let frame = link.frame_unless_silent(idle_timeout).await?;
+            link.set_listening(false);
             self.arrivals.bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
             let decode =
                 || wire::decode(&frame).map(&prepare).map_err(|error| Error::Malformed(error.to_string()));
