@@ -6,7 +6,7 @@ Run on 77e65d0f, with real processes and six validators, on eight cores of a ver
 
 **A crowd around one batch stalls a gateway** (D41, `security/crowd-around-a-bundle`). 1,500 links each sent the same 1,000 payments once. In five runs of five, another payer's slowest payment took 3.9 to 5.5 s,
 and the gateway grew from 50 MiB to between 460 and 690. Three runs filled the allowance of 2²⁰ sessions. A build from before each origin had its own place took 1.2 to 1.7 s in four runs and 4.2 s in one.
-The same frames over 64 links took under 1 s, twice. By reading, `Clients::confirm` builds every session's receipts in one call on the dispatcher's task. It was not profiled.
+The same frames over 64 links took under 1 s, twice. By reading, `Clients::confirm` builds every session's receipts in one call on the dispatcher's task. A profile later showed [another cause](../bugs/N-gateway-crowd-stalls-it.md).
 
 ## Held
 
@@ -19,4 +19,5 @@ The same frames over 64 links took under 1 s, twice. By reading, `Clients::confi
 ## Leads, by reading
 
 - Void copies count in `Intake::due`, so 256 links that send one payment may have a bundle of one cut ahead of the cadence.
+  A second reading bears that out, and it is left so. Each such cut uses up 256 copies, and one link gets the same cut with 256 payments, which cost the network more. The window still limits both.
 - `unread_log` takes a log that has stood for 2 s at a pruned record as read, even if another archive can give that record. Other logs could then be skipped just before it reaches the bundle. That was real, and is [fixed](../bugs/N-archive-skip-of-a-bundle-that-is-away.md).

@@ -9,7 +9,7 @@ use tallyline_link::Outbox;
 use tallyline_protocol::wire::{self, PlacesWanted, ToValidator};
 use tallyline_protocol::{BundleRoot, Network, SecretKey, Timestamp, ValidatorIndex};
 use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use super::session::{Sessions, Submission};
@@ -84,6 +84,7 @@ impl Driver {
             if let Some(at) = timeout.filter(|&at| at != timer.deadline()) {
                 timer.as_mut().reset(at);
             }
+            let mut is_behind = false;
             tokio::select! {
                 Some(done) = self.jobs.join_next() => match done {
                     Ok(done) => self.dispatcher.handle_done(self.now(), done),
@@ -100,12 +101,17 @@ impl Driver {
                     for (client, attempt, payments) in submissions.drain(..) {
                         self.dispatcher.handle_submit(self.now(), client, attempt, payments);
                     }
+                    is_behind = count == TURN / 8;
                 }
                 () = &mut timer, if timeout.is_some() => self.dispatcher.handle_timeout(self.now()),
                 // A wallet's idle link must stay idle, so that a validator can give its place to another.
                 _ = keepalives.tick(), if identity.is_some() => self.send_keepalives(),
             }
             self.carry_out();
+            // The validators' links share this thread, and a queue that never empties would keep it from them.
+            if is_behind {
+                yield_now().await;
+            }
         }
     }
 

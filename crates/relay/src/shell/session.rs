@@ -12,6 +12,10 @@ use crate::Client;
 
 /// Several seconds of replies for the busiest client.
 const QUEUED_REPLIES: usize = 2048;
+/// Once so many submissions wait, the relay is behind, and sessions take short turns. A payer who comes then waits for
+/// one turn of each, and not for all that each has sent.
+const LONG_QUEUE: usize = 32;
+const SHORT_TURN_PAYMENTS: usize = 16;
 
 pub(super) type Submission = (Client, Attempt, Vec<Payment>);
 
@@ -41,12 +45,16 @@ struct Open {
 
 impl Submitter {
     /// Hands over payments. It never waits long: a relay that is full says so in a reply.
-    pub async fn submit(&self, attempt: Attempt, mut payments: Vec<Payment>) {
-        while !payments.is_empty() {
+    pub async fn submit(&self, attempt: Attempt, payments: Vec<Payment>) {
+        let mut payments = payments.into_iter();
+        while payments.len() > 0 {
             // In pieces, so that one submission never keeps the relay from its validators for long.
-            let piece = match payments.len() {
-                ..=MAX_BUNDLE_PAYMENTS => std::mem::take(&mut payments),
-                _ => payments.drain(..MAX_BUNDLE_PAYMENTS).collect(),
+            let queued = self.submissions.max_capacity() - self.submissions.capacity();
+            let turn = if queued < LONG_QUEUE { MAX_BUNDLE_PAYMENTS } else { SHORT_TURN_PAYMENTS };
+            let piece = if payments.len() <= turn {
+                std::mem::take(&mut payments).collect()
+            } else {
+                payments.by_ref().take(turn).collect()
             };
             let _runtime_has_stopped = self.submissions.send((self.client, attempt, piece)).await;
         }
