@@ -28,4 +28,7 @@ A third guards the bound on how far ahead bodies are fetched.
 
 **What remains.** A liar that holds back one body in each step still slows a backlog: at 400 bundles a second, a minute took 11.5 s in place of 4.1.
 The margin is smaller at the peak, where 2,048 stamps are about a second of log, and for as long as a reader is short of memory it is gone. Several liars that are asked for one body in turn cost half a second each.
-Pages of records are still asked of the archives in turn, and a late one is waited for up to 3 s. None of those four was measured.
+Pages of records are still asked of the archives in turn, and a late one is waited for up to 3 s. None of those four was measured then.
+
+One liar breaks no promise, since B14 asks only that a reader catches up. At the peak's 2,000 bundles a second, in virtual time, one or two liars of 11 made 20 s of log take up to 10 s in place of 4.5.
+Many liars in turn [do break it](N-reader-liars-in-turn-pace-a-backlog.md).

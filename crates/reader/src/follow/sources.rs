@@ -150,7 +150,8 @@ impl Sources {
     }
 
     /// The quickest stamper that does not already owe the body. There are too many to try them all, so once they have
-    /// failed, every other try goes to an archive.
+    /// failed, every other try goes to an archive. In a backlog one failure is enough, since each takes half a second, and the
+    /// next quickest may be a liar too.
     pub(super) fn next_offer(
         &self,
         root: &BundleRoot,
@@ -165,7 +166,7 @@ impl Sources {
         let (stamper, archive) =
             (self.best_offer(root, wanted, losses, 0, waited), self.archive_offer(root, wanted, waited));
         let have_failed = wanted.tries >= STAMPER_TRIES
-            || (wanted.is_denied && self.catching_up)
+            || (self.catching_up && (wanted.is_denied || waited.is_some()))
             || stamper.is_some_and(|offer| offer.latency > SLOW_ANSWER);
         let is_archives_turn = have_failed && !matches!(wanted.last, Some((Peer::Archive(_), _)));
         if is_archives_turn { archive.or(stamper) } else { stamper.or(archive) }

@@ -64,8 +64,12 @@ impl Rig {
     }
 
     pub fn with_archives(options: &Options, archives: Option<&[Serves]>) -> Self {
+        Self::of(VALIDATORS.into(), options, archives)
+    }
+
+    pub fn of(validators: usize, options: &Options, archives: Option<&[Serves]>) -> Self {
         let (is_whole, archives) = (archives.is_some(), archives.unwrap_or_default().to_vec());
-        let sample = Sample::new(7, VALIDATORS.into()).with_archives(archives.len() as u64);
+        let sample = Sample::new(7, validators).with_archives(archives.len() as u64);
         let mut core = Core::new(Arc::new(sample.network.clone()), options, at(0));
         (0..archives.len()).for_each(|archive| core.follower.set_archive_link(archive, true));
         let validators = Signer::all(&sample).map(Peer::new).collect();
@@ -131,7 +135,7 @@ impl Rig {
     }
 
     pub fn connect(&mut self) {
-        (0..VALIDATORS)
+        (0..self.validators.len() as u16)
             .for_each(|validator| self.core.follower.handle_connected(ValidatorIndex(validator), self.now));
     }
 

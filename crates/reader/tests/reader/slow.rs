@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::ValidatorIndex;
-use tallyline_reader::{Followed, Follower};
+use tallyline_protocol::wire::FromValidator;
+use tallyline_protocol::{Bundle, BundleRoot, ValidatorIndex};
+use tallyline_reader::{Begin, Followed, Follower, Options};
 
 use crate::narrow::{Answer, backlog};
 use crate::rig::{Rig, Serves, ms};
-use crate::stage::VALIDATORS;
+use crate::stage::{VALIDATORS, at, stamp};
 
 /// That is a minute of each log.
 const RECORDS: u64 = 600;
@@ -82,4 +83,62 @@ fn a_backlog_that_waits_for_one_body_is_read_only_a_little_further() {
         let bundles = rig.followed.iter().filter(|it| matches!(it, Followed::Bundle(_))).count();
         assert!((1..=most).contains(&bundles), "{bundles}");
     }
+}
+
+/// Ten seconds of 150 logs, at the peak's 2,000 bundles a second. The 29 liars give bodies at once, and everyone else in 50 ms.
+/// But all the liars hold back the same one in 500. Returns how long that takes to read, up to twice its length.
+fn time_to_read_the_peak_among_liars(archives: &[Serves]) -> Duration {
+    const RECORDS: u64 = 100;
+    let options = Options { begin: Begin::After(Vec::new()), ..Options::default() };
+    let mut rig = Rig::of(150, &options, Some(archives));
+    rig.is_whole = false;
+    let mut payment = rig.sample.payment(0, 1, 0, 1);
+    for record in 0..RECORDS {
+        let mut stamps = Vec::new();
+        for _ in 0..200 {
+            payment.terms.offset.0 += 1;
+            let bundle = Bundle::new(&rig.sample.network, vec![payment]);
+            rig.bodies.insert(bundle.root(), bundle.body().clone());
+            stamps.push(stamp(&bundle, &[]));
+        }
+        rig.seal(0..150, at(0) + ms(100 * record), &stamps);
+    }
+    rig.intercepted = Some(Vec::new());
+    rig.connect();
+    let is_held = |root: &BundleRoot| u16::from_le_bytes([root.0[0], root.0[1]]).is_multiple_of(500);
+    let (began, mut on_the_way) = (rig.now, Vec::new());
+    let taken = |rig: &Rig, log| rig.core.follower.progress(ValidatorIndex(log)).taken;
+    while (0..150).any(|log| taken(&rig, log).is_none_or(|it| it.header.sequence.0 < RECORDS - 1))
+        && rig.now.since(began) < ms(200 * RECORDS)
+    {
+        for answer in rig.intercepted.replace(Vec::new()).unwrap_or_default() {
+            let delay = match &answer {
+                Answer::Validator(ValidatorIndex(..29), FromValidator::Body(root, _)) if is_held(root) => {
+                    2900
+                }
+                Answer::Validator(ValidatorIndex(..29), _) => 0,
+                _ => 50,
+            };
+            on_the_way.push((rig.now + ms(delay), answer));
+        }
+        for (_, answer) in on_the_way.extract_if(.., |(at, _)| *at <= rig.now) {
+            answer.deliver(&mut rig.core.follower, rig.now);
+        }
+        rig.run(Follower::TICK);
+        rig.followed.clear();
+    }
+    rig.now.since(began)
+}
+
+#[test]
+fn liars_that_all_hold_back_the_same_bodies_do_not_keep_a_reader_behind_the_peak() {
+    let took = time_to_read_the_peak_among_liars(&[Serves::Honestly; 2]);
+    assert!(took < ms(7500), "the reader hardly gains: {took:?}");
+}
+
+#[test]
+#[should_panic(expected = "the reader hardly gains")]
+fn nor_do_they_when_no_archive_gives_those_bodies() {
+    let took = time_to_read_the_peak_among_liars(&[]);
+    assert!(took < ms(7500), "the reader hardly gains: {took:?}");
 }
