@@ -36,8 +36,9 @@ impl Scrubber {
         Self { history, state: Mutex::default() }
     }
 
-    /// Reads some more of the log, and stops at the first damage.
+    /// Reads some more of the log, and stops at the first damage. It fails if a file was removed, which the next start repairs.
     pub fn step(&self) -> Result<(), Error> {
+        self.history.reader.check_open_files()?;
         if let mut state = self.state.lock()
             && state.unread.is_empty()
         {

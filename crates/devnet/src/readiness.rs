@@ -15,7 +15,8 @@ pub struct Probe(reqwest::Client);
 impl Probe {
     /// A client that goes straight to the nodes, whatever proxy the environment names.
     pub fn new() -> Self {
-        Self(reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build().expect("the TLS backend starts"))
+        let builder = || reqwest::Client::builder().no_proxy().timeout(TIMEOUT);
+        Self(tallyline_service::api::client::build(builder).expect("the TLS backend starts"))
     }
 
     /// Whether the node at the base URL `http` is ready, or else why not.

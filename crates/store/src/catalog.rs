@@ -103,6 +103,11 @@ impl Catalog {
         Ok(Location::Indexed(segment))
     }
 
+    /// The segments whose files are open.
+    pub fn held(&self) -> Vec<SegmentId> {
+        self.indexed.iter().chain([&self.last]).map(|segment| segment.id).collect()
+    }
+
     pub fn remember(&mut self, segment: Arc<Segment>) {
         // An open handle would keep a pruned segment's space from being freed.
         if segment.id.first < self.first() {

@@ -41,6 +41,13 @@ impl LogReader {
         self.segment_of(number)?.read(number)
     }
 
+    /// Fails if a file that is open has been removed. Its records still read back, but would not outlast the process.
+    pub fn check_open_files(&self) -> Result<()> {
+        let (_numbering, _pruning) = (self.0.numbering.read(), self.0.start.lock());
+        let held = self.0.catalog.lock().held();
+        Ok(held.iter().try_for_each(|id| self.0.disk.open(&id.name()).map(drop))?)
+    }
+
     fn segment_of(&self, number: u64) -> Result<Arc<Segment>> {
         self.0.check_not_poisoned()?;
         let id = match self.0.catalog.lock().locate(number)? {

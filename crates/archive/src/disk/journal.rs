@@ -222,6 +222,13 @@ impl Journal {
         Ok(Appender { journal: self.clone(), file_bytes, written: end.0, buffer: Vec::new() })
     }
 
+    /// Lets go of open files that have been removed. They would read as whole, though they cannot outlast the process.
+    pub fn close_removed_files(&self) {
+        let is_removed =
+            |start| self.disk.open(&name(start)).is_err_and(|error| error.kind() == ErrorKind::NotFound);
+        self.files.lock().open.retain(|&start, _| !is_removed(start));
+    }
+
     fn file_of(&self, address: u64) -> Result<(u64, Arc<dyn File>)> {
         let mut files = self.files.lock();
         let start = *files.starts.range(..=address).next_back().ok_or(Error::DamagedJournal(address))?;

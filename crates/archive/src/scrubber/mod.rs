@@ -123,6 +123,7 @@ impl Scrubber<'_> {
 
     /// Reads up to where the journal ends now.
     async fn read_from(&self, mut at: Address) {
+        self.store.journal.close_removed_files();
         let end = self.store.journal.written();
         while at < end {
             at = match self.end_of_damage(at).or_else(|| self.after(at)) {

@@ -78,6 +78,14 @@ impl Archive {
 }
 
 #[tokio::test]
+async fn a_file_that_is_removed_while_it_is_open_raises_the_alarm() {
+    let archive = Archive::new();
+    archive.disk.0.remove(FILE).unwrap();
+    archive.scrubber().read_from(Address(0)).await;
+    assert!(archive.is_known_damaged(0));
+}
+
+#[tokio::test]
 async fn the_alarm_outlasts_a_restart_until_all_the_damage_is_gone() {
     let mut archive = Archive::new();
     [10, 11].into_iter().for_each(|bundle| archive.flip(bundle));

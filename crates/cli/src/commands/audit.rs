@@ -12,6 +12,7 @@ use tallyline_protocol::{
 };
 use tallyline_service::load_network;
 
+use crate::exit::Usage;
 use crate::log_source::{LogSource, LogSources, with_progress};
 use crate::overdue::ArchiveLookups;
 use crate::statements::StatementFolder;
@@ -102,6 +103,9 @@ pub fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
     let statements = args.cut.as_deref().filter(|it| it.is_dir()).map(StatementFolder::open).transpose()?;
     let given: Option<Cut> = match &statements {
+        Some(statements) if statements.last()?.is_none() => {
+            return Err(Usage("the folder that `--cut` names has no statements".into()).into());
+        }
         Some(statements) => Some(statements.cut(&Books::temporary(&network))?),
         None => args.cut.as_deref().map(json::read).transpose()?,
     };

@@ -32,6 +32,7 @@ fn one_cut_gives_one_digest_from_every_source() {
 
     let live = audit(&rig, "--from validators --save-cut cut.json --export exported").json();
     assert_eq!((&live["confirmed"], &live["evidence"]), (&2.into(), &0.into()));
+    assert!(audit(&rig, "--cut exported").expect(2).stderr.contains("no statements"));
     rig.stamp_at(0..6, rig.payment(20, 10));
     for source in ["validators", "archive-0", "archive-1"] {
         assert_eq!(once_caught_up(|| audit(&rig, &format!("--cut cut.json --from {source}"))), live);

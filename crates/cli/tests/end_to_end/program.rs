@@ -35,7 +35,7 @@ impl Ran {
     }
 }
 
-fn command(folder: &Path, line: &str) -> Command {
+pub fn command(folder: &Path, line: &str) -> Command {
     let mut command = Command::new(TALLYLINE);
     command.args(line.split_whitespace()).current_dir(folder).stdin(Stdio::null());
     command

@@ -8,11 +8,23 @@ use tallyline_devnet::Role::{Archive, Bank, Gateway, Witness};
 use tallyline_protocol::sample::Sample;
 use tallyline_service::Problem;
 
-use crate::program::{eventually, run};
+use crate::program::{command, eventually, finish, run};
 use crate::rig::Rig;
 
 const STATUS: &str = "status --network network.toml";
 const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+#[test]
+fn status_needs_no_trusted_certificates_for_plain_http() {
+    let rig = Rig::whole();
+    eventually("the status is good", || {
+        let mut status = command(rig.devnet.dir(), STATUS);
+        status.envs([("SSL_CERT_FILE", "/nonexistent"), ("SSL_CERT_DIR", "/nonexistent")]);
+        let ran = finish(status);
+        assert!(!ran.stderr.contains("panicked"), "{}", ran.stderr);
+        (ran.code == Some(0)).then_some(())
+    });
+}
 
 #[test]
 fn status_fails_without_any_gateway_or_any_bank_and_not_for_less() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reqwest::redirect::Policy;
-use reqwest::{Client, RequestBuilder, Response, StatusCode};
+use reqwest::{Client, ClientBuilder, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 
 use crate::Problem;
@@ -37,7 +37,12 @@ impl CallError {
 /// A client that connects only where it is told to: past any proxy that the environment names, and never on to
 /// where a lying node redirects it.
 pub fn new() -> Result<Client, CallError> {
-    Ok(Client::builder().no_proxy().redirect(Policy::none()).connect_timeout(CONNECT_TIMEOUT).build()?)
+    build(|| Client::builder().no_proxy().redirect(Policy::none()).connect_timeout(CONNECT_TIMEOUT))
+}
+
+/// Builds a client. On a machine with no trusted certificates it trusts none, so that plain HTTP still works.
+pub fn build(builder: impl Fn() -> ClientBuilder) -> Result<Client, CallError> {
+    Ok(builder().build().or_else(|_| builder().tls_certs_only([]).build())?)
 }
 
 /// Sends a request and reads its JSON answer, all within `patience`.

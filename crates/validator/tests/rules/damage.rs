@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tallyline_chain::{Chain, FromWitness, ToWitness};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Record, Sequence, ValidatorIndex, wire};
-use tallyline_store::{FaultyDisk, Options};
+use tallyline_store::{Disk, FaultyDisk, Options};
 use tallyline_validator::rules::{Phase, ReconcileError, Release, loss_notice};
 
 use crate::rig::{Running, Site, open};
@@ -74,6 +74,16 @@ fn damage_to_either_copy_is_found_and_repaired_before_anybody_needs_it() {
         disk.crash(1);
         assert_eq!(damaged(&open(&site.identity, disk)), [0; 0]);
     }
+}
+
+#[test]
+fn a_file_that_is_removed_while_it_is_open_does_not_pass_for_whole() {
+    let mut site = Site::new();
+    let running = site.start().unwrap();
+    running.chain.scrubber().step().unwrap();
+    let newest = site.disk.list().unwrap().into_iter().filter(|it| it.ends_with(".log")).max().unwrap();
+    site.disk.remove(&newest).unwrap();
+    running.chain.scrubber().step().unwrap_err();
 }
 
 #[test]
