@@ -179,6 +179,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [The core with power cuts, more validators and a wrong clock](testing/core-with-power-cuts-and-more-validators.md).
 - [An archive's skips, mending and readiness](testing/skips-mending-and-readiness.md), with six and eleven validators.
 - [The same payments from many origins](testing/same-payments-from-many-origins.md), and skips past a lost bundle.
+- [Tests that had failed on an overloaded machine](testing/tests-on-a-starved-machine.md), run again while starved.
 - [Self-tests that hold](testing/self-tests-that-hold.md): why the black box's own tests failed now and then.
 - [Banks with no archive, and a witness's readiness](testing/banks-with-no-archive-and-witness-readiness.md).
 - [Rival drafts, a backlog's pace, and a till with a fast clock](testing/rival-drafts-pacing-and-fast-tills.md).

@@ -12,7 +12,7 @@ Status: fixed
 A liar could use this to drip its bodies out, so it ends when the log has taken three times as long as a quorum of the others, and at least 15 s longer. That holds with `--cut` too.
 
 **Tests.** `bodies_are_fetched_from_an_archive_whose_every_answer_is_cut_short` fails without the fix. With it, `storage/narrow-line-never-catches-up --audit` passed at 2 Mbit/s, and the line carried the history once.
-`a_liar_that_drips_the_bodies_which_only_it_has_is_given_up_with_or_without_a_cut` counts a liar's answers.
+`a_liar_that_drips_the_bodies_which_only_it_has_is_given_up_with_or_without_a_cut` counts a liar's answers, and fails if a late log is asked again.
 
 **Cost.** A batch of which only a part can be had is asked for once more.
 

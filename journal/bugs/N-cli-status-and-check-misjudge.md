@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** `status` shows that another bank answers. The check trims the member's URLs too. Both the check and the archive refuse the option as a bad config.
 
-**Tests.** `a_bank_whose_url_leads_to_another_is_down`, two in `forming.rs`, `money/status-of-a-replaced-bank` and `money/check-with-a-slash`.
+**Tests.** `a_bank_whose_url_leads_to_another_is_down`, two in `forming.rs`, `money/status-of-a-replaced-bank` and `money/check-with-a-slash`. The three Rust tests fail with the fixes to `status` and the check taken out.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The library is seeded when it is set up, and a client sets it up before it dials.
 
-**Tests.** The same case failed in 0 of 3 runs afterwards. `a_client_has_seeded_its_randomness_before_it_dials` compares the CPU that a thread uses before dialling and in its first greeting, which a busy machine does not change.
+**Tests.** The same case failed in 0 of 3 runs afterwards. `a_client_has_seeded_its_randomness_before_it_dials` compares the CPU that a thread uses before dialling and in its first greeting, which a busy machine does not change. It fails without the seeding.
 
 **Cost.** None. The same work is done earlier.
 
