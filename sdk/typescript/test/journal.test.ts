@@ -2,7 +2,7 @@ import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readdirSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
-import { open, writeFile } from "node:fs/promises";
+import { open, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
@@ -131,6 +131,14 @@ test("the lock lasts just as long as its holder, whatever the claim is called", 
   await once(holder, "exit");
   claimAs(`${process.ppid}-0`);
   deepEqual(await visit(path), []);
+});
+
+test("a journal has one lock by whichever symbolic link it is opened, even one made before it", async (t) => {
+  const path = newPath(t);
+  await visit(`${path}.other`);
+  await symlink(path, `${path}.link`);
+  const journal = await FileJournal.open(`${path}.link`);
+  await rejects(visit(path), { code: "in_use" }).finally(() => journal.close());
 });
 
 test("any user can find out whether the lock's holder lives, so a claim that root left blocks nobody", async (t) => {

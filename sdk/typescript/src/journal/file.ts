@@ -7,6 +7,7 @@ import {
   mkdir,
   open,
   readdir,
+  realpath,
   rename,
   rm,
   stat,
@@ -31,8 +32,11 @@ export class FileJournal implements Journal {
   ) {}
 
   /** Opens or makes the file. It throws `in_use` while another process of this machine has it open. */
-  static async open(path: string): Promise<FileJournal> {
-    await makeFolderDurably(dirname(resolve(path)));
+  static async open(name: string): Promise<FileJournal> {
+    await makeFolderDurably(dirname(resolve(name)));
+    // The lock and the notes lie beside the file itself, whichever link leads there. Only a file that exists has a real path.
+    await (await open(name, "a", 0o600)).close();
+    const path = await realpath(name);
     const release = await lock(`${path}.lock`);
     try {
       await renewIfOverwritten(path);
