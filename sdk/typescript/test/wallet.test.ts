@@ -663,6 +663,13 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     ok(offers.lastIndexOf(offers[0] ?? "") > 0);
   });
 
+  test("signs nothing for a caller who has given up", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    await wallet.balance();
+    await rejects(wallet.pay(bill(5n), { signal: AbortSignal.abort() }), { name: "AbortError" });
+    equal(wallet.payments.length, 0);
+  });
+
   test("cancels, gets the money back, and may then pay the bill anew", async () => {
     const [wallet, lunch] = [await devnet.wallet(await devnet.customer()), bill(600n, "lunch")];
     const id = await wallet.prepare(lunch);

@@ -571,6 +571,7 @@ export class Wallet {
       const id = paymentId(this.#network, payment.terms);
       if (this.#state.has(id)) return id;
       this.#ensureOpen();
+      waiting.signal?.throwIfAborted();
       // If others wait behind it, its receipt will let them all go.
       if (this.#queued > 1 && !this.#state.isWithinReach(rangeOf(payment.terms).end)) {
         this.#note({ busy: String(reachOf(payment.terms)) });
