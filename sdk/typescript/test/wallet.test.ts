@@ -670,6 +670,30 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal(wallet.payments.length, 0);
   });
 
+  test("is restored from a backup with a prepared payment that was sent later, and does not send it", async (t) => {
+    const [key, lines, offers]: [SecretKey, string[], bigint[]] = [await devnet.customer(), [], []];
+    const wallet = await devnet.wallet(key, { journal: inMemory(lines) });
+    const id = await wallet.prepare(bill(400n));
+    const kept = [...lines];
+    await wallet.fate(id);
+    await Promise.all([archived(id), wallet.close()]);
+    const noting = await liar(t, async (response, body) => {
+      offers.push(amountIn(body));
+      says(200, await passOn(body))(response);
+    });
+    const old = await devnet.wallet(key, { journal: inMemory(kept), gateways: [noting] });
+    await eventually("it is restored", () =>
+      old.restore().then(
+        () => true,
+        () => false,
+      ),
+    );
+    deepEqual(
+      [old.payments[0]?.state, await old.balance(), offers.includes(400n)],
+      ["confirmed", 600n, false],
+    );
+  });
+
   test("cancels, gets the money back, and may then pay the bill anew", async () => {
     const [wallet, lunch] = [await devnet.wallet(await devnet.customer()), bill(600n, "lunch")];
     const id = await wallet.prepare(lunch);

@@ -602,21 +602,19 @@ export class Wallet {
   async #whenReady<T>(decide: () => T, { signal }: Waiting): Promise<T> {
     const [patience, began] = [new Scope(signal).endAfter(this.#patienceMs), performance.now()];
     let [hasAskedBank, listingMs] = [false, GLANCE_MS];
+    let heldSince: number | undefined;
     try {
       for (;;) {
         try {
           return decide();
         } catch (lack) {
           if (lack instanceof NotSigned) {
-            const [{ wait }, isLate] = [lack, performance.now() > began + PATIENCE_MS];
-            // Nothing but its owner will send a payment that is only prepared.
-            if (
-              isLate &&
-              wait.for === "payment" &&
-              this.#held.has(wait.id) &&
-              !this.#state.isWithheld(wait.id)
-            )
-              throw lack;
+            const { wait } = lack;
+            // Nothing but its owner will send a payment that is only prepared, so it is only looked up, and not for long.
+            if (wait.for === "payment" && this.#held.has(wait.id) && !this.#state.isWithheld(wait.id)) {
+              heldSince ??= performance.now();
+              if (performance.now() > heldSince + PATIENCE_MS) throw lack;
+            }
             await until(this.#step(wait, listingMs), patience.signal).catch((error) => {
               if (signal?.aborted && signal.reason?.name !== "TimeoutError") throw signal.reason;
               if (patience.signal.aborted) throw lack;
@@ -665,6 +663,8 @@ export class Wallet {
         for (const id of [wait.id, ...inTheWay.slice(0, WINDOW).map(({ id }) => id)]) {
           if (!this.#held.has(id) && !this.#deliveries.has(id)) this.#fate(id, {}).catch(() => {});
         }
+        // A later copy of the journal may have sent it.
+        if (this.#held.has(wait.id)) void this.#lookUpVotes(wait.id);
         await this.#nextEntry();
         return this.#writer.saved();
       }
@@ -675,11 +675,7 @@ export class Wallet {
         const dead = this.payments.filter(
           (it) => it.state === "dead" && overlap(rangeOf(it.payment.terms), wait.range),
         );
-        const ask = (archive: string, id: Hex) =>
-          fetchVotes(this.#network, archive, id, signal).then((votes) => this.#learn([votes]));
-        await Promise.allSettled(
-          this.#courier.archives.flatMap((archive) => dead.map(({ id }) => ask(archive, id))),
-        );
+        await Promise.all(dead.map(({ id }) => this.#lookUpVotes(id)));
         return state.wait(Date.now())?.for === "proofs" ? this.#nextEntry() : undefined;
       }
       case "release":
@@ -687,6 +683,13 @@ export class Wallet {
         await pause(POLL_MS, signal);
         return this.#askBank(signal);
     }
+  }
+
+  /** Learns what votes the archives have for a payment. They are shown only its id. */
+  async #lookUpVotes(id: Hex): Promise<void> {
+    const ask = async (archive: string) =>
+      this.#learn([await fetchVotes(this.#network, archive, id, this.#open.signal)]);
+    await Promise.allSettled(this.#courier.archives.map(ask));
   }
 
   /** Or a second, since a delivery may have given up. */
