@@ -663,6 +663,19 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     ok(offers.lastIndexOf(offers[0] ?? "") > 0);
   });
 
+  test("fills a hole through the gateway that named it", async (t) => {
+    const [key, lines, offers]: [SecretKey, string[], bigint[]] = [await devnet.customer(), [], []];
+    await (await devnet.wallet(key, { journal: inMemory(lines) })).pay(bill(5n));
+    const picky = await liar(t, async (response, body) => {
+      offers.push(amountIn(body));
+      if (offers.includes(5n)) return says(200, await passOn(body))(response);
+      says(409, { code: "too_many_holes", holes: [{ start: "0", end: "5" }] })(response);
+    });
+    const gateways = ["http://127.0.0.1:1", picky];
+    const wallet = await devnet.wallet(key, { journal: inMemory([...lines]), gateways });
+    await wallet.pay(bill(6n), { signal: AbortSignal.timeout(PATIENCE_MS) });
+  });
+
   test("signs nothing for a caller who has given up", async () => {
     const wallet = await devnet.wallet(await devnet.customer());
     await wallet.balance();

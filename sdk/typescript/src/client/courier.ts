@@ -33,8 +33,8 @@ export interface DeliveryOptions {
   isOld?: boolean;
   /** Told of verified votes for the payment while it has no proof, if they are enough to matter. */
   onVotes?: (votes: Endorsement) => void;
-  /** Sends again the payments in the holes that validators complain of. */
-  fill?: (holes: Range[]) => Promise<unknown>;
+  /** Sends again the payments in the holes that validators complain of, through the gateway that told of them. */
+  fill?: (holes: Range[], gateway: string) => Promise<unknown>;
 }
 
 /** One payment on its way. */
@@ -90,8 +90,7 @@ export class Courier {
   }
 
   /** Sends a payment once, for the sake of validators that missed it. */
-  async repeat(payment: Payment, signal?: AbortSignal): Promise<void> {
-    const [gateway = ""] = this.#gateways;
+  async repeat(payment: Payment, gateway: string, signal?: AbortSignal): Promise<void> {
     const sent = post(gateway, "/v1/payments?attempt=retry", encode(Payment, payment), signal);
     await sent.catch((error) => this.options.onSetback?.(gateway, error));
   }
@@ -146,7 +145,8 @@ export class Courier {
       if (error.members.code === "dead") return fromBase64(error.members.proof);
       if (error.code === "too_many_holes") {
         const holes = error.members.holes as { start: string; end: string }[];
-        await fill?.(holes.map(({ start, end }) => ({ start: BigInt(start), end: BigInt(end) })));
+        const ranges = holes.map(({ start, end }) => ({ start: BigInt(start), end: BigInt(end) }));
+        await fill?.(ranges, gateway);
       }
       throw error;
     }

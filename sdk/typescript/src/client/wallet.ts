@@ -419,7 +419,7 @@ export class Wallet {
       signal,
       isOld: this.#adopted.has(id) && !this.#state.awaitsRelease(id),
       withheld: () => (this.#held.has(id) || this.#state.isWithheld(id)) && !isLost(),
-      fill: (holes) => this.#fill(holes, signal),
+      fill: (holes, gateway) => this.#fill(holes, gateway, signal),
       onVotes: (votes) => this.#learn([votes]),
     });
     // Another payment's votes or the bank's word may settle it first, which ends the delivery.
@@ -518,11 +518,11 @@ export class Wallet {
     if (state.busy !== undefined && this.#queued === 0) this.#note({ busy: null });
   }
 
-  async #fill(holes: Range[], signal: AbortSignal): Promise<void> {
+  async #fill(holes: Range[], gateway: string, signal: AbortSignal): Promise<void> {
     // Pending ones are being sent already, or are not meant to be.
     for (const { payment, state } of this.payments) {
       const missed = state === "confirmed" && holes.some((hole) => overlap(hole, rangeOf(payment.terms)));
-      if (missed && !signal.aborted) await this.#courier.repeat(payment, signal);
+      if (missed && !signal.aborted) await this.#courier.repeat(payment, gateway, signal);
     }
   }
 
