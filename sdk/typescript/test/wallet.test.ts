@@ -683,6 +683,15 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal(wallet.payments.length, 0);
   });
 
+  test("tells whoever waits for a payment that it has been closed", async (t) => {
+    let isSent = false;
+    const gateways = [await liar(t, () => (isSent = true))];
+    const wallet = await devnet.wallet(await devnet.customer(), { gateways });
+    const paying = rejects(wallet.pay(bill(5n)), { code: "closed" });
+    await eventually("it has been sent", () => isSent);
+    await Promise.all([paying, wallet.close()]);
+  });
+
   test("is restored from a backup with a prepared payment that was sent later, and does not send it", async (t) => {
     const [key, lines, offers]: [SecretKey, string[], bigint[]] = [await devnet.customer(), [], []];
     const wallet = await devnet.wallet(key, { journal: inMemory(lines) });

@@ -427,6 +427,7 @@ export class Wallet {
     if (isCancel(outgoing.payment.terms)) void this.#watchRelease(isReleased, watch.signal);
     const fate = await delivered.finally(watch.end).catch((error) => {
       if (outgoing.state !== "pending") return undefined;
+      this.#ensureOpen();
       if (error?.code === "contested" && isReleased()) return this.#deliver(id, signal);
       throw error;
     });
@@ -617,6 +618,7 @@ export class Wallet {
             }
             await until(this.#step(wait, listingMs), patience.signal).catch((error) => {
               if (signal?.aborted && signal.reason?.name !== "TimeoutError") throw signal.reason;
+              this.#ensureOpen();
               if (patience.signal.aborted) throw lack;
               if (!error?.retry || performance.now() > began + PATIENCE_MS) throw error;
               return pause(POLL_MS, patience.signal);
