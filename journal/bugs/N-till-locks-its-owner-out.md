@@ -13,7 +13,7 @@ Nothing bounded one piece either, or kept the till from opening the wallet again
 **Fix.** Whoever waits for a wallet locks its folder, and every opener must pass that lock first. While it is held, a till begins no work with the wallet, and drops any that has run for 5 s.
 That is safe, since the same work is repeated after a crash. With nobody waiting, nothing is cut short. The SDK's till is given a wallet that is open already, so it has no such fault.
 
-**Tests.** `a_till_whose_work_never_ends_lets_its_owner_into_the_wallet_and_then_goes_on`, which fails without the fix. In the case above, `wallet list` now takes 3 to 4 s.
+**Tests.** `a_till_whose_work_never_ends_lets_its_owner_into_the_wallet_and_then_goes_on`, which fails without the fix. In `wallet/till-locks-its-owner-out`, `wallet list` now takes 3 to 4 s.
 
 **Cost.** A keep or a pay-back may be put off by a command. A process that is stopped while it waits delays each other opening by 3 s.
 
