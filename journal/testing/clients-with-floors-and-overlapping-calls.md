@@ -27,7 +27,7 @@ No call hung, and no rejection went unhandled. No run had a liar, a split vote o
 
 ## Leads
 
-The first two were seen. The others are from reading only.
+The first two were seen. The others came from reading. Tests have since shown all six, and [each is fixed](../bugs/README.md).
 
 - Closing an SDK wallet sometimes rejects a waiting `pay` with an `AbortError`, and not with the code `closed`.
 - If an SDK journal's backup holds a payment that was only prepared, and was later confirmed, `restore` and `balance` fail until `resume` is called, since they ask no archive about that payment.

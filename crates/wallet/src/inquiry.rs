@@ -27,6 +27,9 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
 /// The first archive to answer may be stale, so the others get this long to show a later amendment. It leaves a payment its second.
 const SECOND_OPINION: Duration = Duration::from_millis(400);
 
+/// The pause before an archive is offered a receipt again.
+const OFFER_AGAIN: Duration = Duration::from_millis(500);
+
 /// Repeats `attempt` for as long as [`PATIENCE`], while it fails only because it `is_early`.
 pub(crate) async fn patiently<T, F: Future<Output = Result<T, Error>>>(
     attempt: impl Fn() -> F,
@@ -236,6 +239,16 @@ impl Inquirer {
             Err(error @ CallError::Unreachable(_)) => Err(error),
             answer => Ok(answer.is_ok_and(|status| status.state == State::Confirmed)),
         }
+    }
+
+    /// Offers a receipt to every archive until one has taken it.
+    pub async fn forward(&self, receipt: &Receipt) {
+        let offer = async |archive: &ServiceInfo| {
+            while self.hand_over(&archive.http, receipt).await.is_err() {
+                tokio::time::sleep(OFFER_AGAIN).await;
+            }
+        };
+        self.archives().iter().map(offer).collect::<FuturesUnordered<_>>().next().await;
     }
 
     /// Gives an archive a receipt.

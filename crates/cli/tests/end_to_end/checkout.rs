@@ -12,7 +12,7 @@ use tallyline_protocol::{
 };
 use tallyline_service::api::client;
 use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Identity, Inquirer};
+use tallyline_wallet::{Identity, Inquirer, Mark, Till};
 use tokio::runtime::Runtime;
 
 use crate::client::payer;
@@ -255,6 +255,30 @@ fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
     assert!(!said().contains("expired"), "{}", said());
     rig.restart(Role::Archive, 0..2);
     assert_eq!((waiting.wait(), said().contains("\"expired\"")), (Some(1), true), "{}", said());
+}
+
+#[test]
+fn a_receipt_reaches_an_archive_though_the_process_that_has_the_till_takes_no_more() {
+    let mut rig = Rig::whole();
+    rig.wallet("alice", "balance");
+    rig.kill(Role::Archive, 0..2);
+    let paid = rig.run("pay --dir . --from alice --to bob --amount 100 --receipt paid --json").json();
+    rig.kill(Role::Validator, 0..6);
+    // Nothing drives this runtime, so its till only holds the folder.
+    let idle = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (network, bob) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[1].account);
+    let _till = {
+        let _inside = idle.enter();
+        Till::open(rig.devnet.wallet("bob").join("till"), network, bob, Mark::START).unwrap()
+    };
+    let said = rig.run("wallet accept paid --dir . --name bob --timeout-s 0").expect(0).stderr;
+    assert!(said.contains("No archive has taken"), "{said}");
+
+    rig.restart(Role::Archive, 0..1);
+    rig.wallet("bob", "accept paid --timeout-s 100");
+    let url = format!("{}/v1/payments/{}/receipt", rig.node(Role::Archive.node(0)).http, text(&paid["id"]));
+    let ask = async || client::open(client::new().unwrap().get(&url)).await.ok().map(drop);
+    eventually("the archive has it", || rig.runtime.block_on(ask()));
 }
 
 #[test]

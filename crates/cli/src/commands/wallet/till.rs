@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde_json::json;
 use tallyline_protocol::{Currency, Terms};
-use tallyline_wallet::{Disposition, Error, Inbox, Mark, Till, Wallet};
+use tallyline_wallet::{Disposition, Error, Inbox, Inquirer, Mark, Till, Wallet};
+use tokio::time::timeout;
 
 use super::common::{CommonArgs, describe, purpose};
 use crate::exit::Usage;
@@ -21,20 +22,23 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
     let account = Wallet::account_in(common.location.folder())?;
     let receipt =
         std::fs::read(file).map_err(|error| Usage(format!("cannot read {}: {error}", file.display())))?;
-    let paid = match Till::open(&folder, network.clone(), account, Mark::START) {
-        // The till that is running takes it from here.
-        Err(Error::InUse(_)) => Inbox::new(&folder, network.clone(), account).put(&receipt)?,
+    let (paid, forwarded) = match Till::open(&folder, network.clone(), account, Mark::START) {
+        // The till that is running takes it from here, unless that is about to exit. The bank's credit must not wait for the next.
+        Err(Error::InUse(_)) => {
+            let paid = Inbox::new(&folder, network.clone(), account).put(&receipt)?;
+            let forwarded = timeout(patience, Inquirer::new(network.clone()).forward(&paid.receipt)).await;
+            (paid, forwarded)
+        }
         till => {
             let mut till = till?;
-            let paid = till.accept(&receipt).await?;
-            if tokio::time::timeout(patience, till.forwarded()).await.is_err() {
-                eprintln!(
-                    "No archive has taken this till's receipts yet, so the bank may not credit them. They are saved, and `tallyline wallet watch` hands them over."
-                );
-            }
-            paid
+            (till.accept(&receipt).await?, timeout(patience, till.forwarded()).await)
         }
     };
+    if forwarded.is_err() {
+        eprintln!(
+            "No archive has taken this till's receipts yet, so the bank may not credit them. They are saved, and `tallyline wallet watch` hands them over."
+        );
+    }
     let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
     let (mut json, requests) = (describe(id, terms), tills::requests(&common.location, &network)?);
     let disposition = requests.disposition(&paid).await?;
