@@ -1,5 +1,6 @@
 """Runs a network on this machine, under load and faults, around a recording."""
 
+import fcntl
 import shutil
 import subprocess
 import sys
@@ -38,8 +39,16 @@ def run(scenario: Scenario, folder: Path, programs: Path, seed: int, older: Path
 
 
 def build_sdk() -> None:
-    """The recorder imports the TypeScript SDK as any other program would, so it has to be installed and built."""
-    root = Path(__file__).parents[2]
-    steps = [] if (root / "node_modules").exists() else [["ci"]]
-    for step in [*steps, ["run", "build", "--workspace", "sdk/typescript"]]:
-        subprocess.run(["npm", "--silent", *step], cwd=root, check=True)
+    """The recorder imports the TypeScript SDK as any other program would, so it has to be installed and built.
+
+    A build empties each file before it writes it, and other runs may be loading them. So a current one is left alone.
+    """
+    root = Path(__file__).resolve().parents[2]
+    sdk, npm = root / "sdk" / "typescript", ["npm", "--silent"]
+    with (sdk / "package.json").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (root / "node_modules").exists():
+            subprocess.run([*npm, "ci"], cwd=root, check=True)
+        built, changed = sdk / "dist" / "index.js", max(file.stat().st_ctime for file in sdk.glob("src/**/*"))
+        if not built.exists() or built.stat().st_mtime <= changed:
+            subprocess.run([*npm, "run", "build", "--workspace", "sdk/typescript"], cwd=root, check=True)

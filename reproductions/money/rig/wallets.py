@@ -10,6 +10,8 @@ import subprocess
 import threading
 from pathlib import Path
 
+from blackbox.local import build_sdk
+
 from .network import FOLDER, TALLYLINE, Snapshot, begin, empty, frozen, must, note, spawn
 
 PIPE = subprocess.PIPE
@@ -19,8 +21,7 @@ PIPE = subprocess.PIPE
 def sdk_dist() -> str:
     """SDK names the `dist` of another build."""
     if not os.environ.get("SDK"):
-        for step in [["ci"]] * (not Path("node_modules").exists()) + [["run", "build", "--workspace", "sdk/typescript"]]:
-            subprocess.run(["npm", "--silent", *step], check=True)
+        build_sdk()
     return Path(os.environ.get("SDK", "sdk/typescript/dist")).resolve().as_uri()
 
 
