@@ -364,6 +364,8 @@ def story(names: list[str]) -> str:
         print(f"{name}: followed in {time.monotonic() - began:.0f} s", flush=True)
     let_payments_pass(town)
     town.close()
+    for operator in town.operators:
+        expect(lambda: operator.repeat_unanswered(60), "the bank takes the orders that were sent while it was down")
     return reconcile(town)
 
 

@@ -19,15 +19,17 @@ FUNDS = 1_000_000
 
 
 class Operator:
-    """`orders` has every opening and deposit that was ever sent, even with no answer."""
+    """`orders` has every opening and deposit that was ever sent, even with no answer, and `taken` those that ever got a 200."""
 
     def __init__(self, bank: Node):
-        self.bank, self.orders, self.highest, self.falls = bank, [], {}, []
+        self.bank, self.orders, self.taken, self.highest, self.falls = bank, [], set(), {}, []
         self.token = (bank.home / "bank.token").read_text().strip()
 
     def send(self, account: str, name: str | None, amount: int) -> bool:
         path, body = (f"/deposits/{name}", {"amount": str(amount)}) if name else ("", None)
-        return call("PUT", f"{self.bank.http}/v1/accounts/{account}{path}", body, self.token)[0] == 200
+        if is_taken := call("PUT", f"{self.bank.http}/v1/accounts/{account}{path}", body, self.token)[0] == 200:
+            self.taken.add((account, name, amount))
+        return is_taken
 
     def order(self, account: str, name: str | None = None, amount: int = 0) -> bool:
         self.orders.append((account, name, amount))
@@ -36,8 +38,15 @@ class Operator:
         return is_done
 
     def repeat_all(self, seconds: float) -> bool:
+        return self._repeat(set(self.orders), seconds)
+
+    def repeat_unanswered(self, seconds: float) -> bool:
+        """No other is repeated, so that the count still finds an order that the bank took and then lost."""
+        note(f"{self.bank.name} has not taken {(waiting := set(self.orders) - self.taken)}")
+        return self._repeat(waiting, seconds)
+
+    def _repeat(self, waiting: set, seconds: float) -> bool:
         """Openings first, since a deposit needs its account."""
-        waiting = set(self.orders)
 
         def repeat() -> bool:
             for are_deposits in (False, True):
