@@ -133,7 +133,7 @@ Somebody who wrote none of them read every change from `9020cbcc` to `065109b1` 
 | The store's `scrub` in the tests of two copies | No. | As strict. It takes the same files, by the calls that the bank now uses. |
 | `what_neither_copy_has_is_named` | Yes. It demanded that a log refuse to open without its oldest file. | As strict. That file must now be named by the scrub and by a read, like any other older one. A new test of the bank requires the refusal when the books are gone too. |
 | The SDK's "has many in flight" | It judged the machine's speed. | **Looser on time**: its wallet waits 120 s in place of 30 s. The two refusals are still exact, and it now requires exactly 20 payments. |
-| The SDK's five tests that used `withArchives` | Too loose. | Stricter. A slow archive is no longer retried. |
+| The SDK's tests that used `withArchives` | Too loose. | Stricter. A slow archive is no longer retried. |
 | Both tests of a postdated payment; `one_cut_gives_one_digest_from_every_source` | No. | Stricter. They only gained assertions. |
 | `known/paused-signer-stops-a-validator` | Its set-up could no longer be reached. | As strict. It signs a new draft each time, and still breaks off unless the command is paused with the lock. |
 | `money/recovery` | Yes. It counted as made a deposit that was sent to a stopped bank. | Nearly as strict. An order that got a 200 is not repeated, so its loss is still found. But one that a running bank refused is repeated too, and so passes if it is taken within 60 s. |

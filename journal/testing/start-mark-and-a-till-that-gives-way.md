@@ -13,7 +13,7 @@ The end of a bank's scrub was only read.
 ## Held
 
 - Six pairs pruned files of 4 or 9 KiB under load, through 78 faults. Those were backups copied while running and put back in or over the folder, lost oldest files, lost marks, empty folders, and kills during the start.
-  Each pair came back within 3 s, both archives kept up with every log, and the payee's limit was exact after 2,727 payments.
+  Each pair came back within the 15 s that it was given, both archives kept up with every log, and the payee's limit was exact after 2,727 payments.
 - An archive and a bank stopped when their folders were replaced.
 - Thirty checkouts and a till shared one wallet, and each request ended with one keep. Three ended within 30 s while a quorum took 6 s.
 - A till with a symbolic link for its wallet had a quorum only for moments, while its owner paid and listed. No command was refused the wallet, each wrong amount went back once, and each right one was kept.
