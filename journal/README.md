@@ -185,6 +185,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Banks with no archive, and a witness's readiness](testing/banks-with-no-archive-and-witness-readiness.md).
 - [Rival drafts, a backlog's pace, and a till with a fast clock](testing/rival-drafts-pacing-and-fast-tills.md).
 - [Lost files of a log, and an archive's readiness](testing/lost-files-and-an-archives-readiness.md), with a full allowance of sessions.
+- [A log that leapt forward, and scattered bundles](testing/leapt-logs-and-scattered-bundles.md): an archive that takes a log for read too early.
 - [Clients with floors and overlapping calls](testing/clients-with-floors-and-overlapping-calls.md): a balance of nothing, and a bill that a restored wallet refuses.
 - [Lost records of drafts](testing/lost-records-of-drafts.md): disks replaced in turn while rivals sign, and a last resort that forgets a draft.
 - [The start mark, replaced folders and a till that gives way](testing/start-mark-and-a-till-that-gives-way.md): a witness that is ready before it is whole.
