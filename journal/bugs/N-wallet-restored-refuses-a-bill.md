@@ -8,9 +8,10 @@ Status: fixed
 
 **Cause.** A wallet takes on listed payments as pending, and compared the amounts before it had learnt their fates.
 
-**Fix.** A wallet that knows itself to be behind catches up before it refuses a bill for a pending payment.
+**Fix.** A wallet that knows itself to be behind catches up before it refuses a bill for a pending payment. A tester of that fix met the same refusal after a cancel had timed out,
+so a wallet also waits for the fate of a payment that it is cancelling.
 
-**Tests.** `wallet: a_wallet_that_is_behind_refuses_no_bill_for_a_payment_that_may_be_dead`, the SDK's "refuses no bill for a payment that was cancelled while it was behind", and `wallet/restored-wallet-refuses-a-bill`.
+**Tests.** `wallet: a_wallet_that_is_behind_refuses_no_bill_for_a_payment_that_may_be_dead`, the SDK's "refuses no bill for a payment that was cancelled while it was behind" and "…that it is cancelling", and `wallet/restored-wallet-refuses-a-bill`.
 
 **Cost.** None.
 

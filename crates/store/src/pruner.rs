@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::Result;
 use crate::catalog::Shared;
+use crate::{Error, Result};
 
 /// Prunes a log from any thread, since freeing a large file is too slow for the one that appends.
 #[derive(Clone)]
@@ -17,13 +17,17 @@ impl Pruner {
         self.0.change(|| {
             loop {
                 let Some((id, _handle)) = self.0.catalog.lock().pop_oldest(before) else { return Ok(()) };
-                if let Some(start) = &mut *start {
-                    let first = self.0.catalog.lock().first();
-                    start.raise(&*self.0.disk, first)?;
+                let first = self.0.catalog.lock().first();
+                let mut mark = || start.as_mut().map_or(Ok(()), |start| start.raise(&*self.0.disk, first));
+                // A disk with no room even for a name is marked afterwards. A crash between only makes the file look lost.
+                match mark() {
+                    Err(Error::Full) => {}
+                    marked => marked?,
                 }
                 self.0.disk.remove(&id.name())?;
                 // Otherwise a crash could keep this segment and lose the next, leaving a hole.
                 self.0.disk.sync()?;
+                mark()?;
             }
         })
     }

@@ -1,8 +1,10 @@
 //! The log's behaviour apart from crashes: errors, damage, threads and real folders.
 
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use tallyline_store::{Disk, Error, FaultyDisk, Log, MAX_HEAD_BYTES, Options, RealDisk};
+use tallyline_store::{Disk, Error, FaultyDisk, File, Log, MAX_HEAD_BYTES, Options, RealDisk};
 
 /// Three records to a segment.
 const OPTIONS: Options = Options { segment_bytes: 400 };
@@ -180,6 +182,51 @@ fn lost_oldest_files_read_as_damaged_and_not_as_pruned() {
         log.pruner().prune(kept).unwrap();
         assert_eq!(open().first(), kept);
     }
+}
+
+/// While it is full it makes no file, until one has been removed.
+struct Crammed(FaultyDisk, AtomicBool);
+
+impl Disk for Crammed {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        if self.1.load(Ordering::Relaxed) {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            self.0.create(name)
+        }
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.open(name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.1.store(false, Ordering::Relaxed);
+        self.0.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+}
+
+#[test]
+fn a_disk_with_no_room_for_a_name_is_still_pruned() {
+    let disk = Arc::new(Crammed(FaultyDisk::new(), AtomicBool::new(false)));
+    let open = || Log::open_past_damage(disk.clone(), OPTIONS).unwrap();
+    let mut log = open();
+    fill(&mut log, 9);
+    disk.1.store(true, Ordering::Relaxed);
+    log.pruner().prune(3).unwrap();
+    assert_eq!(open().first(), 3);
 }
 
 /// A disk that is unmounted leaves such a folder, on the disk below it.

@@ -163,6 +163,7 @@ fn a_wallet_that_is_behind_refuses_no_bill_for_a_payment_that_may_be_dead() {
     let mut bench = Bench::new();
     let wrong = bench.pay_bill(90, "rent").unwrap();
     let cancel = bench.wallet.cancel(bench.now, wrong).unwrap()[0];
+    assert_eq!(bench.pay_bill(9, "rent"), Err(Declined::Waiting(Wait::Payment(wrong))));
     bench.wallet.handle_restored();
     assert_eq!(bench.pay_bill(9, "rent"), Err(Declined::Waiting(Wait::History)));
     bench.wallet.handle_history(Vec::new(), true);

@@ -782,6 +782,13 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal(paid.id, id);
   });
 
+  test("refuses no bill for a payment that it is cancelling", async () => {
+    const wallet = await devnet.wallet(await devnet.customer(), { patienceMs: PATIENCE_MS });
+    const wrong = await wallet.prepare(bill(900n, "rent"));
+    const [fate, paid] = await Promise.all([wallet.cancel(wrong), wallet.pay(bill(90n, "rent"))]);
+    deepEqual([fate.verdict, paid.payment.terms.amount], ["dead", 90n]);
+  });
+
   test("gives no balance that lacks a cancel which has no votes yet", async (t) => {
     let gate: Promise<unknown> = Promise.resolve();
     const slow = await liar(t, async (response, body) => {

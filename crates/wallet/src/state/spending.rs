@@ -209,9 +209,10 @@ impl WalletState {
     ) -> Result<PaymentId, Declined> {
         if let Some(&OutgoingPayment { id, payment, state, .. }) = self.payment_for(payee, reference) {
             let same = payment.terms.amount == amount;
-            // A wallet that is behind may have yet to learn that it died.
+            // A wallet that is behind, or has called it off, may have yet to learn that it died.
             if !same && state.is_open() {
                 self.require_complete(now)?;
+                self.to_send(id).ok_or(Declined::Waiting(Wait::Payment(id)))?;
             }
             return if same { Ok(id) } else { Err(Declined::ReferenceTaken(id)) };
         }

@@ -548,8 +548,9 @@ export class WalletState {
     const [bytes, earlier] = [bytesOf(reference), this.paymentFor({ payee, reference })];
     if (earlier) {
       const same = earlier.payment.terms.amount === amount;
-      // A wallet that is behind may have yet to learn that it died.
+      // A wallet that is behind, or has called it off, may have yet to learn that it died.
       if (!same && earlier.state === "pending" && this.isBehind) this.#ensureTurn(nowMs);
+      if (!same && this.isWithheld(earlier.id)) ensureSettled(earlier);
       ensure(same, "reference_taken", `payment ${earlier.id} is for the same bill, but another amount`);
       return earlier.payment;
     }
