@@ -187,6 +187,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Lost files of a log, and an archive's readiness](testing/lost-files-and-an-archives-readiness.md), with a full allowance of sessions.
 - [A log that leapt forward, and scattered bundles](testing/leapt-logs-and-scattered-bundles.md): an archive that takes a log for read too early.
 - [Clients with floors and overlapping calls](testing/clients-with-floors-and-overlapping-calls.md): a balance of nothing, and a bill that a restored wallet refuses.
+- [Aborts, prepared payments and a large deposit](testing/aborts-prepared-payments-and-a-large-deposit.md): six small fixes to the clients held, and a restored bank refuses a deposit near 2⁶³.
 - [Lost records of drafts](testing/lost-records-of-drafts.md): disks replaced in turn while rivals sign, and a last resort that forgets a draft.
 - [The start mark, replaced folders and a till that gives way](testing/start-mark-and-a-till-that-gives-way.md): a witness that is ready before it is whole.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
