@@ -24,4 +24,4 @@ that for good. It now offers every whole record that waits there, and the other 
 a record and withholds it, holds up the skipping until the operator takes it out of the network file.
 
 **What remains.** A record that one archive has without its bundle is not offered, so another may skip it though it has the bundle. The first still
-gets it whole. The log of a validator that is gone for good is not copied past a hole, which is [still open](N-archive-skip-with-a-validator-away.md).
+gets it whole. The log of a validator that is gone for good is copied past a hole only once [the operator names it as gone](N-archive-skip-with-a-validator-away.md).

@@ -110,9 +110,9 @@ The scripts that they name are in [reproductions/](../../reproductions).
 
 | | Bug | Status |
 |---|---|---|
-|  | [A signed draft can be left on one disk, and a rival signed when that is lost](N-amendment-draft-on-one-disk.md) | open |
-|  | [A paused `amendment sign` keeps its validator from starting](N-amendment-paused-signer.md) | open |
-|  | [A witness that cannot read its drafts keeps its validator from starting](N-amendment-unreadable-drafts.md) | open |
+|  | [A signed draft can be left on one disk, and a rival signed when that is lost](N-amendment-draft-on-one-disk.md) | fixed |
+|  | [A paused `amendment sign` keeps its validator from starting](N-amendment-paused-signer.md) | fixed |
+|  | [A witness that cannot read its drafts keeps its validator from starting](N-amendment-unreadable-drafts.md) | fixed |
 |  | [Rival drafts on the two disks keep a witness from being ready, or let both be signed](N-amendments-rival-drafts-on-two-disks.md) | fixed |
 |  | [A witness is ready while an amendment is on one disk](N-amendments-witness-ready-with-one-copy.md) | fixed |
 |  | [After a lost disk, an archive called a dead payment unknown](N-archive-dead-becomes-unknown.md) | fixed |
@@ -128,7 +128,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [One lying archive made an honest one skip history that validators still had](N-archive-lying-archive-makes-a-hole.md) | fixed |
 |  | [An archive on an old disk and a slow clock denied a payment that it had confirmed](N-archive-old-disk-on-a-slow-clock.md) | fixed |
 |  | [N. A restarted archive believed pages whose sync had failed](N-archive-page-cache.md) | fixed |
-|  | [A refilled archive ended its feed of exceptions without deaths that it had reported](N-archive-refill-reports-deaths-late.md) | partly fixed |
+|  | [A refilled archive ended its feed of exceptions without deaths that it had reported](N-archive-refill-reports-deaths-late.md) | fixed |
 |  | [A refilling archive answered with an empty log, no evidence and no amendments](N-archive-refilling-answers-less.md) | fixed |
 |  | [Damage in the last record of a stopped log stopped an archive at every start](N-archive-rot-in-a-stopped-log.md) | fixed |
 |  | [Rot in an open bundle stopped an archive at every start](N-archive-rot-in-an-open-bundle.md) | fixed |
@@ -143,15 +143,20 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [An archive stopped for a full disk after there was room again](N-archive-stops-after-there-is-room.md) | fixed |
 |  | [A liar's first record keeps its log out of audits, and out of nothing else](N-audit-first-record-names-a-predecessor.md) | fixed |
 |  | [An audit on a narrow line dropped the bodies that it had fetched](N-audit-narrow-line.md) | fixed |
+|  | [An audit of a folder with no statements passed](N-audit-of-no-statements.md) | fixed |
 |  | [`settle` deleted other files in its `index` folder](N-audit-settle-deletes-other-files.md) | fixed |
 |  | [An audit fails although its sources together have every record](N-audit-sources-not-joined.md) | fixed |
 |  | [A bank believed books that were built from another journal](N-bank-books-of-another-journal.md) | fixed |
+|  | [A busy bank never ended a round of its scrub](N-bank-busy-scrub-never-ends.md) | fixed |
 |  | [A bank with an old file damaged in both copies did not start once either disk was replaced](N-bank-damaged-file-stops-a-new-disk.md) | fixed |
 |  | [A payment could be both made good by a deposit and paid back](N-bank-deposit-beside-a-marker.md) | fixed |
 |  | [A bank showed a payment as held after it had been made good](N-bank-held-after-a-deposit.md) | fixed |
 |  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | fixed |
 |  | [A running bank whose mirror lost two files got only one back](N-bank-mirror-loses-two-files.md) | fixed |
+|  | [A running bank refilled an unmounted mirror on its data's disk](N-bank-mirror-unmounted-while-running.md) | fixed |
 |  | [After lost history, rebuilt books owed old pay-backs for ever, and those shut out new ones](N-bank-old-pay-backs-after-a-hole.md) | fixed |
+|  | [A bank did not start once its oldest file was gone from both copies](N-bank-oldest-file-gone.md) | fixed |
+|  | [A restored bank repeats for ever a pay-back whose receipt is lost](N-bank-pay-back-outlives-its-receipt.md) | open |
 |  | [A stranger's flood kept wallets' votes from their bank](N-bank-releases-flood.md) | fixed |
 |  | [A bank's repair of its journal as it started raised no alert](N-bank-repair-at-start-not-counted.md) | fixed |
 |  | [A bank that restarted while every archive was down gave no allowance](N-bank-restarts-with-no-archive.md) | fixed |
@@ -174,7 +179,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A gateway answered `no_quorum` for a payment that the archives had confirmed](N-core-no-quorum-for-a-confirmed-payment.md) | fixed |
 |  | [A liar that won a scout chose where the next copies went](N-courier-liar-wins-a-scout.md) | fixed |
 |  | [The explorer listed cancels as money received and paid](N-explorer-counts-cancels.md) | fixed |
-|  | [A crowd that sends the same payments stalls a gateway](N-gateway-crowd-stalls-it.md) | partly fixed |
+|  | [A crowd that sends the same payments stalls a gateway](N-gateway-crowd-stalls-it.md) | fixed |
 |  | [Two gateways that are cut off from the validators cost a payment up to 9 s](N-gateway-cut-off-holds-payments.md) | fixed |
 |  | [An idle gateway could stay unready for good](N-gateway-idle-stays-unready.md) | fixed |
 |  | [A forger who has a payment can have every gateway shed it](N-gateway-liar-holds-a-payment.md) | fixed |
@@ -190,21 +195,32 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A bank refused a backup that was taken while it ran, in words that no procedure had](N-operator-books-ahead-of-the-journal.md) | fixed |
 |  | [`compose.yaml` had both copies of a bank's journal on one disk](N-operator-compose-has-one-disk.md) | fixed |
 |  | [A validator that had signed an amendment did not start while its witness's disk was full](N-operator-full-witness-after-an-amendment.md) | fixed |
+|  | [Without trusted certificates, `status` aborted and nodes made no HTTP calls](N-operator-no-certificates.md) | fixed |
 |  | [A second `damaged-9` stopped an archive](N-operator-second-backup-stops-an-archive.md) | fixed |
 |  | [`amendment sign`, run as root, left files that the validator could not use](N-operator-signing-as-root.md) | fixed |
 |  | [The procedure for a skip made money when the bank started on a backup](N-operator-skip-on-a-backup.md) | fixed |
 |  | [`status` and `/ready` called a bank ready that answered 503 for every account](N-operator-status-of-a-restored-bank.md) | fixed |
+|  | [Liars that hold back the same bodies keep a reader behind the peak](N-reader-liars-in-turn-pace-a-backlog.md) | partly fixed |
+|  | [After lost packets, archives did not hear a validator, and a credit took 2 s](N-reader-mended-line-delays-a-credit.md) | fixed |
 |  | [A reader on a narrow line hardly got through a backlog](N-reader-narrow-line.md) | fixed |
 |  | [One slow or lying source kept a reader from catching up](N-reader-one-source-paces-a-backlog.md) | fixed |
 |  | [A small reader took minutes to fetch what it had to forget](N-reader-refetches-slowly.md) | fixed |
 |  | [A liar could keep a gateway from using an honest validator's earlier vote](N-relay-places-never-asked-again.md) | fixed |
 |  | [A hung archive delays the SDK's first payment to an added bank](N-sdk-added-bank-waits.md) | fixed |
+|  | [The SDK's balance was 0 while its sweep had no votes](N-sdk-balance-beside-a-sweep.md) | fixed |
 |  | [The SDK's balance left out what had just been swept](N-sdk-balance-during-a-sweep.md) | fixed |
+|  | [Closing an SDK wallet rejected `pay` with an `AbortError`](N-sdk-close-gives-abort-error.md) | fixed |
 |  | [The SDK answered from the journal of another network or account](N-sdk-foreign-journal.md) | fixed |
+|  | [The SDK filled holes through a gateway that was down](N-sdk-holes-through-a-dead-gateway.md) | fixed |
 |  | [An SDK till that was killed while it copied its mirror skipped pay-backs](N-sdk-killed-while-copying-mirror.md) | fixed |
+|  | [A `FileJournal` had a second lock behind a symbolic link](N-sdk-linked-journal.md) | fixed |
+|  | [The SDK paid for a caller who had given up](N-sdk-pays-after-an-abort.md) | fixed |
+|  | [A prepared payment in a backup stopped the SDK's `restore`](N-sdk-prepared-in-a-backup.md) | fixed |
 |  | [A bank with no archive denies a credit that it had made](N-storage-bank-denies-a-credit.md) | fixed |
 |  | [A merge that exceeds a quota is never tried again](N-storage-merge-over-quota.md) | fixed |
+|  | [A file that was removed while it was open passed every scrub](N-store-removed-file-passes-for-whole.md) | fixed |
 |  | [With one archive down and the other restarted, nothing went back to another bank](N-till-absent-archive-stops-pay-backs.md) | fixed |
+|  | [`wallet accept` left a receipt unsent, with no warning](N-till-accept-beside-an-exiting-till.md) | fixed |
 |  | [`wallet accept` said that a payment had not paid the request that it then paid](N-till-accept-denies-a-sale.md) | fixed |
 |  | [N. Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
 |  | [An archive that had missed a suspension locked a shop's wallet](N-till-archive-missed-a-suspension.md) | partly fixed |
@@ -213,6 +229,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A keep that was signed under a fast clock held its request open](N-till-keep-of-a-fast-clock.md) | fixed |
 |  | [While a quorum was slow no request ended, and the shop signed keep after keep](N-till-keeps-outrun-a-slow-quorum.md) | fixed |
 |  | [Late payments at a far archive kept a request open, and none went back](N-till-late-payments-hold-a-request.md) | fixed |
+|  | [A till whose work had to wait kept its owner out of the wallet](N-till-locks-its-owner-out.md) | fixed |
 |  | [`request --mirror` made a new mirror where a disk was not mounted](N-till-mirror-made-on-a-mount-point.md) | fixed |
 |  | [A till that was given its mirror again paid nothing back, and went back to an earlier expiry](N-till-mirror-named-again.md) | fixed |
 |  | [A till's mirror that was put back stayed old, and a late mirror dropped pay-backs](N-till-mirror-stays-old.md) | fixed |
@@ -228,6 +245,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A till paid nothing back to another bank while its archives took over a second to answer](N-till-slow-archives-stop-pay-backs.md) | fixed |
 |  | [At a suspended bank, one cent from a stranger stopped a shop's wallet](N-till-suspended-shop-is-locked.md) | fixed |
 |  | [A half-stamped payment from a suspended bank keeps a request open](N-till-suspension-keeps-a-request-open.md) | partly fixed |
+|  | [A validator's or witness's lost oldest file passed for a pruned one](N-validator-oldest-file-passes-for-pruned.md) | fixed |
 |  | [Validators pruned on the word of archives that had since lost their disks](N-validator-prunes-for-a-lost-archive.md) | fixed |
 |  | [A validator with two old disks signs before a slow archive can stop it](N-validator-signs-before-a-slow-archive.md) | fixed |
 |  | [A wallet whose bank is down cannot spend the units that led its batches](N-wallet-batch-holds-a-unit.md) | fixed |
@@ -240,6 +258,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [`refund` from a restored wallet said that it lacked money which it had](N-wallet-refund-from-a-backup.md) | fixed |
 |  | [`refund` handed its receipt to no archive](N-wallet-refund-keeps-its-receipt.md) | fixed |
 |  | [An unfinished refund shortened a pay-back](N-wallet-refund-shortens-pay-back.md) | fixed |
+|  | [A restored wallet refused a bill because of a payment that had been cancelled](N-wallet-restored-refuses-a-bill.md) | fixed |
 |  | [A refund with no number was made twice when it was retried](N-wallet-retried-refund-pays-twice.md) | fixed |
 |  | [Two copies that sign one bill at the same instant can pay another twice](N-wallet-same-instant.md) | fixed |
 |  | [A batch was cancelled because its leader was slow](N-wallet-slow-leader-cancels-batch.md) | fixed |
