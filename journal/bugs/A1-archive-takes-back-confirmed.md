@@ -17,9 +17,10 @@ could confirm or kill it, and whether β hidden votes at an archive that it has 
 validators again, and asks the other archives. No time-out ends that. Readiness also waits until nothing is left in doubt and the other
 archives are copied, but for no more than 3 s plus the time that the quorum took, so that a liar cannot hold it up.
 
-A log that is heard only through another archive is level once its time is 30 s past the start. At first that was the start by the archive's
+For a while, a log that was heard only through another archive was level once its time was 30 s past the start. At first that was the start by the archive's
 own clock, so one that came back from a snapshot with its clock behind took an old log for a level one, and said "pending" again. The start is now
 no earlier than more than β of the level logs put it (`an_archive_whose_clock_is_behind_does_not_take_an_old_log_for_a_level_one`, which failed before).
+Since then [no log is level by its time](N-archive-leapt-log-is-level-too-early.md).
 
 Refusing to be ready until every log is level would have been simpler, and would let one validator that is down stop every archive.
 

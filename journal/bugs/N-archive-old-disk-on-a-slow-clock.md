@@ -12,6 +12,7 @@ them it was the archive's own clock. With the word of only β + 1, one liar coul
 
 **Fix.** There is no start until n − α + 2β + 1 validators have been reached and read to their ends, which is four of six. So many include more than β honest voters of every confirmed payment, so the
 (β + 1)th latest of their times is not before any such payment. The archive's clock can only make the start later. An empty archive is under the same rule.
+Since then [no log is level by its time](N-archive-leapt-log-is-level-too-early.md), so a whole quorum must be reached.
 
 **Tests.** `a_slow_clock_makes_no_log_of_an_old_disk_level_even_with_a_liars_help`. The script is `storage/old-archive-on-a-slow-clock`.
 

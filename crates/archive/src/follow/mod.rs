@@ -52,9 +52,6 @@ pub(crate) struct Following {
     /// For each log, a point beyond all that its validator had when it was first reached, once that has been taken,
     /// and the log's time there.
     level_at: Vec<Option<(Sequence, Timestamp)>>,
-    /// The start by the validators' word, once enough of them have given it. The clock may be as old as the disk, so it can
-    /// only make this later.
-    latest_start: Option<Timestamp>,
     /// Gives each log's first sequence number that was not yet written when the sync began.
     syncing: Option<JoinHandle<Result<Vec<Sequence>>>>,
 }
@@ -80,7 +77,6 @@ impl Following {
             contacts: vec![Contact::default(); network.quorum().validators()],
             began: Instant::now(),
             started: links.now(),
-            latest_start: None,
             level_at: vec![None; network.quorum().validators()],
             syncing: None,
             store,
@@ -179,43 +175,40 @@ impl Following {
         }
     }
 
-    fn note_level_points(&mut self, clock: Timestamp) {
+    fn note_level_points(&mut self) {
         let point = |Seal { header, .. }| (header.sequence.next(), header.timestamp);
         for ((validator, _), level_at) in self.store.network.validators().zip(&mut self.level_at) {
             if let Progress { behind: false, taken, .. } = self.follower.progress(validator) {
                 level_at.get_or_insert(taken.map_or((Sequence(0), Timestamp::ZERO), point));
             }
         }
-        // A validator that is first reached long after the start says nothing of when that was.
-        if !self.store.recall.read().has_quorum {
-            self.started = clock - self.began.elapsed();
-            let mut times: Vec<_> = self.level_at.iter().flatten().map(|&(_, time)| time).collect();
-            times.sort_unstable();
-            let liars = self.store.network.quorum().byzantine();
-            let vouched = times.iter().nth_back(liars).filter(|_| times.len() >= self.vouchers_needed());
-            self.latest_start = vouched.map(|&time| time.max(self.started));
-        }
     }
 
-    /// So many validators include more than β honest voters of every confirmed payment. Liars and stopped logs among them
-    /// therefore cannot put the start before any of those.
-    fn vouchers_needed(&self) -> usize {
-        let quorum = self.store.network.quorum();
-        quorum.fatal() + quorum.byzantine()
+    /// The start by the validators' word, once a quorum of the logs is level. A quorum includes more than β honest voters of
+    /// every confirmed payment, so liars and stopped logs cannot put the start before any of those. The clock may be as old as
+    /// the disk, so it can only make this later.
+    fn latest_start(&self) -> Timestamp {
+        let mut times: Vec<_> = self.level_at.iter().flatten().map(|&(_, time)| time).collect();
+        times.sort_unstable();
+        self.started.max(times[times.len() - 1 - self.store.network.quorum().byzantine()])
     }
 
     /// Tells [`crate::recall`] which logs are level.
+    ///
+    /// Only its validator can say where a log ends. A timestamp cannot, since a clock that once leapt forward has dated old
+    /// records after the start. Nor can another archive, whose copy may be as old as this one.
     fn note_level_logs(&mut self, clock: Timestamp) {
-        self.note_level_points(clock);
+        self.note_level_points();
+        let had_quorum = self.store.recall.read().has_quorum;
+        if !had_quorum {
+            self.started = clock - self.began.elapsed();
+        }
         let (network, summary) = (&self.store.network, self.store.summary.read());
-        let issued_by = self.latest_start.map(|start| start + MAX_ISSUED_AHEAD);
         let (mut unheard, mut arriving) = (ValidatorSet::default(), ValidatorSet::default());
         for (((validator, _), log), level_at) in
             network.validators().zip(&summary.validators).zip(&self.level_at)
         {
-            // A validator that is out of reach may be heard through another archive. No honest clock is this far ahead.
-            let has_passed_start = issued_by.is_some_and(|issued_by| log.time() > issued_by);
-            if !has_passed_start && level_at.is_none_or(|(next, _)| log.next() < next) {
+            if level_at.is_none_or(|(next, _)| log.next() < next) {
                 unheard.insert(validator);
                 if self.follower.progress(validator).connected {
                     arriving.insert(validator);
@@ -230,8 +223,12 @@ impl Following {
         drop(summary);
         let mut recall = self.store.recall.write();
         (recall.unheard.logs, recall.arriving) = (unheard, arriving);
-        recall.unheard.issued_by = issued_by.unwrap_or(Timestamp(u64::MAX));
-        recall.has_quorum |= has_quorum;
+        // A validator that is first reached long after the start says nothing of when that was.
+        if !had_quorum {
+            recall.has_quorum = has_quorum;
+            recall.unheard.issued_by =
+                if has_quorum { self.latest_start() + MAX_ISSUED_AHEAD } else { Timestamp(u64::MAX) };
+        }
     }
 
     fn report(&mut self) {

@@ -80,8 +80,10 @@ async fn a_slow_clock_makes_no_log_of_an_old_disk_level_even_with_a_liars_help()
     };
     assert!(!has_quorum_with(&[]));
     // The first is a liar's, and the second of a validator that stopped sealing long ago.
-    let times = [slow, slow, later, later];
+    let times = [slow, slow, later, later, later];
     assert!((1..=4).all(|reached| !has_quorum_with(&times[..reached])));
-    // If the validators agree with the clock, the other two logs have indeed passed the start.
-    assert!(has_quorum_with(&[slow; 4]));
+    // Even if the validators agree with the clock, the times of the other two logs prove nothing.
+    assert!(!has_quorum_with(&[slow; 4]));
+    assert!(has_quorum_with(&times));
+    assert!(following.store.recall.read().unheard.issued_by > later);
 }

@@ -263,6 +263,32 @@ async fn exceptions_have_a_horizon_until_deaths_that_need_long_searches_are_repo
 }
 
 #[tokio::test]
+async fn a_log_that_ends_in_the_future_is_level_only_once_its_validator_is_reached() {
+    let rig = Rig::new().await;
+    let [payment, rival] = [70, 71].map(|amount| rig.payment(0, 1, 0, amount));
+    rig.write_off(1);
+    rig.committee.logs[5].seal(SystemClock.now() + Duration::from_secs(3600), Vec::new());
+    rig.start(0).await.stop();
+    let snapshot = rig.data(0).with_file_name("snapshot");
+    copy(&rig.data(0), &snapshot);
+
+    rig.stamp(&[payment], [5], &[]);
+    rig.stamp(&[rival], 0..5, &[]);
+    let archive = rig.start(0).await;
+    eventually("it reports the death", async || (deaths_if_whole(&rig).await == Some(1)).then_some(())).await;
+    drop(archive);
+    rig.committee.logs[5].go_away();
+    copy(&snapshot, &rig.data(0));
+    let _archive = rig.spawn(0);
+    eventually("it is ready", async || rig.request("/ready").send().await.ok()?.error_for_status().ok())
+        .await;
+    assert_eq!(deaths_if_whole(&rig).await, None, "the feed seems whole");
+
+    rig.committee.logs[5].come_back();
+    assert_eq!(eventually("the horizon ends", async || deaths_if_whole(&rig).await).await, 1);
+}
+
+#[tokio::test]
 async fn receipts_outlive_the_loss_of_each_archives_disk_in_turn() {
     let rig = Rig::new().await;
     let [archive, other] = [rig.start(0).await, rig.start(1).await];
