@@ -9,8 +9,9 @@ Status: fixed
 **Cause.** Only waits looked at the signal, and a bill whose turn had come did not wait before it was signed.
 
 **Fix.** `pay`, `prepare` and `refund` look at the signal just before they save a new payment, and throw its reason.
+A tester of that fix found that a prepared payment still left for such a caller, and that `fate` wrote to a closed journal. Both are now refused.
 
-**Tests.** "signs nothing for a caller who has given up".
+**Tests.** "signs nothing for a caller who has given up" and "lets no prepared payment go for a caller who has given up, or once it is closed".
 
 **Cost.** None.
 

@@ -785,6 +785,15 @@ async fn a_bank_that_has_read_a_whole_feed_of_exceptions_passes_on_no_later_hori
     }
 }
 
+/// After a restore, every credit comes before the deposits.
+#[tokio::test]
+async fn a_deposit_fits_whether_a_credit_comes_before_it_or_after() {
+    let (rig, ceiling) = (Rig::start().await, (1 << 63) - 1);
+    (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
+    rig.until(0, |state| state.limit == 1030).await;
+    assert_eq!(rig.deposit(0, "cash", ceiling - 1000, TOKEN).await.unwrap().limit, ceiling + 30);
+}
+
 #[tokio::test]
 async fn deposits_leave_room_for_credits_and_come_back_the_same_from_the_mirror() {
     let (mut rig, ceiling) = (Rig::start().await, (1 << 63) - 1);

@@ -683,6 +683,16 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal(wallet.payments.length, 0);
   });
 
+  test("lets no prepared payment go for a caller who has given up, or once it is closed", async () => {
+    const lines: string[] = [];
+    const wallet = await devnet.wallet(await devnet.customer(), { journal: inMemory(lines) });
+    const id = await wallet.prepare(bill(5n, "rent"));
+    await rejects(wallet.pay(bill(5n, "rent"), { signal: AbortSignal.abort() }), { name: "AbortError" });
+    await wallet.close();
+    await rejects(wallet.fate(id), { code: "closed" });
+    equal(lines.filter((line) => line.includes('"sent"')).length, 0);
+  });
+
   test("tells whoever waits for a payment that it has been closed", async (t) => {
     let isSent = false;
     const gateways = [await liar(t, () => (isSent = true))];

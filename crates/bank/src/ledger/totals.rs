@@ -12,7 +12,7 @@ use tallyline_protocol::{Amount, BankIndex, Offset, PaymentId, Timestamp};
 
 use super::pay_back::Unclaimed;
 
-/// No deposit takes a limit above this.
+/// An account's deposits add up to no more than this.
 const DEPOSIT_CEILING: u128 = (1 << 63) - 1;
 const COMMON_CREDITS: u128 = 1 << 62;
 /// A network has at most 2¹⁴ banks, so the reserves come to an eighth of the line. The last eighth is for releases.
@@ -69,8 +69,9 @@ impl Totals {
         Offset(u64::try_from(self.sum()).unwrap_or(u64::MAX))
     }
 
+    /// It ignores credits and releases, since a restore counts those before the deposits that came earlier.
     pub(super) fn room_for_deposits(&self) -> Amount {
-        Amount(DEPOSIT_CEILING.saturating_sub(self.sum()) as u64)
+        Amount(DEPOSIT_CEILING.saturating_sub(self.deposited) as u64)
     }
 
     pub(super) fn receive(&mut self, from: BankIndex, Amount(amount): Amount) -> Posting {

@@ -297,8 +297,12 @@ export class Wallet {
    * Sends a saved payment until there is a proof either way, unless the journal has one. A signal that times out throws
    * `TimedOut`. For a cancel it may throw `released`.
    */
-  fate(id: Hex, waiting: Waiting = {}): Promise<Fate> {
-    if (this.#held.has(id)) this.#note({ sent: id });
+  async fate(id: Hex, waiting: Waiting = {}): Promise<Fate> {
+    if (this.#held.has(id)) {
+      this.#ensureOpen();
+      waiting.signal?.throwIfAborted();
+      this.#note({ sent: id });
+    }
     return this.#fate(id, waiting);
   }
 
