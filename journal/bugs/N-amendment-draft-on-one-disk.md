@@ -21,4 +21,4 @@ The command signs only once the witness has answered after the last write to the
 **Cost.** A link to the witness every 5 s, and one more round trip to sign. The file and the witness's answer have another format. A file in an older format counts as damaged, so an upgrade forgets no draft silently.
 
 **What remains.** If one copy is damaged and the other is put back from a backup that has some drafts but not the newest, with no comparison between the two faults, the old copy is believed.
-Both disks have then lost that draft, which is beyond what a pair promises.
+Both disks have then lost that draft, which is beyond what a pair promises. The operator's page says to leave that file out of an older backup, and `amendment sign` then refuses.

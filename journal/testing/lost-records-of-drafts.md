@@ -26,6 +26,11 @@ The validator then signs another key for index 2. It showed in three runs of thr
 - A read of the witness's copy that never returns, made here with a named pipe, stops the comparison until the validator restarts. The witness stayed ready without an amendment that was published meanwhile.
   `publish` did name that validator.
 
+## Since then
+
+[The last resort](../bugs/N-amendment-signing-again.md) is fixed. [The three leads below, and the read that never returns](../bugs/N-amendment-folder-faults.md), were each reproduced and fixed.
+The operator's page now covers an older backup beside a rotten copy, and says what shows when both copies are lost.
+
 ## Leads, by reading
 
 - One passing `EIO` from the witness's whole copy, while the validator has an older backup, should make the witness write the older record over its own.

@@ -1,6 +1,6 @@
 """D10, D44. A validator signs `west` as bank 2. That draft finds no quorum, and `west` joins as bank 3, as the page advises. Both copies of the
-validator's record then rot, and its operator takes the page's last resort: remove both files, and sign again each draft that is not in effect.
-The old draft is refused, since its key is now a member's, and so is not recorded. The validator then signs `east` as bank 2.
+validator's record then rot, and its operator takes the page's last resort: remove both files, and sign each of its signed copies again.
+The old draft could not be signed now, since its key is a member's. If it is not recorded all the same, the validator signs `east` as bank 2.
 With --control `west` never joins, so the old draft can be signed again.
 """
 
@@ -43,7 +43,7 @@ def scenario(rig):
 
     for file in files:
         file.unlink()
-    again = sign("m5", first, check=False)
+    again = sign("m5", f"m5-{first}", check=False)
     rig.start("m5", "validator")
     rig.wait_ready(*PAIR)
     signed = sign("m5", rival, check=False)

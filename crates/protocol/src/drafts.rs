@@ -100,6 +100,16 @@ impl Drafts {
         Ok(())
     }
 
+    /// Notes `draft` as signed, since the signature exists already. No rule can undo that, so none applies.
+    pub fn recall(&mut self, draft: &Amendment) -> Result<(), DraftError> {
+        // One draft does not show what else was signed.
+        if self.is_lost {
+            return Err(DraftError::Lost);
+        }
+        self.insert(draft);
+        Ok(())
+    }
+
     /// Adds another copy. The result is the same at either end, and allows no rival of a draft in either.
     ///
     /// Only a copy with drafts in it mends a lost one. An empty copy may be a new disk's, so it takes on the loss, which then

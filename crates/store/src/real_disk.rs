@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crate::name::SegmentId;
 use crate::{Disk, File, FolderLock};
 
 const RESERVED_BYTES: u64 = 4 << 20;
@@ -24,6 +25,14 @@ impl RealDisk {
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         Ok(Self { folder: FolderLock::acquire(&path).map_err(at(&path))?, path })
+    }
+
+    /// Whether anything has been written to a log in this folder. It takes no lock, so the folder may be in use.
+    pub fn has_log(path: &Path) -> bool {
+        fs::read_dir(path).into_iter().flatten().flatten().any(|file| {
+            file.file_name().to_str().and_then(SegmentId::parse).is_some()
+                && file.metadata().is_ok_and(|it| it.len() > 0)
+        })
     }
 
     /// The path, if it still leads to the folder that is held. Under a disk that was unmounted lies a folder on another disk.

@@ -4,6 +4,7 @@
 //! costs the validator no votes. Their drafts are served one link at a time, so that of two rival signers the first succeeds.
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,8 +87,21 @@ impl Copies {
         let data = self.data.lock().await;
         loop {
             let (data, theirs) = (data.clone(), timeout(SIGNER_PATIENCE, receiver.next()).await.ok()?.ok()?);
-            let (merged, theirs) =
-                spawn_blocking(move || (drafts::merge(&data, &theirs), theirs)).await.ok()?;
+            let mut merging = pin!(async {
+                if readiness.is_some() {
+                    self.amendments.scrub().await;
+                }
+                spawn_blocking(move || (drafts::merge(&data, &theirs), theirs)).await.ok()
+            });
+            let (merged, theirs) = match timeout(SIGNER_PATIENCE, &mut merging).await {
+                Ok(merged) => merged?,
+                // The lock is kept, so that a disk that hangs costs one thread.
+                Err(_) => {
+                    tracing::error!("the disk does not answer for the `amendments` folder");
+                    report(false);
+                    merging.await?
+                }
+            };
             let merged =
                 merged.inspect_err(|error| tracing::error!(%error, "cannot keep the signed amendments"));
             report(merged.as_ref().is_ok_and(|merged| *merged == theirs));

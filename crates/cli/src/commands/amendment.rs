@@ -53,7 +53,7 @@ enum Step {
         /// The validator's config file
         #[arg(long)]
         config: PathBuf,
-        /// The draft, with any signatures that it has so far
+        /// The draft, with any signatures that it has so far. If this validator's is among them, it is only recorded
         draft: PathBuf,
         /// Where to write the signed copy [default: over the draft]
         #[arg(long)]
@@ -115,10 +115,8 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
             check_user(&config)?;
             let network = latest(&config.network).await?;
             let mut signed = read(&network, &draft)?;
-            let signing = timeout(
-                SIGNING_TIMEOUT,
-                tallyline_validator::sign_amendment(&config, &network, &signed.amendment),
-            );
+            let signing =
+                timeout(SIGNING_TIMEOUT, tallyline_validator::sign_amendment(&config, &network, &signed));
             let signature = signing.await.context("the witness did not answer, or another process holds the lock on `amendments`, so nothing was signed")??;
             signed.signatures.retain(|earlier| earlier.validator != signature.validator);
             signed.signatures.push(signature);

@@ -30,13 +30,13 @@ pub fn sign(rig: &Rig, validator: usize, draft: &str) -> Ran {
     ))
 }
 
-fn publish(rig: &Rig, draft: &str, signers: std::ops::Range<usize>) -> Ran {
+pub fn publish(rig: &Rig, draft: &str, signers: std::ops::Range<usize>) -> Ran {
     let copies: Vec<_> = signers.map(|validator| format!("{draft}-{validator}")).collect();
     rig.run(&format!("amendment publish --network network.toml {}", copies.join(" ")))
 }
 
 /// Validator 5 takes no part.
-fn enact(rig: &Rig, change: &str) -> Ran {
+pub fn enact(rig: &Rig, change: &str) -> Ran {
     propose(rig, change, "draft");
     (0..5).for_each(|validator| drop(sign(rig, validator, "draft").expect(0)));
     // A validator whose disks are slow may answer only after the command has stopped waiting.

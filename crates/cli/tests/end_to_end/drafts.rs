@@ -4,11 +4,13 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::mpsc;
 
+use rustix::fs::{Mode, OFlags};
 use tallyline_devnet::Role::{self, Validator, Witness};
 
-use crate::amending::{propose, sign};
+use crate::amending::{enact, propose, publish, sign};
 use crate::program::{PATIENCE, eventually, run};
 use crate::rig::Rig;
 
@@ -152,4 +154,88 @@ fn a_signer_that_outlives_a_witness_s_disk_leaves_the_draft_on_the_new_one() {
     signer.join().unwrap().expect(0);
     rig.wipe(Validator, 0..1);
     assert_rival_is_refused(&rig, "has signed another key");
+}
+
+#[test]
+fn a_signed_copy_goes_back_into_an_empty_record_even_if_its_draft_could_not_be_signed_now() {
+    let mut rig = with_rival_drafts();
+    sign(&rig, 0, "ours").expect(0);
+    propose(&rig, "--add west/public.toml --index 3", "moved");
+    (1..6).for_each(|validator| drop(sign(&rig, validator, "moved").expect(0)));
+    eventually("the key has joined at another index", || {
+        publish(&rig, "moved", 1..6);
+        copy(&rig, Validator).with_file_name("bank-3.json").exists().then_some(())
+    });
+    rig.kill(Validator, 0..1);
+    // A comparison that is under way could still mend the witness's copy.
+    rig.kill(Witness, 0..1);
+    let copies = [Validator, Witness].map(|role| copy(&rig, role));
+    copies.iter().for_each(|file| fs::write(file, "rot").unwrap());
+    rig.restart(Witness, 0..1);
+    eventually("the witness listens", || TcpStream::connect(rig.node(Witness.node(0)).listen).ok());
+    // One signed copy does not show what else was signed.
+    assert!(sign(&rig, 0, "ours-0").expect(1).stderr.contains("whole copy"));
+
+    copies.iter().for_each(|file| fs::remove_file(file).unwrap());
+    assert!(sign(&rig, 0, "ours").expect(1).stderr.contains("already has that key"));
+    sign(&rig, 0, "ours-0").expect(0);
+    rig.wipe(Validator, 0..1);
+    assert_rival_is_refused(&rig, "has signed another key");
+}
+
+/// The validator's disk is not mounted, say, while the witness's is new.
+#[test]
+fn two_empty_folders_are_not_taken_for_a_validator_that_has_signed_nothing() {
+    let mut rig = with_rival_drafts();
+    sign(&rig, 0, "ours").expect(0);
+    for role in [Validator, Witness] {
+        rig.kill(role, 0..1);
+        rig.wipe(role, 0..1);
+    }
+    let assert_refused_once_it_runs = |rig: &Rig, role: Role| {
+        eventually("it has opened its folder", || {
+            let mut files = fs::read_dir(&rig.node(role.node(0)).data).ok()?.flatten();
+            files.find(|file| file.file_name().to_string_lossy().ends_with(".patches"))
+        });
+        eventually("the witness listens", || TcpStream::connect(rig.node(Witness.node(0)).listen).ok());
+        assert_rival_is_refused(rig, "has no log");
+    };
+    for role in [Witness, Validator] {
+        rig.restart(role, 0..1);
+        assert_refused_once_it_runs(&rig, role);
+    }
+}
+
+#[test]
+fn an_amendment_in_effect_that_rots_is_written_again_while_both_nodes_run() {
+    let rig = Rig::bare();
+    enact(&rig, "--suspend 0").expect(0);
+    let files = [Validator, Witness].map(|role| copy(&rig, role).with_file_name("bank-0.json"));
+    let whole = fs::read(&files[0]).unwrap();
+    files.iter().for_each(|file| fs::write(file, "rot").unwrap());
+    eventually("both are mended", || files.iter().all(|file| fs::read(file).unwrap() == whole).then_some(()));
+}
+
+/// A named pipe stands for a read that never returns: at the witness of one pair, and at the validator of another.
+#[test]
+fn a_read_of_the_drafts_that_hangs_keeps_no_amendment_from_the_witness() {
+    let rig = Rig::bare();
+    propose(&rig, "--suspend 0", "draft");
+    (0..5).for_each(|validator| drop(sign(&rig, validator, "draft").expect(0)));
+    let pipes = [Witness.node(0), Validator.node(1)].map(|node| {
+        let (data, flags) = (&rig.node(node).data, OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC);
+        let (pipe, file) = (data.join("pipe"), data.join("amendments/signed"));
+        assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        fs::rename(pipe, &file).unwrap();
+        eventually("the node reads it", || rustix::fs::open(&file, flags, Mode::empty()).ok())
+    });
+    eventually("both witnesses have the amendment", || {
+        publish(&rig, "draft", 0..5);
+        let has_it = |index| rig.node(Witness.node(index)).data.join("amendments/bank-0.json").exists();
+        (has_it(0) && has_it(1)).then_some(())
+    });
+    eventually("the hung witness is not ready", || rig.readiness(rig.node(Witness.node(0))).err());
+    fs::remove_file(copy(&rig, Witness)).unwrap();
+    drop(pipes);
+    wait_until_ready(&rig, Witness);
 }

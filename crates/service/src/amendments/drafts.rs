@@ -4,25 +4,36 @@
 //! whole from the other, as the log is.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::io::Errno;
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{Drafts, wire};
 
-use super::{FOLDER, save};
+use super::{FOLDER, read_from_disk, save};
 
 const FILE: &str = "signed";
+/// A file that fails with `EIO` is read again after each of these pauses. It may be the newer copy, and damage is written over.
+const PAUSES: [Duration; 3] = [Duration::from_millis(250); 3];
 
 /// Adds `other` to the copy in a node's `data` folder, and returns all that it then holds, durably.
 ///
 /// It never waits for another process, which may be paused. If one is writing too, it fails with [`io::ErrorKind::WouldBlock`].
 pub fn merge(data: &Path, other: &Drafts) -> io::Result<Drafts> {
+    merge_reading(data, other, read_from_disk)
+}
+
+fn merge_reading(
+    data: &Path,
+    other: &Drafts,
+    mut read: impl FnMut(&Path) -> io::Result<Vec<u8>>,
+) -> io::Result<Drafts> {
     let folder = data.join(FOLDER);
     let (path, mut lock) = (folder.join(FILE), None);
     loop {
-        let saved = load(&path)?;
+        let saved = load(|| read(&path), &path)?;
         let mut drafts = saved.clone();
         drafts.merge(other);
         if drafts == saved {
@@ -42,12 +53,18 @@ pub fn merge(data: &Path, other: &Drafts) -> io::Result<Drafts> {
     }
 }
 
-fn load(path: &Path) -> io::Result<Drafts> {
-    let bytes = match read_from_disk(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Drafts::default()),
-        // A bad sector is damage. Other errors say nothing about the file, which must not be written over.
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Vec::new(),
-        read => read?,
+fn load(mut read: impl FnMut() -> io::Result<Vec<u8>>, path: &Path) -> io::Result<Drafts> {
+    let mut pauses = PAUSES.into_iter();
+    let bytes = loop {
+        match read() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Drafts::default()),
+            // A bad sector is damage. Other errors say nothing about the file, which must not be written over.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => match pauses.next() {
+                Some(pause) => std::thread::sleep(pause),
+                None => break Vec::new(),
+            },
+            read => break read?,
+        }
     };
     let whole = bytes.split_first_chunk::<32>().filter(|(hash, rest)| Sha256::digest(rest)[..] == hash[..]);
     Ok(whole.and_then(|(_, rest)| wire::decode(rest).ok()).unwrap_or_else(|| {
@@ -56,11 +73,32 @@ fn load(path: &Path) -> io::Result<Drafts> {
     }))
 }
 
-/// A file that is read this often would never leave the cache, which would hide its rot.
-fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
-    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
-    #[cfg(target_os = "linux")]
-    let _only_advice = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
-    file.read_to_end(&mut bytes)?;
-    Ok(bytes)
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::BankIndex;
+    use tallyline_protocol::sample::Sample;
+
+    use super::*;
+
+    /// The file is read twice before it is written, and the errors may begin at either read.
+    #[test]
+    fn a_copy_that_fails_a_few_reads_is_not_written_over() {
+        let sample = Sample::new(1, 6);
+        let [ours, backup] = [0, 1].map(|bank| {
+            let mut drafts = Drafts::default();
+            drafts.record(&sample.network, &sample.amendment(BankIndex(bank), 1, true)).unwrap();
+            drafts
+        });
+        let mut both = ours.clone();
+        both.merge(&backup);
+        for failing in [1..2, 0..3] {
+            let (data, mut reads) = (tempfile::tempdir().unwrap(), 0..);
+            merge(data.path(), &ours).unwrap();
+            let read = |path: &Path| {
+                if failing.contains(&reads.next().unwrap()) { Err(Errno::IO.into()) } else { fs::read(path) }
+            };
+            merge_reading(data.path(), &backup, read).unwrap();
+            assert_eq!(merge(data.path(), &Drafts::default()).unwrap(), both);
+        }
+    }
 }

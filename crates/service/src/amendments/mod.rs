@@ -9,7 +9,7 @@ pub mod drafts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +18,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use sha2::{Digest, Sha256};
 use tallyline_link::{Receiver, Sender};
 use tallyline_protocol::{Amendment, AmendmentError, BankIndex, Network, SignedAmendment};
 use tokio::sync::{OnceCell, watch};
@@ -42,11 +43,23 @@ pub struct Amendments(Arc<Shared>);
 struct Shared {
     network: watch::Sender<Arc<Network>>,
     folder: Option<PathBuf>,
-    /// The version in each bank's file. It is held for the whole of a change.
-    saved: Mutex<BTreeMap<BankIndex, u32>>,
+    /// What is in each bank's file. It is held for the whole of a change.
+    saved: Mutex<BTreeMap<BankIndex, Saved>>,
     /// The archives, by their addresses, that have given all that they had.
     heard: Mutex<BTreeSet<String>>,
     http: OnceCell<reqwest::Client>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Saved {
+    version: u32,
+    hash: [u8; 32],
+}
+
+impl Saved {
+    fn new(version: u32, file: &[u8]) -> Self {
+        Self { version, hash: Sha256::digest(file).into() }
+    }
 }
 
 /// Why an amendment is not on a node's disk.
@@ -82,13 +95,14 @@ impl Amendments {
         let (mut network, folder, mut saved) = (network.clone(), data.join(FOLDER), BTreeMap::new());
         let files = std::fs::read_dir(&folder).into_iter().flatten().flatten().map(|file| file.path());
         for path in files.filter(|path| path.extension().is_some_and(|it| it == "json")) {
-            let mut load = || -> Result<SignedAmendment, NotTaken> {
-                let signed = serde_json::from_slice(&std::fs::read(&path)?).map_err(io::Error::other)?;
+            let mut load = || -> Result<_, NotTaken> {
+                let json = std::fs::read(&path)?;
+                let signed = serde_json::from_slice(&json).map_err(io::Error::other)?;
                 network.amend(&signed)?;
-                Ok(signed)
+                Ok((signed.amendment.bank, Saved::new(signed.amendment.version, &json)))
             };
             match load() {
-                Ok(SignedAmendment { amendment, .. }) => saved.extend([(amendment.bank, amendment.version)]),
+                Ok(file) => saved.extend([file]),
                 Err(_) => {
                     tracing::warn!(path = %path.display(), "this amendment is damaged, and will be fetched again")
                 }
@@ -97,7 +111,7 @@ impl Amendments {
         Self::with(Arc::new(network), Some(folder), saved)
     }
 
-    fn with(network: Arc<Network>, folder: Option<PathBuf>, saved: BTreeMap<BankIndex, u32>) -> Self {
+    fn with(network: Arc<Network>, folder: Option<PathBuf>, saved: BTreeMap<BankIndex, Saved>) -> Self {
         let network = watch::Sender::new(network);
         Self(Arc::new(Shared {
             network,
@@ -155,13 +169,34 @@ impl Amendments {
         let mut saved = self.0.saved.lock();
         for signed in &self.network().file().amendments {
             let Amendment { bank, version, .. } = signed.amendment;
-            if saved.get(&bank) < Some(&version) {
+            if saved.get(&bank).is_none_or(|it| it.version < version) {
                 let json = serde_json::to_vec(signed).map_err(io::Error::other)?;
-                save(folder, &format!("bank-{bank}.json"), &json)?;
-                saved.insert(bank, version);
+                save(folder, &file_name(bank), &json)?;
+                saved.insert(bank, Saved::new(version, &json));
             }
         }
         Ok(())
+    }
+
+    /// Rereads the saved amendments, and writes again any that has rotted or gone. If that fails, the next exchange says so.
+    pub async fn scrub(&self) {
+        let scrub = |this: &Self| {
+            let Some(folder) = &this.0.folder else { return Ok(()) };
+            // No lock is held while reading, so a read that hangs keeps no amendment from taking effect.
+            let expected = this.0.saved.lock().clone();
+            for (bank, file) in expected {
+                let path = folder.join(file_name(bank));
+                if !read_from_disk(&path).is_ok_and(|json| Saved::new(file.version, &json) == file) {
+                    let mut saved = this.0.saved.lock();
+                    if saved.get(&bank) == Some(&file) {
+                        tracing::warn!(path = %path.display(), "this amendment is damaged, and will be written again");
+                        saved.remove(&bank);
+                    }
+                }
+            }
+            this.save()
+        };
+        let _unsaved = self.blocking(scrub).await;
     }
 
     async fn blocking(
@@ -283,6 +318,19 @@ impl Amendments {
         };
         self.0.http.get_or_try_init(make).await
     }
+}
+
+fn file_name(bank: BankIndex) -> String {
+    format!("bank-{bank}.json")
+}
+
+/// A file that is read this often would never leave the cache, which would hide its rot.
+fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (std::fs::File::open(path)?, Vec::new());
+    #[cfg(target_os = "linux")]
+    let _only_advice = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+    file.read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// Writes a file durably, and its folder if that is new.

@@ -12,11 +12,10 @@ use std::time::Duration;
 
 use tallyline_chain::{MAX_FRAME_BYTES, ToWitness};
 use tallyline_link::{Backoff, Receiver, Sender, connect};
-use tallyline_protocol::{
-    Amendment, DraftError, Drafts, Network, SecretKey, SignedAmendment, ValidatorSignature,
-};
+use tallyline_protocol::{DraftError, Drafts, Network, SecretKey, SignedAmendment, ValidatorSignature};
 use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts};
 use tallyline_service::{ConfigError, NodeKeys};
+use tallyline_store::RealDisk;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -40,28 +39,44 @@ pub enum SigningError {
     WitnessDisk(String),
     #[error("`amendments/signed` in the validator's data folder cannot be read or written: {0}")]
     Disk(#[from] std::io::Error),
+    #[error(
+        "the validator's data folder has no log, and its witness has no drafts, so nothing shows what it has signed; \
+         mount its disk, or if that is lost, see \"A lost disk\" in docs/operations.md"
+    )]
+    NoLog,
 }
 
 /// Signs `draft`, if that contradicts no amendment that this validator has signed or seen, nor any of `network`'s. The
 /// validator need not be running, but its witness must. One that is slow is tried for as long as the caller waits.
+///
+/// A draft that has this validator's signature already is recorded whatever it contradicts. That is how a lost record is made again.
 pub async fn sign_amendment(
     config: &Config,
     network: &Network,
-    draft: &Amendment,
+    draft: &SignedAmendment,
 ) -> Result<ValidatorSignature, SigningError> {
     let keys = NodeKeys::load(&config.keys)?;
     let unlisted = || ConfigError::new(&config.keys, "no validator in the network file has these keys");
     let (index, _) =
         network.validators().find(|(_, info)| info.key == keys.signing.public()).ok_or_else(unlisted)?;
+    network.check_signatures(draft).map_err(DraftError::Unfit)?;
+    let earlier = draft.signatures.iter().find(|signature| signature.validator == index).copied();
+    let draft = &draft.amendment;
+    let note = |drafts: &mut Drafts, network: &Network| match earlier {
+        Some(_) => drafts.recall(draft),
+        None => drafts.record(network, draft),
+    };
 
     // The files of those in effect are only read, since the validator may be writing them.
     let in_effect = Amendments::new(Amendments::open(network, &config.data).network());
     let copies = Witnessed::new(in_effect, config, keys.link);
     let mut backoff = Backoff::new();
     loop {
-        match copies.record(draft).await {
+        match copies.record(note).await {
             Err(error) if error.is_transient() => backoff.wait().await,
-            recorded => return recorded.map(|()| draft.sign(index, &keys.signing)),
+            recorded => {
+                return recorded.map(|()| earlier.unwrap_or_else(|| draft.sign(index, &keys.signing)));
+            }
         }
     }
 }
@@ -106,7 +121,7 @@ impl Witnessed {
         let (mut changes, mut backoff, mut reported) = (self.in_effect.watch(), Backoff::new(), None);
         loop {
             let network = changes.borrow_and_update().clone();
-            let trouble = self.compare(network).await.err().map(|error| error.to_string());
+            let trouble = self.compare(network, changes.clone()).await.err().map(|error| error.to_string());
             if trouble.is_none() {
                 backoff.reset();
             } else if trouble != reported {
@@ -135,7 +150,11 @@ impl Witnessed {
     }
 
     /// The witness is ready only once this has shown it that the two disks hold the same.
-    async fn compare(&self, network: Arc<Network>) -> Result<(), SigningError> {
+    async fn compare(
+        &self,
+        network: Arc<Network>,
+        mut changes: watch::Receiver<Arc<Network>>,
+    ) -> Result<(), SigningError> {
         let opened = self.open(ToWitness::Amendments).await;
         if let Ok(_) | Err(ExchangeError::UnsavedThere | ExchangeError::NotTaken(NotTaken::Unsaved(_))) =
             opened
@@ -144,19 +163,34 @@ impl Witnessed {
         }
         let mut witness = opened?;
         self.on_both_disks.send_replace(Some(network));
-        let drafts = self.make_equal(&mut witness, Drafts::default()).await?;
-        if drafts == Drafts::lost() { Err(DraftError::Lost.into()) } else { Ok(()) }
+        let reread = async {
+            self.in_effect.scrub().await;
+            let drafts = self.make_equal(&mut witness, Drafts::default()).await?;
+            if drafts == Drafts::lost() { Err(DraftError::Lost.into()) } else { Ok(()) }
+        };
+        tokio::select! {
+            outcome = reread => outcome,
+            // A read may hang at either disk, and must not keep a new amendment from the witness. The next comparison is due.
+            _ = changes.changed() => Ok(()),
+        }
     }
 
     /// Puts a draft on both disks. If this stops half-way, the same draft can be recorded again, and no rival can.
-    async fn record(&self, draft: &Amendment) -> Result<(), SigningError> {
+    async fn record(
+        &self,
+        note: impl Fn(&mut Drafts, &Network) -> Result<(), DraftError>,
+    ) -> Result<(), SigningError> {
         let mut witness = self.open(ToWitness::Signing).await?;
         let mut drafts = self.make_equal(&mut witness, Drafts::default()).await?;
+        // A validator that has signed nothing has no record, and neither have two new disks.
+        if drafts == Drafts::default() && !RealDisk::has_log(&self.data) {
+            return Err(SigningError::NoLog);
+        }
         let network = self.in_effect.network();
-        drafts.record(&network, draft)?;
+        note(&mut drafts, &network)?;
         let drafts = witness.merge(&drafts).await?;
         // A rival may have reached either disk meanwhile.
-        Ok(self.make_equal(&mut witness, drafts).await?.record(&network, draft)?)
+        Ok(note(&mut self.make_equal(&mut witness, drafts).await?, &network)?)
     }
 
     /// Adds `drafts` to this disk, and returns what both disks then hold.
