@@ -6,7 +6,7 @@ The end of a bank's scrub was only read.
 ## Found
 
 - **A witness that starts without its oldest file is ready before it has copied that file again.** Its validator is ready too. If the validator's disk is replaced at once, it never starts again.
-  The loss is known as the log is opened, but only the scrubber acts on it. `storage/ready-without-its-oldest-file` showed it in five runs of five, and passed twice when the operator waited 10 s.
+  The loss is known as the log is opened, but only the scrubber acts on it. `storage/ready-without-its-oldest-file` showed it in five runs of five, and passed twice when the operator waited 10 s. [Fixed](../bugs/N-witness-ready-without-a-file.md).
 - **A running validator or witness did not stop when its folder was emptied**, since it opened no file. It acknowledged 300 more payments, and the key was lost with the other disk.
   [The check of open files](../bugs/N-store-removed-file-passes-for-whole.md) came meanwhile and cures it. `storage/witness-folder-replaced-while-running` failed in all three of its forms before that, and passes in all three now.
 

@@ -50,6 +50,8 @@ pub enum ToWitness {
     Amendments,
     /// The same, from the command that signs a draft. That saves no amendment in effect, so it shows nothing about the validator's disk.
     Signing,
+    /// Entries that the witness said were damaged on its disk, and that the validator has pruned or cannot read either.
+    Lacks(Range<Sequence>),
 }
 
 /// What every acknowledgement says about the witness.

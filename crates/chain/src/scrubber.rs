@@ -1,6 +1,6 @@
 //! Rereads a copy all the time, so that damage is repaired while the other copy is still there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use parking_lot::Mutex;
@@ -29,11 +29,42 @@ struct State {
     damaged: Option<Range<Sequence>>,
     /// The start and the end of each stretch that the other copy could not repair.
     lost: BTreeMap<Sequence, Sequence>,
+    /// What was in no file at the start, and the other copy has yet to answer for. Oldest first.
+    missing: VecDeque<Range<Sequence>>,
+}
+
+impl State {
+    /// These entries are no longer awaited. They are asked for in order, so only the oldest stretch is looked at.
+    fn settle(&mut self, entries: Range<Sequence>) {
+        while let Some(oldest) = self.missing.front_mut().filter(|oldest| entries.contains(&oldest.start)) {
+            oldest.start = entries.end;
+            self.missing.pop_front_if(|oldest| oldest.is_empty());
+        }
+    }
 }
 
 impl Scrubber {
     pub(crate) fn new(history: History) -> Self {
         Self { history, state: Mutex::default() }
+    }
+
+    /// Finds the entries of lost files, which are then asked for before any others. A pass could take hours to come to them.
+    pub fn find_missing(&self) -> Result<(), Error> {
+        let mut missing = VecDeque::<Range<Sequence>>::new();
+        let in_no_file = self.history.reader.missing()?.into_iter().flatten().map(Sequence);
+        for sequence in in_no_file.filter(|&it| self.history.patches.place_of(it).is_none()) {
+            match missing.back_mut() {
+                Some(newest) if newest.end == sequence => newest.end = sequence.next(),
+                _ => missing.push_back(sequence..sequence.next()),
+            }
+        }
+        self.state.lock().missing = missing;
+        Ok(())
+    }
+
+    /// Whether any entry that [`Self::find_missing`] found is still retained, and neither copied nor known to be lost in both copies.
+    pub fn awaits_missing(&self) -> bool {
+        self.oldest_missing().is_some()
     }
 
     /// Reads some more of the log, and stops at the first damage. It fails if a file was removed, which the next start repairs.
@@ -70,12 +101,15 @@ impl Scrubber {
 
     /// The entries to ask the other copy for.
     pub fn poll_damaged(&self) -> Option<Range<Sequence>> {
-        self.state.lock().damaged.take()
+        self.oldest_missing().or_else(|| self.state.lock().damaged.take())
     }
 
     /// Durably takes those of the other copy's entries that are damaged here, and counts them.
     pub fn repair(&self, copies: &[Entry]) -> Result<usize, Error> {
         let repaired = self.history.patch(copies)?;
+        for sequence in copies.iter().map(Entry::sequence) {
+            self.state.lock().settle(sequence..sequence.next());
+        }
         if let Some(last) = copies.last().filter(|_| repaired > 0) {
             // A long stretch takes many runs.
             self.state.lock().noted = Some(last.sequence().next());
@@ -86,11 +120,12 @@ impl Scrubber {
     /// Notes which entries the other copy lacks too, if it gave `copies` for those `asked` for. Says whether there are any.
     pub fn note_lost(&self, asked: Range<Sequence>, copies: &[Entry]) -> bool {
         let (end, first) = (copies.first().map_or(asked.end, Entry::sequence), self.history.first());
-        let lost = &mut self.state.lock().lost;
-        lost.retain(|_, end| first < *end);
+        let mut state = self.state.lock();
+        state.settle(asked.start..end);
+        state.lost.retain(|_, end| first < *end);
         let is_any = asked.start.max(first) < end;
         if is_any {
-            lost.insert(asked.start, end);
+            state.lost.insert(asked.start, end);
         }
         is_any
     }
@@ -99,6 +134,13 @@ impl Scrubber {
     pub fn lost_until(&self, error: &Error) -> Option<Sequence> {
         let sequence = error.damaged()?;
         self.state.lock().lost.range(..=sequence).map(|(_, &end)| end).max().filter(|&end| sequence < end)
+    }
+
+    fn oldest_missing(&self) -> Option<Range<Sequence>> {
+        let (first, mut state) = (self.history.first(), self.state.lock());
+        state.settle(Sequence(0)..first);
+        let oldest = state.missing.front()?;
+        Some(oldest.start..oldest.end.min(Sequence(oldest.start.0 + RUN_ENTRIES as u64)))
     }
 
     fn take_noted(&self) -> Option<Sequence> {

@@ -1,5 +1,6 @@
 //! Reading a log while it is being written.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -46,6 +47,20 @@ impl LogReader {
         let (_numbering, _pruning) = (self.0.numbering.read(), self.0.start.lock());
         let held = self.0.catalog.lock().held();
         Ok(held.iter().try_for_each(|id| self.0.disk.open(&id.name()).map(drop))?)
+    }
+
+    /// The records that lie between the end of one file and the start of the next, oldest first. It reads the end of each file.
+    pub fn missing(&self) -> Result<Vec<Range<u64>>> {
+        let (_numbering, _pruning) = (self.0.numbering.read(), self.0.start.lock());
+        let catalog = self.0.catalog.lock();
+        let ids: Vec<_> = catalog.closed.iter().map(|closed| closed.id).chain([catalog.last.id]).collect();
+        drop(catalog);
+        let mut missing = Vec::new();
+        for &[id, successor] in ids.array_windows() {
+            let between = Segment::reach(&*self.0.disk, id)?..successor.first;
+            missing.extend((!between.is_empty()).then_some(between));
+        }
+        Ok(missing)
     }
 
     fn segment_of(&self, number: u64) -> Result<Arc<Segment>> {

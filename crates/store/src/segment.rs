@@ -16,6 +16,8 @@ pub(crate) const MAX_RECORDS: u64 = 1 << 16;
 
 /// How much of a file is read at once in a search for a header.
 const SEARCH_BYTES: usize = 1 << 20;
+/// The same, for the last header of a file.
+const TAIL_BYTES: u64 = 1 << 16;
 
 pub(crate) struct Segment {
     pub id: SegmentId,
@@ -51,6 +53,26 @@ impl Segment {
             segment.index_from(header.link)?;
         }
         Ok(segment)
+    }
+
+    /// The number after the last record in a file, going by the last whole header. Only the file's end is read.
+    pub fn reach(disk: &dyn Disk, id: SegmentId) -> Result<u64> {
+        let file = disk.open(&id.name())?;
+        let len = file.len()?;
+        for from in (0..len.div_ceil(TAIL_BYTES)).rev().map(|piece| piece * TAIL_BYTES) {
+            let mut bytes = vec![0; (len - from).min(TAIL_BYTES + HEADER_BYTES as u64 - 1) as usize];
+            file.read_at(from, &mut bytes)?;
+            let found = bytes.array_windows().enumerate().rev().find_map(|(at, bytes)| {
+                let number = Header::claimed_number(bytes);
+                let fits = number.checked_sub(id.first)? < MAX_RECORDS;
+                let header = fits.then(|| Header::decode(bytes, id, number))??;
+                (from + at as u64 + header.record_bytes() <= len).then_some(number + 1)
+            });
+            if let Some(next) = found {
+                return Ok(next);
+            }
+        }
+        Ok(id.first)
     }
 
     fn index_from(&self, mut link: u32) -> Result<()> {

@@ -229,6 +229,24 @@ fn a_disk_with_no_room_for_a_name_is_still_pruned() {
     assert_eq!(open().first(), 3);
 }
 
+#[test]
+fn the_records_of_files_that_are_lost_or_cut_short_are_listed() {
+    let disk = FaultyDisk::new();
+    let open = || Log::open_past_damage(Arc::new(disk.clone()), OPTIONS).unwrap();
+    let mut log = open();
+    fill(&mut log, 14);
+    // Its header is far from the end of its file.
+    log.append(b"", &[&vec![0xAB; 200_000]]).unwrap();
+    fill(&mut log, 1);
+    assert_eq!(open().reader().missing().unwrap(), []);
+
+    let mut files: Vec<_> = disk.list().unwrap().into_iter().filter(|it| it.ends_with(".log")).collect();
+    files.sort();
+    [0, 2].into_iter().for_each(|lost| disk.remove(&files[lost]).unwrap());
+    disk.open(&files[3]).unwrap().truncate(400).unwrap();
+    assert_eq!(open().reader().missing().unwrap(), [0..3, 6..9, 11..12]);
+}
+
 /// A disk that is unmounted leaves such a folder, on the disk below it.
 #[test]
 fn a_folder_that_takes_the_place_of_the_one_in_use_is_not_used() {

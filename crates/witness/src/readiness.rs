@@ -21,6 +21,7 @@ struct State {
     /// The newest link about the log.
     session: Option<Session>,
     has_log: bool,
+    awaits_missing: bool,
     has_amendments: bool,
 }
 
@@ -33,12 +34,13 @@ impl Readiness {
         self.state.lock().session
     }
 
-    /// The validator has answered on this link, and the two logs are equal or not.
-    pub fn handle_log(&self, session: Session, is_in_step: bool) {
+    /// The validator has answered on this link, and the two logs are equal or not. That compares only their ends, so a lost file
+    /// may still be awaited.
+    pub fn handle_log(&self, session: Session, is_in_step: bool, awaits_missing: bool) {
         self.change(|state| {
             // The validator may have come back on another disk.
             state.has_amendments &= state.session.replace(session) == Some(session);
-            state.has_log = is_in_step;
+            (state.has_log, state.awaits_missing) = (is_in_step, awaits_missing);
         });
     }
 
@@ -58,6 +60,7 @@ impl Readiness {
         change(&mut state);
         self.monitor.set_not_ready(match *state {
             State { has_log: false, .. } => "comparing logs with the validator, and copying what either lacks",
+            State { awaits_missing: true, .. } => "a file of the log is missing; copying it from the validator",
             State { has_amendments: false, .. } => {
                 "comparing amendments with the validator, which needs a second connection, and that both can read and write their `amendments` folders; the validator's log says what fails"
             }

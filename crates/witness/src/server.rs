@@ -52,6 +52,7 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
     let keys = NodeKeys::load(&config.keys)?;
     let amendments = Amendments::open(&network, &config.data);
     let witness = Witness::new(open(&config, disk, network, index)?, config.reserve_mib << 20);
+    witness.chain().scrubber().find_missing()?;
 
     let monitor = Monitor::new();
     let readiness = Readiness::new(monitor.clone());
@@ -133,7 +134,8 @@ impl Server {
             // This blocks on the disk. The witness has nothing else to do meanwhile, and a hand-over to another
             // thread would only add to every payment's latency.
             let reply = self.witness.handle(session, request, SystemClock.now())?;
-            self.readiness.handle_log(session, self.witness.is_in_step());
+            let awaits_missing = self.witness.chain().scrubber().awaits_missing();
+            self.readiness.handle_log(session, self.witness.is_in_step(), awaits_missing);
             tokio::select! {
                 successor = self.acceptor.accept() => return Ok(Some(successor)),
                 sent = sender.send(&reply) => if sent.is_err() { return Ok(None) },

@@ -84,6 +84,10 @@ impl Witness {
                 Err(Error::Unlinked(sequence)) => Ok(FromWitness::Rejected(sequence)),
                 repaired => repaired.map(|_| FromWitness::Saved { through: None, status: self.status(now) }),
             },
+            ToWitness::Lacks(entries) => {
+                self.chain.scrubber().note_lost(entries, &[]);
+                Ok(FromWitness::Saved { through: None, status: self.status(now) })
+            }
             ToWitness::Discard { from, term } => self.discard(from, term, now),
             ToWitness::Amendments | ToWitness::Signing => Ok(FromWitness::OutOfStep),
         }

@@ -1,5 +1,6 @@
 //! Validators' disks that fill, fail, rot, and are pruned.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -132,6 +133,38 @@ fn damage_at_a_witness_is_repaired_though_nobody_reads_it() {
     rig.restart(Validator, 0..1);
     rig.wait_ready();
     rig.assert_taken(0, 1);
+}
+
+#[test]
+fn a_node_that_starts_without_some_files_is_ready_once_it_has_all_that_the_other_can_give() {
+    let validator = toml::toml! { tuning = { segment_kib = 1, checkpoint_cycle_kib = 4 } };
+    let tuning = [(Validator, validator), (Witness, toml::toml! { segment_kib = 1 })].into();
+    let mut rig = Rig::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    let payments: Vec<_> = (0..40).map(|offset| rig.payment(offset, 1)).collect();
+    payments.iter().for_each(|&payment| rig.stamp_at(0..1, payment));
+    let file_of = |rig: &Rig, role: tallyline_devnet::Role, payment: usize| {
+        find(rig, role.node(0), &wire::encode(&payments[payment].signature)).map(|(file, _)| file)
+    };
+
+    for role in [Witness, Validator] {
+        rig.kill(role, 0..1);
+        let mut lost = BTreeSet::from([5, 10, 15].map(|payment| file_of(&rig, role, payment).unwrap()));
+        lost.insert(segments(&rig.node(role.node(0)).data).remove(0));
+        lost.iter().for_each(|file| fs::remove_file(file).unwrap());
+        rig.restart(role, 0..1);
+        rig.wait_ready();
+        let lacked: Vec<_> = (0..40).filter(|&payment| file_of(&rig, role, payment).is_none()).collect();
+        assert_eq!(lacked, [0; 0], "the {role:?} is ready without these payments");
+    }
+
+    // What neither has keeps neither waiting.
+    for role in [Validator, Witness] {
+        rig.kill(role, 0..1);
+        fs::remove_file(file_of(&rig, role, 20).unwrap()).unwrap();
+    }
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
+    rig.wait_ready();
+    assert_eq!(rig.offer(0, &[rig.payment(20, 2)]).unwrap().vote, None);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -34,8 +35,8 @@ enum Finished {
     Reconciled(Result<Box<WitnessLink>, ReconcileError>),
     Pruned(Result<Pruned, Error>),
     Repaired(Result<bool, tallyline_chain::Error>),
-    /// Entries that the witness lacks.
-    Copied(Vec<Entry>),
+    /// The entries that the witness asked for, and a run of them from the first that can be read.
+    Copied(Range<Sequence>, Vec<Entry>),
 }
 
 /// What start-up hands over.
@@ -239,10 +240,16 @@ impl Node {
                 }
             }
             Finished::Repaired(outcome) => drop(outcome?),
-            Finished::Copied(entries) => match &self.witness {
-                Some(witness) if !entries.is_empty() => witness.send(&ToWitness::Repair(entries)),
-                _ => {}
-            },
+            Finished::Copied(asked, copies) => {
+                let Some(witness) = &self.witness else { return Ok(()) };
+                let lacked = asked.start..copies.first().map_or(asked.end, Entry::sequence);
+                if !lacked.is_empty() {
+                    witness.send(&ToWitness::Lacks(lacked));
+                }
+                if !copies.is_empty() {
+                    witness.send(&ToWitness::Repair(copies));
+                }
+            }
         }
         Ok(())
     }
@@ -283,7 +290,7 @@ impl Node {
             }
             Ok(FromWitness::Damaged(entries)) => {
                 let history = self.parts.feed.history.clone();
-                self.work.spawn_blocking(move || Finished::Copied(history.copies(entries)));
+                self.work.spawn_blocking(move || Finished::Copied(entries.clone(), history.copies(entries)));
             }
             Ok(FromWitness::Rejected(sequence)) => return Err(ReconcileError::Fenced(sequence).into()),
             lost => {
@@ -346,6 +353,8 @@ impl Node {
             _ if self.parts.stamper.clock_alarm() => monitor
                 .set_not_ready("the clock has leapt and the witness's has not; correct whichever is wrong"),
             _ if stalled => monitor.set_not_ready("the disk or the witness has not saved the last seal"),
+            _ if self.parts.feed.scrubber.awaits_missing() => monitor
+                .set_not_ready("a file of the log is missing; signing, and copying it from the witness"),
             _ => monitor.set_ready(),
         }
     }

@@ -87,6 +87,8 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     let chain = blocking(move || open(disk, layout, &opener)).await?;
     let pruning = Arc::new(Pruning::new(config, &archives, &chain, environment.disk));
     let (history, scrubber) = (chain.history().clone(), chain.scrubber().clone());
+    let finder = scrubber.clone();
+    blocking(move || finder.find_missing()).await?;
     let writer = Writer::start(chain)?;
     let dialer = WitnessDialer {
         witness: config.witness.clone(),

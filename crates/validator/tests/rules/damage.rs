@@ -87,6 +87,26 @@ fn a_file_that_is_removed_while_it_is_open_does_not_pass_for_whole() {
 }
 
 #[test]
+fn a_lost_file_is_no_longer_awaited_once_it_is_pruned_or_was_copied_before_a_restart() {
+    for is_pruned in [false, true] {
+        let (mut site, _) = unpruned_site();
+        let oldest = site.disk.list().unwrap().into_iter().filter(|it| it.ends_with(".log")).min().unwrap();
+        site.disk.remove(&oldest).unwrap();
+        let awaits_missing =
+            |chain: &Chain| chain.scrubber().find_missing().map(|()| chain.scrubber().awaits_missing());
+        let running = site.start().unwrap();
+        assert!(awaits_missing(&running.chain).unwrap());
+        if is_pruned {
+            running.chain.pruner().prune(15).unwrap();
+        } else {
+            scrub(&mut site, &running);
+        }
+        assert!(!running.chain.scrubber().awaits_missing());
+        assert!(!awaits_missing(&open(&site.identity, &site.disk)).unwrap());
+    }
+}
+
+#[test]
 fn an_empty_or_old_disk_has_the_whole_log_before_anything_is_signed() {
     for is_old in [false, true] {
         let (mut site, records) = unpruned_site();
