@@ -111,7 +111,9 @@ The scripts that they name are in [reproductions/](../../reproductions).
 | | Bug | Status |
 |---|---|---|
 |  | [A signed draft can be left on one disk, and a rival signed when that is lost](N-amendment-draft-on-one-disk.md) | fixed |
+|  | [Four faults of the folder of amendments went unnoticed](N-amendment-folder-faults.md) | fixed |
 |  | [A paused `amendment sign` keeps its validator from starting](N-amendment-paused-signer.md) | fixed |
+|  | [Signing again after a lost record can forget a draft](N-amendment-signing-again.md) | fixed |
 |  | [A witness that cannot read its drafts keeps its validator from starting](N-amendment-unreadable-drafts.md) | fixed |
 |  | [Rival drafts on the two disks keep a witness from being ready, or let both be signed](N-amendments-rival-drafts-on-two-disks.md) | fixed |
 |  | [A witness is ready while an amendment is on one disk](N-amendments-witness-ready-with-one-copy.md) | fixed |
@@ -124,6 +126,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [An archive whose disk hung stayed ready, and its gauges stood still](N-archive-hung-disk-raises-no-alert.md) | fixed |
 |  | [An archive believed an index that was built from another journal](N-archive-index-of-another-journal.md) | fixed |
 |  | [An archive believed an index of another layout](N-archive-index-without-a-version.md) | fixed |
+|  | [An archive took a log whose clock had once leapt forward for level, and took answers back](N-archive-leapt-log-is-level-too-early.md) | fixed |
 |  | [An archive let validators prune what it knew to be damaged](N-archive-lets-damage-be-pruned.md) | fixed |
 |  | [One lying archive made an honest one skip history that validators still had](N-archive-lying-archive-makes-a-hole.md) | fixed |
 |  | [An archive on an old disk and a slow clock denied a payment that it had confirmed](N-archive-old-disk-on-a-slow-clock.md) | fixed |
@@ -151,6 +154,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A bank with an old file damaged in both copies did not start once either disk was replaced](N-bank-damaged-file-stops-a-new-disk.md) | fixed |
 |  | [A payment could be both made good by a deposit and paid back](N-bank-deposit-beside-a-marker.md) | fixed |
 |  | [A bank showed a payment as held after it had been made good](N-bank-held-after-a-deposit.md) | fixed |
+|  | [A restored bank refused to repeat a deposit near 2⁶³](N-bank-large-deposit-after-a-restore.md) | fixed |
 |  | [A starting bank signs limits that are too low, and does not say so](N-bank-limit-too-low-without-a-horizon.md) | fixed |
 |  | [A running bank whose mirror lost two files got only one back](N-bank-mirror-loses-two-files.md) | fixed |
 |  | [A running bank refilled an unmounted mirror on its data's disk](N-bank-mirror-unmounted-while-running.md) | fixed |
@@ -179,7 +183,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A gateway answered `no_quorum` for a payment that the archives had confirmed](N-core-no-quorum-for-a-confirmed-payment.md) | fixed |
 |  | [A liar that won a scout chose where the next copies went](N-courier-liar-wins-a-scout.md) | fixed |
 |  | [The explorer listed cancels as money received and paid](N-explorer-counts-cancels.md) | fixed |
-|  | [A crowd that sends the same payments stalls a gateway](N-gateway-crowd-stalls-it.md) | fixed |
+|  | [A crowd that sends the same payments stalls a gateway](N-gateway-crowd-stalls-it.md) | partly fixed |
 |  | [Two gateways that are cut off from the validators cost a payment up to 9 s](N-gateway-cut-off-holds-payments.md) | fixed |
 |  | [An idle gateway could stay unready for good](N-gateway-idle-stays-unready.md) | fixed |
 |  | [A forger who has a payment can have every gateway shed it](N-gateway-liar-holds-a-payment.md) | fixed |
@@ -245,6 +249,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A till paid nothing back to another bank while its archives took over a second to answer](N-till-slow-archives-stop-pay-backs.md) | fixed |
 |  | [At a suspended bank, one cent from a stranger stopped a shop's wallet](N-till-suspended-shop-is-locked.md) | fixed |
 |  | [A half-stamped payment from a suspended bank keeps a request open](N-till-suspension-keeps-a-request-open.md) | partly fixed |
+|  | [A flood of connections could stop a validator with few descriptors](N-validator-flood-stops-it.md) | fixed |
 |  | [A validator's or witness's lost oldest file passed for a pruned one](N-validator-oldest-file-passes-for-pruned.md) | fixed |
 |  | [Validators pruned on the word of archives that had since lost their disks](N-validator-prunes-for-a-lost-archive.md) | fixed |
 |  | [A validator with two old disks signs before a slow archive can stop it](N-validator-signs-before-a-slow-archive.md) | fixed |
@@ -264,4 +269,5 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A batch was cancelled because its leader was slow](N-wallet-slow-leader-cancels-batch.md) | fixed |
 |  | [A stale archive hid a later suspension from a wallet](N-wallet-stale-archive-hides-a-suspension.md) | fixed |
 |  | [At a suspended bank, one attempt to pay another bank locks a wallet](N-wallet-suspension-locks-a-payer.md) | open |
+|  | [A witness or validator was ready before it had copied a lost file again](N-witness-ready-without-a-file.md) | fixed |
 |  | [A witness was ready without its validator's drafts](N-witness-ready-without-drafts.md) | fixed |

@@ -1,5 +1,6 @@
 //! Reading a log while it is being written.
 
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -46,7 +47,10 @@ impl LogReader {
     pub fn check_open_files(&self) -> Result<()> {
         let (_numbering, _pruning) = (self.0.numbering.read(), self.0.start.lock());
         let held = self.0.catalog.lock().held();
-        Ok(held.iter().try_for_each(|id| self.0.disk.open(&id.name()).map(drop))?)
+        let mut errors = held.iter().filter_map(|id| self.0.disk.open(&id.name()).err());
+        // A replaced folder is `Other`. A lack of descriptors, which strangers can cause, says nothing of the file.
+        let is_gone = |error: &io::Error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Other);
+        errors.find(is_gone).map_or(Ok(()), |error| Err(error.into()))
     }
 
     /// The records that lie between the end of one file and the start of the next, oldest first. It reads the end of each file.

@@ -184,7 +184,7 @@ fn lost_oldest_files_read_as_damaged_and_not_as_pruned() {
     }
 }
 
-/// While it is full it makes no file, until one has been removed.
+/// While the flag is set it has no room for a name and no descriptor. Removing a file clears that.
 struct Crammed(FaultyDisk, AtomicBool);
 
 impl Disk for Crammed {
@@ -201,7 +201,12 @@ impl Disk for Crammed {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.0.open(name)
+        const EMFILE: i32 = 24;
+        if self.1.load(Ordering::Relaxed) {
+            Err(io::Error::from_raw_os_error(EMFILE))
+        } else {
+            self.0.open(name)
+        }
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -245,6 +250,14 @@ fn the_records_of_files_that_are_lost_or_cut_short_are_listed() {
     [0, 2].into_iter().for_each(|lost| disk.remove(&files[lost]).unwrap());
     disk.open(&files[3]).unwrap().truncate(400).unwrap();
     assert_eq!(open().reader().missing().unwrap(), [0..3, 6..9, 11..12]);
+}
+
+#[test]
+fn a_lack_of_descriptors_does_not_pass_for_a_removed_file() {
+    let disk = Arc::new(Crammed(FaultyDisk::new(), AtomicBool::new(false)));
+    let log = Log::open_past_damage(disk.clone(), OPTIONS).unwrap();
+    disk.1.store(true, Ordering::Relaxed);
+    log.reader().check_open_files().unwrap();
 }
 
 /// A disk that is unmounted leaves such a folder, on the disk below it.
