@@ -233,6 +233,16 @@ fn another_banks_news_changes_nothing() {
 }
 
 #[test]
+fn no_deposit_is_taken_that_the_end_of_the_line_would_cut_short() {
+    let sample = Sample::new(1, 6);
+    let (key, mut books) = (sample.account(PAYER).key, funded(&sample, 7));
+    books.totals.get_mut(&key).unwrap().released = u128::from(u64::MAX - 10);
+    let mut ledger = Ledger::new(&sample.network, anchor(0), &books);
+    let deposit = Order::Deposit(key, "cash".to_owned(), Amount(4));
+    assert_eq!(ledger.handle_order(&deposit), Ok(Err(Refused::TooLarge(Amount(3)))));
+}
+
+#[test]
 fn a_deposit_counts_once_for_its_name_and_the_limit_cannot_wrap() {
     let (sample, books) = (Sample::new(1, 6), Changes::default());
     let key = sample.account(PAYER).key;

@@ -12,6 +12,10 @@ use crate::{Entry, Error, History};
 /// At two steps a second, this is more than a validator writes.
 const STEP_ENTRIES: usize = 128;
 
+/// A run of missing entries may be megabytes, on the link that seals wait for. So it is asked for again only after this many
+/// polls, in case that link was lost.
+const POLLS_BETWEEN_ASKS: u32 = 20;
+
 /// Finds the entries of one copy that do not read back, and repairs them with the other's. Any thread may use it.
 pub struct Scrubber {
     history: History,
@@ -31,6 +35,8 @@ struct State {
     lost: BTreeMap<Sequence, Sequence>,
     /// What was in no file at the start, and the other copy has yet to answer for. Oldest first.
     missing: VecDeque<Range<Sequence>>,
+    /// Where the last ask for those began, and how many polls have come since.
+    asked: Option<(Sequence, u32)>,
 }
 
 impl State {
@@ -101,7 +107,12 @@ impl Scrubber {
 
     /// The entries to ask the other copy for.
     pub fn poll_damaged(&self) -> Option<Range<Sequence>> {
-        self.oldest_missing().or_else(|| self.state.lock().damaged.take())
+        let (missing, mut state) = (self.oldest_missing(), self.state.lock());
+        let Some(missing) = missing else { return state.damaged.take() };
+        let same = state.asked.filter(|&(start, _)| start == missing.start);
+        let polls = same.map_or(0, |(_, polls)| (polls + 1) % POLLS_BETWEEN_ASKS);
+        state.asked = Some((missing.start, polls));
+        (polls == 0).then_some(missing)
     }
 
     /// Durably takes those of the other copy's entries that are damaged here, and counts them.

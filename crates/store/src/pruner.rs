@@ -16,7 +16,7 @@ impl Pruner {
         let mut start = self.0.start.lock();
         self.0.change(|| {
             loop {
-                let Some((id, _handle)) = self.0.catalog.lock().pop_oldest(before) else { return Ok(()) };
+                let Some((id, handle)) = self.0.catalog.lock().pop_oldest(before) else { return Ok(()) };
                 let first = self.0.catalog.lock().first();
                 let mut mark = || start.as_mut().map_or(Ok(()), |start| start.raise(&*self.0.disk, first));
                 // A disk with no room even for a name is marked afterwards. A crash between only makes the file look lost.
@@ -25,6 +25,8 @@ impl Pruner {
                     marked => marked?,
                 }
                 self.0.disk.remove(&id.name())?;
+                // An open file keeps its room.
+                drop(handle);
                 // Otherwise a crash could keep this segment and lose the next, leaving a hole.
                 self.0.disk.sync()?;
                 mark()?;

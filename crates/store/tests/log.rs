@@ -1,8 +1,8 @@
 //! The log's behaviour apart from crashes: errors, damage, threads and real folders.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, Weak};
 
 use tallyline_store::{Disk, Error, FaultyDisk, File, Log, MAX_HEAD_BYTES, Options, RealDisk};
 
@@ -184,8 +184,8 @@ fn lost_oldest_files_read_as_damaged_and_not_as_pruned() {
     }
 }
 
-/// While the flag is set it has no room for a name and no descriptor. Removing a file clears that.
-struct Crammed(FaultyDisk, AtomicBool);
+/// While the flag is set it has no room for a name and no descriptor. Removing a file clears that, once the file is closed.
+struct Crammed(FaultyDisk, AtomicBool, Mutex<Vec<(String, Weak<dyn File>)>>);
 
 impl Disk for Crammed {
     fn list(&self) -> io::Result<Vec<String>> {
@@ -193,11 +193,12 @@ impl Disk for Crammed {
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        if self.1.load(Ordering::Relaxed) {
-            Err(io::ErrorKind::StorageFull.into())
-        } else {
-            self.0.create(name)
+        let (names, mut made) = (self.list()?, self.2.lock().unwrap());
+        let is_held = made.iter().any(|(name, file)| !names.contains(name) && file.strong_count() > 0);
+        if is_held || self.1.load(Ordering::Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
         }
+        self.0.create(name).inspect(|file| made.push((name.to_owned(), Arc::downgrade(file))))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -225,7 +226,7 @@ impl Disk for Crammed {
 
 #[test]
 fn a_disk_with_no_room_for_a_name_is_still_pruned() {
-    let disk = Arc::new(Crammed(FaultyDisk::new(), AtomicBool::new(false)));
+    let disk = Arc::new(Crammed(FaultyDisk::new(), AtomicBool::new(false), Mutex::default()));
     let open = || Log::open_past_damage(disk.clone(), OPTIONS).unwrap();
     let mut log = open();
     fill(&mut log, 9);
@@ -254,7 +255,7 @@ fn the_records_of_files_that_are_lost_or_cut_short_are_listed() {
 
 #[test]
 fn a_lack_of_descriptors_does_not_pass_for_a_removed_file() {
-    let disk = Arc::new(Crammed(FaultyDisk::new(), AtomicBool::new(false)));
+    let disk = Arc::new(Crammed(FaultyDisk::new(), AtomicBool::new(false), Mutex::default()));
     let log = Log::open_past_damage(disk.clone(), OPTIONS).unwrap();
     disk.1.store(true, Ordering::Relaxed);
     log.reader().check_open_files().unwrap();

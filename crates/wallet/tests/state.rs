@@ -346,6 +346,22 @@ fn a_refund_with_no_number_is_not_made_again_once_something_else_has_finished_it
 }
 
 #[test]
+fn a_refund_that_is_being_cancelled_does_not_take_its_number_for_good() {
+    let mut bench = Bench::new();
+    let sale = bench.sample.terms(1, 0, 0, 50);
+    let part = |amount| Refund { amount: Some(Amount(amount)), number: Some(1) };
+    let wrong = bench.wallet.pay_back(bench.now, &sale, part(40)).unwrap();
+    assert_eq!(bench.wallet.pay_back(bench.now, &sale, part(4)), Err(Declined::ReferenceTaken(wrong)));
+    let cancel = bench.wallet.cancel(bench.now, wrong).unwrap()[0];
+    assert_eq!(
+        bench.wallet.pay_back(bench.now, &sale, part(4)),
+        Err(Declined::Waiting(Wait::Payment(wrong)))
+    );
+    bench.confirm(cancel);
+    bench.wallet.pay_back(bench.now, &sale, part(4)).unwrap();
+}
+
+#[test]
 fn no_refund_of_a_part_passes_for_the_tills_pay_back() {
     let mut bench = Bench::new();
     let (sale, part) =

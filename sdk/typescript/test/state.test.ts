@@ -350,6 +350,16 @@ test("a refund with no number is not made again once something else has finished
   deepEqual([refund(1) === first, refund(2) === first], [true, false]);
 });
 
+test("a refund that is being cancelled does not take its number for good", () => {
+  const { wallet, hold, pay } = funded();
+  const [id, sale] = ["ab".repeat(32), { ...pay(0, 50n).terms, payer: terms.payee, payee: terms.payer }];
+  const refund = (amount: bigint) => hold(wallet.payBack(0, id, sale, { amount, number: 1 }));
+  const wrong = refund(40n);
+  throws(() => refund(4n), { code: "reference_taken" });
+  wallet.cancel(0, wrong).map(hold);
+  throws(() => refund(4n), { code: "not_signed" });
+});
+
 test("a postdated payment gets no rival until its payer cancels it", () => {
   for (const reference of ["rent", ""]) {
     const { wallet, hold } = funded();

@@ -69,9 +69,9 @@ impl Totals {
         Offset(u64::try_from(self.sum()).unwrap_or(u64::MAX))
     }
 
-    /// It ignores credits and releases, since a restore counts those before the deposits that came earlier.
+    /// Short of the end of the line it ignores credits and releases, since a restore counts those before the deposits that came earlier.
     pub(super) fn room_for_deposits(&self) -> Amount {
-        Amount(DEPOSIT_CEILING.saturating_sub(self.deposited) as u64)
+        Amount((DEPOSIT_CEILING.saturating_sub(self.deposited) as u64).min(u64::MAX - self.limit().0))
     }
 
     pub(super) fn receive(&mut self, from: BankIndex, Amount(amount): Amount) -> Posting {

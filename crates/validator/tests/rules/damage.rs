@@ -107,6 +107,17 @@ fn a_lost_file_is_no_longer_awaited_once_it_is_pruned_or_was_copied_before_a_res
 }
 
 #[test]
+fn a_lost_file_is_seldom_asked_for_again_while_it_is_on_its_way() {
+    let (mut site, _) = unpruned_site();
+    let oldest = site.disk.list().unwrap().into_iter().filter(|it| it.ends_with(".log")).min().unwrap();
+    site.disk.remove(&oldest).unwrap();
+    let running = site.start().unwrap();
+    let scrubber = running.chain.scrubber();
+    scrubber.find_missing().unwrap();
+    assert_eq!((0..41).filter(|_| scrubber.poll_damaged().is_some()).collect::<Vec<_>>(), [0, 20, 40]);
+}
+
+#[test]
 fn an_empty_or_old_disk_has_the_whole_log_before_anything_is_signed() {
     for is_old in [false, true] {
         let (mut site, records) = unpruned_site();

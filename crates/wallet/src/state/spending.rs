@@ -149,6 +149,9 @@ impl WalletState {
         };
         if let Some((_, outgoing)) = earlier.iter().find(is_same) {
             let fits = refund.amount.is_none_or(|amount| amount == amount_of(outgoing));
+            if !fits && outgoing.state.is_open() {
+                self.to_send(outgoing.id).ok_or(Declined::Waiting(Wait::Payment(outgoing.id)))?;
+            }
             return if fits {
                 Ok(Planned::Signed(outgoing.id))
             } else {

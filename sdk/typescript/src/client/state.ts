@@ -466,6 +466,7 @@ export class WalletState {
       number === undefined ? isUnfinished(outgoing) : numberOf(outgoing) === number,
     );
     if (same) {
+      if (!isAskedFor(same) && this.isWithheld(same.id)) ensureSettled(same);
       ensure(isAskedFor(same), "reference_taken", `payment ${same.id} has that number, but another amount`);
       return same.payment;
     }
