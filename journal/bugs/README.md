@@ -269,5 +269,6 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A batch was cancelled because its leader was slow](N-wallet-slow-leader-cancels-batch.md) | fixed |
 |  | [A stale archive hid a later suspension from a wallet](N-wallet-stale-archive-hides-a-suspension.md) | fixed |
 |  | [At a suspended bank, one attempt to pay another bank locks a wallet](N-wallet-suspension-locks-a-payer.md) | open |
+|  | [Copying a lost file over a slow link stopped the voting](N-witness-lost-file-floods-the-link.md) | fixed |
 |  | [A witness or validator was ready before it had copied a lost file again](N-witness-ready-without-a-file.md) | fixed |
 |  | [A witness was ready without its validator's drafts](N-witness-ready-without-drafts.md) | fixed |
