@@ -190,6 +190,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Aborts, prepared payments and a large deposit](testing/aborts-prepared-payments-and-a-large-deposit.md): six small fixes to the clients held, and a restored bank refuses a deposit near 2⁶³.
 - [Lost records of drafts](testing/lost-records-of-drafts.md): disks replaced in turn while rivals sign, and a last resort that forgets a draft.
 - [The start mark, replaced folders and a till that gives way](testing/start-mark-and-a-till-that-gives-way.md): a witness that is ready before it is whole.
+- [Lost files, drafts and descriptors](testing/lost-files-drafts-and-descriptors.md): a copy that floods a slow link, and two ways in which a validator still stopped.
 - [Couriers in a crowd, and a validator that is short of descriptors](testing/couriers-in-a-crowd-and-open-files.md), with a bank that has lost its oldest file.
 - [Archives with a validator out, deposits and cancels](testing/archives-with-a-validator-out.md): a deposit beyond the end of the line, and a refund that waits for no cancel.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*

@@ -139,3 +139,11 @@ Somebody who wrote none of them read every change from `9020cbcc` to `065109b1` 
 | `money/recovery` | Yes. It counted as made a deposit that was sent to a stopped bank. | Nearly as strict. An order that got a 200 is not repeated, so its loss is still found. But one that a running bank refused is repeated too, and so passes if it is taken within 60 s. |
 | The reader's rig; the build of the SDK in three rigs; helpers that became public | No. | No judgement changed. |
 | `open.toml` | No. | Stricter. Six scripts left it and must now pass, and the one that it gained is new. |
+
+## The script that `4ef0cd02` changed
+
+Somebody who did not write the change read it.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| `known/signing-again-forgets-a-draft` | No. It followed the page as it then was. | As strict in its judgement: the faults are the same, and the rival must still be refused. **The operator does more**: it gives the signed copy in place of the bare draft, as the page now says. The old steps would still let a rival through, so the cure is partly a new duty to keep those copies. As before, any refusal of the rival passes; the new test in `cli` requires the right one. |
