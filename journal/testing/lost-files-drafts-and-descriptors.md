@@ -15,7 +15,7 @@ A tester tried `9824bfe9`, `4ef0cd02`, and the store's part of `bd3bc7b7` and `d
 
 ## Held
 
-- One pair took 38 faults in a minute, under load and with pruning: kills, power cuts of one or both, empty disks, an old backup, and files that were lost or cut short.
+- One pair took 37 faults in a minute, under load and with pruning: kills, power cuts of one or both, empty disks, an old backup, and files that were lost or cut short.
   Both were ready again within 2.2 s each time. Neither was seen to say that a file was missing after a mere kill, power cut or new disk.
 - So it was for 15 faults with the default size of files. That log never filled its first file.
 - `amendment sign` refused a rival that bore the validator's signature of another draft, and one with another validator's signature under its number.
