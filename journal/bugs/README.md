@@ -145,6 +145,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [After skipping lost history, archives never read the log of a validator that was away](N-archive-skip-with-a-validator-away.md) | fixed |
 |  | [An archive stopped for a full disk after there was room again](N-archive-stops-after-there-is-room.md) | fixed |
 |  | [A liar's first record keeps its log out of audits, and out of nothing else](N-audit-first-record-names-a-predecessor.md) | fixed |
+|  | [An audit gave up on an archive that hung up once](N-audit-gives-up-on-a-busy-archive.md) | fixed |
 |  | [An audit on a narrow line dropped the bodies that it had fetched](N-audit-narrow-line.md) | fixed |
 |  | [An audit of a folder with no statements passed](N-audit-of-no-statements.md) | fixed |
 |  | [`settle` deleted other files in its `index` folder](N-audit-settle-deletes-other-files.md) | fixed |

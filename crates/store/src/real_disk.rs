@@ -7,11 +7,16 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use rustix::io::Errno;
 
 use crate::name::SegmentId;
 use crate::{Disk, File, FolderLock};
 
 const RESERVED_BYTES: u64 = 4 << 20;
+const DESCRIPTOR_TRIES: u32 = 5000;
+const DESCRIPTOR_PAUSE: Duration = Duration::from_millis(2);
 
 /// A real folder, held exclusively for as long as this value lives.
 #[derive(Debug)]
@@ -49,10 +54,23 @@ impl RealDisk {
 
     fn open_file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let path = self.checked_path()?.join(name);
-        let file =
-            OpenOptions::new().read(true).write(true).create_new(create).open(&path).map_err(at(&path))?;
+        let open = || OpenOptions::new().read(true).write(true).create_new(create).open(&path);
+        let file = with_a_descriptor(open).map_err(at(&path))?;
         Ok(Arc::new(RealFile { file, path, reserved: AtomicU64::new(0) }))
     }
+}
+
+/// A flood of connections can use up the process's descriptors for a moment. That is no failure of the disk, so it is sat out.
+fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let is_lack =
+        |error: &io::Error| matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE));
+    for _ in 0..DESCRIPTOR_TRIES {
+        match open() {
+            Err(error) if is_lack(&error) => std::thread::sleep(DESCRIPTOR_PAUSE),
+            opened => return opened,
+        }
+    }
+    open()
 }
 
 /// Puts the path in an error. A process may have two disks, and its operator must not replace the sound one.
@@ -62,8 +80,8 @@ fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
 
 impl Disk for RealDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(self.checked_path()?).map_err(at(&self.path))? {
+        let (path, mut names) = (self.checked_path()?, Vec::new());
+        for entry in with_a_descriptor(|| fs::read_dir(path)).map_err(at(&self.path))? {
             let entry = entry.map_err(at(&self.path))?;
             if !entry.file_type()?.is_dir() {
                 names.extend(entry.file_name().into_string());

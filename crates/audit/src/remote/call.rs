@@ -25,6 +25,7 @@ pub(super) struct Call {
     sender: Sender,
     /// While it owes bodies, until when they are waited for.
     bodies_due: Option<Instant>,
+    has_hung_up: bool,
 }
 
 impl Call {
@@ -33,16 +34,19 @@ impl Call {
         let peer = format!("{name} at {address}");
         let link = runtime.block_on(tallyline_link::connect(address, key, None, wire::MAX_FRAME_BYTES));
         let (receiver, sender) = link.map_err(|error| blame(&peer, error))?.split();
-        Ok(Self { runtime: runtime.clone(), peer, receiver, sender, bodies_due: None })
+        Ok(Self { runtime: runtime.clone(), peer, receiver, sender, bodies_due: None, has_hung_up: false })
     }
 
     pub fn send(&mut self, message: &impl Serialize) -> Result<(), Fault> {
-        wait(&self.runtime, &self.peer, Instant::now() + PATIENCE, self.sender.send(message))
+        wait(&self.runtime, Instant::now() + PATIENCE, self.sender.send(message))
+            .map_err(|error| blame(&self.peer, error))
     }
 
     pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Fault> {
         let deadline = self.bodies_due.unwrap_or_else(|| Instant::now() + PATIENCE);
-        wait(&self.runtime, &self.peer, deadline, self.receiver.next_unless_silent(PATIENCE))
+        let message = wait(&self.runtime, deadline, self.receiver.next_unless_silent(PATIENCE));
+        self.has_hung_up = matches!(message, Err(tallyline_link::Error::Closed));
+        message.map_err(|error| blame(&self.peer, error))
     }
 
     /// Receives one body for each of `wanted`, in order, or as many as come before the call fails, if any do. `receive` knows the
@@ -72,30 +76,32 @@ impl Call {
     }
 }
 
-/// Runs `exchange` on the call in `slot`, opening one if need be. A call that fails or still owes bodies is dropped, and one that
-/// was lying idle gets a second try, since the peer may just have hung up on it.
+/// Runs `exchange` on the call in `slot`, opening one if need be. A call that fails or still owes bodies is dropped. There is a
+/// second try if it was lying idle, or if the peer hung up, which is how an archive says that it is busy.
 pub(super) fn reuse<T>(
     slot: &mut Option<Call>,
-    open: impl FnOnce() -> Result<Call, Fault>,
+    open: impl Fn() -> Result<Call, Fault>,
     exchange: impl Fn(&mut Call) -> Result<T, Fault>,
 ) -> Result<T, Fault> {
-    let attempt = |mut call: Call, slot: &mut Option<Call>| {
-        exchange(&mut call).inspect(|_| *slot = call.bodies_due.is_none().then_some(call))
-    };
-    match slot.take().map(|idle| attempt(idle, slot)) {
-        Some(Ok(answer)) => Ok(answer),
-        _ => attempt(open()?, slot),
+    let was_idle = slot.is_some();
+    let mut call = slot.take().map_or_else(&open, Ok)?;
+    let mut answer = exchange(&mut call);
+    if answer.is_err() && (was_idle || call.has_hung_up) {
+        drop(call);
+        call = open()?;
+        answer = exchange(&mut call);
     }
+    answer.inspect(|_| *slot = call.bodies_due.is_none().then_some(call))
 }
 
 fn wait<T>(
     runtime: &Handle,
-    peer: &str,
     deadline: Instant,
     work: impl Future<Output = tallyline_link::Result<T>>,
-) -> Result<T, Fault> {
-    let outcome = runtime.block_on(async { timeout_at(deadline, work).await });
-    outcome.unwrap_or(Err(tallyline_link::Error::TimedOut)).map_err(|error| blame(peer, error))
+) -> tallyline_link::Result<T> {
+    runtime
+        .block_on(async { timeout_at(deadline, work).await })
+        .unwrap_or(Err(tallyline_link::Error::TimedOut))
 }
 
 fn blame(peer: &str, reason: impl Display) -> Fault {

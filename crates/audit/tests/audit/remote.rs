@@ -7,7 +7,7 @@ use tallyline_audit::{Archive, Error, Export, Fault, Goal, Progress, Records, So
 use tallyline_link::Listener;
 use tallyline_protocol::sample::{Sample, archive_at, key};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{Body, Sequence, ServiceInfo, ValidatorIndex};
+use tallyline_protocol::{Body, BundleRoot, Sequence, ServiceInfo, ValidatorIndex};
 
 use crate::transcript::Transcript;
 
@@ -40,6 +40,38 @@ fn the_far_side_of_a_hole_is_found_in_one_question_however_long_the_hole_is() {
     });
     let found = Archive::new(&info, runtime.handle().clone()).first_held(ValidatorIndex(0), Sequence(3));
     assert_eq!((found, questions.load(Relaxed)), (Ok(Some(FAR_SIDE)), 1));
+}
+
+#[test]
+fn an_archive_that_hangs_up_is_asked_once_more() {
+    for hang_ups in [1, 2] {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let (identity, any) = (key(1, "archive-link", 0), "127.0.0.1:0".parse().unwrap());
+        let listener = runtime.block_on(Listener::bind(any, &identity, MAX_FRAME_BYTES)).unwrap();
+        let address = listener.local_addr().to_string();
+        let info = ServiceInfo { address, link_key: identity.public(), ..archive_at(String::new()) };
+        runtime.spawn(async move {
+            for link in 0.. {
+                let (mut requests, mut answers) = listener.accept().await.split();
+                tokio::spawn(async move {
+                    while let Ok(request) = requests.next::<ToArchive>().await {
+                        let answer = match request {
+                            ToArchive::Heads => FromArchive::Heads(Vec::new()),
+                            _ if link <= hang_ups => break,
+                            _ => FromArchive::Body(BundleRoot([0; 32]), None),
+                        };
+                        answers.send(&answer).await.unwrap();
+                    }
+                });
+            }
+        });
+        // The heads come over link 0, and this log has another.
+        let wanted =
+            Wanted { validator: ValidatorIndex(1), sequence: Sequence(0), bundle: BundleRoot([0; 32]) };
+        let bodies = Archive::new(&info, runtime.handle().clone()).bodies(&[wanted]);
+        assert_eq!(bodies.is_ok(), hang_ups == 1, "{bodies:?}");
+    }
 }
 
 /// Validators that have pruned every record below this one.
