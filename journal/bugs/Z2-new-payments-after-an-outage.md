@@ -124,3 +124,5 @@ much harsher for a reason that was not looked into, both `outage` and `outage-re
 
 Neither script has been run with IFMA since, nor `promises/rebound` at its default rate. The early run of 11.9 s is unexplained. In a draft's `outage-rebound` with 150 simulated validators (180,000 a second, most sent twice, a
 quarter of the gateways dead), the 99th percentile was 3 to 4 s while the rebound lasted, and the slowest took 11 s. Stand-alone wallets are [Z6](Z6-stand-alone-rebound.md).
+
+In [the last check](../testing/check-after-the-last-fixes.md), `promises/rebound` passed three times at 8,000 a second. `overload/outage-rebound` missed in two of eight runs that had a verdict, with 1,120 and 8,974 ms, and is now the script that is expected to fail.

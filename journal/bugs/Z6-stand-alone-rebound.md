@@ -31,3 +31,5 @@ way on a quiet machine, and left out. The slowest new payment took 1,437 ms and 
 **What remains.** The first second after the return still misses, by under a tenth. In the traces, made before those fixes, the slowest payments had waited 270 to 410 ms for one of the lab's sockets, found their
 gateway dead, and waited 170 to 240 ms for another. But more sockets only moved the queue into the gateways, whose cores were full: a request then took up to 680 ms to reach the door. Those cores are 78 to 95% busy even during
 the outage, with refusals. The server would have to serve its requests in the order of their attempts, since a refusal over HTTP is not cheap. The run at full size has not been repeated.
+
+In [the last check](../testing/check-after-the-last-fixes.md), the script took 977, 1,170 and 1,772 ms, so it misses by more than is said above.

@@ -36,3 +36,5 @@ passed, and chose 5,695 a second every time. Of a backlog of about 59,000, it al
 
 So at a rate that the cores carry, the script does not tell the two apart, and the window drained no faster in any pair. The draft was dropped. The host kept the machine's cores waiting for 9.1, 0.5 and 4.7 s
 in all during those pairs, so the result seems to follow the spare CPU. It is not shown that the window cures the starved timers on real processes, nor that a backlog takes all the room that there is.
+
+In [the last check](../testing/check-after-the-last-fixes.md), the script passed three times at `RATE=6500`, with under 2% of the backlog left.
