@@ -10,6 +10,7 @@ use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Hrp};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::pasted;
 use crate::signature::PublicKey;
 use crate::units::BankIndex;
 
@@ -28,7 +29,7 @@ pub struct Account {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AddressError {
     /// It does not look like an address.
-    #[error("an address is 64 lower-case letters and digits, and starts with `tl1`")]
+    #[error("an address is 64 letters and digits, and starts with `tl1`")]
     Malformed,
     /// It looks like one, but a character is wrong.
     #[error("the address is mistyped (its checksum is wrong), so ask its owner for it again")]
@@ -46,6 +47,7 @@ impl FromStr for Account {
     type Err = AddressError;
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
+        let text = &pasted::code(text).to_ascii_lowercase();
         if text.len() != 64 || !text.starts_with("tl1") {
             return Err(AddressError::Malformed);
         }
@@ -54,7 +56,7 @@ impl FromStr for Account {
         let [high, low, key @ ..]: [u8; 34] = bytes.try_into().map_err(|_| AddressError::Malformed)?;
         let account = Self { bank: BankIndex(u16::from_be_bytes([high, low])), key: PublicKey(key) };
         // Each account has one spelling, so the spare bits of the last character must be zero.
-        if account.to_string() == text { Ok(account) } else { Err(AddressError::Malformed) }
+        if account.to_string() == *text { Ok(account) } else { Err(AddressError::Malformed) }
     }
 }
 

@@ -39,7 +39,8 @@ macro_rules! fixed_bytes {
             type Err = hex::FromHexError;
             fn from_str(text: &str) -> Result<Self, Self::Err> {
                 let mut bytes = [0; $length];
-                hex::decode_to_slice(text, &mut bytes).map(|()| Self(bytes))
+                let text = $crate::pasted::code(text);
+                hex::decode_to_slice(text.strip_prefix("0x").unwrap_or(&text), &mut bytes).map(|()| Self(bytes))
             }
         }
     };

@@ -42,6 +42,10 @@ pub enum RequestError {
     WrongNetwork,
     #[error("the request is in another currency")]
     WrongCurrency,
+    #[error(
+        "the request was changed to capital letters, which alters its reference; turn off Caps Lock and scan it again"
+    )]
+    CaseChanged,
 }
 
 /// How a receipt stands to a request's expiry. No payment has both a timely receipt and a late one.
@@ -117,8 +121,14 @@ impl PaymentRequest {
 
     /// Reads a request's URI, whether or not it has expired. Parameters that it does not know are ignored.
     pub fn from_uri(network: &Network, uri: &str) -> Result<Self, RequestError> {
-        let parts = uri.strip_prefix(SCHEME).and_then(|rest| rest.split_once('?'));
+        let uri = crate::pasted::trim(uri).replace(['\t', '\n', '\r'], "");
+        let rest =
+            uri.split_at_checked(SCHEME.len()).filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME));
+        let parts = rest.and_then(|(_, rest)| rest.split_once('?'));
         let (address, query) = parts.ok_or(RequestError::Malformed("scheme"))?;
+        if query.split('&').any(|pair| pair.starts_with("REFERENCE=")) {
+            return Err(RequestError::CaseChanged);
+        }
         let text = |name| {
             let mut values = form_urlencoded::parse(query.as_bytes()).filter(|(key, _)| key == name);
             let only = values.next().filter(|_| values.next().is_none());
@@ -129,10 +139,10 @@ impl PaymentRequest {
             digits.and_then(|digits| digits.parse().ok()).ok_or(RequestError::Malformed(name))
         };
         let payee = address.parse()?;
-        if text("network")? != hex::encode(network.tag()) {
+        if !text("network")?.eq_ignore_ascii_case(&hex::encode(network.tag())) {
             return Err(RequestError::WrongNetwork);
         }
-        if text("currency")? != network.currency().code {
+        if !text("currency")?.eq_ignore_ascii_case(&network.currency().code) {
             return Err(RequestError::WrongCurrency);
         }
         let reference =

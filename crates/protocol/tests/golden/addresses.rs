@@ -30,9 +30,7 @@ fn addresses() {
         case("at the last bank", "valid", Account { bank: BankIndex(16_383), ..account }.to_string()),
         case("one wrong character", "mistyped", good.replacen('q', "p", 1)),
         case("a character outside the alphabet", "mistyped", good.replacen('q', "o", 1)),
-        case("mixed case", "mistyped", good.replacen('q', "Q", 1)),
         case("bech32, not bech32m", "mistyped", bech32::encode::<Bech32>(tl, &bytes).unwrap()),
-        case("upper case", "malformed", good.to_uppercase()),
         case("a character missing", "malformed", good[..63].to_owned()),
         case("a short key", "malformed", encode("tl", &bytes[..33])),
         case("another prefix", "malformed", encode("bc", &bytes)),
@@ -49,7 +47,8 @@ fn no_slip_of_one_character_and_no_swap_of_two_makes_another_address() {
     let good = SAMPLE.account(1).to_string();
     let refused = |typo: Vec<u8>| {
         let typo = String::from_utf8(typo).unwrap();
-        assert!(typo == good || typo.parse::<Account>().is_err(), "{typo}");
+        let is_same = typo.replace(' ', "").eq_ignore_ascii_case(&good);
+        assert_eq!(typo.parse().ok(), is_same.then(|| SAMPLE.account(1)), "{typo}");
     };
     for at in 0..good.len() {
         let (before, rest) = good.as_bytes().split_at(at);

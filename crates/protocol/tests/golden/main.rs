@@ -8,6 +8,7 @@ mod crafted;
 mod evidence;
 mod messages;
 mod packed;
+mod pasted;
 mod payments;
 mod primitives;
 mod receipts;

@@ -8,7 +8,7 @@ use tallyline_protocol::{
 
 use crate::{SAMPLE, at, code, network, pin};
 
-fn uri(reference: &str) -> String {
+pub fn uri(reference: &str) -> String {
     let reference = Reference::new(reference.as_bytes()).unwrap();
     PaymentRequest { payee: SAMPLE.account(1), amount: Amount(1250), reference, expires_at: at(0) }
         .to_uri(network())
