@@ -38,14 +38,32 @@ struct Arguments {
     /// Keep the archive away, while validators and witnesses lose their disks in turn.
     #[arg(long)]
     disks: bool,
+    /// Add accounts that have real wallets on several devices.
+    #[arg(long)]
+    wallets: bool,
+    /// Leave out every fault and liar.
+    #[arg(long)]
+    no_faults: bool,
     /// Print every fault, message and report.
     #[arg(long)]
     trace: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first, count, validators, threads, max_failures, amendments, holes, rot, disks, trace } =
-        Arguments::parse();
+    let Arguments {
+        first,
+        count,
+        validators,
+        threads,
+        max_failures,
+        amendments,
+        holes,
+        rot,
+        disks,
+        wallets,
+        no_faults,
+        trace,
+    } = Arguments::parse();
     let (next, passed, failed) = (AtomicU64::new(first), AtomicU64::new(0), AtomicU64::new(0));
     let (counts, started) = (Mutex::new(BTreeMap::new()), Instant::now());
     let take =
@@ -56,6 +74,8 @@ fn main() -> ExitCode {
                 if disks { Scenario::losing_disks_in_turn } else { Scenario::new }(seed, validators);
             let scenario = if holes { scenario.with_holes() } else { scenario };
             let scenario = if rot { scenario.with_rot() } else { scenario };
+            let scenario = if wallets { scenario.with_wallets() } else { scenario };
+            let scenario = if no_faults { scenario.without_faults() } else { scenario };
             match tallyline_sim::run(if amendments { scenario.with_amendments() } else { scenario }, trace) {
                 Ok(run) => {
                     passed.fetch_add(1, Ordering::Relaxed);

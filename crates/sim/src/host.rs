@@ -18,6 +18,8 @@ pub(crate) enum Address {
     /// A dishonest gateway.
     Rogue,
     Wallet,
+    /// One of a holder's devices. They are numbered across all holders.
+    Device(usize),
     /// Under load, the payers who try this gateway first.
     Fleet(usize),
     Reader(usize),

@@ -17,6 +17,7 @@ mod amending;
 mod context;
 mod dice;
 mod fault;
+mod holders;
 mod host;
 mod judge;
 mod links;

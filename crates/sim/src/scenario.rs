@@ -14,6 +14,7 @@ use tallyline_validator::rules::Pace;
 use crate::amending::Amending;
 use crate::dice::{Dice, ms};
 use crate::fault::{self, Fault};
+use crate::holders::{self, Holder};
 use crate::host::Address;
 use crate::load::Load;
 use crate::traffic::{self, Kind, Planned};
@@ -30,6 +31,7 @@ pub struct Scenario {
     pub(crate) sample: Sample,
     pub(crate) network: Arc<Network>,
     pub(crate) payments: Vec<Planned>,
+    pub(crate) holders: Vec<Holder>,
     pub(crate) faults: Vec<(Duration, Fault)>,
     pub(crate) amending: Amending,
     /// Whether the reader that is not the archive jumps over what validators have pruned.
@@ -92,6 +94,7 @@ impl Scenario {
         adjust(&mut dice, &mut setting);
         Self {
             payments: traffic::plan(&mut dice, &sample, &setting),
+            holders: Vec::new(),
             faults: fault::plan(&mut dice, &setting),
             network: Arc::new(sample.network.clone()),
             setting,
@@ -102,6 +105,30 @@ impl Scenario {
             has_rot: false,
             load: None,
         }
+    }
+
+    /// The same, and some accounts have real wallets on several devices, which are put back from snapshots and cloned.
+    pub fn with_wallets(mut self) -> Self {
+        self.holders = holders::plan(&mut self.dice, &self.sample, &self.setting);
+        for holder in &self.holders {
+            self.setting.clients.extend(holder.devices.clone().map(Address::Device));
+            self.faults.extend(fault::of_devices(&mut self.dice, &self.setting, holder.devices.clone()));
+        }
+        self
+    }
+
+    /// The same, with no fault, no liar and no loss of packets.
+    pub fn without_faults(mut self) -> Self {
+        self.faults.retain(|(_, fault)| matches!(fault, Fault::Heal));
+        (self.setting.liars, self.setting.amnesiacs, self.setting.loss_percent) = Default::default();
+        self
+    }
+
+    pub(crate) fn holder_of(&self, device: usize) -> &Holder {
+        self.holders
+            .iter()
+            .find(|holder| holder.devices.contains(&device))
+            .expect("every device has a holder")
     }
 
     /// The same, while banks are added, suspended and resumed.
@@ -142,6 +169,7 @@ impl Scenario {
             network: Arc::new(sample.network.clone()),
             sample,
             payments: Vec::new(),
+            holders: Vec::new(),
             faults: load.faults(),
             dice: Dice::new(load.seed),
             amending: Amending::default(),

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::dice::{Dice, ms};
 use crate::fault::Fault;
 use crate::host::{Address, Host, Process};
-use crate::judge::{Judge, Promise, Violation};
+use crate::judge::{Judge, Violation};
 use crate::links::{LinkId, Links};
 use crate::load::Figures;
 use crate::load::machines::Machines;
@@ -218,9 +218,7 @@ impl World {
             return Ok(meter.is_over(self.now));
         }
         match self.judge.outstanding() {
-            Some(detail) if self.now > self.scenario.setting.heals_at + SETTLING => {
-                Err(Violation { promise: Promise::Liveness, detail })
-            }
+            Some(violation) if self.now > self.scenario.setting.heals_at + SETTLING => Err(violation),
             outstanding => Ok(outstanding.is_none()),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyline_sim::{Run, Scenario, run};
+use tallyline_sim::{Promise, Run, Scenario, run};
 
 fn keeps_every_promise(seed: u64, validators: Option<u16>) -> Run {
     run(Scenario::new(seed, validators), false)
@@ -81,6 +81,14 @@ fn a_reader_that_honest_validators_give_loss_notices_says_nothing_false() {
         run.counts.get("true loss notices").copied().unwrap_or(0)
     };
     assert!((0..10).chain([94]).map(notices).sum::<u64>() > 0);
+}
+
+/// A known issue: a vote that two devices have split has no end, and its money can never be spent.
+#[test]
+fn the_judge_finds_that_two_devices_strand_money_with_no_fault() {
+    let broken = |seed| run(Scenario::new(seed, None).with_wallets().without_faults(), false).err();
+    let violation = (0..200).find_map(broken).expect("about one seed in twelve strands money");
+    assert_eq!(violation.promise, Promise::PaymentEnds, "{violation}");
 }
 
 #[test]

@@ -34,6 +34,11 @@ impl World {
                 self.replace_disk(address, &backup, lasts);
             }
             Fault::EmptyDisk(address, lasts) => self.replace_disk(address, &Snapshot::new(), lasts),
+            Fault::Clone(original, copy) => {
+                self.judge.count("devices cloned");
+                let contents = self.host(original).disk.snapshot();
+                self.replace_disk(copy, &contents, Duration::ZERO);
+            }
             Fault::TwinStarts(index) => self.start_twin(index),
             Fault::TwinEnds(index) => self.end_twin(index),
             Fault::Skew(address, skew_us) => self.host(address).skew_us = skew_us,
@@ -58,7 +63,11 @@ impl World {
     }
 
     fn replace_disk(&mut self, address: Address, contents: &Snapshot, lasts: Duration) {
-        let index = address.keeper_of().expect("only keepers of a log lose their disks");
+        let Some(index) = address.keeper_of() else {
+            self.judge.count("devices on an old disk");
+            self.crash(address, true, lasts);
+            return self.host(address).disk.restore(contents);
+        };
         let other_is_lost = self.lost_copies.get(&index).is_some_and(|&(lost, _)| lost != address);
         let is_safe = !other_is_lost && !self.twins.contains(&index);
         if is_safe || self.scenario.setting.amnesiacs.contains(&index) {

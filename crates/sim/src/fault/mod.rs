@@ -5,7 +5,7 @@ mod plan;
 
 use std::time::Duration;
 
-pub(crate) use plan::{disks_in_turn, plan};
+pub(crate) use plan::{disks_in_turn, of_devices, plan};
 use tallyline_protocol::ValidatorIndex;
 
 use crate::host::Address;
@@ -26,6 +26,8 @@ pub(crate) enum Fault {
     Backup(Address),
     OldDisk(Address, Duration),
     EmptyDisk(Address, Duration),
+    /// The second device becomes a copy of the first, and nothing shows it that it is one.
+    Clone(Address, Address),
     TwinStarts(ValidatorIndex),
     TwinEnds(ValidatorIndex),
     Skew(Address, i64),

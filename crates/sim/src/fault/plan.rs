@@ -5,6 +5,7 @@ use crate::dice::{Dice, ms};
 use crate::host::Address;
 use crate::links::Cut;
 use crate::scenario::{Setting, WARM_UP};
+use std::ops::Range;
 use std::time::Duration;
 use tallyline_protocol::ValidatorIndex;
 
@@ -93,11 +94,44 @@ pub(crate) fn disks_in_turn(dice: &mut Dice, setting: &Setting) -> Vec<(Duration
     faults
 }
 
+/// What befalls one holder's devices.
+pub(crate) fn of_devices(
+    dice: &mut Dice,
+    setting: &Setting,
+    devices: Range<usize>,
+) -> Vec<(Duration, Fault)> {
+    let devices: Vec<_> = devices.map(Address::Device).collect();
+    let mut planner = Planner { dice, setting, faults: Vec::new() };
+    for _ in 0..planner.dice.pick(&[0, 1, 3, 8]) {
+        let (target, other) = (planner.dice.pick(&devices), planner.dice.pick(&devices));
+        let (at, lasts) = planner.period();
+        match planner.dice.roll(0..=9) {
+            0..=2 if other != target => planner.faults.push((at, Fault::Clone(other, target))),
+            0..=4 => {
+                planner.faults.push((at - planner.dice.duration(at), Fault::Backup(target)));
+                planner.faults.push((at, Fault::OldDisk(target, lasts)));
+            }
+            5 => planner.faults.push((at, Fault::EmptyDisk(target, lasts))),
+            6 => planner.faults.push((at, Fault::DiskFails(target, planner.dice.roll(0..=4)))),
+            _ => {
+                let trouble = planner.dice.pick(&TROUBLES[..5]);
+                planner.add(trouble, target);
+            }
+        }
+    }
+    planner.faults
+}
+
 impl Planner<'_> {
+    /// When a fault begins, and how long it lasts.
+    fn period(&mut self) -> (Duration, Duration) {
+        let at = WARM_UP + self.dice.up_to(self.setting.heals_at - WARM_UP);
+        (at, self.dice.duration(ms(2500)).min(self.setting.heals_at - at))
+    }
+
     /// A trouble that does not apply to its target becomes a pause.
     fn add(&mut self, trouble: Trouble, target: Address) {
-        let at = WARM_UP + self.dice.up_to(self.setting.heals_at - WARM_UP);
-        let lasts = self.dice.duration(ms(2500)).min(self.setting.heals_at - at);
+        let (at, lasts) = self.period();
         let anywhere = self.setting.only_victims.is_none();
         let fault = match (trouble, target.keeper_of()) {
             (Trouble::Kill, _) => Fault::Kill(target, lasts),

@@ -7,7 +7,7 @@ use tallyline_audit::{Cut, Fault, Log, Progress, Records, Source, Wanted};
 use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{
     Body, BundleRoot, Fate, LossNotice, PaymentId, Receipt, SealHash, Sequence, ValidatorIndex,
-    VerifiedRecord,
+    VerifiedRecord, Vote,
 };
 use tallyline_reader::Followed;
 
@@ -22,9 +22,14 @@ pub(super) struct Archived {
     bodies: BTreeMap<BundleRoot, Body>,
     receipts: BTreeMap<PaymentId, Receipt>,
     losses: Vec<LossNotice>,
+    votes: BTreeMap<BundleRoot, Vec<Vote>>,
 }
 
 impl Archived {
+    pub fn stamped(&self) -> impl Iterator<Item = (&BundleRoot, &Vec<Vote>)> {
+        self.votes.iter().filter(|(root, _)| self.bodies.contains_key(root))
+    }
+
     pub fn holds(&self, validator: ValidatorIndex, sequence: Sequence) -> bool {
         self.logs.get(&validator).is_some_and(|log| sequence.0 < log.len() as u64)
     }
@@ -50,6 +55,9 @@ impl Judge {
                 self.archived.losses.push(LossNotice::clone(notice));
             }
             Followed::Record(record) => {
+                for (index, stamp) in record.stamps.iter().enumerate() {
+                    self.archived.votes.entry(stamp.bundle).or_default().push(record.vote(index));
+                }
                 let log = self.archived.logs.entry(record.header().validator).or_default();
                 if record.header().previous == log.last().map_or(SealHash::GENESIS, |last| last.hash()) {
                     log.push(record.clone());
@@ -65,7 +73,7 @@ impl Judge {
 
     /// What the archive answers a reader.
     pub fn ask_archive(&mut self, question: ToArchive) -> Vec<FromArchive> {
-        let Archived { logs, bodies, receipts, losses } = &self.archived;
+        let Archived { logs, bodies, receipts, losses, .. } = &self.archived;
         let log = |validator| logs.get(&validator).map_or(&[][..], Vec::as_slice);
         let page = |validator, from| {
             let records = log(validator).iter().skip(from).take(64);
@@ -135,7 +143,7 @@ impl Judge {
         };
         log.evidence().iter().for_each(|evidence| self.accused(Address::Auditor, evidence));
         log.gaps().iter().for_each(|&(index, gap)| self.shown_gap(Address::Auditor, index, gap));
-        for id in scenario.payments.iter().map(|planned| planned.id) {
+        for id in self.votes.payments().map(|(id, _)| id).collect::<Vec<_>>() {
             let Some(entry) = log.entry(&id).expect("so small a log is in memory") else {
                 if !cut.losses.iter().any(|notice| notice.lost.ids.contains(&id)) {
                     self.reports.push((Address::Auditor, id, Report::Unseen(log.past_perfect(), None)));

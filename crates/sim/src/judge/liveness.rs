@@ -6,7 +6,7 @@ use tallyline_protocol::PaymentId;
 use tallyline_protocol::sample::Sample;
 
 use super::reports::Reporter;
-use super::{Judge, Promise};
+use super::{Judge, Promise, Violation};
 use crate::dice::ms;
 use crate::fault::Fault;
 use crate::host::{Address, Process};
@@ -19,8 +19,7 @@ const PROMPT: Duration = ms(1000);
 impl Judge {
     /// A failing disk is a reason to stop, and so is a twin. Nothing else is.
     pub fn exited(&mut self, address: Address, exit: &Exit) {
-        let index = address.keeper_of().expect("only keepers of a log stop by themselves");
-        let is_twin = |(_, fault): &(_, Fault)| matches!(fault, Fault::TwinStarts(of) if *of == index);
+        let is_twin = |(_, fault): &(_, Fault)| matches!(fault, Fault::TwinStarts(of) if Some(*of) == address.keeper_of());
         let (what, excused) = match exit {
             Exit::DiskFailed => ("stops for a failed disk", true),
             Exit::Fenced => ("stops for another copy", self.scenario.faults.iter().any(is_twin)),
@@ -43,7 +42,12 @@ impl Judge {
     }
 
     /// Something that a healed network has yet to do.
-    pub fn outstanding(&self) -> Option<String> {
+    pub fn outstanding(&self) -> Option<Violation> {
+        let work = self.outstanding_work().map(|detail| Violation { promise: Promise::Liveness, detail });
+        work.or_else(|| self.outstanding_money())
+    }
+
+    fn outstanding_work(&self) -> Option<String> {
         let setting = &self.scenario.setting;
         let recovered = Sample::EPOCH + setting.heals_at + RECOVERY;
         let is_behind =
@@ -88,7 +92,7 @@ impl Judge {
     }
 
     fn stuck(&mut self, address: Address, reason: &str) {
-        let is_honest = address.keeper_of().is_some_and(|index| self.scenario.setting.is_honest(index));
+        let is_honest = address.keeper_of().is_none_or(|index| self.scenario.setting.is_honest(index));
         self.require(!is_honest, Promise::Liveness, || format!("{address:?} stopped: {reason}"));
     }
 

@@ -117,11 +117,9 @@ impl Judge {
     }
 
     fn stamped(&mut self, position @ (_, _, timestamp): Position, stamp: &Stamp) {
-        let (bundle, scenario) = (self.bundles[&stamp.bundle].clone(), self.scenario.clone());
+        let bundle = self.bundles[&stamp.bundle].clone();
         for (index, (payment, &id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
-            self.require(scenario.is_valid(payment), Promise::P8, || {
-                format!("{position:?} logs invalid {id:?}")
-            });
+            self.require(self.is_valid(payment), Promise::P8, || format!("{position:?} logs invalid {id:?}"));
             if stamp.exclusions.contains(index) {
                 continue;
             }

@@ -4,10 +4,12 @@
 //! more than whether this run's readers happened to agree. It asks whether *any* reader, shown the worst that
 //! the liars could arrange, could contradict what was reported. Its arithmetic is its own.
 
+mod accounts;
 mod amendments;
 mod audit;
 mod liveness;
 mod logs;
+mod money;
 mod promise;
 mod reports;
 mod votes;
@@ -16,7 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, BundleRoot, PaymentId};
+use tallyline_protocol::{Bundle, BundleRoot, Payment, PaymentId};
 
 use self::audit::Archived;
 use self::logs::SignedLog;
@@ -37,6 +39,7 @@ pub(crate) struct Judge {
     readers: Vec<(Process, Reporter)>,
     /// When each payment's first receipt reached its payer.
     receipts: BTreeMap<PaymentId, Duration>,
+    devices: money::Devices,
     violation: Option<Violation>,
     pub counts: BTreeMap<&'static str, u64>,
 }
@@ -51,10 +54,16 @@ impl Judge {
             reports: Vec::new(),
             readers: Vec::new(),
             receipts: BTreeMap::new(),
+            devices: money::Devices::new(),
             violation: None,
             counts: BTreeMap::new(),
             scenario,
         }
+    }
+
+    /// Whether these very bytes are a valid payment that was planned, or that a device signed.
+    fn is_valid(&self, payment: &Payment) -> bool {
+        self.scenario.is_valid(payment) || self.votes.has_met(payment)
     }
 
     pub fn count(&mut self, what: &'static str) {

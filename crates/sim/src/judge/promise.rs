@@ -20,6 +20,12 @@ pub enum Promise {
     P7,
     /// No money is confirmed twice, and no invalid payment at all.
     P8,
+    /// Every payment that an honest validator has voted for ends, as confirmed or as dead.
+    PaymentEnds,
+    /// No money is made, and once faults end a holder can spend all that it has.
+    MoneyConserved,
+    /// A bill is paid exactly once, by any number of devices and copies.
+    BillPaidOnce,
     /// Once faults end, every validator comes back and every honest payment is confirmed.
     Liveness,
     /// Nothing panics.

@@ -72,7 +72,7 @@ impl Judge {
 
     pub fn reported(&mut self, by: Process, event: Event) {
         if let Some(seen) = event.seen() {
-            let is_valid = self.scenario.is_valid(seen.payment());
+            let is_valid = self.is_valid(seen.payment());
             self.require(is_valid, Promise::P8, || format!("{by:?} reports invalid {seen:?}"));
         }
         match event {
@@ -149,6 +149,7 @@ impl Judge {
                 format!("{by:?} has {id:?} as {report:?}, but it can be confirmed in {reach:?}")
             });
         }
+        self.check_money();
         self.check_amendments();
         self.check_latency();
     }
@@ -178,10 +179,10 @@ impl Judge {
     }
 
     fn note_unseen(&mut self, by: Address, reader: &Reporter) {
-        self.reports.extend(self.scenario.payments.iter().map(|planned| {
-            let point = reader.seen.get(&planned.id).or(reader.lost.get(&planned.id));
+        self.reports.extend(self.votes.payments().map(|(id, _)| {
+            let point = reader.seen.get(&id).or(reader.lost.get(&id));
             let point = point.copied().unwrap_or(reader.past_perfect);
-            (by, planned.id, Report::Unseen(point, reader.start))
+            (by, id, Report::Unseen(point, reader.start))
         }));
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tallyline_protocol::{BundleRoot, PaymentId, Sequence, Terms, Timestamp, ValidatorIndex};
+use tallyline_protocol::{BundleRoot, Payment, PaymentId, Sequence, Terms, Timestamp, ValidatorIndex};
 
 use super::logs::Position;
 use crate::Scenario;
@@ -11,6 +11,8 @@ pub(super) struct Votes {
     quorum: usize,
     liars: usize,
     terms: BTreeMap<PaymentId, Terms>,
+    /// The payments that were signed during the run.
+    met: Vec<Payment>,
     cast: BTreeMap<PaymentId, BTreeMap<ValidatorIndex, (Sequence, Timestamp, BundleRoot)>>,
 }
 
@@ -21,8 +23,26 @@ impl Votes {
             quorum: file.validators.len() - file.byzantine - file.omission,
             liars: setting.indexes().filter(|&index| !setting.is_honest(index)).count(),
             terms: scenario.payments.iter().map(|planned| (planned.id, planned.payment.terms)).collect(),
+            met: Vec::new(),
             cast: BTreeMap::new(),
         }
+    }
+
+    pub fn meet(&mut self, id: PaymentId, payment: Payment) {
+        self.terms.insert(id, payment.terms);
+        self.met.push(payment);
+    }
+
+    pub fn has_met(&self, payment: &Payment) -> bool {
+        self.met.contains(payment)
+    }
+
+    pub fn payments(&self) -> impl Iterator<Item = (PaymentId, &Terms)> {
+        self.terms.iter().map(|(&id, terms)| (id, terms))
+    }
+
+    pub fn terms(&self, id: &PaymentId) -> &Terms {
+        &self.terms[id]
     }
 
     /// Fails with the payment for the same money that this validator has another vote for.

@@ -1,6 +1,7 @@
 //! The processes. Each honest one drives production state machines in the order that its real shell does.
 
 mod conduct;
+mod device;
 mod dialer;
 mod fleet;
 mod gateway;
@@ -68,6 +69,7 @@ pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
         Address::Auditor => unreachable!("the judge runs the audit"),
         Address::Rogue => Box::new(rogue::Rogue::start(context)),
         Address::Wallet => Box::new(wallet::Wallet::start(context)),
+        Address::Device(number) => Box::new(device::Device::start(context, number)?),
         Address::Fleet(number) => Box::new(fleet::Fleet::start(context, number)),
         Address::Reader(_) => Box::new(reader::Reader::start(context)),
     })
@@ -76,6 +78,8 @@ pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
 pub(crate) fn create_log(scenario: &Scenario, address: Address, disk: &FaultyDisk) {
     if address.keeper_of().is_some() {
         open_chain(scenario, address, disk).and_then(|mut chain| chain.create()).expect("a new disk works");
+    } else if let Address::Device(_) = address {
+        device::Device::create(disk).expect("a new disk works");
     }
 }
 
