@@ -38,8 +38,8 @@ struct Arguments {
     /// Keep the archive away, while validators and witnesses lose their disks in turn.
     #[arg(long)]
     disks: bool,
-    /// Add accounts that have real wallets on several devices.
-    #[arg(long)]
+    /// Add accounts that have real wallets on several devices, tills, and three archives.
+    #[arg(long, conflicts_with = "disks")]
     wallets: bool,
     /// Leave out every fault and liar.
     #[arg(long)]
@@ -48,6 +48,9 @@ struct Arguments {
     #[arg(long)]
     trace: bool,
 }
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     let Arguments {
@@ -71,10 +74,9 @@ fn main() -> ExitCode {
     let work = || {
         while let Some(seed) = take().filter(|seed| seed - first < count) {
             let scenario =
-                if disks { Scenario::losing_disks_in_turn } else { Scenario::new }(seed, validators);
+                if disks { Scenario::losing_disks_in_turn } else if wallets { Scenario::with_wallets } else { Scenario::new }(seed, validators);
             let scenario = if holes { scenario.with_holes() } else { scenario };
             let scenario = if rot { scenario.with_rot() } else { scenario };
-            let scenario = if wallets { scenario.with_wallets() } else { scenario };
             let scenario = if no_faults { scenario.without_faults() } else { scenario };
             match tallyline_sim::run(if amendments { scenario.with_amendments() } else { scenario }, trace) {
                 Ok(run) => {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Network, Timestamp, ValidatorIndex, wire};
+use tallyline_protocol::wire::{self, Answer};
+use tallyline_protocol::{Network, Payment, PaymentId, Receipt, Timestamp, ValidatorIndex};
 use tallyline_stand_in::Signer;
 use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::Stamper;
@@ -18,7 +19,8 @@ use crate::host::{Address, Host, Process};
 use crate::judge::Judge;
 use crate::links::LinkId;
 use crate::load::meter::Meter;
-use crate::nodes::{Conduct, Input};
+use crate::nodes::{Conduct, Input, Memory};
+use crate::services::{Ledger, Services};
 use crate::world::{Event, World};
 
 pub(crate) struct Context<'a> {
@@ -55,6 +57,78 @@ impl<'a> Context<'a> {
     /// The judge, unless the run is under load and has too many votes to show it.
     pub fn judge_of_logs(&mut self) -> Option<&mut Judge> {
         self.scenario.load.is_none().then_some(&mut self.world.judge)
+    }
+
+    pub fn services(&mut self) -> &mut Services {
+        &mut self.world.services
+    }
+
+    pub fn dice_and_overheard(&mut self) -> (&mut Dice, &Ledger) {
+        (&mut self.world.dice, &self.world.services.overheard)
+    }
+
+    /// A valid payment leaves its signer. The judge and the liars see it at once.
+    pub fn signed(&mut self, payment: Payment) -> PaymentId {
+        let id = payment.id(&self.scenario.network);
+        if self.world.services.overheard.get(&id).is_none() {
+            self.trace(&(id, payment.terms.claim(), payment.terms.allowance.floor, payment.terms.deadline));
+        }
+        self.world.judge.signed(id, payment);
+        self.world.services.overhear_payment(&self.scenario, id, payment);
+        id
+    }
+
+    /// A validator's answer leaves it. The judge and the liars see it at once.
+    pub fn answered(&mut self, answer: &Answer) {
+        if !self.is_under_load() {
+            self.world.judge.answered(answer, self.now);
+            let bundle = self.world.judge.bundle(&answer.bundle);
+            answer.vote.iter().for_each(|vote| self.world.services.overhear_vote(&self.scenario, &bundle, vote));
+        }
+    }
+
+    /// Whether a request to that machine would be answered now.
+    pub fn is_in_reach(&self, other: Address) -> bool {
+        let is_clear = |from, to| self.world.links.clear_at(from, to, self.now) == self.now;
+        let is_running = |host: &Host| host.node.is_some() && host.paused_until <= self.now;
+        self.world.hosts.get(&other).is_some_and(is_running)
+            && is_clear(self.me.address, other)
+            && is_clear(other, self.me.address)
+    }
+
+    /// The honest ones.
+    pub fn archives_in_reach(&self) -> Vec<usize> {
+        (0..self.scenario.setting.honest_archives).filter(|&it| self.is_in_reach(Address::archive(it))).collect()
+    }
+
+    /// Asks an honest archive about a payment that it may never have seen.
+    pub fn look_up(&mut self, archive: usize, payment: Payment) {
+        let id = self.signed(payment);
+        self.world.services.ledgers[archive].meet(id, payment);
+        self.world.services.inboxes[archive].looked_up.push(id);
+    }
+
+    /// Gives an honest archive a verified receipt.
+    pub fn hand_in_receipt(&mut self, archive: usize, receipt: &Receipt) {
+        if self.world.services.ledgers[archive].add_receipt(receipt.payment().id(&self.scenario.network), receipt) {
+            self.world.judge.count("receipts handed in");
+            self.world.services.inboxes[archive].receipts.push(receipt.clone());
+        }
+    }
+
+    /// See [`Host::idle_until`].
+    pub fn is_idle(&self) -> bool {
+        self.now < self.host().idle_until
+    }
+
+    /// See [`Host::is_restarted`].
+    pub fn take_restart(&mut self) -> bool {
+        std::mem::take(&mut self.world.host(self.me.address).is_restarted)
+    }
+
+    /// See [`Host::memory`].
+    pub fn take_memory(&mut self) -> Option<Memory> {
+        self.world.host(self.me.address).memory.take()
     }
 
     pub fn started_at(&self) -> Duration {

@@ -23,6 +23,10 @@ impl Dice {
         self.0.random()
     }
 
+    pub fn bytes(&mut self) -> [u8; 32] {
+        self.0.random()
+    }
+
     pub fn percent(&mut self, chance: u64) -> bool {
         self.roll(0..=99) < chance
     }

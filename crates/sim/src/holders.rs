@@ -1,16 +1,19 @@
-//! The honest holders of accounts, who have real wallets on several devices, and the bills that they want paid.
+//! The holders of accounts that have real wallets on several devices, the bills that they want paid, and a shop's requests.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Account, Amount, Reference};
+use tallyline_protocol::{Account, Amount, PaymentRequest, Reference};
 
 use crate::dice::{Dice, ms};
 use crate::scenario::{RECOVERY, Setting, WARM_UP};
 
 const FIRST_WALLET: u64 = 30;
 const SHOP: u64 = 40;
+/// A payee that never spends.
+pub(crate) const LANDLORD: u64 = 41;
+pub(crate) const REQUEST_LIFETIME: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 pub(crate) struct Holder {
@@ -19,69 +22,120 @@ pub(crate) struct Holder {
     pub account: Account,
     pub deposit: Amount,
     pub devices: Range<usize>,
-    /// The last is for all that should be left, so it goes unpaid if any money is stuck.
     pub bills: Vec<Bill>,
+    /// Whether it also lends its key to the schemers, until the network heals.
+    pub cheats: bool,
+    /// Whether its bank raises its floor.
+    pub has_floors: bool,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Bill {
-    pub payee: Account,
-    pub amount: Amount,
-    pub reference: Reference,
-    /// The devices that are asked to pay it, and from when. Each is asked again after a restart.
+    pub wanted: tallyline_payer::Bill,
+    /// The devices that are asked to pay it, and from when. If it has a reference, each is asked again after a restart.
     pub asks: Vec<(usize, Duration)>,
 }
 
-pub(crate) fn plan(dice: &mut Dice, sample: &Sample, setting: &Setting) -> Vec<Holder> {
-    let (count, mut next_device) = (dice.pick(&[1, 1, 2]), 0);
-    let holder = |number: u64| {
-        let devices = next_device..next_device + dice.pick(&[1, 2, 2, 3]);
-        next_device = devices.end;
-        let neighbour = if count > 1 { FIRST_WALLET + (number + 1) % count } else { SHOP };
-        let mut bills = Vec::new();
-        for asks in asks(dice, setting, devices.clone()) {
-            bills.push(Bill {
-                payee: sample.account(dice.pick(&[SHOP, SHOP, neighbour])),
-                amount: Amount(dice.roll(1..=9)),
-                reference: Reference::new(format!("bill {}", bills.len()).as_bytes()).expect("it is short"),
-                asks,
-            });
-        }
-        let (wallet, total) = (FIRST_WALLET + number, bills.iter().map(|bill| bill.amount.0).sum::<u64>());
-        let deposit = Amount(total + dice.pick(&[1, 3, 100]));
-        Holder { wallet, account: sample.account(wallet), deposit, devices, bills }
-    };
-    let mut holders: Vec<_> = (0..count).map(holder).collect();
-    let bills: Vec<_> = holders.iter().flat_map(|holder| holder.bills.clone()).collect();
-    for holder in &mut holders {
-        let received: u64 = bills.iter().filter(|it| it.payee == holder.account).map(|it| it.amount.0).sum();
-        let paid: u64 = holder.bills.iter().map(|it| it.amount.0).sum();
-        holder.bills.push(Bill {
-            payee: sample.account(SHOP),
-            amount: Amount(holder.deposit.0 + received - paid),
-            reference: Reference::new(b"the rest").expect("it is short"),
-            asks: vec![(dice.shuffled(holder.devices.clone())[0], setting.heals_at + RECOVERY)],
-        });
+impl Holder {
+    /// The shop's devices are tills.
+    pub fn is_shop(&self) -> bool {
+        self.wallet == SHOP
     }
-    holders
 }
 
-/// Devices take turns, race with different bills, or race with the same one. Each has one more once all is well again.
-fn asks(dice: &mut Dice, setting: &Setting, devices: Range<usize>) -> Vec<Vec<(usize, Duration)>> {
-    let mut bills = Vec::new();
-    for _ in 0..dice.roll(1..=5) {
-        let start = WARM_UP + dice.up_to(setting.heals_at - WARM_UP);
-        let mut racers = dice.shuffled(devices.clone());
-        racers.truncate(dice.pick(&[1, 2, 3]));
-        for _ in 0..dice.pick(&[1, 1, 2, 3]) {
-            let asks: Vec<_> = racers.iter().map(|&device| (device, start + dice.duration(ms(20)))).collect();
-            if dice.percent(30) {
-                bills.push(asks);
-            } else {
-                bills.extend(asks.into_iter().map(|ask| vec![ask]));
+impl Bill {
+    pub fn has_reference(&self) -> bool {
+        self.wanted.reference != Reference::EMPTY
+    }
+
+    pub fn has_deadline(&self) -> bool {
+        self.wanted.within.is_some() || self.wanted.expires_at.is_some()
+    }
+}
+
+struct Planner<'a> {
+    dice: &'a mut Dice,
+    sample: &'a Sample,
+    setting: &'a Setting,
+    /// Of all bills.
+    requests_percent: u64,
+    requests: Vec<PaymentRequest>,
+    devices: usize,
+}
+
+pub(crate) fn plan(dice: &mut Dice, sample: &Sample, setting: &Setting) -> (Vec<Holder>, Vec<PaymentRequest>) {
+    let (count, requests_percent) = (dice.pick(&[1, 1, 2]), dice.pick(&[0, 0, 20, 60]));
+    let mut planner = Planner { dice, sample, setting, requests_percent, requests: Vec::new(), devices: 0 };
+    let neighbour = |number| if count > 1 { FIRST_WALLET + (number + 1) % count } else { LANDLORD };
+    let mut holders: Vec<_> = (0..count).map(|it| planner.customer(FIRST_WALLET + it, neighbour(it))).collect();
+    if !planner.requests.is_empty() {
+        holders.push(planner.holder(SHOP, &[1, 2, 2]));
+    }
+    (holders, planner.requests)
+}
+
+impl Planner<'_> {
+    fn holder(&mut self, wallet: u64, devices: &[usize]) -> Holder {
+        let devices = self.devices..self.devices + self.dice.pick(devices);
+        self.devices = devices.end;
+        let (account, has_floors) = (self.sample.account(wallet), self.dice.percent(60));
+        Holder { wallet, account, deposit: Amount(0), devices, bills: Vec::new(), cheats: false, has_floors }
+    }
+
+    fn customer(&mut self, wallet: u64, neighbour: u64) -> Holder {
+        let mut holder = Holder { cheats: self.dice.percent(35), ..self.holder(wallet, &[1, 2, 2, 3]) };
+        let unnamed_percent = self.dice.pick(&[0, 0, 40]);
+        for asks in self.asks(holder.devices.clone()) {
+            let payee = self.sample.account(self.dice.pick(&[LANDLORD, LANDLORD, neighbour]));
+            let reference = Reference::new(format!("bill {}", holder.bills.len()).as_bytes()).expect("it is short");
+            let mut wanted = tallyline_payer::Bill::new(payee, Amount(self.dice.pick(&[1, 1, 2, 3, 9])), reference);
+            if self.dice.percent(self.requests_percent) {
+                wanted = (&self.request(&holder, wanted.amount, asks[0].1)).into();
+            } else if self.dice.percent(unnamed_percent) {
+                wanted.reference = Reference::EMPTY;
+            } else if self.dice.percent(20) {
+                wanted.within = Some(ms(5100) + self.dice.duration(ms(2000)));
+            }
+            holder.bills.push(Bill { wanted, asks });
+        }
+        // Nobody can know beforehand what a cheat will spend, or how many copies of a device will make a payment with no reference.
+        let is_open_ended = holder.cheats || unnamed_percent > 0;
+        let spare = if is_open_ended { 10_000 } else { self.dice.pick(&[0, 3, 100]) };
+        holder.deposit = Amount(holder.bills.iter().map(|bill| bill.wanted.amount.0).sum::<u64>() + spare);
+        holder
+    }
+
+    /// A new request, or one that another holder pays too.
+    fn request(&mut self, holder: &Holder, amount: Amount, asked_at: Duration) -> PaymentRequest {
+        let expires_at = Sample::EPOCH + asked_at + ms(5100) + self.dice.duration(ms(4000));
+        let is_anothers = |request: &&PaymentRequest| holder.bills.iter().all(|it| it.wanted.reference != request.reference);
+        if let Some(request) = self.requests.iter().rfind(is_anothers).filter(|_| self.dice.percent(70)) {
+            return request.clone();
+        }
+        let (secret, label) = (PaymentRequest::secret(&self.sample.wallet(SHOP)), format!("order {}", self.requests.len()));
+        let lifetime_s = REQUEST_LIFETIME.as_secs() as u32;
+        let request = PaymentRequest::new(&secret, self.sample.account(SHOP), amount, &label, expires_at, lifetime_s);
+        self.requests.push(request.expect("its label is short"));
+        self.requests[self.requests.len() - 1].clone()
+    }
+
+    /// Devices take turns, race with different bills, or race with the same ones. Each has one more once all is well again.
+    fn asks(&mut self, devices: Range<usize>) -> Vec<Vec<(usize, Duration)>> {
+        let (dice, heals_at, mut bills) = (&mut *self.dice, self.setting.heals_at, Vec::new());
+        for _ in 0..dice.roll(1..=5) {
+            let (start, spread) = (WARM_UP + dice.up_to(heals_at - WARM_UP), dice.pick(&[ms(0), ms(20)]));
+            let (mut racers, shared_percent) = (dice.shuffled(devices.clone()), dice.pick(&[0, 30, 100]));
+            racers.truncate(dice.pick(&[1, 2, 3]));
+            for _ in 0..dice.pick(&[1, 1, 2, 3]) {
+                let asks: Vec<_> = racers.iter().map(|&device| (device, start + dice.duration(spread))).collect();
+                if dice.percent(shared_percent) {
+                    bills.push(asks);
+                } else {
+                    bills.extend(asks.into_iter().map(|ask| vec![ask]));
+                }
             }
         }
+        bills.extend(devices.map(|device| vec![(device, heals_at + dice.up_to(RECOVERY))]));
+        bills
     }
-    bills.extend(devices.map(|device| vec![(device, setting.heals_at + dice.up_to(RECOVERY))]));
-    bills
 }

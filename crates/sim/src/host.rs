@@ -6,7 +6,7 @@ use tallyline_protocol::ValidatorIndex;
 use tallyline_store::{FaultyDisk, Snapshot};
 use tallyline_validator::rules::Stamper;
 
-use crate::nodes::{Conduct, Node};
+use crate::nodes::{Conduct, Memory, Node};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Address {
@@ -17,19 +17,36 @@ pub(crate) enum Address {
     Gateway(usize),
     /// A dishonest gateway.
     Rogue,
+    /// A dishonest gateway that works against the holders.
+    Schemer,
     Wallet,
     /// One of a holder's devices. They are numbered across all holders.
     Device(usize),
     /// Under load, the payers who try this gateway first.
     Fleet(usize),
     Reader(usize),
+    /// Any archive but the first, by its place in the network's list.
+    Archive(usize),
     /// Works offline, once the run is over.
     Auditor,
 }
 
 impl Address {
-    /// This reader is never restarted, and stands in for an archive: validators prune only what it has read.
+    /// The first archive, which is always honest and is a reader too.
     pub const ARCHIVE: Self = Self::Reader(0);
+
+    pub fn archive(number: usize) -> Self {
+        if number == 0 { Self::ARCHIVE } else { Self::Archive(number) }
+    }
+
+    /// Its place in the network's list, if it is an archive.
+    pub fn as_archive(self) -> Option<usize> {
+        match self {
+            Self::ARCHIVE => Some(0),
+            Self::Archive(number) => Some(number),
+            _ => None,
+        }
+    }
 
     pub fn validator(number: usize) -> Self {
         Self::Validator(ValidatorIndex(number as u16))
@@ -69,5 +86,18 @@ pub(crate) struct Host {
     pub conduct: Conduct,
     /// Under load, logs hold no payments to replay, so a validator's memory outlives its process.
     pub stamper: Option<Stamper>,
-    pub backups: Vec<Snapshot>,
+    pub backups: Vec<Image>,
+    /// What the next process starts with, in place of replaying its disk.
+    pub memory: Option<Memory>,
+    /// Until when an archive sends the validators nothing to vote on.
+    pub idle_until: Duration,
+    /// Whether an archive has been restarted, and so is to forget what it has sent.
+    pub is_restarted: bool,
+}
+
+/// A copy of a disk, and perhaps of the memory of the device that was running on it.
+#[derive(Clone, Default)]
+pub(crate) struct Image {
+    pub disk: Snapshot,
+    pub memory: Option<Memory>,
 }

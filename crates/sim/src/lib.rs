@@ -24,6 +24,7 @@ mod links;
 pub mod load;
 mod nodes;
 mod scenario;
+mod services;
 mod traffic;
 mod world;
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{BundleRoot, Network, Payment, ValidatorIndex};
+use tallyline_protocol::{Account, BundleRoot, Network, PaymentRequest, ValidatorIndex};
 use tallyline_validator::rules::Pace;
 
 use crate::amending::Amending;
@@ -17,7 +17,7 @@ use crate::fault::{self, Fault};
 use crate::holders::{self, Holder};
 use crate::host::Address;
 use crate::load::Load;
-use crate::traffic::{self, Kind, Planned};
+use crate::traffic::{self, Planned};
 
 /// Links are up by now, and traffic and faults begin.
 pub(crate) const WARM_UP: Duration = ms(500);
@@ -32,6 +32,7 @@ pub struct Scenario {
     pub(crate) network: Arc<Network>,
     pub(crate) payments: Vec<Planned>,
     pub(crate) holders: Vec<Holder>,
+    pub(crate) requests: Vec<PaymentRequest>,
     pub(crate) faults: Vec<(Duration, Fault)>,
     pub(crate) amending: Amending,
     /// Whether the reader that is not the archive jumps over what validators have pruned.
@@ -53,7 +54,10 @@ pub(crate) struct Setting {
     /// If set, faults hit these validators alone. With the liars they are at most β, so P4 holds throughout.
     pub only_victims: Option<Vec<ValidatorIndex>>,
     pub gateways: usize,
-    /// The payers, the readers and the rogue.
+    /// So many archives at the start of the network's list are honest. Any other lies, or is down for good.
+    pub honest_archives: usize,
+    pub lying_archive: Option<usize>,
+    /// The payers, the readers, the archives and the dishonest gateways.
     pub clients: Vec<Address>,
     /// Whether one payer meets the limit on holes.
     pub has_busy_payer: bool,
@@ -70,13 +74,13 @@ pub(crate) struct Setting {
 impl Scenario {
     /// The scenario of `seed`, which also picks the number of validators unless that is given.
     pub fn new(seed: u64, validators: Option<u16>) -> Self {
-        Self::adjusted(seed, validators, |_, _| {})
+        Self::adjusted(seed, validators, 1, |_, _| {})
     }
 
     /// Like [`Self::new`], but longer. The archive is away for many checkpoint cycles, and meanwhile some validators lose their
     /// disks and their witnesses' in turn. So whatever a resync leaves out is gone for good.
     pub fn losing_disks_in_turn(seed: u64, validators: Option<u16>) -> Self {
-        let mut scenario = Self::adjusted(seed, validators, |dice, setting| {
+        let mut scenario = Self::adjusted(seed, validators, 1, |dice, setting| {
             setting.heals_at += ms(2000);
             setting.only_victims = None;
             setting.pace.checkpoint_cycle_bytes = dice.pick(&[1, 16 << 10]);
@@ -86,15 +90,16 @@ impl Scenario {
         scenario
     }
 
-    fn adjusted(seed: u64, validators: Option<u16>, adjust: impl FnOnce(&mut Dice, &mut Setting)) -> Self {
+    fn adjusted(seed: u64, validators: Option<u16>, archives: u64, adjust: impl FnOnce(&mut Dice, &mut Setting)) -> Self {
         let mut dice = Dice::new(seed);
         let usual = dice.pick(&[1, 4, 6, 6, 6, 6, 6, 6, 7, 9, 11]);
-        let sample = Sample::new(seed, validators.unwrap_or(usual).into()).with_archives(1);
+        let sample = Sample::new(seed, validators.unwrap_or(usual).into()).with_archives(archives);
         let mut setting = Setting::new(&mut dice, &sample.network, seed % 16 == 15);
         adjust(&mut dice, &mut setting);
         Self {
             payments: traffic::plan(&mut dice, &sample, &setting),
             holders: Vec::new(),
+            requests: Vec::new(),
             faults: fault::plan(&mut dice, &setting),
             network: Arc::new(sample.network.clone()),
             setting,
@@ -107,20 +112,31 @@ impl Scenario {
         }
     }
 
-    /// The same, and some accounts have real wallets on several devices, which are put back from snapshots and cloned.
-    pub fn with_wallets(mut self) -> Self {
-        self.holders = holders::plan(&mut self.dice, &self.sample, &self.setting);
-        for holder in &self.holders {
-            self.setting.clients.extend(holder.devices.clone().map(Address::Device));
-            self.faults.extend(fault::of_devices(&mut self.dice, &self.setting, holder.devices.clone()));
+    /// Like [`Self::new`], but some accounts have real wallets on several devices, which are put back from snapshots and cloned.
+    /// There are three archives, of which one may lie or stay down, and some runs are long enough for deadlines to pass.
+    pub fn with_wallets(seed: u64, validators: Option<u16>) -> Self {
+        let mut scenario = Self::adjusted(seed, validators, 3, |dice, setting| {
+            setting.heals_at += dice.pick(&[ms(0), ms(1000), ms(5000)]);
+            (setting.honest_archives, setting.lying_archive) = dice.pick(&[(3, None), (2, None), (2, Some(2)), (2, Some(2)), (2, Some(2))]);
+        });
+        let Self { dice, sample, setting, holders, requests, faults, .. } = &mut scenario;
+        (*holders, *requests) = holders::plan(dice, sample, setting);
+        setting.clients.extend((1..setting.honest_archives).chain(setting.lying_archive).map(Address::Archive));
+        setting.clients.push(Address::Schemer);
+        for holder in holders.iter() {
+            setting.clients.extend(holder.devices.clone().map(Address::Device));
+            faults.extend(fault::of_devices(dice, setting, holder.devices.clone()));
         }
-        self
+        faults.extend(fault::around_holders(dice, setting));
+        scenario
     }
 
     /// The same, with no fault, no liar and no loss of packets.
     pub fn without_faults(mut self) -> Self {
         self.faults.retain(|(_, fault)| matches!(fault, Fault::Heal));
         (self.setting.liars, self.setting.amnesiacs, self.setting.loss_percent) = Default::default();
+        let liar = self.setting.lying_archive.take().map(Address::Archive);
+        self.setting.clients.retain(|&client| client != Address::Schemer && Some(client) != liar);
         self
     }
 
@@ -170,6 +186,7 @@ impl Scenario {
             sample,
             payments: Vec::new(),
             holders: Vec::new(),
+            requests: Vec::new(),
             faults: load.faults(),
             dice: Dice::new(load.seed),
             amending: Amending::default(),
@@ -183,9 +200,9 @@ impl Scenario {
         self.load.as_ref().expect("only what runs under load asks")
     }
 
-    /// Whether these very bytes are one of the run's valid payments. A forgery has the id of the one it copies.
-    pub(crate) fn is_valid(&self, payment: &Payment) -> bool {
-        self.payments.iter().any(|planned| planned.payment == *payment && planned.kind != Kind::Invalid)
+    /// Whether the account's bank has signed a floor that no proofs support, which can leave a payment with no end.
+    pub(crate) fn has_false_floor(&self, account: &Account) -> bool {
+        self.payments.iter().any(|it| it.payment.terms.payer == *account && it.payment.terms.allowance.floor.0 > 0)
     }
 }
 
@@ -208,6 +225,8 @@ impl Setting {
             amnesiacs: others.iter().copied().filter(|_| dice.percent(20)).collect(),
             only_victims: mild.then_some(others),
             gateways: 1 + dice.index(3),
+            honest_archives: 1,
+ lying_archive: None,
             clients: (0..READERS).map(Address::Reader).chain([Address::Rogue, Address::Wallet]).collect(),
             has_busy_payer,
             heals_at: WARM_UP + ms(200) + length,
@@ -238,6 +257,8 @@ impl Setting {
             amnesiacs: BTreeSet::new(),
             only_victims: None,
             gateways: load.gateways.len(),
+            honest_archives: 0,
+ lying_archive: None,
             clients: (0..load.gateways.len()).map(Address::Fleet).collect(),
             has_busy_payer: false,
             heals_at: Duration::ZERO,

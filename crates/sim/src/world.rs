@@ -18,6 +18,7 @@ use crate::load::Figures;
 use crate::load::machines::Machines;
 use crate::load::meter::Meter;
 use crate::nodes::{self, Conduct, Exit, Input};
+use crate::services::Services;
 use crate::{Run, Scenario};
 
 const REDIAL: Duration = ms(200);
@@ -43,6 +44,7 @@ pub(crate) struct World {
     pub hosts: BTreeMap<Address, Host>,
     pub links: Links,
     pub judge: Judge,
+    pub services: Services,
     /// Only under load.
     pub machines: Option<Machines>,
     pub meter: Option<Meter>,
@@ -71,6 +73,7 @@ impl World {
             hosts: BTreeMap::new(),
             links,
             judge: Judge::new(scenario.clone()),
+            services: Services::new(&scenario),
             twins: BTreeSet::new(),
             lost_copies: BTreeMap::new(),
             trace,
@@ -82,7 +85,10 @@ impl World {
     }
 
     pub fn run(mut self) -> Result<Run, Violation> {
-        self.run_to_the_end()?;
+        let outcome = self.run_to_the_end();
+        // Work that is never finished may be only the result of something worse.
+        self.judge.check_safety();
+        self.judge.verdict_so_far().and(outcome)?;
         self.judge.check_reports();
         self.judge.verdict_so_far()?;
         Ok(Run { fingerprint: self.fingerprint.finish(), counts: self.judge.counts })
@@ -219,7 +225,7 @@ impl World {
         }
         match self.judge.outstanding() {
             Some(violation) if self.now > self.scenario.setting.heals_at + SETTLING => Err(violation),
-            outstanding => Ok(outstanding.is_none()),
+            outstanding => Ok(outstanding.is_none() && !self.judge.begin_emptying()),
         }
     }
 

@@ -5,19 +5,21 @@
 //! events and never from the disks' contents, which would excuse a seal that was signed too soon.
 
 use super::Fault;
-use crate::host::Address;
+use crate::host::{Address, Image};
 use crate::world::{Event, World};
 use std::time::Duration;
 use tallyline_protocol::ValidatorIndex;
-use tallyline_store::Snapshot;
 
 impl World {
     pub fn inject(&mut self, fault: Fault) {
         match fault {
-            Fault::Kill(Address::ARCHIVE, lasts) | Fault::PowerLoss(Address::ARCHIVE, lasts) => {
-                self.inject(Fault::LinksBreak(Address::ARCHIVE));
-                self.inject(Fault::Pause(Address::ARCHIVE, lasts));
+            Fault::Kill(address, lasts) | Fault::PowerLoss(address, lasts) if address.as_archive().is_some() => {
+                // What an archive has read is on its disk.
+                self.inject(Fault::LinksBreak(address));
+                self.inject(Fault::Pause(address, lasts));
+                self.host(address).is_restarted = true;
             }
+            Fault::Idle(address, lasts) => self.host(address).idle_until = self.now + lasts,
             Fault::Kill(address, lasts) => self.crash(address, false, lasts),
             Fault::PowerLoss(address, lasts) => self.crash(address, true, lasts),
             Fault::Pause(address, lasts) => self.host(address).paused_until = self.now + lasts,
@@ -26,18 +28,18 @@ impl World {
             Fault::SlowDisk(address) => self.host(address).slow_disk = true,
             Fault::DiskMended(address) => self.mend_disk(address),
             Fault::Backup(address) => {
-                let host = self.host(address);
-                host.backups.push(host.disk.snapshot());
+                let image = self.image(address);
+                self.host(address).backups.push(image);
             }
             Fault::OldDisk(address, lasts) => {
                 let backup = self.any_backup(address);
                 self.replace_disk(address, &backup, lasts);
             }
-            Fault::EmptyDisk(address, lasts) => self.replace_disk(address, &Snapshot::new(), lasts),
+            Fault::EmptyDisk(address, lasts) => self.replace_disk(address, &Image::default(), lasts),
             Fault::Clone(original, copy) => {
                 self.judge.count("devices cloned");
-                let contents = self.host(original).disk.snapshot();
-                self.replace_disk(copy, &contents, Duration::ZERO);
+                let image = self.image(original);
+                self.replace_disk(copy, &image, Duration::ZERO);
             }
             Fault::TwinStarts(index) => self.start_twin(index),
             Fault::TwinEnds(index) => self.end_twin(index),
@@ -57,23 +59,29 @@ impl World {
         host.disk.set_capacity(None);
     }
 
-    fn any_backup(&mut self, address: Address) -> Snapshot {
-        let backups = &self.hosts[&address].backups;
-        if backups.is_empty() { Snapshot::new() } else { self.dice.pick(backups) }
+    fn image(&mut self, address: Address) -> Image {
+        let memory = self.host(address).node.as_ref().and_then(|node| node.memory());
+        Image { disk: self.host(address).disk.snapshot(), memory: memory.filter(|_| self.dice.percent(60)) }
     }
 
-    fn replace_disk(&mut self, address: Address, contents: &Snapshot, lasts: Duration) {
+    fn any_backup(&mut self, address: Address) -> Image {
+        let backups = &self.hosts[&address].backups;
+        if backups.is_empty() { Image::default() } else { self.dice.pick(backups) }
+    }
+
+    fn replace_disk(&mut self, address: Address, image: &Image, lasts: Duration) {
         let Some(index) = address.keeper_of() else {
-            self.judge.count("devices on an old disk");
+            self.judge.count(if image.memory.is_some() { "devices with an old memory" } else { "devices on an old disk" });
             self.crash(address, true, lasts);
-            return self.host(address).disk.restore(contents);
+            self.host(address).memory = image.memory.clone();
+ return self.host(address).disk.restore(&image.disk);
         };
         let other_is_lost = self.lost_copies.get(&index).is_some_and(|&(lost, _)| lost != address);
         let is_safe = !other_is_lost && !self.twins.contains(&index);
         if is_safe || self.scenario.setting.amnesiacs.contains(&index) {
             self.judge.count(if is_safe { "disks lost" } else { "both disks lost" });
             self.crash(address, true, lasts);
-            self.host(address).disk.restore(contents);
+            self.host(address).disk.restore(&image.disk);
             self.lost_copies.insert(index, (address, self.now));
         }
     }
@@ -88,7 +96,7 @@ impl World {
         let contents = if self.dice.percent(70) {
             self.host(original).disk.snapshot()
         } else {
-            self.any_backup(original)
+            self.any_backup(original).disk
         };
         self.host(Address::Twin(index)).disk.restore(&contents);
         self.start(Address::Twin(index));
@@ -112,6 +120,7 @@ impl World {
             host.disk.fail_after(u64::MAX);
         }
         self.stop(Address::Rogue, false);
+        self.stop(Address::Schemer, false);
         self.schedule(self.now, Event::Review);
     }
 }

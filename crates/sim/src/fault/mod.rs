@@ -5,7 +5,7 @@ mod plan;
 
 use std::time::Duration;
 
-pub(crate) use plan::{disks_in_turn, of_devices, plan};
+pub(crate) use plan::{disks_in_turn, around_holders, of_devices, plan};
 use tallyline_protocol::ValidatorIndex;
 
 use crate::host::Address;
@@ -18,6 +18,8 @@ pub(crate) enum Fault {
     Kill(Address, Duration),
     PowerLoss(Address, Duration),
     Pause(Address, Duration),
+    /// An archive reads and answers, but ends no payment.
+    Idle(Address, Duration),
     /// The disk fails after this many more changes, which stops the process between two of its steps.
     DiskFails(Address, u64),
     DiskFull(Address),
@@ -34,6 +36,6 @@ pub(crate) enum Fault {
     Cut(Cut),
     LinksBreak(Address),
     Behaves(Address, Conduct),
-    /// Every fault ends, and the rogue leaves. Liars go on lying.
+    /// Every fault ends, and the dishonest gateways leave. Liars go on lying.
     Heal,
 }

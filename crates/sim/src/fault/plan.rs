@@ -94,6 +94,30 @@ pub(crate) fn disks_in_turn(dice: &mut Dice, setting: &Setting) -> Vec<(Duration
     faults
 }
 
+/// What befalls the honest archives, and what leaves the devices' payments to the schemers for a while.
+pub(crate) fn around_holders(dice: &mut Dice, setting: &Setting) -> Vec<(Duration, Fault)> {
+    let archives: Vec<_> = (0..setting.honest_archives).map(Address::archive).collect();
+    let devices: Vec<_> = setting.clients.iter().copied().filter(|it| matches!(it, Address::Device(_))).collect();
+    let mut planner = Planner { dice, setting, faults: Vec::new() };
+    if setting.only_victims.is_some() {
+        return planner.faults;
+    }
+    for _ in 0..planner.dice.pick(&[0, 1, 4]) {
+        let (trouble, target) = (planner.dice.pick(&TROUBLES[..5]), planner.dice.pick(&archives));
+        planner.add(trouble, target);
+    }
+    if planner.dice.percent(70) {
+        let at = WARM_UP + planner.dice.duration(setting.heals_at - WARM_UP);
+        let (until, gateways) = (setting.heals_at, (0..setting.gateways).map(Address::Gateway).collect());
+        let cut_off: Vec<_> = devices.into_iter().filter(|_| planner.dice.percent(85)).collect();
+        planner.faults.push((at, Fault::Cut(Cut { from: cut_off, to: gateways, until })));
+        if planner.dice.percent(80) {
+            planner.faults.extend(archives.iter().map(|&archive| (at, Fault::Idle(archive, until - at))));
+        }
+    }
+    planner.faults
+}
+
 /// What befalls one holder's devices.
 pub(crate) fn of_devices(
     dice: &mut Dice,
@@ -105,7 +129,7 @@ pub(crate) fn of_devices(
     for _ in 0..planner.dice.pick(&[0, 1, 3, 8]) {
         let (target, other) = (planner.dice.pick(&devices), planner.dice.pick(&devices));
         let (at, lasts) = planner.period();
-        match planner.dice.roll(0..=9) {
+        match planner.dice.roll(0..=10) {
             0..=2 if other != target => planner.faults.push((at, Fault::Clone(other, target))),
             0..=4 => {
                 planner.faults.push((at - planner.dice.duration(at), Fault::Backup(target)));
@@ -113,6 +137,10 @@ pub(crate) fn of_devices(
             }
             5 => planner.faults.push((at, Fault::EmptyDisk(target, lasts))),
             6 => planner.faults.push((at, Fault::DiskFails(target, planner.dice.roll(0..=4)))),
+            7 => {
+                let size = planner.dice.pick(&[2_000_000, 4_900_000, 8_000_000, 33_000_000, 2 * HOUR_US]);
+                planner.faults.push((at, Fault::Skew(target, planner.dice.pick(&[size, -size, -size]))));
+            }
             _ => {
                 let trouble = planner.dice.pick(&TROUBLES[..5]);
                 planner.add(trouble, target);

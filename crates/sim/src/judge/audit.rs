@@ -7,7 +7,7 @@ use tallyline_audit::{Cut, Fault, Log, Progress, Records, Source, Wanted};
 use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{
     Body, BundleRoot, Fate, LossNotice, PaymentId, Receipt, SealHash, Sequence, ValidatorIndex,
-    VerifiedRecord, Vote,
+    VerifiedRecord,
 };
 use tallyline_reader::Followed;
 
@@ -22,14 +22,9 @@ pub(super) struct Archived {
     bodies: BTreeMap<BundleRoot, Body>,
     receipts: BTreeMap<PaymentId, Receipt>,
     losses: Vec<LossNotice>,
-    votes: BTreeMap<BundleRoot, Vec<Vote>>,
 }
 
 impl Archived {
-    pub fn stamped(&self) -> impl Iterator<Item = (&BundleRoot, &Vec<Vote>)> {
-        self.votes.iter().filter(|(root, _)| self.bodies.contains_key(root))
-    }
-
     pub fn holds(&self, validator: ValidatorIndex, sequence: Sequence) -> bool {
         self.logs.get(&validator).is_some_and(|log| sequence.0 < log.len() as u64)
     }
@@ -55,9 +50,6 @@ impl Judge {
                 self.archived.losses.push(LossNotice::clone(notice));
             }
             Followed::Record(record) => {
-                for (index, stamp) in record.stamps.iter().enumerate() {
-                    self.archived.votes.entry(stamp.bundle).or_default().push(record.vote(index));
-                }
                 let log = self.archived.logs.entry(record.header().validator).or_default();
                 if record.header().previous == log.last().map_or(SealHash::GENESIS, |last| last.hash()) {
                     log.push(record.clone());
@@ -73,7 +65,7 @@ impl Judge {
 
     /// What the archive answers a reader.
     pub fn ask_archive(&mut self, question: ToArchive) -> Vec<FromArchive> {
-        let Archived { logs, bodies, receipts, losses, .. } = &self.archived;
+        let Archived { logs, bodies, receipts, losses } = &self.archived;
         let log = |validator| logs.get(&validator).map_or(&[][..], Vec::as_slice);
         let page = |validator, from| {
             let records = log(validator).iter().skip(from).take(64);
@@ -124,10 +116,6 @@ impl Judge {
         answers
     }
 
-    pub(super) fn has_honest_quorum(&self, id: &PaymentId) -> bool {
-        self.votes.honest(id) >= self.scenario.network.quorum().size()
-    }
-
     pub(super) fn check_audit(&mut self) {
         let scenario = self.scenario.clone();
         let head = |index| Some(self.archived.logs.get(&index)?.last()?.seal);
@@ -150,11 +138,11 @@ impl Judge {
                 }
                 continue;
             };
-            let is_complete = entry.state == Fate::Confirmed || !self.has_honest_quorum(&id);
+            let is_complete = entry.state == Fate::Confirmed || !self.votes.has_honest_quorum(&id);
             self.require(is_complete, Promise::P7, || format!("the audit has {entry:?}"));
             match entry.timestamp {
                 Some(timestamp) => self.timed(Address::Auditor, id, timestamp, entry.sway),
-                None if entry.state == Fate::Dead => self.reports.push((Address::Auditor, id, Report::Dead)),
+                None if entry.state == Fate::Dead => self.called_dead(Address::Auditor, id),
                 None => {}
             }
         }

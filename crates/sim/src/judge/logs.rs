@@ -7,10 +7,11 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Gap, MAX_ISSUED_AHEAD, Record, SealHash, SealHeader, Sequence, Stamp,
+    Body, Bundle, BundleRoot, Choice, Gap, MAX_ISSUED_AHEAD, Record, SealHash, SealHeader, Sequence, Stamp,
     Timestamp, ValidatorIndex,
 };
 
+use super::votes::HonestVote;
 use super::{Judge, Promise};
 use crate::dice::ms;
 use crate::host::Process;
@@ -83,7 +84,7 @@ impl Judge {
         });
         self.count("seals");
         self.dated((validator, sequence, timestamp));
-        record.stamps.iter().for_each(|stamp| self.stamped((validator, sequence, timestamp), stamp));
+        record.stamps.iter().for_each(|stamp| self.stamped((validator, sequence, timestamp), stamp, true, now));
     }
 
     /// A validator would sign a loss notice. No simulated disk rots, so an honest one never has cause.
@@ -93,13 +94,13 @@ impl Judge {
         });
     }
 
-    pub fn answered(&mut self, answer: &Answer) {
+    pub fn answered(&mut self, answer: &Answer, now: Duration) {
         let fresh = answer.vote.iter().map(|vote| (answer.bundle, vote));
         for (bundle, vote) in fresh.chain(answer.earlier.iter().map(|(bundle, vote)| (*bundle, vote))) {
             if self.scenario.setting.is_honest(vote.validator) {
                 let position = (vote.validator, vote.sequence, vote.timestamp);
-                self.dated(position);
-                self.stamped(position, &Stamp { bundle, exclusions: vote.exclusions.clone() });
+                if vote.is_logged() { self.dated(position) } else { self.count("unlogged noes") }
+                self.stamped(position, &Stamp { bundle, ballot: vote.ballot.clone() }, vote.is_logged(), now);
             }
         }
         if !answer.earlier.is_empty() {
@@ -116,19 +117,23 @@ impl Judge {
         self.require(in_order, Promise::P5, || format!("time goes back at {position:?}"));
     }
 
-    fn stamped(&mut self, position @ (_, _, timestamp): Position, stamp: &Stamp) {
-        let bundle = self.bundles[&stamp.bundle].clone();
+    fn stamped(&mut self, position @ (_, _, timestamp): Position, stamp: &Stamp, is_logged: bool, now: Duration) {
+        let (bundle, round) = (self.bundle(&stamp.bundle), stamp.ballot.round());
         for (index, (payment, &id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
-            self.require(self.is_valid(payment), Promise::P8, || format!("{position:?} logs invalid {id:?}"));
-            if stamp.exclusions.contains(index) {
-                continue;
+            let is_valid = self.is_valid(&bundle, index);
+            self.require(is_valid, Promise::P8, || format!("{position:?} logs invalid {id:?}"));
+            let Some(choice) = stamp.ballot.choice(index).filter(|_| is_valid) else { continue };
+            let first_yes = stamp.ballot.first_yes(index, timestamp);
+            if choice == Choice::Yes {
+                let is_covered = payment.terms.issued_at <= first_yes + MAX_ISSUED_AHEAD && first_yes <= timestamp;
+                self.require(is_covered, Promise::P3, || format!("{position:?} dates {id:?} {first_yes}"));
+                (payment.terms.allowance.floor.0 > 0).then(|| self.count("yeses above a floor"));
             }
-            let is_early = payment.terms.issued_at > timestamp + MAX_ISSUED_AHEAD;
-            self.require(!is_early, Promise::P3, || {
-                format!("{position:?} stamps {id:?}, which no horizon covers")
-            });
-            if let Err(other) = self.votes.add(id, position, stamp.bundle) {
-                self.require(false, Promise::P8, || format!("{position:?} stamps {id:?} over {other:?}"));
+            let what = || format!("{position:?} says {choice:?} to {id:?} in {round:?}");
+            self.require(self.votes.supports(&id, round, choice), Promise::OneEnd, || format!("{} with no support", what()));
+            let vote = HonestVote { position, bundle: stamp.bundle, is_logged, round, choice, first_yes };
+            if let Err(offence) = self.votes.add(id, vote, now) {
+                self.require(false, Promise::P5, || format!("{}, but {offence}", what()));
             }
         }
     }

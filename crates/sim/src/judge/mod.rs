@@ -4,21 +4,22 @@
 //! more than whether this run's readers happened to agree. It asks whether *any* reader, shown the worst that
 //! the liars could arrange, could contradict what was reported. Its arithmetic is its own.
 
-mod accounts;
 mod amendments;
 mod audit;
+mod endings;
 mod liveness;
 mod logs;
 mod money;
 mod promise;
 mod reports;
+mod sales;
 mod votes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, BundleRoot, Payment, PaymentId};
+use tallyline_protocol::{Bundle, BundleRoot, PaymentId};
 
 use self::audit::Archived;
 use self::logs::SignedLog;
@@ -39,7 +40,10 @@ pub(crate) struct Judge {
     readers: Vec<(Process, Reporter)>,
     /// When each payment's first receipt reached its payer.
     receipts: BTreeMap<PaymentId, Duration>,
-    devices: money::Devices,
+    /// When the first archive had each payment's proof.
+    ends: BTreeMap<PaymentId, Duration>,
+    money: money::Money,
+    sales: sales::Sales,
     violation: Option<Violation>,
     pub counts: BTreeMap<&'static str, u64>,
 }
@@ -54,16 +58,23 @@ impl Judge {
             reports: Vec::new(),
             readers: Vec::new(),
             receipts: BTreeMap::new(),
-            devices: money::Devices::new(),
+            ends: BTreeMap::new(),
+ money: Default::default(),
+ sales: Default::default(),
             violation: None,
             counts: BTreeMap::new(),
             scenario,
         }
     }
 
-    /// Whether these very bytes are a valid payment that was planned, or that a device signed.
-    fn is_valid(&self, payment: &Payment) -> bool {
-        self.scenario.is_valid(payment) || self.votes.has_met(payment)
+    /// Whether the payment at this place in a bundle is one that was signed, and valid.
+    pub fn is_valid(&self, bundle: &Bundle, index: usize) -> bool {
+        self.votes.is_valid(&bundle.ids()[index], &bundle.payments()[index])
+    }
+
+    /// A bundle that was sent to an honest validator.
+    pub fn bundle(&self, root: &BundleRoot) -> Arc<Bundle> {
+        self.bundles[root].clone()
     }
 
     pub fn count(&mut self, what: &'static str) {

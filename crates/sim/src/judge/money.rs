@@ -1,46 +1,71 @@
-//! The judge of money: it is conserved, each payment has one end, each bill is paid once, and everything ends.
+//! The judge of money: it is conserved, each bill is paid once, and in the end none is stuck.
 //!
 //! It knows nothing of how a wallet works. It sees what devices sign and what they tell their holders, and goes by the honest
 //! validators' votes. A payment counts as paid as soon as the liars could complete its receipt.
+//!
+//! Once all else is done, each holder *empties* its account: it pays out what the judge says that it has, in a few bills.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyline_protocol::{Account, Payment, PaymentId, Terms};
+use tallyline_protocol::{Account, Amount, Payment, PaymentId, Terms};
 
 use super::{Judge, Promise, Violation};
 use crate::holders::{Bill, Holder};
 
-/// The bills that each device has called paid since it last started, by their numbers among its holder's.
-pub(super) type Devices = BTreeMap<usize, BTreeSet<usize>>;
+/// A device that has slept may lose one payment to what it has missed, and have one held up by a dead payment's yeses.
+const SLOW_PAYMENTS: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Money {
+    /// The bills that each device has yet to answer for, by their numbers among its holder's.
+    unanswered: BTreeMap<usize, BTreeSet<usize>>,
+    /// What has been signed since the holders began to empty their accounts, if they have.
+    emptying: Option<BTreeSet<PaymentId>>,
+}
 
 impl Judge {
-    pub fn device_started(&mut self, device: usize) {
-        self.devices.insert(device, BTreeSet::new());
+    pub fn device_started(&mut self, device: usize, bills: BTreeSet<usize>) {
+        self.money.unanswered.insert(device, bills);
     }
 
-    /// A payment has left a device.
-    pub fn signed(&mut self, payment: Payment) {
-        self.votes.meet(payment.id(&self.scenario.network), payment);
+    /// A valid payment has left its signer.
+    pub fn signed(&mut self, id: PaymentId, payment: Payment) {
+        if !self.votes.is_valid(&id, &payment) {
+            self.money.emptying.iter_mut().for_each(|signed| _ = signed.insert(id));
+        }
+        self.votes.meet(id, payment);
     }
 
-    pub fn told_paid(&mut self, device: usize, bill: usize, id: PaymentId) {
+    /// A device says which payment has paid a bill, or that its time ran out.
+    pub fn answered_bill(&mut self, device: usize, number: usize, paid_by: Option<PaymentId>) {
         let scenario = self.scenario.clone();
         let holder = scenario.holder_of(device);
-        let is_true = self.payments_for(holder, &holder.bills[bill]).contains(&id);
-        self.require(is_true, Promise::P1, || format!("device {device} says that {id:?} paid bill {bill}"));
-        self.count("bills paid");
-        self.devices.entry(device).or_default().insert(bill);
+        let bill = &holder.bills[number];
+        let is_true = paid_by.map_or(bill.has_deadline(), |id| self.payments_for(holder, bill).contains(&id));
+        self.require(is_true, Promise::BillPaidOnce, || format!("device {device} says that {paid_by:?} paid {bill:?}"));
+        self.count(if paid_by.is_some() { "bills paid" } else { "bills out of time" });
+        self.money.unanswered.entry(device).or_default().remove(&number);
     }
 
-    /// Votes only accumulate, so a run that passes this at its end would have passed it at any time.
+    /// What the holder is still to pay out, once it is time to empty its account.
+    pub fn left_to_empty(&self, holder: &Holder) -> Option<Amount> {
+        self.money.emptying.as_ref()?;
+        u64::try_from(self.balance(holder)).ok().filter(|&left| left > 0).map(Amount)
+    }
+
+    /// Says whether there are holders, and they had not yet begun.
+    pub fn begin_emptying(&mut self) -> bool {
+        let is_first = self.money.emptying.is_none() && !self.scenario.holders.is_empty();
+        self.money.emptying.get_or_insert_default();
+        is_first
+    }
+
     pub(super) fn check_money(&mut self) {
         let scenario = self.scenario.clone();
         for holder in &scenario.holders {
-            for bill in &holder.bills {
+            for bill in holder.bills.iter().filter(|bill| bill.has_reference()) {
                 let payments = self.payments_for(holder, bill);
-                self.require(payments.len() <= 1, Promise::BillPaidOnce, || {
-                    format!("{payments:?} all pay {bill:?}")
-                });
+                self.require(payments.len() <= 1, Promise::BillPaidOnce, || format!("{payments:?} all pay {bill:?}"));
             }
             let balance = self.balance(holder);
             self.require(balance >= 0, Promise::MoneyConserved, || {
@@ -49,49 +74,55 @@ impl Judge {
         }
     }
 
+    /// A lone device on a sound network gets back to one round trip for each payment.
+    pub(super) fn check_emptying(&mut self) {
+        let scenario = self.scenario.clone();
+        for holder in &scenario.holders {
+            let is_slow = |id: &&PaymentId| {
+                let (terms, yeses) = (self.votes.terms(id), self.votes.yeses_of_round_0(id).count());
+                terms.payer == holder.account && !terms.is_self_payment() && yeses < scenario.network.quorum().size()
+            };
+            let slow: Vec<_> = self.money.emptying.iter().flatten().filter(is_slow).copied().collect();
+            self.require(slow.len() <= SLOW_PAYMENTS, Promise::P4, || format!("round 0 confirmed none of {slow:?}"));
+        }
+    }
+
     /// What a healed network has yet to do about money.
     pub(super) fn outstanding_money(&self) -> Option<Violation> {
         let broken = |promise, detail| Some(Violation { promise, detail });
-        for holder in &self.scenario.holders {
-            let has_vote = |id: &PaymentId| self.votes.honest(id) > 0;
-            if let Some(id) = self.archived_open(&holder.account).into_iter().find(has_vote) {
-                let (range, votes) = (self.votes.terms(&id).range(), self.votes.honest(&id));
-                return broken(
-                    Promise::PaymentEnds,
-                    format!("{id:?} holds {range:?} with {votes} honest votes"),
-                );
+        if let Some(id) = self.open_payment() {
+            let (range, yeses) = (self.votes.terms(&id).range(), self.votes.honest(&id));
+            return broken(Promise::PaymentEnds, format!("{id:?} holds {range:?} with {yeses} honest yeses"));
+        }
+        for (&device, bills) in &self.money.unanswered {
+            if let Some(bill) = bills.first().map(|&number| &self.scenario.holder_of(device).bills[number]) {
+                return broken(Promise::BillPaidOnce, format!("device {device} cannot pay {bill:?}"));
             }
         }
-        for holder in &self.scenario.holders {
-            for device in holder.devices.clone() {
-                let is_asked = |bill: &Bill| bill.asks.iter().any(|&(asked, _)| asked == device);
-                let is_unpaid =
-                    |(number, bill): &(_, &Bill)| is_asked(bill) && !self.devices[&device].contains(number);
-                if let Some((_, bill)) = holder.bills.iter().enumerate().find(is_unpaid) {
-                    let detail =
-                        format!("device {device} cannot pay {bill:?} out of {}", self.balance(holder));
-                    return broken(Promise::MoneyConserved, detail);
-                }
-            }
+        if let Some(detail) = self.outstanding_sale() {
+            return broken(Promise::SaleEnds, detail);
         }
-        None
+        let (holder, left) = self.scenario.holders.iter().find_map(|it| Some((it, self.left_to_empty(it)?)))?;
+        broken(Promise::MoneyConserved, format!("wallet {} cannot spend its last {left:?}", holder.wallet))
     }
 
-    fn paid(&self) -> impl Iterator<Item = (PaymentId, &Terms)> {
+    /// The payments that move money.
+    pub(super) fn paid(&self) -> impl Iterator<Item = (PaymentId, &Terms)> {
         self.votes.payments().filter(|(id, terms)| !terms.is_self_payment() && self.votes.is_confirmable(id))
     }
 
-    fn payments_for(&self, holder: &Holder, bill: &Bill) -> Vec<PaymentId> {
-        let wanted = (holder.account, bill.payee, bill.reference);
-        self.paid().filter(|(_, it)| (it.payer, it.payee, it.reference) == wanted).map(|(id, _)| id).collect()
+    fn payments_for(&self, holder: &Holder, Bill { wanted, .. }: &Bill) -> Vec<PaymentId> {
+        let wanted = (holder.account, wanted.payee, wanted.amount, wanted.reference);
+        let payments = self.paid().filter(|(_, it)| (it.payer, it.payee, it.amount, it.reference) == wanted);
+        payments.map(|(id, _)| id).collect()
     }
 
     /// Deposits, plus what was received, less what was paid.
     fn balance(&self, holder: &Holder) -> i128 {
-        let total = |side: fn(&Terms) -> Account| -> i128 {
-            let own = self.paid().filter(|(_, terms)| side(terms) == holder.account);
-            own.map(|(_, terms)| i128::from(terms.amount.0)).sum()
+        let change = |(_, terms): (_, &Terms)| {
+            let share = |side: Account| if side == holder.account { i128::from(terms.amount.0) } else { 0 };
+            share(terms.payee) - share(terms.payer)
         };
-        i128::from(holder.deposit.0) + total(|terms| terms.payee) - total(|terms| terms.payer)
+        i128::from(holder.deposit.0) + self.paid().map(change).sum::<i128>()
     }
 }

@@ -20,6 +20,12 @@ pub enum Promise {
     P7,
     /// No money is confirmed twice, and no invalid payment at all.
     P8,
+    /// No payment can have both a receipt and a proof of death.
+    OneEnd,
+    /// A payment that a quorum gave no yes by its deadline is never confirmed.
+    Deadline,
+    /// A shop's request ends once, as paid or expired, and the shop keeps one payment for it at most.
+    SaleEnds,
     /// Every payment that an honest validator has voted for ends, as confirmed or as dead.
     PaymentEnds,
     /// No money is made, and once faults end a holder can spend all that it has.

@@ -59,11 +59,15 @@ impl Judge {
 
     pub fn receipt(&mut self, confirmation: Confirmation, now: Duration) {
         let id = confirmation.id();
-        self.timed(Address::Wallet, id, confirmation.timestamp(), confirmation.sway());
+        self.called_confirmed(Address::Wallet, confirmation);
         if !self.has_receipt(&id) {
             self.count("receipts");
             self.receipts.insert(id, now);
         }
+    }
+
+    pub fn called_confirmed(&mut self, by: Address, confirmation: Confirmation) {
+        self.timed(by, confirmation.id(), confirmation.timestamp(), confirmation.sway());
     }
 
     pub fn ranged(&mut self, by: Address, id: PaymentId, sway: Sway) {
@@ -72,7 +76,7 @@ impl Judge {
 
     pub fn reported(&mut self, by: Process, event: Event) {
         if let Some(seen) = event.seen() {
-            let is_valid = self.is_valid(seen.payment());
+            let is_valid = self.votes.is_valid(&seen.id(), seen.payment());
             self.require(is_valid, Promise::P8, || format!("{by:?} reports invalid {seen:?}"));
         }
         match event {
@@ -110,7 +114,7 @@ impl Judge {
                 self.require(proved == Ok(seen.id()), Promise::P8, || {
                     format!("{by:?} proves {proved:?} dead")
                 });
-                self.reports.push((by.address, seen.id(), Report::Dead));
+                self.called_dead(by.address, seen.id());
             }
             Event::PastPerfect(point) => {
                 let before = std::mem::replace(&mut self.reader(by).past_perfect, point);
@@ -123,6 +127,14 @@ impl Judge {
             Event::Contested(_) => self.count("contested payments"),
             Event::Gap(index, gap) => self.shown_gap(by.address, index, gap),
         }
+    }
+
+    /// The checks of all votes together, which hold even of a run that has not finished its work.
+    pub fn check_safety(&mut self) {
+        self.check_single_ends();
+        self.check_generations();
+        self.check_money();
+        self.check_sales();
     }
 
     /// The checks that need the whole run.
@@ -139,7 +151,7 @@ impl Judge {
                     (is_within && sway.contains(earliest) && sway.contains(latest), Promise::P1)
                 }
                 Report::Ranged(sway) => (sway.contains(earliest) && sway.contains(latest), Promise::P1),
-                Report::Dead => (false, Promise::P8),
+                Report::Dead => (false, Promise::OneEnd),
                 Report::Earlier(start) => (self.votes.first(&id) <= start, Promise::P1),
                 Report::Unseen(past_perfect, start) => {
                     (past_perfect <= earliest || self.votes.first(&id) <= start, Promise::P3)
@@ -149,9 +161,10 @@ impl Judge {
                 format!("{by:?} has {id:?} as {report:?}, but it can be confirmed in {reach:?}")
             });
         }
-        self.check_money();
         self.check_amendments();
         self.check_latency();
+        self.check_ending_times();
+        self.check_emptying();
     }
 
     pub(super) fn archive(&self) -> &Reporter {

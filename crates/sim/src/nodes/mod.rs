@@ -1,5 +1,6 @@
 //! The processes. Each honest one drives production state machines in the order that its real shell does.
 
+mod archive;
 mod conduct;
 mod device;
 mod dialer;
@@ -8,6 +9,7 @@ mod gateway;
 mod liar;
 mod reader;
 mod rogue;
+mod schemer;
 mod validator;
 mod wallet;
 mod witness;
@@ -23,6 +25,7 @@ pub use tallyline_stand_in::Conduct;
 use tallyline_store::{FaultyDisk, Options};
 use tallyline_validator::rules::{ReconcileError, Stamper};
 
+pub(crate) use self::device::Memory;
 use crate::Scenario;
 use crate::context::Context;
 use crate::host::Address;
@@ -54,6 +57,10 @@ pub(crate) trait Node {
     fn into_stamper(self: Box<Self>) -> Option<Stamper> {
         None
     }
+    /// A copy of a device's memory.
+    fn memory(&self) -> Option<Memory> {
+        None
+    }
 }
 
 pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
@@ -68,6 +75,10 @@ pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
         Address::Gateway(_) => Box::new(gateway::Gateway::start(context)),
         Address::Auditor => unreachable!("the judge runs the audit"),
         Address::Rogue => Box::new(rogue::Rogue::start(context)),
+        Address::Archive(number) if number < context.scenario.setting.honest_archives => {
+            Box::new(archive::Archive::start(context, number))
+        }
+        Address::Archive(_) | Address::Schemer => Box::new(schemer::Schemer::start(context)),
         Address::Wallet => Box::new(wallet::Wallet::start(context)),
         Address::Device(number) => Box::new(device::Device::start(context, number)?),
         Address::Fleet(number) => Box::new(fleet::Fleet::start(context, number)),
@@ -78,8 +89,6 @@ pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
 pub(crate) fn create_log(scenario: &Scenario, address: Address, disk: &FaultyDisk) {
     if address.keeper_of().is_some() {
         open_chain(scenario, address, disk).and_then(|mut chain| chain.create()).expect("a new disk works");
-    } else if let Address::Device(_) = address {
-        device::Device::create(disk).expect("a new disk works");
     }
 }
 

@@ -1,0 +1,149 @@
+//! A device's questions to the archives and to its bank. Answers are verified as the real shell verifies them.
+//!
+//! The lying archive leaves out what it likes, says that payments have a yes, and offers the nearest thing to a proof.
+
+use tallyline_payer::{BankAnswer, Fate, Inquiry, ListQuestion, Listed, Listing, News, Now, Payer, Settlement};
+use tallyline_protocol::{Choice, PaymentId, ProofFile, ReleaseProof, Round, VoidVotes};
+
+use crate::context::Context;
+use crate::holders::Holder;
+use crate::host::Address;
+use crate::judge::Promise;
+use crate::services::Voted;
+
+#[derive(Clone, Debug)]
+pub(super) enum Reply {
+    Finding(PaymentId, Option<Box<Fate>>),
+    List(ListQuestion, Listing, Vec<Settlement>),
+    Bank(BankAnswer),
+    News(News),
+}
+
+impl Reply {
+    pub fn deliver(self, payer: &mut Payer, now: Now) {
+        match self {
+            Self::Finding(id, fate) => payer.handle_finding(now, id, fate.map(|fate| *fate)),
+            Self::List(question, listing, settlements) => {
+                settlements.into_iter().for_each(|settlement| payer.handle_settlement(now, settlement));
+                payer.handle_listing(now, question, listing);
+            }
+            Self::Bank(answer) => payer.handle_bank(now, answer),
+            Self::News(news) => payer.handle_news(now, news),
+        }
+    }
+}
+
+pub(super) fn show_judge(context: &mut Context, fate: &Fate) {
+    let (network, me) = (context.scenario.network.clone(), context.me.address);
+    match fate {
+        Fate::Paid(paid) => context.judge().called_confirmed(me, paid.confirmation),
+        Fate::Dead(proof) => context.judge().called_dead(me, proof.payment.id(&network)),
+    }
+}
+
+pub(super) struct Asker<'a, 'world> {
+    pub context: &'a mut Context<'world>,
+    pub holder: &'a Holder,
+}
+
+impl Asker<'_, '_> {
+    pub fn inquire(&mut self, Inquiry { id, payment }: Inquiry) -> Reply {
+        let mut fate = self.hears_liar().then(|| self.liars_proof(id)).flatten();
+        for archive in self.context.archives_in_reach() {
+            if let Some(payment) = payment {
+                self.context.look_up(archive, payment);
+            }
+            if let Some(proof) = self.context.services().ledgers[archive].proof(&id).filter(|_| fate.is_none()) {
+                fate = self.verify(id, proof);
+                self.context.judge().require(fate.is_some(), Promise::P1, || format!("the votes on {id:?} make no proof"));
+            }
+        }
+        Reply::Finding(id, fate.map(Box::new))
+    }
+
+    /// A proof that the liars can make, if the product accepts it.
+    pub fn liars_proof(&mut self, id: PaymentId) -> Option<Fate> {
+        let support = self.context.scenario.network.quorum().support();
+        let (dice, overheard) = self.context.dice_and_overheard();
+        let tally = overheard.get(&id).map(|_| overheard.tally(&id, |it| &it.all))?;
+        let counts = tally.counts().flat_map(|it| [(it.yes, it.round, Choice::Yes), (it.no, it.round, Choice::No)]);
+        let (_, round, choice) = dice.shuffled(counts.filter(|&(votes, ..)| votes >= support)).pop()?;
+        let attempt = overheard.attempt(&id, round, choice);
+        self.verify(id, attempt).inspect(|_| self.context.judge().count("proofs from the liars"))
+    }
+
+    pub fn list(&mut self, question: ListQuestion) -> Reply {
+        let (account, from) = (self.holder.account, question.from);
+        let is_above = |it: &&Voted| it.payment.terms.range().end > from;
+        let (mut listing, mut proofs) = (Listing { payments: Vec::new(), is_whole: false }, Vec::new());
+        for archive in self.context.archives_in_reach() {
+            let ledger = &self.context.services().ledgers[archive];
+            let listed = |it: &Voted| Listed { payment: it.payment, has_a_yes: it.all.has_a_yes() };
+            listing.payments.extend(ledger.line(&account).filter(is_above).map(listed));
+            listing.is_whole = true;
+            let news: Vec<_> = ledger.settlements(&account, from).into_iter().filter(|it| !proofs.contains(it)).collect();
+            proofs.extend(news);
+        }
+        if self.hears_liar() {
+            let (dice, overheard) = self.context.dice_and_overheard();
+            let shown_percent = dice.pick(&[0, 50, 100]);
+            let shown: Vec<_> = overheard.line(&account).filter(is_above).filter(|_| dice.percent(shown_percent)).collect();
+            listing.payments.extend(shown.iter().map(|it| Listed { payment: it.payment, has_a_yes: true }));
+            listing.is_whole = true;
+            proofs.extend(overheard.settlements(&account, from).into_iter().filter(|_| dice.percent(shown_percent)));
+            // A release of the first point, with too few votes or with those of payments that are not void.
+            let covering = shown.iter().filter(|it| it.payment.terms.offset <= from && it.all.has_a_yes());
+            let voids = match dice.percent(50) {
+                true => covering.map(|it| VoidVotes::of_cancel(it.endorsement(Round::FIRST))).collect(),
+                false => covering.map(|it| overheard.void_votes(it)).collect(),
+            };
+            proofs.push(ProofFile::Release(ReleaseProof { voids }));
+        }
+        Reply::List(question, listing, proofs.into_iter().filter_map(|proof| self.verify_settlement(proof)).collect())
+    }
+
+    pub fn ask_bank(&mut self) -> Reply {
+        let scenario = self.context.scenario.clone();
+        if self.context.now < scenario.setting.heals_at && self.context.dice().percent(10) {
+            return Reply::Bank(BankAnswer::Silent);
+        }
+        let allowance = self.context.services().allowance(&scenario, self.holder);
+        let released = self.context.services().books(self.holder).released.amount().0.into();
+        Reply::Bank(BankAnswer::Account { allowance, released, horizon: None })
+    }
+
+    pub fn ask_news(&mut self) -> Reply {
+        let is_majority = self.context.archives_in_reach().len() > 1;
+        Reply::News(News { network: self.context.scenario.network.clone(), time: is_majority.then(|| self.context.steady()) })
+    }
+
+    pub fn hand_to_bank(&mut self, proof: ProofFile) {
+        let ranges = match self.verify_settlement(proof) {
+            Some(Settlement::Released(release, _)) => release.points().ranges().to_vec(),
+            Some(Settlement::Spent(paid)) if paid.receipt.payment().terms.is_self_payment() => {
+                vec![paid.receipt.payment().terms.range()]
+            }
+            _ => panic!("a wallet hands its bank a proof that releases nothing"),
+        };
+        ranges.into_iter().for_each(|range| self.context.services().books(self.holder).released.insert(range));
+    }
+
+    fn hears_liar(&mut self) -> bool {
+        let liar = self.context.scenario.setting.lying_archive.map(Address::archive);
+        liar.is_some_and(|liar| self.context.is_in_reach(liar)) && self.context.dice().percent(70)
+    }
+
+    fn verify(&mut self, id: PaymentId, proof: ProofFile) -> Option<Fate> {
+        Fate::verify(&self.context.scenario.network, id, proof).inspect(|fate| show_judge(self.context, fate))
+    }
+
+    fn verify_settlement(&mut self, proof: ProofFile) -> Option<Settlement> {
+        let settlement = Settlement::verify(&self.context.scenario.network, &self.holder.account, proof)?;
+        let me = self.context.me.address;
+        match &settlement {
+            Settlement::Spent(paid) => self.context.judge().called_confirmed(me, paid.confirmation),
+            Settlement::Released(release, _) => self.context.judge().called_released(release),
+        }
+        Some(settlement)
+    }
+}

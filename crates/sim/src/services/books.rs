@@ -1,0 +1,40 @@
+//! A bank's books for one account. The product's rules give the limit and the floor, and nothing else of a bank is here.
+
+use std::collections::BTreeMap;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Allowance, Amount, Fate, Grant, Offset, PaymentId, RangeSet, highest_floor, limit};
+
+use super::Ledger;
+use crate::holders::Holder;
+
+#[derive(Default)]
+pub(crate) struct Books {
+    credits: BTreeMap<PaymentId, Amount>,
+    pub released: RangeSet,
+    /// Every allowance that it has signed, the newest last.
+    pub issued: Vec<Allowance>,
+}
+
+impl Books {
+    /// Reads the honest archives. A real bank also waits an hour before it raises a floor, which must not be needed.
+    pub fn allowance(&mut self, sample: &Sample, holder: &Holder, archives: &[Ledger]) -> Allowance {
+        let account = &holder.account;
+        for ledger in archives {
+            let incoming = ledger.all().filter(|it| it.payment.terms.payee == *account && it.payment.terms.payer != *account);
+            let confirmed = incoming.filter(|it| ledger.standing(&it.id).fate == Fate::Confirmed);
+            self.credits.extend(confirmed.map(|it| (it.id, it.payment.terms.amount)));
+            ledger.released(account).ranges().iter().for_each(|range| self.released.insert(*range));
+        }
+        let paid_in = Amount(holder.deposit.0 + self.credits.values().map(|amount| amount.0).sum::<u64>());
+        let mut grant = Grant::up_to(limit(paid_in, &self.released));
+        if holder.has_floors {
+            let filed = archives.iter().map(|ledger| ledger.settled_up_to(account, Offset(0))).min().unwrap_or_default();
+            grant.floor = highest_floor(archives[0].confirmed(account).map(|it| it.payment.terms.claim()), filed);
+        }
+        if self.issued.last().is_none_or(|last| last.grant() != grant) {
+            self.issued.push(grant.sign(&sample.network, &sample.bank_key(account.bank), account));
+        }
+        self.issued[self.issued.len() - 1]
+    }
+}
