@@ -6,20 +6,38 @@
 //! Amendments decide which payments validators stamp, and never which are valid. So no receipt, log or statement
 //! depends on them, and a verifier that has heard of none gives the same verdicts as one that holds them all.
 
-use serde::{Deserialize, Serialize};
+use serde::de::{Error as _, SeqAccess};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::encoding::{Fields, field, fields, starts_with_signer};
 use crate::hash::{Digest, Domain, NetworkId};
 use crate::signature::{PublicKey, SecretKey, Signature};
-use crate::units::{BankIndex, ValidatorIndex};
+use crate::units::{BankIndex, Sequence, Term, Timestamp, ValidatorIndex};
 
-/// What a bank is, from this version on.
+/// What an amendment is about. Only amendments about a [`Self::Bank`] take effect so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Subject {
+    /// A bank joins, is suspended or is resumed.
+    Bank(BankIndex),
+    /// A bank has a new key, and validators vote on allowances of the old one only until `old_until`.
+    BankKey { bank: BankIndex, term: Term, old_until: Timestamp },
+    /// A validator has a new key from its seal `from` on, and its log goes on.
+    ValidatorKey { validator: ValidatorIndex, term: Term, from: Sequence },
+    /// A validator's seat has a new operator, who votes on the payments issued from `from` on, in a new log.
+    Seat { validator: ValidatorIndex, term: Term, from: Timestamp },
+}
+
+/// What a member is, from this version on.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Amendment {
     /// The network that it amends.
     pub network: NetworkId,
-    /// The bank's index.
-    pub bank: BankIndex,
+    /// Which member, and what changes.
+    #[serde(flatten)]
+    pub subject: Subject,
     /// Counted for each bank, from 1, perhaps with holes.
     pub version: u32,
     /// Whether validators refuse its accounts' payments to other banks.
@@ -34,13 +52,18 @@ pub struct Amendment {
 
 /// One validator's signature on an amendment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct ValidatorSignature {
     /// Who signed.
     pub validator: ValidatorIndex,
+    /// Which of its keys signs.
+    #[serde(default, skip_serializing_if = "Term::is_first")]
+    pub term: Term,
     /// Its signature on the amendment's digest.
     pub signature: Signature,
 }
+
+starts_with_signer!(ValidatorSignature { signature });
 
 /// An amendment and the signatures collected so far. It takes effect with a quorum of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +100,8 @@ pub enum AmendmentError {
     BadSignature(ValidatorIndex),
     #[error("the amendment has {has} validators' signatures, and needs {needs}")]
     TooFewSignatures { has: u16, needs: u16 },
+    #[error("this release takes only amendments that add, suspend or resume a bank")]
+    UnsupportedSubject,
 }
 
 /// Why a validator does not stamp a valid payment. Its payer may send it again, but must not pay again.
@@ -98,6 +123,11 @@ impl Amendment {
     /// The longest name or URL.
     pub const MAX_TEXT_BYTES: usize = 256;
 
+    /// The bank that it adds, suspends or resumes, unless it has another subject.
+    pub fn bank(&self) -> Option<BankIndex> {
+        if let Subject::Bank(bank) = self.subject { Some(bank) } else { None }
+    }
+
     /// What validators sign.
     pub fn digest(&self) -> Digest {
         Domain::Amendment.hash(self)
@@ -105,6 +135,49 @@ impl Amendment {
 
     /// Signs it as it is. An honest validator first has [`Drafts::record`](crate::Drafts::record) witnessed.
     pub fn sign(&self, validator: ValidatorIndex, key: &SecretKey) -> ValidatorSignature {
-        ValidatorSignature { validator, signature: key.sign(Domain::Amendment, &self.digest()) }
+        ValidatorSignature {
+            validator,
+            term: Term::FIRST,
+            signature: key.sign(Domain::Amendment, &self.digest()),
+        }
+    }
+}
+
+/// The subject's tag shares one integer with the member's index, above its 16 bits.
+impl Serialize for Amendment {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        if out.is_human_readable() {
+            return Self::serialize(self, out);
+        }
+        let rest = (self.version, self.suspended, self.key, &self.name, &self.http);
+        let (tag, index, term, number): (u32, _, _, _) = match self.subject {
+            Subject::Bank(bank) => return (self.network, bank, rest).serialize(out),
+            Subject::BankKey { bank, term, old_until } => (1, bank.0, term, old_until.0),
+            Subject::ValidatorKey { validator, term, from } => (2, validator.0, term, from.0),
+            Subject::Seat { validator, term, from } => (3, validator.0, term, from.0),
+        };
+        (self.network, tag << 16 | u32::from(index), term, number, rest).serialize(out)
+    }
+}
+
+impl<'de> Deserialize<'de> for Amendment {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        if input.is_human_readable() { Self::deserialize(input) } else { fields(input) }
+    }
+}
+
+impl<'de> Fields<'de> for Amendment {
+    fn read<A: SeqAccess<'de>>(input: &mut A) -> Result<Self, A::Error> {
+        let (network, tagged): (_, u32) = field(input)?;
+        let (bank, validator) = (BankIndex(tagged as u16), ValidatorIndex(tagged as u16));
+        let subject = match tagged >> 16 {
+            0 => Subject::Bank(bank),
+            1 => Subject::BankKey { bank, term: field(input)?, old_until: field(input)? },
+            2 => Subject::ValidatorKey { validator, term: field(input)?, from: field(input)? },
+            3 => Subject::Seat { validator, term: field(input)?, from: field(input)? },
+            _ => return Err(A::Error::custom("no amendment has such a subject")),
+        };
+        let (version, suspended, key, name, http) = field(input)?;
+        Ok(Self { network, subject, version, suspended, key, name, http })
     }
 }

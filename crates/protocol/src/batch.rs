@@ -1,4 +1,4 @@
-//! Receipts for many payments at once. Payments of one bundle share its votes, so a client with thousands
+//! Receipts, or proofs of death, for many payments at once. Payments of one bundle share its votes, so a client with thousands
 //! in flight receives and checks those votes once.
 
 use std::sync::{Arc, OnceLock};
@@ -8,14 +8,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::Quorum;
 use crate::bundle::Place;
+use crate::by_round::quorum_of_one_round;
+use crate::death::{Death, DeathProof};
 use crate::encoding;
 use crate::file::ProofFile;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::network::Network;
 use crate::payment::Payment;
+use crate::positions::Positions;
 use crate::proof_error::ProofError;
 use crate::receipt::{Confirmation, Endorsement, Part, Receipt};
-use crate::stamp::Exclusions;
+use crate::stamp::Choice;
+use crate::units::Round;
+use crate::validator_set::ValidatorSet;
 use crate::vote::Vote;
 
 /// Votes on one bundle. Each may leave out some of its payments.
@@ -50,7 +55,7 @@ pub struct BatchEntry {
     pub places: Vec<BatchPlace>,
 }
 
-/// Payments that are each said to have a quorum among some shared votes.
+/// Payments that are each said to have a quorum of yeses of one round among some shared votes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiptBatch {
     /// The votes.
@@ -58,6 +63,11 @@ pub struct ReceiptBatch {
     /// The payments.
     pub entries: Vec<BatchEntry>,
 }
+
+/// Payments that are each said to have a quorum of noes of one round among some shared votes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct DeathBatch(pub ReceiptBatch);
 
 /// A batch in which every payment has a quorum.
 #[derive(Clone, Debug)]
@@ -69,48 +79,19 @@ pub struct VerifiedBatch {
 impl ReceiptBatch {
     /// Checks every vote, every path, and every payment's quorum.
     pub fn verify(self, network: &Network) -> Result<VerifiedBatch, ProofError> {
-        let votes =
-            self.certificates.iter().flat_map(|held| held.votes.iter().map(|vote| (held.bundle, vote)));
-        Vote::verify_all(network, votes)?;
-
-        // Payments that sit in one bundle and that no vote leaves out all have the same timestamps.
-        let disputed: Vec<_> = self.certificates.iter().map(Certificate::left_out_by_any).collect();
-        let mut shared: Vec<Option<Confirmation>> = vec![None; self.certificates.len()];
-        let mut confirmations = Vec::with_capacity(self.entries.len());
-        for entry in &self.entries {
-            self.check_places(entry)?;
-            confirmations.push(match &entry.places[..] {
-                [only] if !disputed[usize::from(only.certificate)].contains(only.place.index()) => {
-                    let slot = &mut shared[usize::from(only.certificate)];
-                    let mut confirmation = slot.map_or_else(|| self.count(network.quorum(), entry), Ok)?;
-                    confirmation.id = entry.id;
-                    *slot.insert(confirmation)
-                }
-                _ => self.count(network.quorum(), entry)?,
-            });
-        }
+        let count = |entry: &BatchEntry| {
+            let yeses = self.votes_on(entry, Choice::Yes);
+            let yeses = yeses.map(|(index, vote)| (vote.round(), vote.validator, vote.first_yes(index)));
+            let (round, timestamps) = quorum_of_one_round(network.quorum(), yeses)?;
+            Confirmation::from_checked_votes(network.quorum(), entry.id, round, &timestamps)
+        };
+        let confirmations = self.judge_each(network, count, |shared, id| shared.id = id)?;
         Ok(VerifiedBatch { batch: self, confirmations })
     }
 
     /// The stand-alone receipt of `entry`, with no more votes than it needs. It is as good as the batch is.
     pub fn receipt(&self, quorum: Quorum, entry: &BatchEntry, payment: Payment) -> Receipt {
-        let mut counted = vec![false; quorum.validators()];
-        let mut needed = quorum.size();
-        let mut parts = Vec::new();
-        for placed in &entry.places {
-            let first_of_validator = |vote: &&Vote| {
-                counted
-                    .get_mut(vote.validator.as_usize())
-                    .is_some_and(|counted| !std::mem::replace(counted, true))
-            };
-            let votes: Vec<_> =
-                self.votes_at(placed).filter(first_of_validator).take(needed).cloned().collect();
-            needed -= votes.len();
-            if !votes.is_empty() {
-                parts.push(Part { place: placed.place.clone(), votes });
-            }
-        }
-        Receipt(Endorsement { payment, parts })
+        Receipt(Endorsement { payment, parts: self.parts(quorum, entry, Choice::Yes) })
     }
 
     /// [`Self::receipt`] as a proof file. Usually that is one certificate's votes as they are, which are encoded only once.
@@ -118,7 +99,7 @@ impl ReceiptBatch {
         if let [only] = &entry.places[..]
             && let Some(Certificate { votes, .. }) = self.certificates.get(usize::from(only.certificate))
             && votes.len() == network.quorum().size()
-            && votes.iter().all(|vote| vote.covers(only.place.index()))
+            && votes.iter().all(|vote| vote.covers(only.place.index()) && vote.round() == votes[0].round())
         {
             // The list of votes comes last in the file, and an empty list is one byte.
             let parts = vec![Part { place: only.place.clone(), votes: Vec::new() }];
@@ -126,6 +107,59 @@ impl ReceiptBatch {
             return [&empty[..empty.len() - 1], votes.encoded()].concat().into();
         }
         ProofFile::Receipt(self.receipt(network.quorum(), entry, payment)).encode(network)
+    }
+
+    /// Checks every vote and path, and has `judge` count each entry's votes.
+    fn judge_each<T: Copy>(
+        &self,
+        network: &Network,
+        judge: impl Fn(&BatchEntry) -> Result<T, ProofError>,
+        set_id: impl Fn(&mut T, PaymentId),
+    ) -> Result<Vec<T>, ProofError> {
+        let votes =
+            self.certificates.iter().flat_map(|held| held.votes.iter().map(|vote| (held.bundle, vote)));
+        Vote::verify_all(network, votes)?;
+
+        // Payments that sit in one bundle, and that every vote says yes to in round 0, all have the same votes.
+        let disputed: Vec<_> = self.certificates.iter().map(Certificate::disputed).collect();
+        let mut shared: Vec<Option<T>> = vec![None; self.certificates.len()];
+        let is_undisputed = |placed: &BatchPlace| {
+            disputed[usize::from(placed.certificate)]
+                .as_ref()
+                .is_some_and(|it| !it.contains(placed.place.index()))
+        };
+        let verdict = |entry: &BatchEntry| {
+            self.check_places(entry)?;
+            match &entry.places[..] {
+                [only] if is_undisputed(only) => {
+                    let slot = &mut shared[usize::from(only.certificate)];
+                    let mut verdict = slot.map_or_else(|| judge(entry), Ok)?;
+                    set_id(&mut verdict, entry.id);
+                    Ok(*slot.insert(verdict))
+                }
+                _ => judge(entry),
+            }
+        };
+        self.entries.iter().map(verdict).collect()
+    }
+
+    /// A quorum of the votes for `choice`, from the lowest round that has one.
+    fn parts(&self, quorum: Quorum, entry: &BatchEntry, choice: Choice) -> Vec<Part> {
+        let is_member = |vote: &&Vote| vote.validator.as_usize() < quorum.validators();
+        let votes = self.votes_on(entry, choice).map(|(_, vote)| vote).filter(is_member);
+        let votes = votes.map(|vote| (vote.round(), vote.validator, vote.timestamp));
+        let (round, _) = quorum_of_one_round(quorum, votes).unwrap_or_default();
+        let (mut counted, mut needed, mut parts) = (ValidatorSet::default(), quorum.size(), Vec::new());
+        for placed in &entry.places {
+            let counts =
+                |vote: &&Vote| is_member(vote) && vote.round() == round && counted.insert(vote.validator);
+            let votes: Vec<_> = self.votes_at(placed, choice).filter(counts).take(needed).cloned().collect();
+            needed -= votes.len();
+            if !votes.is_empty() {
+                parts.push(Part { place: placed.place.clone(), votes });
+            }
+        }
+        parts
     }
 
     fn check_places(&self, entry: &BatchEntry) -> Result<(), ProofError> {
@@ -139,28 +173,52 @@ impl ReceiptBatch {
         })
     }
 
-    fn count(&self, quorum: Quorum, entry: &BatchEntry) -> Result<Confirmation, ProofError> {
-        let mut timestamps = vec![None; quorum.validators()];
-        for vote in entry.places.iter().flat_map(|placed| self.votes_at(placed)) {
-            timestamps[vote.validator.as_usize()].get_or_insert(vote.timestamp);
-        }
-        Confirmation::from_checked_votes(quorum, entry.id, &timestamps)
+    /// Each vote that says `choice` of the entry, with the entry's position in that vote's bundle.
+    fn votes_on<'a>(
+        &'a self,
+        entry: &'a BatchEntry,
+        choice: Choice,
+    ) -> impl Iterator<Item = (usize, &'a Vote)> {
+        let at = move |placed: &'a BatchPlace| {
+            self.votes_at(placed, choice).map(|vote| (placed.place.index(), vote))
+        };
+        entry.places.iter().flat_map(at)
     }
 
-    fn votes_at<'a>(&'a self, placed: &'a BatchPlace) -> impl Iterator<Item = &'a Vote> {
+    fn votes_at<'a>(&'a self, placed: &'a BatchPlace, choice: Choice) -> impl Iterator<Item = &'a Vote> {
         let certificate = self.certificates.get(usize::from(placed.certificate));
         certificate
             .into_iter()
             .flat_map(|held| held.votes.iter())
-            .filter(|vote| vote.covers(placed.place.index()))
+            .filter(move |vote| vote.choice(placed.place.index()) == Some(choice))
+    }
+}
+
+impl DeathBatch {
+    /// Checks every vote, every path, and every payment's quorum of noes. Returns one death for each entry, in order.
+    pub fn verify(&self, network: &Network) -> Result<Vec<Death>, ProofError> {
+        let count = |entry: &BatchEntry| {
+            let noes = self.0.votes_on(entry, Choice::No);
+            let noes = noes.map(|(_, vote)| (vote.round(), vote.validator, vote.timestamp));
+            let (round, timestamps) = quorum_of_one_round(network.quorum(), noes)?;
+            Ok(Death::from_checked_votes(entry.id, round, &timestamps, false))
+        };
+        self.0.judge_each(network, count, |shared, id| shared.id = id)
+    }
+
+    /// The stand-alone proof of `entry`'s death, with no more votes than it needs. It is as good as the batch is.
+    pub fn proof(&self, quorum: Quorum, entry: &BatchEntry, payment: Payment) -> DeathProof {
+        DeathProof { payment, rivals: Vec::new(), noes: self.0.parts(quorum, entry, Choice::No) }
     }
 }
 
 impl Certificate {
-    fn left_out_by_any(&self) -> Exclusions {
-        let mut all = Exclusions::default();
-        self.votes.iter().for_each(|vote| all.unite(&vote.exclusions));
-        all
+    /// The positions to which some vote gives no yes, if all are logged votes of round 0.
+    fn disputed(&self) -> Option<Positions> {
+        self.votes.iter().try_fold(Positions::NONE, |mut all, vote| {
+            all.unite(vote.ballot.exclusions());
+            (vote.is_logged() && vote.round() == Round::FIRST).then_some(all)
+        })
     }
 }
 

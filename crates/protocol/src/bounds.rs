@@ -108,8 +108,9 @@ impl Quorum {
         self.validators - self.byzantine - self.omission
     }
 
-    /// The votes for rivals that kill a payment: enough that the honest ones alone deny it a quorum.
-    pub fn fatal(&self) -> usize {
+    /// s: the votes for a choice that a proposal must show. The honest ones among them deny the other choice a quorum, and
+    /// any α votes hold this many of one kind.
+    pub fn support(&self) -> usize {
         self.validators - self.size() + self.byzantine + 1
     }
 
@@ -147,12 +148,12 @@ impl Quorum {
         nth_smallest(heads.to_vec(), self.min_index())
     }
 
-    /// The time before which nobody can have held a receipt, whichever votes liars keep out of their logs. A fatal number of
-    /// validators had not voted by then, so every receipt has an honest vote that is no earlier.
+    /// The time before which nobody can have held a receipt, whichever votes liars keep out of their logs. As many
+    /// validators as make support had not voted by then, so every receipt has an honest vote that is no earlier.
     pub fn earliest_receipt(&self, votes: &[Option<Timestamp>], heads: &[Timestamp]) -> Timestamp {
         assert_eq!((votes.len(), heads.len()), (self.validators, self.validators), "one for each validator");
         let earliest = votes.iter().zip(heads).map(|(vote, &head)| vote.unwrap_or(head)).collect();
-        nth_smallest(earliest, self.validators - self.fatal())
+        nth_smallest(earliest, self.validators - self.support())
     }
 
     fn sway_above(&self, votes: &[Option<Timestamp>], heads: impl Iterator<Item = Timestamp>) -> Sway {

@@ -11,9 +11,9 @@ use crate::encoding;
 use crate::hash::{BundleRoot, Digest, Domain, PaymentId};
 use crate::merkle::{Path, Tree};
 use crate::network::Network;
-use crate::payment::{Invalid, MAX_PAYMENT_BYTES, Payment};
+use crate::payment::{Invalid, MAX_PAYMENT_BYTES, Payment, SignatureHash};
 use crate::proof_error::ProofError;
-use crate::signature::{Signature, SignatureCheck};
+use crate::signature::SignatureCheck;
 
 /// No bundle has more payments than this.
 pub const MAX_BUNDLE_PAYMENTS: usize = 1024;
@@ -53,8 +53,8 @@ pub struct ValidBundle {
 /// Where a payment sits in one bundle.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
-    /// The payer's signature in that bundle. A payer can sign the same terms in many ways.
-    pub signature: Signature,
+    /// Stands for the payer's signature in that bundle. A payer can sign the same terms in many ways.
+    pub signature_hash: SignatureHash,
     /// From the payment to the bundle's root.
     pub path: Path,
 }
@@ -74,14 +74,14 @@ pub enum BundleError {
 }
 
 /// The leaf covers the id, and so the terms, and the one thing that the id leaves out.
-pub(crate) fn payment_leaf(id: &PaymentId, signature: &Signature) -> Digest {
+pub(crate) fn payment_leaf(id: &PaymentId, signature: &SignatureHash) -> Digest {
     Domain::PaymentLeaf.hash_bytes(&[&id.0, &signature.0])
 }
 
 impl Place {
     /// The root of the bundle that has the payment `id` at this place.
     pub fn bundle(&self, id: &PaymentId) -> Result<BundleRoot, ProofError> {
-        let root = self.path.root(payment_leaf(id, &self.signature)).ok_or(ProofError::BadPath)?;
+        let root = self.path.root(payment_leaf(id, &self.signature_hash)).ok_or(ProofError::BadPath)?;
         Ok(BundleRoot(root.0))
     }
 
@@ -133,8 +133,9 @@ impl Bundle {
 
     fn hashed(network: &Network, body: Body, payments: Vec<Payment>) -> Self {
         let ids: Vec<_> = payments.iter().map(|payment| payment.id(network)).collect();
-        let tree =
-            Tree::new(ids.iter().zip(&payments).map(|(id, payment)| payment_leaf(id, &payment.signature)));
+        let tree = Tree::new(
+            ids.iter().zip(&payments).map(|(id, payment)| payment_leaf(id, &payment.signature_hash())),
+        );
         Self { root: BundleRoot(tree.root().0), body, payments, ids, tree }
     }
 
@@ -160,7 +161,7 @@ impl Bundle {
 
     /// The proof that the payment at `index` is in this bundle.
     pub fn place(&self, index: usize) -> Place {
-        Place { signature: self.payments[index].signature, path: self.tree.path(index) }
+        Place { signature_hash: self.payments[index].signature_hash(), path: self.tree.path(index) }
     }
 
     /// Checks every payment.

@@ -68,31 +68,31 @@ impl Drafts {
         if self.is_lost {
             return Err(DraftError::Lost);
         }
-        network.check_amendment(draft)?;
-        let others = || self.signed.iter().filter(|own| own.bank == draft.bank && *own != draft);
-        if network.bank(draft.bank).is_none() && others().any(|own| own.key != draft.key) {
-            return Err(DraftError::RivalKey(draft.bank));
+        let bank = network.check_amendment(draft)?;
+        let others = || self.signed.iter().filter(|own| own.subject == draft.subject && *own != draft);
+        if network.bank(bank).is_none() && others().any(|own| own.key != draft.key) {
+            return Err(DraftError::RivalKey(bank));
         }
         let last_other = others().map(|own| own.version).max().unwrap_or(0);
         if self.signed.contains(draft) && last_other < draft.version {
             return Ok(());
         }
-        if network.bank(draft.bank).is_none_or(|known| known.name != draft.name)
+        if network.bank(bank).is_none_or(|known| known.name != draft.name)
             && draft.name.contains(char::is_control)
         {
             return Err(DraftError::UnprintableName);
         }
-        if network.bank(draft.bank).is_none() {
+        if network.bank(bank).is_none() {
             let (last, _) = network.banks().last().expect("a network has a bank");
-            if draft.bank.0 > last.0 + MAX_STEP {
+            if bank.0 > last.0 + MAX_STEP {
                 return Err(DraftError::FarIndex(last));
             } else if network.keys().any(|key| key == draft.key) {
                 return Err(DraftError::RepeatedKey);
             } else if !draft.suspended {
-                return Err(DraftError::JoinsUnsuspended(draft.bank));
+                return Err(DraftError::JoinsUnsuspended(bank));
             }
         }
-        let highest = network.version_of(draft.bank).max(last_other);
+        let highest = network.version_of(bank).max(last_other);
         if draft.version <= highest || draft.version - highest > MAX_STEP.into() {
             return Err(DraftError::Version(highest));
         }
@@ -122,7 +122,7 @@ impl Drafts {
     /// A draft is forgotten only for a later one with its key, which rules out all that it did.
     fn insert(&mut self, draft: &Amendment) {
         let replaces = |new: &Amendment, old: &Amendment| {
-            (new.bank, new.key) == (old.bank, old.key) && new.version > old.version
+            (new.subject, new.key) == (old.subject, old.key) && new.version > old.version
         };
         if !self.signed.iter().any(|own| replaces(own, draft)) {
             self.signed.retain(|own| !replaces(draft, own));

@@ -1,8 +1,8 @@
 //! Evidence: signed statements that no honest validator makes together.
 //!
-//! An honest validator has one log, whose timestamps never go back, and it stamps only valid payments whose
-//! ranges it has not stamped before. Each kind below contradicts one of those facts using nothing but what
-//! the validator signed, so no arrangement of honest output verifies.
+//! An honest validator has one log, whose timestamps never go back. It votes yes only for valid payments, makes one choice
+//! for a payment in each round, says yes to at most one of two rivals in each round, and dates a payment once. Each kind below
+//! contradicts one of those facts using nothing but what the validator signed, so no arrangement of honest output verifies.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,8 @@ use crate::payment::Payment;
 use crate::proof_error::ProofError;
 use crate::seal::{Record, Seal};
 use crate::signature::SignatureCheck;
-use crate::units::{Sequence, Timestamp, ValidatorIndex};
+use crate::stamp::Choice;
+use crate::units::{Round, Sequence, Timestamp, ValidatorIndex};
 use crate::vote::{Vote, VoteProof};
 
 /// Anything signed that says when a seal was made.
@@ -26,7 +27,7 @@ pub enum SealOrVote {
     Vote(BundleRoot, Vote),
 }
 
-/// One validator's vote for one payment.
+/// One validator's vote on one payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PaymentVote {
     /// The payment, with the signature that it has in the bundle.
@@ -46,16 +47,20 @@ pub enum Evidence {
     BrokenLink(Seal, Seal),
     /// A seal, and a later one with an earlier timestamp.
     TimeReversed(SealOrVote, SealOrVote),
-    /// Two votes for one payment.
+    /// Two yeses of round 0 for one payment.
     DoubleVote(PaymentVote, PaymentVote),
-    /// Votes for two payments that claim the same money.
+    /// Yeses of one round for two rivals.
     OverlappingVotes(PaymentVote, PaymentVote),
-    /// A vote for an invalid payment.
+    /// A yes for an invalid payment.
     InvalidVote(PaymentVote),
     /// A whole seal, and a vote on this bundle that claims to be in it and is not.
     UnloggedVote(Record, BundleRoot, Vote),
-    /// A vote for a payment whose allowance is forged, and an amendment that gives the key of the payer's bank.
+    /// A yes for a payment whose allowance is forged, and an amendment that gives the key of the payer's bank.
     ForgedAllowance(PaymentVote, SignedAmendment),
+    /// A yes, and a no of the same round to the same payment.
+    YesAndNo(PaymentVote, PaymentVote),
+    /// Two yeses for one payment that differ on when the first was.
+    TwoFirstYeses(PaymentVote, PaymentVote),
 }
 
 /// The knowledge that a validator broke the rules. Only verification makes one.
@@ -69,7 +74,32 @@ impl Conviction {
     }
 }
 
+impl PaymentVote {
+    /// What the vote says of the payment.
+    pub fn choice(&self) -> Option<Choice> {
+        self.vote.choice(self.path.index.into())
+    }
+
+    fn first_yes(&self) -> Timestamp {
+        self.vote.first_yes(self.path.index.into())
+    }
+}
+
 impl Evidence {
+    /// The evidence that two votes make, if they hold and contradict each other.
+    pub fn between(first: PaymentVote, second: PaymentVote, network: &Network) -> Option<Self> {
+        let in_round_0 = first.vote.round().max(second.vote.round()) == Round::FIRST;
+        let evidence = match (first.choice()?, second.choice()?) {
+            (Choice::No, Choice::No) => return None,
+            (Choice::Yes, Choice::No) => Self::YesAndNo(first, second),
+            (Choice::No, Choice::Yes) => Self::YesAndNo(second, first),
+            _ if first.payment.terms != second.payment.terms => Self::OverlappingVotes(first, second),
+            _ if in_round_0 => Self::DoubleVote(first, second),
+            _ => Self::TwoFirstYeses(first, second),
+        };
+        evidence.verify(network).is_ok().then_some(evidence)
+    }
+
     /// Who is accused. Believe nothing before [`Self::verify`].
     pub fn accused(&self) -> ValidatorIndex {
         match self {
@@ -77,6 +107,8 @@ impl Evidence {
             Self::BrokenLink(first, _) => first.header.validator,
             Self::DoubleVote(first, _)
             | Self::OverlappingVotes(first, _)
+            | Self::YesAndNo(first, _)
+            | Self::TwoFirstYeses(first, _)
             | Self::InvalidVote(first)
             | Self::ForgedAllowance(first, _) => first.vote.validator,
             Self::UnloggedVote(record, ..) => record.seal.header.validator,
@@ -94,6 +126,8 @@ impl Evidence {
             Self::InvalidVote(..) => "invalid_vote",
             Self::UnloggedVote(..) => "unlogged_vote",
             Self::ForgedAllowance(..) => "forged_allowance",
+            Self::YesAndNo(..) => "yes_and_no",
+            Self::TwoFirstYeses(..) => "two_first_yeses",
         }
     }
 
@@ -109,6 +143,8 @@ impl Evidence {
             Self::InvalidVote(only) => court.vote_for(only).map(|_| only.payment.verify(network).is_err()),
             Self::UnloggedVote(record, bundle, vote) => court.unlogged_vote(record, bundle, vote),
             Self::ForgedAllowance(cast, signed) => court.forged_allowance(cast, signed),
+            Self::YesAndNo(yes, no) => court.yes_and_no(yes, no),
+            Self::TwoFirstYeses(first, second) => court.two_first_yeses(first, second),
         };
         guilty?.then_some(Conviction(court.accused)).ok_or(ProofError::NoContradiction)
     }
@@ -161,43 +197,62 @@ impl Court<'_> {
         let ((id, bundle), (other_id, other_bundle)) = (self.vote_for(first)?, self.vote_for(second)?);
         // The form of the proof is left out: one stamp can be shown both signed and sealed.
         let content = |cast: &PaymentVote| (cast.vote.sequence, cast.vote.timestamp, cast.path.index);
-        let same_stamp = bundle == other_bundle && first.vote.exclusions == second.vote.exclusions;
-        Ok(id == other_id && !(same_stamp && content(first) == content(second)))
+        let same_stamp = bundle == other_bundle && first.vote.ballot == second.vote.ballot;
+        let in_round_0 = first.vote.round().max(second.vote.round()) == Round::FIRST;
+        Ok(id == other_id && in_round_0 && !(same_stamp && content(first) == content(second)))
     }
 
     fn overlapping_votes(&self, first: &PaymentVote, second: &PaymentVote) -> Result<bool, ProofError> {
         let different = self.vote_for(first)?.0 != self.vote_for(second)?.0;
-        Ok(different && first.payment.terms.overlaps(&second.payment.terms))
+        let in_one_round = first.vote.round() == second.vote.round();
+        Ok(different && in_one_round && first.payment.terms.is_rival(&second.payment.terms))
+    }
+
+    fn yes_and_no(&self, yes: &PaymentVote, no: &PaymentVote) -> Result<bool, ProofError> {
+        let same = self.vote_for(yes)?.0 == self.vote_on(no)?.0;
+        if no.choice() != Some(Choice::No) {
+            return Err(ProofError::NotANo(self.accused));
+        }
+        Ok(same && yes.vote.round() == no.vote.round())
+    }
+
+    fn two_first_yeses(&self, first: &PaymentVote, second: &PaymentVote) -> Result<bool, ProofError> {
+        Ok(self.vote_for(first)?.0 == self.vote_for(second)?.0 && first.first_yes() != second.first_yes())
     }
 
     fn unlogged_vote(&self, record: &Record, bundle: &BundleRoot, vote: &Vote) -> Result<bool, ProofError> {
         let record = record.clone().verify(self.network)?;
         self.signed(vote.validator, vote.signature_check(self.network, bundle)?)?;
-        let logged =
-            record.stamps.iter().any(|stamp| stamp.bundle == *bundle && stamp.exclusions == vote.exclusions);
-        Ok(record.header().sequence == vote.sequence && !logged)
+        let logged = record.stamps.iter().any(|stamp| stamp.bundle == *bundle && stamp.ballot == vote.ballot);
+        Ok(vote.is_logged() && record.header().sequence == vote.sequence && !logged)
     }
 
     /// An index has one key for ever, and an honest validator checks the allowance against it before it votes.
     fn forged_allowance(&self, cast: &PaymentVote, signed: &SignedAmendment) -> Result<bool, ProofError> {
         self.vote_for(cast)?;
         let (mut network, terms) = (self.network.clone(), &cast.payment.terms);
-        let gives_key = signed.amendment.bank == terms.payer.bank && network.amend(signed).is_ok();
-        Ok(gives_key
-            && terms.allowance.signature_check(&network, &terms.payer).is_ok_and(|check| !check.holds()))
+        let gives_key = signed.amendment.bank() == Some(terms.payer.bank) && network.amend(signed).is_ok();
+        Ok(gives_key && terms.allowance_check(&network).is_ok_and(|check| !check.holds()))
     }
 
     fn vote_for(&self, cast: &PaymentVote) -> Result<(PaymentId, BundleRoot), ProofError> {
+        let voted = self.vote_on(cast)?;
+        (cast.choice() == Some(Choice::Yes)).then_some(voted).ok_or(ProofError::Excluded(self.accused))
+    }
+
+    fn vote_on(&self, cast: &PaymentVote) -> Result<(PaymentId, BundleRoot), ProofError> {
         let id = cast.payment.id(self.network);
-        let place = Place { signature: cast.payment.signature, path: cast.path.clone() };
+        let place = Place { signature_hash: cast.payment.signature_hash(), path: cast.path.clone() };
         let bundle = place.bundle(&id)?;
         self.signed(cast.vote.validator, cast.vote.signature_check(self.network, &bundle)?)?;
-        cast.vote.covers(place.index()).then_some((id, bundle)).ok_or(ProofError::Excluded(self.accused))
+        Ok((id, bundle))
     }
 
     fn verified(&self, shown: &SealOrVote) -> Result<SignatureCheck, ProofError> {
         let check = match shown {
             SealOrVote::Seal(seal) => seal.signature_check(self.network),
+            // It names no seal, so it can contradict none.
+            SealOrVote::Vote(_, vote) if !vote.is_logged() => Err(ProofError::NoContradiction),
             SealOrVote::Vote(bundle, vote) => vote.signature_check(self.network, bundle),
         };
         self.signed(shown.position().0, check?)

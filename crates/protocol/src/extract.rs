@@ -7,21 +7,22 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::{MAX_BUNDLE_PAYMENTS, Place};
+use crate::by_round::quorum_of_one_round;
 use crate::hash::BundleRoot;
 use crate::network::Network;
-use crate::payment::{Payment, Terms};
+use crate::payment::Payment;
 use crate::proof_error::ProofError;
 use crate::receipt::Confirmation;
 use crate::seal::{Record, SealHeader};
-use crate::stamp::Exclusions;
+use crate::stamp::{Ballot, Choice};
 
-/// Payments that are each said to have a quorum in some records.
+/// Payments that are each said to have a quorum of yeses of one round in some records.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extract {
     /// Records of any validators, in any order.
     pub records: Vec<Record>,
-    /// Each payment's terms, and its place in each bundle where it has votes.
-    pub payments: Vec<(Terms, Vec<Place>)>,
+    /// Each payment, and its place in each bundle where it has votes.
+    pub payments: Vec<(Payment, Vec<Place>)>,
 }
 
 impl Extract {
@@ -43,33 +44,37 @@ impl Extract {
                 Err(error) => verdicts.push(Err(error)),
             }
         }
-        let mut stamps: HashMap<BundleRoot, Vec<(&SealHeader, &Exclusions)>> = HashMap::default();
+        let mut stamps: HashMap<BundleRoot, Vec<(&SealHeader, &Ballot)>> = HashMap::default();
         for record in &records {
             for stamp in &record.stamps {
-                stamps.entry(stamp.bundle).or_default().push((record.header(), &stamp.exclusions));
+                stamps.entry(stamp.bundle).or_default().push((record.header(), &stamp.ballot));
             }
         }
         let (mut named, mut confirmed) = (HashSet::default(), HashMap::default());
-        let confirm = |(terms, places): (Terms, Vec<Place>)| {
-            let id = terms.id(network);
+        let confirm = |(payment, places): (Payment, Vec<Place>)| {
+            let id = payment.id(network);
             if let Some(&verdict) = confirmed.get(&id) {
                 return Ok(verdict);
             }
-            let mut timestamps = vec![None; network.quorum().validators()];
+            let mut stamped = Vec::with_capacity(places.len());
             for place in &places {
                 let bundle = place.bundle(&id)?;
                 let stamps = stamps.get(&bundle).ok_or(ProofError::NoVotes)?;
-                if place.index() >= MAX_BUNDLE_PAYMENTS || !named.insert((bundle, place.index())) {
-                    continue;
-                }
-                for (seal, exclusions) in stamps {
-                    if !exclusions.contains(place.index()) {
-                        timestamps[seal.validator.as_usize()].get_or_insert(seal.timestamp);
-                    }
+                if place.index() < MAX_BUNDLE_PAYMENTS && named.insert((bundle, place.index())) {
+                    stamped.push((place.index(), stamps));
                 }
             }
-            let confirmation = Confirmation::from_checked_votes(network.quorum(), id, &timestamps)?;
-            Ok(*confirmed.entry(id).or_insert((confirmation, valid_copy(network, terms, &places)?)))
+            let yeses = stamped.into_iter().flat_map(|(index, stamps)| {
+                let yeses =
+                    stamps.iter().filter(move |(_, ballot)| ballot.choice(index) == Some(Choice::Yes));
+                yeses.map(move |(seal, ballot)| {
+                    (ballot.round(), seal.validator, ballot.first_yes(index, seal.timestamp))
+                })
+            });
+            let (round, timestamps) = quorum_of_one_round(network.quorum(), yeses)?;
+            let confirmation = Confirmation::from_checked_votes(network.quorum(), id, round, &timestamps)?;
+            check_copy(network, &payment, &places)?;
+            Ok(*confirmed.entry(id).or_insert((confirmation, payment)))
         };
         verdicts.extend(self.payments.into_iter().map(confirm));
         verdicts
@@ -78,8 +83,10 @@ impl Extract {
 
 /// The id leaves out the signature, so a bundle that only liars stamped may hold a forged copy. Where all copies
 /// are the same, the quorum vouches for it.
-fn valid_copy(network: &Network, terms: Terms, places: &[Place]) -> Result<Payment, ProofError> {
-    let all_same = places.windows(2).all(|pair| pair[0].signature == pair[1].signature);
-    let mut copies = places.iter().map(|place| Payment { terms, signature: place.signature });
-    copies.find(|copy| all_same || copy.verify(network).is_ok()).ok_or(ProofError::NoVotes)
+fn check_copy(network: &Network, payment: &Payment, places: &[Place]) -> Result<(), ProofError> {
+    let own = payment.signature_hash();
+    if places.iter().any(|place| place.signature_hash != own) {
+        payment.verify(network)?;
+    }
+    Ok(())
 }

@@ -1,58 +1,65 @@
-//! What becomes of a payment. Readers, archives and audits find votes in their own ways, and all decide here.
+//! What becomes of a payment. Relays, readers, archives and audits find votes in their own ways, and all decide in
+//! [`Standing::of`].
 //!
 //! Only signed votes count. A validator's refusal is not signed, and a replay gets the same one, so it decides nothing.
 //!
 //! More votes never take back *confirmed* or *dead*, and unless more than β validators lie no payment is both. So a
-//! caller that has missed some votes is late, and never wrong. *Contested* is not final: a validator that lies may
-//! still vote for a payment that it has ruled out, and more votes for rivals may kill it.
+//! caller that has missed some votes is late, and never wrong.
 
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Quorum;
-use crate::range::Range;
-use crate::units::{Offset, Timestamp, ValidatorIndex};
+use crate::rivals::Kind;
+use crate::stamp::Choice;
+use crate::units::{Round, Timestamp, ValidatorIndex};
 use crate::validator_set::ValidatorSet;
 
 /// Where a valid payment stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fate {
-    /// It has a quorum.
+    /// It has a quorum of yeses of one round.
     Confirmed,
-    /// It may yet get one.
+    /// It has not ended yet.
     Pending,
-    /// Too many validators have ruled it out for a quorum, and too few have stamped rivals for a proof of death.
+    /// It is a cancel, or of format 1, and so has no later rounds. It has too many noes for a receipt, and too few for a proof
+    /// of death. That is not final, and a cancel's points can be released all the same.
     Contested,
-    /// It provably never will.
+    /// It has a quorum of noes of one round.
     Dead,
 }
 
-/// Why an honest validator that has stamped one payment will not go on to stamp another of the same account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Obstacle {
-    /// The two overlap. It has not stamped the other before, either.
-    Rival,
-    /// The other starts below this one's floor. It may have stamped the other before, so this proves no death.
-    Floor,
+/// How many validators have voted each way on one payment in one round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Count {
+    /// The round.
+    pub round: Round,
+    /// Those that voted yes.
+    pub yes: usize,
+    /// Those that voted no, or yes for a rival.
+    pub no: usize,
 }
 
-/// The validators that have stamped an obstacle to one payment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Opposition {
-    /// Those that stamped a rival.
-    pub rivals: ValidatorSet,
-    /// Those that stamped a floor above its start. Add a validator only if any earlier vote of its for the payment
-    /// would be known: not from a receipt, which may be ahead of the log, nor from a log with a part missing.
-    pub floors: ValidatorSet,
+/// A payment's fate, and the round that it is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The fate.
+    pub fate: Fate,
+    /// The lowest round that ends the payment, or else the highest that has a vote.
+    pub round: Round,
 }
 
-/// A vote for one payment, in whatever form its holder keeps it.
+/// Who has voted how on one payment, by round.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally(Vec<(Round, [ValidatorSet; 2])>);
+
+/// A yes for one payment, in whatever form its holder keeps it.
 pub trait CastVote {
     /// Who voted.
     fn validator(&self) -> ValidatorIndex;
     /// Orders that validator's votes as its log does.
     fn position(&self) -> impl Ord;
-    /// The time of the seal.
+    /// The time of the validator's first yes.
     fn timestamp(&self) -> Timestamp;
 
     /// Whether this counts in place of `held`, a vote of the same validator for the same payment.
@@ -61,60 +68,113 @@ pub trait CastVote {
     }
 }
 
-/// Each validator's first vote for one payment, which is the one that counts.
+/// Each validator's first yes for one payment, which is the one that dates it.
 #[derive(Clone, Debug)]
 pub struct FirstVotes<V>(Vec<Option<V>>);
 
 impl Fate {
-    /// The fate of a payment that `voters` have voted for.
-    pub fn of(quorum: Quorum, voters: ValidatorSet, opposition: &Opposition) -> Self {
-        if voters.len() >= quorum.size() {
-            Self::Confirmed
-        } else if opposition.is_fatal(quorum) {
-            Self::Dead
-        } else if opposition.ruled_out(voters).len() > quorum.validators() - quorum.size() {
-            Self::Contested
-        } else {
-            Self::Pending
-        }
-    }
-
     /// Whether it can never change.
     pub fn is_final(self) -> bool {
         matches!(self, Self::Confirmed | Self::Dead)
     }
 }
 
-impl Obstacle {
-    /// What a different valid payment of the same account, with the range `other` and this `floor`, is to a payment of
-    /// `range`.
-    pub fn to(range: Range, other: Range, floor: Offset) -> Option<Self> {
-        if range.overlaps(&other) { Some(Self::Rival) } else { (range.start < floor).then_some(Self::Floor) }
+impl Kind {
+    /// How many noes of one round prove a payment dead. Format 1 had no later rounds, so fewer did.
+    #[inline]
+    pub fn deadly_noes(self, quorum: Quorum) -> usize {
+        if self == Self::Old { quorum.support() } else { quorum.size() }
     }
 }
 
-impl Opposition {
-    /// Counts the validators that stamped an obstacle.
-    pub fn add(&mut self, obstacle: Obstacle, voters: ValidatorSet) {
-        match obstacle {
-            Obstacle::Rival => self.rivals |= voters,
-            Obstacle::Floor => self.floors |= voters,
+impl Standing {
+    /// Where a payment with these votes stands. There is one count for each round, in any order.
+    #[inline]
+    pub fn of(quorum: Quorum, kind: Kind, counts: impl IntoIterator<Item = Count>) -> Self {
+        let (mut confirmed, mut dead) = (None, None);
+        let mut open = Self { fate: Fate::Pending, round: Round::FIRST };
+        let lowest = |held: Option<Round>, round| Some(held.map_or(round, |held| held.min(round)));
+        for Count { round, yes, no } in counts {
+            if yes >= quorum.size() {
+                confirmed = lowest(confirmed, round);
+            } else if no >= kind.deadly_noes(quorum) {
+                dead = lowest(dead, round);
+            } else if kind != Kind::Transfer
+                && round == Round::FIRST
+                && no > quorum.validators() - quorum.size()
+            {
+                open.fate = Fate::Contested;
+            }
+            open.round = open.round.max(round);
+        }
+        match (confirmed, dead) {
+            (Some(round), _) => Self { fate: Fate::Confirmed, round },
+            (None, Some(round)) => Self { fate: Fate::Dead, round },
+            (None, None) => open,
         }
     }
+}
 
-    /// Whether so many stamped rivals that the honest among them deny the payment a quorum.
-    pub fn is_fatal(&self, quorum: Quorum) -> bool {
-        self.rivals.len() >= quorum.fatal()
+impl Tally {
+    /// Counts these validators' votes.
+    pub fn add(&mut self, round: Round, choice: Choice, voters: ValidatorSet) {
+        if voters.is_empty() {
+            return;
+        }
+        let at = self.0.binary_search_by_key(&round, |&(round, _)| round).unwrap_or_else(|at| {
+            self.0.reserve_exact(1);
+            self.0.insert(at, (round, Default::default()));
+            at
+        });
+        self.0[at].1[choice as usize] |= voters;
     }
 
-    /// The validators that have not voted for the payment, and will not if they are honest.
-    pub fn ruled_out(&self, voters: ValidatorSet) -> ValidatorSet {
-        (self.rivals | self.floors) - voters
+    /// Counts one validator's vote.
+    pub fn insert(&mut self, round: Round, choice: Choice, validator: ValidatorIndex) {
+        self.add(round, choice, [validator].into_iter().collect());
     }
 
-    /// The validators that have neither voted for the payment nor ruled it out: those worth sending it to again.
-    pub fn undecided(&self, quorum: Quorum, voters: ValidatorSet) -> ValidatorSet {
-        ValidatorSet::all(quorum) - voters - self.rivals - self.floors
+    /// Counts each yes for a rival as a no of the same round.
+    pub fn add_rival(&mut self, rival: &Self) {
+        rival.0.iter().for_each(|(round, voters)| self.add(*round, Choice::No, voters[Choice::Yes as usize]));
+    }
+
+    /// Who has voted so.
+    pub fn voters(&self, round: Round, choice: Choice) -> ValidatorSet {
+        let found = self.0.binary_search_by_key(&round, |&(round, _)| round);
+        found.map(|at| self.0[at].1[choice as usize]).unwrap_or_default()
+    }
+
+    /// Whether anyone has voted yes, in any round.
+    pub fn has_a_yes(&self) -> bool {
+        self.counts().any(|count| count.yes > 0)
+    }
+
+    /// The count of each round that has votes, ascending.
+    pub fn counts(&self) -> impl DoubleEndedIterator<Item = Count> {
+        self.0.iter().map(|(round, [no, yes])| Count { round: *round, yes: yes.len(), no: no.len() })
+    }
+
+    /// Where the payment stands.
+    pub fn standing(&self, quorum: Quorum, kind: Kind) -> Standing {
+        Standing::of(quorum, kind, self.counts())
+    }
+
+    /// The highest round for which these votes can support a proposal.
+    pub fn next_round(&self, quorum: Quorum) -> Option<Round> {
+        self.counts()
+            .rfind(|count| count.yes.max(count.no) >= quorum.support())
+            .map(|count| count.round.next())
+    }
+
+    /// What to propose in `round`, if it has support: the choice with more votes in the round before. But it is no if a yes is
+    /// proposed for a rival in this round, whose support is support for that no.
+    pub fn proposal(&self, quorum: Quorum, round: Round, rival_is_backed: bool) -> Option<Choice> {
+        let before = round.previous()?;
+        let votes = |choice| self.voters(before, choice).len();
+        let choice =
+            if rival_is_backed || votes(Choice::Yes) < votes(Choice::No) { Choice::No } else { Choice::Yes };
+        (votes(choice) >= quorum.support()).then_some(choice)
     }
 }
 

@@ -9,7 +9,7 @@ use crate::hash::NetworkId;
 use crate::network::Network;
 use crate::packed::PackedReceipt;
 use crate::proof_error::ProofError;
-use crate::receipt::{Confirmation, Receipt};
+use crate::receipt::{Confirmation, Endorsement, Receipt};
 use crate::release::{Release, ReleaseProof};
 
 const MAGIC: [u8; 4] = *b"TLY1";
@@ -23,10 +23,12 @@ pub enum ProofFile {
     Death(DeathProof),
     /// A validator broke the rules.
     Evidence(Box<Evidence>),
-    /// Some of an account's money can never reach anyone else.
-    Release(ReleaseProof),
+    /// A release of format 1, which proves nothing any more.
+    OldRelease(Vec<Endorsement>),
     /// A payment is final, in fewer bytes.
     Packed(PackedReceipt),
+    /// Some of an account's money can never reach anyone else.
+    Release(ReleaseProof),
 }
 
 /// What a [`ProofFile`] proved.
@@ -83,6 +85,7 @@ impl ProofFile {
             Self::Packed(packed) => packed.unpack(network)?.verify(network).map(Verdict::Confirmed),
             Self::Death(proof) => proof.verify(network).map(Verdict::Dead),
             Self::Evidence(evidence) => evidence.verify(network).map(Verdict::Convicted),
+            Self::OldRelease(_) => Err(ProofError::OldFormat),
             Self::Release(proof) => proof.verify(network).map(Verdict::Releasable),
         }
     }

@@ -50,6 +50,12 @@ pub enum Domain {
     Statement,
     Loss,
     Amendment,
+    Terms,
+    Signature,
+    Run,
+    No,
+    Nonce,
+    Expiry,
 }
 
 impl Domain {
@@ -70,6 +76,12 @@ impl Domain {
             Self::Statement => b"tl/statement",
             Self::Loss => b"tl/loss",
             Self::Amendment => b"tl/amendment",
+            Self::Terms => b"tl/terms",
+            Self::Signature => b"tl/signature",
+            Self::Run => b"tl/run",
+            Self::No => b"tl/no",
+            Self::Nonce => b"tl/nonce",
+            Self::Expiry => b"tl/expiry",
         }
     }
 
@@ -94,7 +106,7 @@ impl Domain {
     #[inline]
     pub fn hash<T: Serialize>(self, value: &T) -> Digest {
         // Everything hashed once for each payment or vote fits on the stack.
-        match postcard::to_slice(value, &mut [0; 320]) {
+        match postcard::to_slice(value, &mut [0; 416]) {
             Ok(bytes) => self.hash_bytes(&[bytes]),
             Err(_) => self.hash_bytes(&[&encoding::encode(value)]),
         }

@@ -5,26 +5,30 @@
 //! 1. A payer signs a [`Payment`] that claims a [`Range`] of its account, under an [`Allowance`].
 //! 2. A gateway packs payments into a [`Bundle`] and sends it to every validator of the [`Network`].
 //! 3. Each validator logs a [`Stamp`] for the bundle, closes it under a [`Seal`], and answers with a [`Vote`].
-//! 4. A [`Quorum`] of votes makes a [`Receipt`], which anyone turns into a [`Confirmation`] alone.
-//! 5. Votes for rivals make a [`DeathProof`]; votes that contradict each other make [`Evidence`].
-//! 6. Votes for cancels and dead payments make a [`ReleaseProof`], on which the bank gives the money back.
+//! 4. A [`Quorum`] of yeses of one [`Round`] makes a [`Receipt`], which anyone turns into a [`Confirmation`] alone.
+//! 5. A quorum of noes makes a [`DeathProof`]. If the vote splits, an archive's [`Proposal`] starts another round.
+//! 6. Yeses for cancels and dead payments make a [`ReleaseProof`], on which the bank gives the money back.
+//! 7. Votes that contradict each other make [`Evidence`].
 //!
-//! [`Fate`] says which of these a payment has come to, from the votes that a reader holds. An [`Amendment`] adds a bank to the
+//! [`Standing::of`] says what a payment has come to, from the votes that a reader holds. An [`Amendment`] adds a bank to the
 //! network, or suspends one.
 //!
 //! Types that arrive from a peer are plain data and promise nothing. Verification returns a different
 //! type, which only verification can make.
 
 mod account;
+mod allowance;
 mod amendment;
 mod batch;
 mod bounds;
 mod bundle;
+mod by_round;
 mod currency;
 mod death;
 mod drafts;
 mod encoding;
 mod evidence;
+mod expiry;
 mod extract;
 mod fate;
 mod file;
@@ -37,11 +41,15 @@ mod network;
 mod packed;
 mod payback;
 mod payment;
+mod positions;
 mod proof_error;
+mod proposal;
 mod range;
 mod receipt;
 mod release;
+mod replaced;
 mod request;
+mod rivals;
 pub mod sample;
 mod seal;
 mod signature;
@@ -53,8 +61,9 @@ mod vote;
 pub mod wire;
 
 pub use account::{Account, AddressError};
-pub use amendment::{Amendment, AmendmentError, BankRefusal, SignedAmendment, ValidatorSignature};
-pub use batch::{BatchEntry, BatchPlace, Certificate, ReceiptBatch, SharedVotes, VerifiedBatch};
+pub use allowance::{Allowance, Grant, REVOKING_FROM, highest_floor, limit};
+pub use amendment::{Amendment, AmendmentError, BankRefusal, SignedAmendment, Subject, ValidatorSignature};
+pub use batch::{BatchEntry, BatchPlace, Certificate, DeathBatch, ReceiptBatch, SharedVotes, VerifiedBatch};
 pub use bounds::{Order, Quorum, QuorumError, Sway};
 pub use bundle::{
     Body, Bundle, BundleError, LEAST_COST, LONE_BYTES_PER_S, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Place,
@@ -64,8 +73,9 @@ pub use currency::Currency;
 pub use death::{Death, DeathProof};
 pub use drafts::{DraftError, Drafts};
 pub use evidence::{Conviction, Evidence, PaymentVote, SealOrVote};
+pub use expiry::{Expired, Expiry, ExpiryError, SignedExpiry};
 pub use extract::Extract;
-pub use fate::{CastVote, Fate, FirstVotes, Obstacle, Opposition};
+pub use fate::{CastVote, Count, Fate, FirstVotes, Standing, Tally};
 pub use file::{FileError, ProofFile, Verdict};
 pub use hash::{BundleRoot, Digest, Domain, Hasher, NetworkId, PaymentId, SealHash};
 pub use known::KnownValid;
@@ -74,18 +84,24 @@ pub use network::{
     BankInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo, explain_toml,
 };
 pub use packed::{PackedReceipt, PackedVote};
-pub use payback::{Keep, PayBack};
-pub use payment::{Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms};
+pub use payback::PayBack;
+pub use payment::{
+    Format, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Salt, SignatureHash, Terms,
+};
+pub use positions::Positions;
 pub use proof_error::ProofError;
+pub use proposal::{Motion, OwnYes, Proposal, ProposalBuilder, ProposalError};
 pub use range::{Range, RangeSet};
 pub use receipt::{Confirmation, Endorsement, Part, Receipt};
-pub use release::{MAX_RELEASE_PAYMENTS, Release, ReleaseProof, Stamped, Void, VoidVotes, releasable};
-pub use request::{PaymentRequest, RequestError, Timeliness};
+pub use release::{MAX_RELEASE_PAYMENTS, Release, ReleaseProof, Void, VoidVotes, released};
+pub use replaced::{Exclusions, Keep, Obstacle, Opposition, Stamped, Timeliness, releasable};
+pub use request::{Fit, PaymentRequest, RequestError, RequestReference};
+pub use rivals::{Claim, Kind, MAX_RUN_BILLS, Run};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
 pub use signature::{BatchLibrary, PublicKey, SecretKey, Signature, SignatureCheck};
-pub use stamp::{Exclusions, Stamp};
-pub use timing::{FLOOR_AGE, HEARTBEAT, PROMISED};
-pub use units::{Amount, BankIndex, Offset, Sequence, Timestamp, ValidatorIndex};
+pub use stamp::{Ballot, Choice, Stamp};
+pub use timing::{FLOOR_AGE, HEARTBEAT, MAX_LIFETIME, PROMISED, PROPOSE_AFTER, TURN};
+pub use units::{Amount, BankIndex, Generation, Offset, Round, Sequence, Term, Timestamp, ValidatorIndex};
 pub use validator_set::ValidatorSet;
 pub use vote::{Vote, VoteProof};
 

@@ -11,26 +11,33 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::MAX_BUNDLE_PAYMENTS;
+use crate::encoding::starts_with_signer;
 use crate::hash::{BundleRoot, Digest, Domain, PaymentId};
 use crate::network::Network;
 use crate::proof_error::ProofError;
 use crate::signature::{SecretKey, Signature, SignatureCheck};
-use crate::units::{Sequence, Timestamp, ValidatorIndex};
+use crate::units::{Sequence, Term, Timestamp, ValidatorIndex};
 
 /// A stamp whose body its validator no longer has.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct LostBody {
     /// Whose stamp.
     pub validator: ValidatorIndex,
+    /// Which of its keys signs.
+    #[serde(default, skip_serializing_if = "Term::is_first")]
+    pub term: Term,
     /// The seal that it is under.
     pub sequence: Sequence,
     /// That seal's time.
     pub timestamp: Timestamp,
     /// The bundle.
     pub bundle: BundleRoot,
-    /// Every payment of the bundle that the seal voted for.
+    /// Every payment of the bundle that the seal voted yes for.
     pub ids: Vec<PaymentId>,
 }
+
+starts_with_signer!(LostBody { sequence, timestamp, bundle, ids });
 
 /// A validator's word for a [`LostBody`]. The signature may be false.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +64,7 @@ impl LossNotice {
     /// Checks the signature, and that one bundle could hold the payments.
     pub fn verify(&self, network: &Network) -> Result<&LostBody, ProofError> {
         let (lost, validator) = (&self.lost, self.lost.validator);
-        let key = network.validator(validator).ok_or(ProofError::UnknownValidator(validator))?.key;
+        let key = network.validator_key(validator, lost.term)?;
         let check = || SignatureCheck {
             key,
             domain: Domain::Loss,

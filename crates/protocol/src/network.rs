@@ -12,8 +12,9 @@ use crate::amendment::{Amendment, AmendmentError, BankRefusal, SignedAmendment};
 use crate::bounds::{Quorum, QuorumError};
 use crate::currency::Currency;
 use crate::hash::{Domain, NetworkId};
+use crate::proof_error::ProofError;
 use crate::signature::{PublicKey, SignatureCheck};
-use crate::units::{BankIndex, ValidatorIndex};
+use crate::units::{BankIndex, Term, ValidatorIndex};
 
 pub(crate) const MAX_VALIDATORS: usize = 1024;
 /// Every bank's index is below this.
@@ -228,6 +229,18 @@ impl Network {
         self.file.validators.get(index.as_usize())
     }
 
+    /// The key with which a validator signs in `term`.
+    #[inline]
+    pub fn validator_key(&self, index: ValidatorIndex, term: Term) -> Result<PublicKey, ProofError> {
+        let key = self.validator(index).ok_or(ProofError::UnknownValidator(index))?.key;
+        if term.is_first() { Ok(key) } else { Err(ProofError::UnknownTerm(index)) }
+    }
+
+    /// The position in the network file of the archive with this link key.
+    pub fn archive_index(&self, link_key: &PublicKey) -> Option<usize> {
+        self.file.archives.iter().position(|archive| archive.link_key == *link_key)
+    }
+
     /// Every validator, with its index.
     pub fn validators(&self) -> impl Iterator<Item = (ValidatorIndex, &ValidatorInfo)> {
         (0..).map(ValidatorIndex).zip(&self.file.validators)
@@ -264,7 +277,12 @@ impl Network {
         self.position_of(bank).ok().map(|position| &self.file.amendments[position])
     }
 
-    /// That amendment's version, or 0.
+    /// The newest amendment of each bank that has any, in the banks' order.
+    pub fn amendments(&self) -> impl Iterator<Item = (BankIndex, &SignedAmendment)> {
+        self.file.amendments.iter().filter_map(|signed| Some((signed.amendment.bank()?, signed)))
+    }
+
+    /// The version of a bank's newest amendment, or 0.
     pub fn version_of(&self, bank: BankIndex) -> u32 {
         self.amendment(bank).map_or(0, |signed| signed.amendment.version)
     }
@@ -303,7 +321,7 @@ impl Network {
         if has < needs {
             return Err(AmendmentError::TooFewSignatures { has, needs });
         }
-        Ok(signed.amendment.version > self.version_of(signed.amendment.bank))
+        Ok(signed.amendment.version > self.version_of(self.check_amendment(&signed.amendment)?))
     }
 
     /// Checks an amendment and takes it in. Returns whether it was newer than what was known.
@@ -311,7 +329,8 @@ impl Network {
         if !self.is_superseded_by(signed)? {
             return Ok(false);
         }
-        let Amendment { bank, key, name, mut http, .. } = signed.amendment.clone();
+        let bank = self.check_amendment(&signed.amendment)?;
+        let Amendment { key, name, mut http, .. } = signed.amendment.clone();
         http.iter_mut().for_each(trim_url);
         match self.position_of(bank) {
             Ok(position) => self.file.amendments[position] = signed.clone(),
@@ -329,7 +348,8 @@ impl Network {
         let (digest, mut seen, mut checks) = (signed.amendment.digest(), BTreeSet::new(), Vec::new());
         for signed_by in &signed.signatures {
             let (validator, signature) = (signed_by.validator, signed_by.signature);
-            let key = self.validator(validator).ok_or(AmendmentError::UnknownValidator(validator))?.key;
+            let key = self.validator_key(validator, signed_by.term);
+            let key = key.map_err(|_| AmendmentError::UnknownValidator(validator))?;
             if !seen.insert(validator) {
                 return Err(AmendmentError::RepeatedValidator(validator));
             }
@@ -340,8 +360,10 @@ impl Network {
         bad.map_or(Ok(()), |validator| Err(AmendmentError::BadSignature(validator)))
     }
 
-    pub(crate) fn check_amendment(&self, amendment: &Amendment) -> Result<(), AmendmentError> {
-        let Amendment { network, bank, version, key, name, http, .. } = amendment;
+    /// Returns the bank that it is about.
+    pub(crate) fn check_amendment(&self, amendment: &Amendment) -> Result<BankIndex, AmendmentError> {
+        let Amendment { network, version, key, name, http, .. } = amendment;
+        let bank = amendment.bank().ok_or(AmendmentError::UnsupportedSubject)?;
         let longest = name.len().max(http.as_ref().map_or(0, String::len));
         if *network != self.id {
             Err(AmendmentError::WrongNetwork)
@@ -349,14 +371,14 @@ impl Network {
             Err(AmendmentError::Malformed)
         } else if key.has_small_order() {
             Err(AmendmentError::WeakKey)
-        } else if self.bank(*bank).is_some_and(|known| known.key != *key) {
-            Err(AmendmentError::AnotherKey(*bank))
+        } else if self.bank(bank).is_some_and(|known| known.key != *key) {
+            Err(AmendmentError::AnotherKey(bank))
         } else {
-            Ok(())
+            Ok(bank)
         }
     }
 
     fn position_of(&self, bank: BankIndex) -> Result<usize, usize> {
-        self.file.amendments.binary_search_by_key(&bank, |signed| signed.amendment.bank)
+        self.file.amendments.binary_search_by_key(&Some(bank), |signed| signed.amendment.bank())
     }
 }

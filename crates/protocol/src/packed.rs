@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::Place;
+use crate::encoding::starts_with_signer;
 use crate::hash::{BundleRoot, Digest, SealHash};
 use crate::merkle::Tree;
 use crate::network::Network;
@@ -17,8 +18,8 @@ use crate::proof_error::ProofError;
 use crate::receipt::{Endorsement, Part, Receipt};
 use crate::seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader};
 use crate::signature::Signature;
-use crate::stamp::{Exclusions, Stamp};
-use crate::units::{Sequence, Timestamp, ValidatorIndex};
+use crate::stamp::{Ballot, Stamp};
+use crate::units::{Sequence, Term, Timestamp, ValidatorIndex};
 use crate::vote::{Vote, VoteProof};
 
 /// A [`Receipt`] whose votes share their seals' leaves.
@@ -37,12 +38,15 @@ pub struct PackedReceipt {
 /// A sealed [`Vote`], with its seal's leaves in place of a path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the rest are as in a vote")]
+#[serde(remote = "Self")]
 pub struct PackedVote {
     pub validator: ValidatorIndex,
+    #[serde(default, skip_serializing_if = "Term::is_first")]
+    pub term: Term,
     pub sequence: Sequence,
     /// Since [`PackedReceipt::earliest`].
     pub delay_us: u64,
-    pub exclusions: Exclusions,
+    pub ballot: Ballot,
     pub previous: SealHash,
     pub gap: Option<Gap>,
     /// The seal's stamps before this one, as positions in [`PackedReceipt::leaves`].
@@ -51,6 +55,8 @@ pub struct PackedVote {
     pub after: Vec<u64>,
     pub signature: Signature,
 }
+
+starts_with_signer!(PackedVote { sequence, delay_us, ballot, previous, gap, before, after, signature });
 
 impl PackedReceipt {
     /// Each vote is given as the payment's place in a bundle, a record, and the position of that bundle's stamp in it.
@@ -68,15 +74,18 @@ impl PackedReceipt {
         for (&(ref place, ref record, own), others) in votes.iter().zip(others) {
             let mut before: Vec<_> =
                 others.iter().map(|leaf| leaves.partition_point(|it| it < leaf) as u64).collect();
-            let (after, exclusions) = (before.split_off(own), record.stamps[own].exclusions.clone());
-            let Seal { header: SealHeader { validator, sequence, timestamp, previous, gap, .. }, signature } =
-                record.seal;
+            let (after, ballot) = (before.split_off(own), record.stamps[own].ballot.clone());
+            let Seal {
+                header: SealHeader { validator, term, sequence, timestamp, previous, gap, .. },
+                signature,
+            } = record.seal;
             let delay_us = timestamp.0 - earliest.0;
             let vote = PackedVote {
                 validator,
+                term,
                 sequence,
                 delay_us,
-                exclusions,
+                ballot,
                 previous,
                 gap,
                 before,
@@ -123,13 +132,13 @@ impl PackedReceipt {
     }
 
     fn vote(&self, vote: &PackedVote, bundle: &BundleRoot) -> Result<Vote, ProofError> {
-        let &PackedVote { validator, sequence, previous, gap, signature, .. } = vote;
+        let &PackedVote { validator, term, sequence, previous, gap, signature, .. } = vote;
         let mut leaves: Vec<_> =
             vote.before.iter().chain(&vote.after).map(|&at| self.leaves[at as usize]).collect();
-        leaves.insert(vote.before.len(), vote.exclusions.stamp_leaf(bundle));
+        leaves.insert(vote.before.len(), vote.ballot.stamp_leaf(bundle));
         let path = Tree::new(leaves.into_iter()).path(vote.before.len());
         let timestamp = Timestamp(self.earliest.0.checked_add(vote.delay_us).ok_or(ProofError::BadPacking)?);
         let proof = VoteProof::Sealed { previous, gap, path, signature };
-        Ok(Vote { validator, sequence, timestamp, exclusions: vote.exclusions.clone(), proof })
+        Ok(Vote { validator, term, sequence, timestamp, ballot: vote.ballot.clone(), proof })
     }
 }

@@ -5,11 +5,9 @@
 
 use crate::hash::PaymentId;
 use crate::payment::{Reference, Terms};
-use crate::request::NONCE;
 
 /// No UTF-8 text has this byte, so no reference that a person types is taken for a pay-back's.
 const TAG: u8 = 0xff;
-const KEEP_TAG: u8 = 0xfd;
 
 /// What a pay-back's reference says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,44 +32,6 @@ impl PayBack {
     pub fn from_reference(reference: &Reference) -> Option<Self> {
         let (original, number) = reference.as_bytes().strip_prefix(&[TAG])?.split_first_chunk()?;
         Some(Self { original: PaymentId(*original), number: u16::from_be_bytes(number.try_into().ok()?) })
-    }
-}
-
-/// What the reference of a *keep* says. That is a cancel of one unit, by which a till has the validators record how a request
-/// ends. It holds the request's nonce, and as much of the sale's id as fits, or zeros if there was no sale.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Keep {
-    request: [u8; NONCE],
-    sale: [u8; Reference::MAX_BYTES - NONCE - 1],
-}
-
-impl Keep {
-    /// The keep which says that the request with this reference is paid by `sale`, or has expired. There is none if the
-    /// reference is too short to be a request's.
-    pub fn of(sale: Option<PaymentId>, reference: &Reference) -> Option<Self> {
-        let sale = sale.map_or([0; _], |id| id.0);
-        Some(Self { request: *reference.as_bytes().last_chunk()?, sale: *sale.first_chunk()? })
-    }
-
-    /// Whether it says that its request is paid by `sale`, or, given none, that it has expired.
-    pub fn names(self, sale: Option<PaymentId>) -> bool {
-        sale.map_or([0; _], |id| id.0).starts_with(&self.sale)
-    }
-
-    /// The keep that a payment on these terms is, if any.
-    pub fn from_terms(terms: &Terms) -> Option<Self> {
-        let (request, sale) = terms.reference.as_bytes().strip_prefix(&[KEEP_TAG])?.split_first_chunk()?;
-        terms.is_self_payment().then_some(Self { request: *request, sale: sale.try_into().ok()? })
-    }
-
-    /// The reference that says this.
-    pub fn reference(self) -> Reference {
-        Reference::new(&[&[KEEP_TAG][..], &self.request, &self.sale].concat()).expect("it just fits")
-    }
-
-    /// Whether both are for one request.
-    pub fn shares_request(self, other: Self) -> bool {
-        self.request == other.request
     }
 }
 

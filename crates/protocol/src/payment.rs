@@ -1,4 +1,4 @@
-//! Payments and allowances. Validity needs no state, so everyone agrees on it for ever.
+//! Payments. Validity needs no state, so everyone agrees on it for ever.
 //!
 //! That is why it leaves out the allowance's signature if the bank was added by an amendment, which a verifier may
 //! not have. Validators check that before they stamp, in [`Payment::bank_refusals`], so a quorum vouches for it.
@@ -6,29 +6,51 @@
 use std::fmt;
 use std::time::Duration;
 
+use serde::de::{Error as _, SeqAccess};
+use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::account::Account;
+use crate::allowance::{Allowance, Grant};
 use crate::amendment::BankRefusal;
+use crate::encoding::{Fields, field, fields};
+use crate::fixed::fixed_bytes;
 use crate::hash::{Digest, Domain, PaymentId};
 use crate::network::{MAX_BANKS, Network};
 use crate::range::Range;
-use crate::signature::{SecretKey, Signature, SignatureCheck};
+use crate::rivals::{Kind, Run};
+use crate::signature::{PublicKey, SecretKey, Signature, SignatureCheck};
+use crate::timing::MAX_LIFETIME;
 use crate::units::{Amount, Offset, Timestamp};
 
 /// No encoded payment is longer than this.
-pub const MAX_PAYMENT_BYTES: usize = 289;
+pub const MAX_PAYMENT_BYTES: usize = 442;
 
 /// An honest validator stamps no payment issued further ahead of the seal's timestamp than this.
 pub const MAX_ISSUED_AHEAD: Duration = Duration::from_secs(30);
 
-/// A bank's word that an account may spend up to `limit` in total.
+/// Format 1's references had fewer bytes than this. Format 2 announces itself by adding this to its reference's length.
+const FORMAT_2_LENGTHS: u8 = 37;
+
+fixed_bytes! {
+    /// Random bytes in a payment's terms, so that nobody can find the terms by guessing at their hash.
+    Salt[16]
+}
+fixed_bytes! {
+    /// What stands for a payer's signature in a bundle's tree: its hash, and then zeros. A signature would give away its key.
+    /// For a payment of format 1 it is the signature itself.
+    SignatureHash[64]
+}
+
+/// Which format a payment was made in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Allowance {
-    /// The end of the part of the line that is funded.
-    pub limit: Offset,
-    /// The bank's signature.
-    pub signature: Signature,
+#[serde(rename_all = "snake_case")]
+pub enum Format {
+    /// It has no deadline, run or salt, its allowance has only a limit, and `known` holds the floor that its payer set.
+    /// Its receipt still verifies, but it gets no more votes.
+    One,
+    /// The present one.
+    Two,
 }
 
 /// A few bytes for the payee, such as an invoice number.
@@ -40,7 +62,10 @@ pub struct Reference {
 
 /// What a payer signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Terms {
+    /// How it is encoded and hashed.
+    pub format: Format,
     /// See [`Network::tag`].
     pub network: [u8; 4],
     /// Who pays.
@@ -51,12 +76,18 @@ pub struct Terms {
     pub offset: Offset,
     /// How much of the line it claims.
     pub amount: Amount,
-    /// The payer's word that every point below this was spent, released or contested over an hour ago.
-    pub floor: Offset,
+    /// The signer has verified a receipt or a release for every point below this.
+    pub known: Offset,
     /// When the payer made it.
     pub issued_at: Timestamp,
+    /// No seal after this time gives it a yes in round 0.
+    pub deadline: Timestamp,
     /// For the payee.
     pub reference: Reference,
+    /// The payments that it was signed with. With none, it is a run of its own.
+    pub run: Option<Run>,
+    /// Hides the other terms behind their hash.
+    pub salt: Salt,
     /// The payer's bank's word that the range is funded.
     pub allowance: Allowance,
 }
@@ -66,7 +97,7 @@ pub struct Terms {
 pub struct Payment {
     /// What was signed.
     pub terms: Terms,
-    /// The payer's signature over the id.
+    /// The [signer](Terms::signer)'s signature over the id.
     pub signature: Signature,
 }
 
@@ -93,6 +124,14 @@ pub enum Invalid {
     ForgedPayment,
     #[error("the bank's signature on the allowance does not hold")]
     ForgedAllowance,
+    #[error("the point up to which the payer knows its line is below the floor, or above the offset")]
+    KnownOutOfRange,
+    #[error("the deadline is before the payment's date, or over an hour after it")]
+    BadDeadline,
+    #[error("the allowance names a key that its bank does not have")]
+    UnknownTerm,
+    #[error("the payment is of format 1, which gets no more votes, so the wallet must be upgraded")]
+    OldFormat,
 }
 
 impl Invalid {
@@ -102,41 +141,86 @@ impl Invalid {
     }
 }
 
-impl Allowance {
-    /// Signs an allowance with the key of `account`'s bank.
-    pub fn issue(network: &Network, bank: &SecretKey, account: &Account, limit: Offset) -> Self {
-        Self { limit, signature: bank.sign(Domain::Allowance, &Self::digest(network, account, limit)) }
-    }
+impl Salt {
+    /// For a payment that has nothing to hide, or that must be the same each time that it is made.
+    pub const ZERO: Self = Self([0; 16]);
 
-    /// The signature to check for `account`.
-    pub fn signature_check(&self, network: &Network, account: &Account) -> Result<SignatureCheck, Invalid> {
-        let key = network.bank(account.bank).ok_or(Invalid::UnknownBank)?.key;
-        let digest = Self::digest(network, account, self.limit);
-        Ok(SignatureCheck { key, domain: Domain::Allowance, digest, signature: self.signature })
+    /// A new one.
+    pub fn random() -> Self {
+        Self(rand::random())
     }
+}
 
-    fn digest(network: &Network, account: &Account, limit: Offset) -> Digest {
-        Domain::Allowance.hash(&(network.id(), account, limit))
+impl PaymentId {
+    /// The id of the payment with this date and [hash of its terms](Terms::hash). So its date can be shown with nothing else.
+    #[inline]
+    pub fn of(issued_at: Timestamp, terms: &Digest) -> Self {
+        Self(Domain::Payment.hash(&(issued_at, terms)).0)
     }
 }
 
 impl Terms {
+    /// The terms of a lone payment whose signer knows all below it, with the longest deadline, and no reference or salt.
+    pub fn new(
+        network: &Network,
+        payer: Account,
+        payee: Account,
+        range: Range,
+        issued_at: Timestamp,
+        allowance: Allowance,
+    ) -> Self {
+        Self {
+            format: Format::Two,
+            network: network.tag(),
+            payer,
+            payee,
+            offset: range.start,
+            amount: range.amount(),
+            known: range.start,
+            issued_at,
+            deadline: issued_at + MAX_LIFETIME,
+            reference: Reference::EMPTY,
+            run: None,
+            salt: Salt::ZERO,
+            allowance,
+        }
+    }
+
+    /// The same terms with another date, and the longest deadline from then.
+    #[must_use]
+    pub fn dated(self, issued_at: Timestamp) -> Self {
+        Self { issued_at, deadline: issued_at + MAX_LIFETIME, ..self }
+    }
+
+    /// The hash that an id of format 2 is made from.
+    pub fn hash(&self, network: &Network) -> Digest {
+        Domain::Terms.hash(&(network.id(), self))
+    }
+
     /// The payment's id.
     pub fn id(&self, network: &Network) -> PaymentId {
-        PaymentId(Domain::Payment.hash(&(network.id(), self)).0)
+        match self.format {
+            Format::One => PaymentId(Domain::Payment.hash(&(network.id(), self)).0),
+            Format::Two => PaymentId::of(self.issued_at, &self.hash(network)),
+        }
+    }
+
+    /// The key that must sign it.
+    pub fn signer(&self) -> PublicKey {
+        self.allowance.signer.filter(|_| self.format == Format::Two).unwrap_or(self.payer.key)
+    }
+
+    /// The bank's signature on its allowance.
+    pub fn allowance_check(&self, network: &Network) -> Result<SignatureCheck, Invalid> {
+        match self.format {
+            Format::One => self.allowance.old_signature_check(network, &self.payer),
+            Format::Two => self.allowance.signature_check(network, &self.payer),
+        }
     }
 
     /// Signs the terms as they are, valid or not.
     pub fn sign(self, network: &Network, payer: &SecretKey) -> Payment {
         Payment { signature: payer.sign(Domain::Payment, &Digest(self.id(network).0)), terms: self }
-    }
-
-    /// As [`Self::sign`], with another signature for each salt. The id is the same, but a vote is for one signature.
-    pub fn sign_salted(self, network: &Network, payer: &SecretKey, salt: &[u8; 32]) -> Payment {
-        Payment {
-            signature: payer.sign_salted(Domain::Payment, &Digest(self.id(network).0), salt),
-            terms: self,
-        }
     }
 
     /// The range claimed. It is cut short if it overflows, which makes the payment invalid anyway.
@@ -146,12 +230,17 @@ impl Terms {
 
     /// Whether both claim some of the same money.
     pub fn overlaps(&self, other: &Self) -> bool {
-        self.payer == other.payer && self.range().overlaps(&other.range())
+        self.payer == other.payer && self.format == other.format && self.range().overlaps(&other.range())
     }
 
     /// Whether this is a cancel, which earns no credit.
     pub fn is_self_payment(&self) -> bool {
         self.payer == self.payee
+    }
+
+    /// Whether it may still be voted on. A payment of format 1 stays valid, so that its receipt does.
+    pub fn check_current(&self) -> Result<(), Invalid> {
+        if self.format == Format::Two { Ok(()) } else { Err(Invalid::OldFormat) }
     }
 
     /// Every rule of validity but the two signatures.
@@ -162,14 +251,26 @@ impl Terms {
             require(account.bank.as_usize() < MAX_BANKS, Invalid::UnknownBank)?;
             require(!account.key.has_small_order(), Invalid::WeakKey)?;
         }
+        require(!self.allowance.signer.is_some_and(|key| key.has_small_order()), Invalid::WeakKey)?;
         require(self.amount.0 > 0, Invalid::ZeroAmount)?;
         let end = self.offset.0.checked_add(self.amount.0).ok_or(Invalid::Overflow)?;
-        require(self.floor <= self.offset, Invalid::FloorAboveOffset)?;
-        require(end <= self.ceiling().0, Invalid::Unfunded)
+        let floor = if self.format == Format::One { self.known } else { self.allowance.floor };
+        require(floor <= self.offset, Invalid::FloorAboveOffset)?;
+        require(end <= self.ceiling().0, Invalid::Unfunded)?;
+        match self.kind() {
+            Kind::Old => return Ok(()),
+            Kind::Cancel => {}
+            Kind::Transfer => require((floor..=self.offset).contains(&self.known), Invalid::KnownOutOfRange)?,
+        }
+        require(
+            (self.issued_at..=self.issued_at + MAX_LIFETIME).contains(&self.deadline),
+            Invalid::BadDeadline,
+        )?;
+        require(self.allowance.term.is_first(), Invalid::UnknownTerm)
     }
 
     /// How far its range may reach. A cancel moves no money, and may take the first point above the limit, so that an account
-    /// with nothing can sign a keep. Once that point is released it lies below the limit, so nobody gains by it.
+    /// with nothing can sign one. Once that point is released it lies below the limit, so nobody gains by it.
     pub fn ceiling(&self) -> Offset {
         Offset(self.allowance.limit.0.saturating_add(self.is_self_payment().into()))
     }
@@ -181,6 +282,17 @@ impl Payment {
         self.terms.id(network)
     }
 
+    /// What stands for its signature in a bundle's tree.
+    #[inline]
+    pub fn signature_hash(&self) -> SignatureHash {
+        if self.terms.format == Format::One {
+            return SignatureHash(self.signature.0);
+        }
+        let mut bytes = [0; 64];
+        bytes[..32].copy_from_slice(&Domain::Signature.hash_bytes(&[&self.signature.0]).0);
+        SignatureHash(bytes)
+    }
+
     /// Checks the terms, and returns the payer's signature and then a founding bank's, for checking in a batch.
     /// `id` must be this payment's.
     pub fn signature_checks(
@@ -188,16 +300,16 @@ impl Payment {
         network: &Network,
         id: PaymentId,
     ) -> Result<impl Iterator<Item = SignatureCheck> + use<>, Invalid> {
-        let Terms { payer, allowance, .. } = &self.terms;
-        self.terms.check(network)?;
+        let terms = &self.terms;
+        terms.check(network)?;
         let own = SignatureCheck {
-            key: payer.key,
+            key: terms.signer(),
             domain: Domain::Payment,
             digest: Digest(id.0),
             signature: self.signature,
         };
         let banks =
-            network.is_founder(payer.bank).then(|| allowance.signature_check(network, payer)).transpose()?;
+            network.is_founder(terms.payer.bank).then(|| terms.allowance_check(network)).transpose()?;
         Ok([own].into_iter().chain(banks))
     }
 
@@ -208,9 +320,13 @@ impl Payment {
             if let Err(refusal) = network.clears(terms.payer.bank, terms.payee.bank) {
                 refusals.push((position, refusal));
             } else if !network.is_founder(terms.payer.bank) {
-                checks
-                    .push(terms.allowance.signature_check(network, &terms.payer).expect("the bank is known"));
-                owners.push(position);
+                match terms.allowance_check(network) {
+                    Ok(check) => {
+                        checks.push(check);
+                        owners.push(position);
+                    }
+                    Err(_) => refusals.push((position, BankRefusal::ForgedAllowance)),
+                }
             }
         }
         let forged = SignatureCheck::failures(&checks).into_iter().map(|failed| owners[failed]);
@@ -244,9 +360,73 @@ impl Payment {
     }
 }
 
+impl Serialize for Terms {
+    #[inline]
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        if out.is_human_readable() {
+            return Self::serialize(self, out);
+        }
+        let Self { network, payer, payee, offset, amount, known, issued_at, reference, allowance, .. } = self;
+        let common = (network, payer, payee, offset, amount, known, issued_at);
+        if self.format == Format::One {
+            return (common, reference, allowance.limit, &allowance.signature).serialize(out);
+        }
+        let mut out = out.serialize_tuple(2 + reference.as_bytes().len())?;
+        out.serialize_element(&(common, FORMAT_2_LENGTHS + reference.length))?;
+        reference.as_bytes().iter().try_for_each(|byte| out.serialize_element(byte))?;
+        out.serialize_element(&(self.deadline, &self.run, &self.salt, allowance))?;
+        out.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Terms {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        if input.is_human_readable() { Self::deserialize(input) } else { fields(input) }
+    }
+}
+
+impl<'de> Fields<'de> for Terms {
+    #[inline]
+    fn read<A: SeqAccess<'de>>(input: &mut A) -> Result<Self, A::Error> {
+        let (network, payer, payee, offset, amount, known, issued_at) = field(input)?;
+        let (format, length) = match field(input)? {
+            length @ ..FORMAT_2_LENGTHS => (Format::One, length),
+            marked @ FORMAT_2_LENGTHS..0x80 => (Format::Two, marked - FORMAT_2_LENGTHS),
+            _ => return Err(A::Error::custom("the payment is of no known format")),
+        };
+        let mut reference = Reference { length, ..Reference::EMPTY };
+        for byte in &mut reference.bytes[..usize::from(length)] {
+            *byte = field(input)?;
+        }
+        let (deadline, run, salt, allowance) = match format {
+            Format::Two => field(input)?,
+            Format::One => {
+                let (limit, signature) = field(input)?;
+                (Timestamp(u64::MAX), None, Salt::ZERO, Grant::up_to(limit).with_signature(signature))
+            }
+        };
+        Ok(Self {
+            format,
+            network,
+            payer,
+            payee,
+            offset,
+            amount,
+            known,
+            issued_at,
+            deadline,
+            reference,
+            run,
+            salt,
+            allowance,
+        })
+    }
+}
+
 impl Reference {
-    /// Room for a UUID in text, or an ISO 20022 end-to-end id.
-    pub const MAX_BYTES: usize = 36;
+    /// Room for a payment request's, whose label is a UUID in text or an ISO 20022 end-to-end id.
+    pub const MAX_BYTES: usize = 90;
     /// No reference.
     pub const EMPTY: Self = Self { length: 0, bytes: [0; Self::MAX_BYTES] };
 
@@ -286,6 +466,6 @@ impl<'de> Deserialize<'de> for Reference {
         } else {
             Self::new(<&[u8]>::deserialize(input)?)
         };
-        reference.ok_or_else(|| serde::de::Error::custom("a reference has at most 36 bytes"))
+        reference.ok_or_else(|| serde::de::Error::custom("a reference has at most 90 bytes"))
     }
 }

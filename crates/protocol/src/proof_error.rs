@@ -17,7 +17,7 @@ pub enum ProofError {
     BadSignature(ValidatorIndex),
     #[error("the stamps are not the ones that validator {0} sealed")]
     WrongStamps(ValidatorIndex),
-    #[error("the vote of validator {0} leaves the payment out")]
+    #[error("the vote of validator {0} gives the payment no yes")]
     Excluded(ValidatorIndex),
     #[error("a Merkle path does not lead to its root")]
     BadPath,
@@ -29,7 +29,7 @@ pub enum ProofError {
     NoVotes,
     #[error("{held} votes are too few: {needed} are needed")]
     TooFewVotes { held: usize, needed: usize },
-    #[error("a payment offered as a rival does not compete for the same money")]
+    #[error("a payment offered as a rival is not one")]
     NotARival,
     #[error("an honest validator could have signed all of this")]
     NoContradiction,
@@ -37,4 +37,12 @@ pub enum ProofError {
     TooManyVotes,
     #[error("these votes show no point to be releasable")]
     NothingToRelease,
+    #[error("the votes are not all of one round, or not of the round that this proof needs")]
+    WrongRound,
+    #[error("the vote of validator {0} does not say no to the payment")]
+    NotANo(ValidatorIndex),
+    #[error("validator {0} has no key of the term that is named")]
+    UnknownTerm(ValidatorIndex),
+    #[error("a release of format 1 counts for nothing, since every account has started a new line")]
+    OldFormat,
 }

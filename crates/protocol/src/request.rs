@@ -1,21 +1,25 @@
 //! Payment requests: what a till shows a payer, as a URI or its QR code. The network never sees one.
 
+use std::str::FromStr;
+use std::time::Duration;
+
 use sha2::{Digest as _, Sha256};
 
 use crate::SecretKey;
 use crate::account::{Account, AddressError};
-use crate::bounds::Quorum;
+use crate::hash::Domain;
 use crate::network::Network;
-use crate::payment::Reference;
-use crate::receipt::Receipt;
+use crate::payment::{Reference, Terms};
+use crate::rivals::Kind;
+use crate::timing::MAX_LIFETIME;
 use crate::units::{Amount, Timestamp};
 
 const SCHEME: &str = "tallyline:";
 const BASE32: &[u8; 32] = b"abcdefghijklmnopqrstuvwxyz234567";
-/// How many unguessable characters end a request's reference. They are 65 bits.
-pub(crate) const NONCE: usize = 13;
-/// What a reference has left for the label, beside those and a dot.
-const STEM: usize = Reference::MAX_BYTES - NONCE - 1;
+/// How many unguessable characters end a request's reference. They are 100 bits.
+const NONCE: usize = 20;
+/// The longest label that a reference holds as it is.
+const STEM: usize = 40;
 
 /// A till's offer to take one payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +30,7 @@ pub struct PaymentRequest {
     pub amount: Amount,
     /// The reference by which a payment names this request. It is text, and not empty.
     pub reference: Reference,
-    /// From this time on, a wallet refuses it, and the till pays back what still comes.
+    /// A payment for it has no later deadline than this.
     pub expires_at: Timestamp,
 }
 
@@ -44,33 +48,81 @@ pub enum RequestError {
     WrongCurrency,
 }
 
-/// How a receipt stands to a request's expiry. No payment has both a timely receipt and a late one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Timeliness {
-    /// At least α − β of its votes precede the expiry. Any other receipt has more than β of the honest ones among them.
-    Timely,
-    /// Neither, so another receipt of the same payment may be either.
-    Straddling,
-    /// At most β do.
-    Late,
+/// What the reference of a request says: a label's stem, an expiry, a lifetime and a nonce, with dots between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestReference<'a> {
+    /// The merchant's label, or its hash if it is long.
+    pub stem: &'a str,
+    /// The latest deadline that a right payment has.
+    pub expires_at: Timestamp,
+    /// For how many seconds before that it may have been issued.
+    pub lifetime_s: u32,
+    nonce: &'a str,
 }
 
-impl Timeliness {
-    /// Of a receipt whose votes have these timestamps.
-    pub fn of(quorum: Quorum, votes: impl Iterator<Item = Timestamp>, expires_at: Timestamp) -> Self {
-        match votes.filter(|&vote| vote < expires_at).count() {
-            before if before >= quorum.size() - quorum.byzantine() => Self::Timely,
-            before if before > quorum.byzantine() => Self::Straddling,
-            _ => Self::Late,
+/// How a payment stands to the requests that one secret makes. It depends on nothing that a till has stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fit {
+    /// Its payee, nonce and dates fit, so its receipt pays the order of its label and amount.
+    Right,
+    /// Its payee and nonce fit, and its dates do not. It goes back.
+    WrongDates,
+    /// Anything else. The nonce covers the amount, so only a till that holds the request can recognise a wrong amount.
+    Unrelated,
+}
+
+impl<'a> RequestReference<'a> {
+    /// What `reference` says, if it has the form of a request's. The nonce is not checked.
+    pub fn parse(reference: &'a Reference) -> Option<Self> {
+        fn number<T: FromStr + ToString>(text: &str) -> Option<T> {
+            text.parse().ok().filter(|number: &T| number.to_string() == text)
         }
+        let mut parts = str::from_utf8(reference.as_bytes()).ok()?.rsplitn(4, '.');
+        let nonce =
+            parts.next().filter(|it| it.len() == NONCE && it.bytes().all(|byte| BASE32.contains(&byte)))?;
+        let lifetime_s = number(parts.next()?).filter(|&seconds| seconds > 0)?;
+        let expires_at = Timestamp(number(parts.next()?)?);
+        let stem = parts.next().filter(|stem| (1..=STEM).contains(&stem.len()))?;
+        Some(Self { stem, expires_at, lifetime_s, nonce })
+    }
+
+    /// What stands for `label` in a reference.
+    pub fn stem_of(label: &str) -> String {
+        if label.len() <= STEM { label.to_owned() } else { letters(&Sha256::digest(label)) }
+    }
+
+    /// The earliest date of a right payment.
+    pub fn opens_at(&self) -> Timestamp {
+        self.expires_at - Duration::from_secs(self.lifetime_s.into())
+    }
+
+    /// Whether a payment was issued within the lifetime, with a deadline no later than the expiry.
+    pub fn dates_fit(&self, terms: &Terms) -> bool {
+        self.opens_at() <= terms.issued_at && terms.issued_at.max(terms.deadline) <= self.expires_at
+    }
+
+    /// No payer can make one, and any till that has the secret can check one.
+    fn nonce_for(&self, secret: &[u8; 32], payee: &Account, amount: Amount) -> String {
+        let hash = Domain::Nonce.hash(&(secret, payee, amount, self.stem, self.expires_at, self.lifetime_s));
+        letters(&hash.0[..NONCE])
     }
 }
 
-impl Receipt {
-    /// How it stands to an expiry. Verify it first.
-    pub fn timeliness(&self, quorum: Quorum, expires_at: Timestamp) -> Timeliness {
-        Timeliness::of(quorum, self.0.votes().map(|vote| vote.timestamp), expires_at)
+fn letters(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| char::from(BASE32[usize::from(byte % 32)])).collect()
+}
+
+impl Fit {
+    /// Of a payment on these terms, at a till of `payee`.
+    pub fn of(secret: &[u8; 32], payee: &Account, terms: &Terms) -> Self {
+        let is_to_payee = terms.kind() == Kind::Transfer && terms.payee == *payee;
+        let named = RequestReference::parse(&terms.reference);
+        match named.filter(|it| is_to_payee && it.nonce == it.nonce_for(secret, payee, terms.amount)) {
+            Some(named) if named.dates_fit(terms) => Self::Right,
+            Some(_) => Self::WrongDates,
+            None => Self::Unrelated,
+        }
     }
 }
 
@@ -80,27 +132,44 @@ impl PaymentRequest {
         Sha256::new().chain_update(b"\x0atl/request").chain_update(key.seed()).finalize().into()
     }
 
-    /// No payer can guess it, and a till that has lost a request makes the same one again.
-    pub fn nonce(secret: &[u8; 32], amount: Amount, label: &str) -> [u8; NONCE] {
-        let hash =
-            Sha256::new().chain_update(secret).chain_update(amount.0.to_be_bytes()).chain_update(label);
-        *hash.finalize().first_chunk().expect("a hash is longer")
-    }
-
-    /// The reference of a new request: the merchant's label, or its hash if it is long, then a dot and a nonce.
-    pub fn reference_for(label: &str, nonce: [u8; NONCE]) -> Result<Reference, RequestError> {
+    /// The request for an order. The same arguments give the same request, at any till of the account.
+    pub fn new(
+        secret: &[u8; 32],
+        payee: Account,
+        amount: Amount,
+        label: &str,
+        expires_at: Timestamp,
+        lifetime_s: u32,
+    ) -> Result<Self, RequestError> {
         if label.is_empty() || label.contains(char::REPLACEMENT_CHARACTER) {
             return Err(RequestError::Malformed("reference"));
         }
-        let letters =
-            |bytes: &[u8]| bytes.iter().map(|byte| BASE32[usize::from(byte % 32)]).collect::<Vec<_>>();
-        let stem = if label.len() <= STEM { label.into() } else { letters(&Sha256::digest(label)[..STEM]) };
-        Ok(Reference::new(&[stem, vec![b'.'], letters(&nonce)].concat()).expect("it fits"))
+        let stem = &RequestReference::stem_of(label);
+        let nonce =
+            RequestReference { stem, expires_at, lifetime_s, nonce: "" }.nonce_for(secret, &payee, amount);
+        let reference = Reference::new(format!("{stem}.{expires_at}.{lifetime_s}.{nonce}").as_bytes());
+        let reference = reference.filter(|_| lifetime_s > 0).ok_or(RequestError::Malformed("expires_at"))?;
+        Self { payee, amount, reference, expires_at }.checked()
     }
 
-    /// What comes before the dot, if [`Self::reference_for`] could have made the reference.
-    pub fn stem(reference: &Reference) -> Option<&[u8]> {
-        reference.as_bytes().split_last_chunk::<NONCE>()?.0.strip_suffix(b".")
+    /// The request that `reference` names, if it has the form of a request's.
+    pub fn named(payee: Account, amount: Amount, reference: Reference) -> Option<Self> {
+        Some(Self { payee, amount, reference, expires_at: RequestReference::parse(&reference)?.expires_at })
+    }
+
+    /// The date and the latest deadline for a payer whose clock shows `now`. The date is never before the lifetime, so a slow
+    /// clock makes no wrong payment. Once the request has expired, the deadline is before the date.
+    pub fn dates(&self, now: Timestamp) -> (Timestamp, Timestamp) {
+        let issued_at =
+            RequestReference::parse(&self.reference).map_or(now, |named| now.max(named.opens_at()));
+        (issued_at, self.expires_at.min(issued_at + MAX_LIFETIME))
+    }
+
+    /// Whether a payment on these terms is right for this request.
+    pub fn is_paid_by(&self, terms: &Terms) -> bool {
+        terms.kind() == Kind::Transfer
+            && (terms.payee, terms.amount, terms.reference) == (self.payee, self.amount, self.reference)
+            && RequestReference::parse(&self.reference).is_some_and(|named| named.dates_fit(terms))
     }
 
     /// The URI that stands for the request.
@@ -146,12 +215,15 @@ impl PaymentRequest {
         .checked()
     }
 
-    /// Itself, if it asks for something and its reference is text.
+    /// Itself, if it asks for something, and its reference is text that names no other expiry.
     pub fn checked(self) -> Result<Self, RequestError> {
         // A decoder puts this character in place of bytes that are not text.
         let is_text = |text: &str| !text.is_empty() && !text.contains(char::REPLACEMENT_CHARACTER);
         if !str::from_utf8(self.reference.as_bytes()).is_ok_and(is_text) {
             return Err(RequestError::Malformed("reference"));
+        }
+        if RequestReference::parse(&self.reference).is_some_and(|named| named.expires_at != self.expires_at) {
+            return Err(RequestError::Malformed("expires_at"));
         }
         if self.amount.0 == 0 { Err(RequestError::Malformed("amount")) } else { Ok(self) }
     }

@@ -2,10 +2,10 @@
 //! Anyone who knows the seed can sign for everyone, so it must never hold real money.
 
 use crate::{
-    Account, Allowance, Amendment, Amount, BankIndex, BankInfo, Bundle, Currency, Domain, Endorsement,
-    Network, NetworkFile, Offset, Part, Payment, Quorum, Receipt, Record, Reference, SealHash, SealHeader,
-    SecretKey, Sequence, ServiceInfo, SignedAmendment, Stamp, Terms, Timestamp, ValidatorIndex,
-    ValidatorInfo, Vote,
+    Account, Allowance, Amendment, Amount, Ballot, BankIndex, BankInfo, Bundle, Choice, Currency, DeathProof,
+    Domain, Endorsement, Format, Grant, Network, NetworkFile, Offset, Part, Payment, Quorum, Range, Receipt,
+    Record, Round, Run, SealHash, SealHeader, SecretKey, Sequence, ServiceInfo, SignedAmendment, Stamp,
+    Subject, Term, Terms, Timestamp, ValidatorIndex, ValidatorInfo, Vote,
 };
 
 /// A network and all its signing keys.
@@ -94,6 +94,11 @@ impl Sample {
         (0..count).map(service).collect()
     }
 
+    /// The link key of a listed archive.
+    pub fn archive_key(&self, index: u64) -> SecretKey {
+        key(self.seed, "archive-link", index)
+    }
+
     /// The key of the bank at any index, founding or not.
     pub fn bank_key(&self, bank: BankIndex) -> SecretKey {
         key(self.seed, "bank", bank.0.into())
@@ -102,7 +107,7 @@ impl Sample {
     /// An amendment about that bank.
     pub fn amendment(&self, bank: BankIndex, version: u32, suspended: bool) -> Amendment {
         let (network, key, name) = (self.network.id(), self.bank_key(bank).public(), format!("bank-{bank}"));
-        Amendment { network, bank, version, suspended, key, name, http: None }
+        Amendment { network, subject: Subject::Bank(bank), version, suspended, key, name, http: None }
     }
 
     /// An amendment with a quorum's signatures.
@@ -136,30 +141,37 @@ impl Sample {
         }
     }
 
-    /// Funded terms between two numbered wallets.
+    /// Funded terms between two numbered wallets, of a lone payment whose signer knows all below it.
     pub fn terms(&self, payer: u64, payee: u64, offset: u64, amount: u64) -> Terms {
         let account = self.account(payer);
-        Terms {
-            network: self.network.tag(),
-            payer: account,
-            payee: self.account(payee),
-            offset: Offset(offset),
-            amount: Amount(amount),
-            floor: Offset(0),
-            issued_at: Self::EPOCH,
-            reference: Reference::EMPTY,
-            allowance: Allowance::issue(
-                &self.network,
-                &self.banks[account.bank.as_usize()],
-                &account,
-                Self::LIMIT,
-            ),
-        }
+        let allowance =
+            Allowance::issue(&self.network, &self.banks[account.bank.as_usize()], &account, Self::LIMIT);
+        let start = Range { start: Offset(offset), end: Offset(offset) };
+        let terms = Terms::new(&self.network, account, self.account(payee), start, Self::EPOCH, allowance);
+        Terms { amount: Amount(amount), ..terms }
     }
 
     /// [`Self::terms`], signed by the payer.
     pub fn payment(&self, payer: u64, payee: u64, offset: u64, amount: u64) -> Payment {
         self.terms(payer, payee, offset, amount).sign(&self.network, &self.wallet(payer))
+    }
+
+    /// A payment of the one run that all such payments share, so that validators take them in any order.
+    pub fn run_payment(&self, payer: u64, payee: u64, offset: u64, amount: u64) -> Payment {
+        let terms =
+            Terms { known: Offset(0), run: Some(Run([1; 16])), ..self.terms(payer, payee, offset, amount) };
+        terms.sign(&self.network, &self.wallet(payer))
+    }
+
+    /// A payment of format 1.
+    pub fn old_payment(&self, payer: u64, payee: u64, offset: u64, amount: u64) -> Payment {
+        let terms = self.terms(payer, payee, offset, amount);
+        let digest = Domain::Allowance.hash(&(self.network.id(), terms.payer, Self::LIMIT));
+        let signature = self.banks[terms.payer.bank.as_usize()].sign(Domain::Allowance, &digest);
+        let (allowance, deadline) =
+            (Grant::up_to(Self::LIMIT).with_signature(signature), Timestamp(u64::MAX));
+        let terms = Terms { format: Format::One, known: Offset(0), deadline, allowance, ..terms };
+        terms.sign(&self.network, &self.wallet(payer))
     }
 
     /// The record that follows `previous` in a validator's log.
@@ -173,6 +185,7 @@ impl Sample {
         let previous = previous.map(|record| record.seal.header);
         let header = SealHeader {
             validator: ValidatorIndex(validator),
+            term: Term::FIRST,
             sequence: previous.map_or(Sequence(0), |header| header.sequence.next()),
             timestamp,
             previous: previous.map_or(SealHash::GENESIS, |header| header.hash(&self.network)),
@@ -188,21 +201,54 @@ impl Sample {
         Vote::sign(&self.network, &self.validators[usize::from(validator)], seal, stamp)
     }
 
-    /// The votes of `voters` for the payment at `index` of `bundle`, a microsecond apart.
+    /// The votes of `voters` on the payment at `index` of `bundle`, a microsecond apart and a second later in each round. They
+    /// say the same of the whole bundle, and a yes is dated as in round 0.
+    pub fn part(
+        &self,
+        bundle: &Bundle,
+        index: usize,
+        round: Round,
+        choice: Choice,
+        voters: impl IntoIterator<Item = u16>,
+    ) -> Part {
+        let vote = |voter| {
+            let (mut ballot, first) = (Ballot::new(round), Timestamp(Self::EPOCH.0 + u64::from(voter)));
+            match choice {
+                Choice::No => (0..bundle.ids().len()).for_each(|index| ballot.say_no(index)),
+                Choice::Yes if round == Round::FIRST => {}
+                Choice::Yes => ballot.date_yes(0, first),
+            }
+            let sealed_at = first + std::time::Duration::from_secs(round.0.into());
+            self.vote(voter, round.0.into(), sealed_at, &Stamp { bundle: bundle.root(), ballot })
+        };
+        Part { place: bundle.place(index), votes: voters.into_iter().map(vote).collect() }
+    }
+
+    /// The yeses of round 0 of `voters` for the payment at `index` of `bundle`.
     pub fn endorsement(
         &self,
         bundle: &Bundle,
         index: usize,
         voters: impl IntoIterator<Item = u16>,
     ) -> Endorsement {
-        let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
-        let vote = |voter| self.vote(voter, 0, Timestamp(Self::EPOCH.0 + u64::from(voter)), &stamp);
-        let part = Part { place: bundle.place(index), votes: voters.into_iter().map(vote).collect() };
+        let part = self.part(bundle, index, Round::FIRST, Choice::Yes, voters);
         Endorsement { payment: bundle.payments()[index], parts: vec![part] }
     }
 
-    /// A receipt with the smallest quorum.
+    /// A receipt of round 0 with the smallest quorum.
     pub fn receipt(&self, bundle: &Bundle, index: usize) -> Receipt {
-        Receipt(self.endorsement(bundle, index, 0..self.network.quorum().size() as u16))
+        self.receipt_in(bundle, index, Round::FIRST)
+    }
+
+    /// A receipt of any round with the smallest quorum.
+    pub fn receipt_in(&self, bundle: &Bundle, index: usize, round: Round) -> Receipt {
+        let part = self.part(bundle, index, round, Choice::Yes, 0..self.network.quorum().size() as u16);
+        Receipt(Endorsement { payment: bundle.payments()[index], parts: vec![part] })
+    }
+
+    /// A proof of death with the smallest quorum of noes.
+    pub fn death(&self, bundle: &Bundle, index: usize, round: Round) -> DeathProof {
+        let part = self.part(bundle, index, round, Choice::No, 0..self.network.quorum().size() as u16);
+        DeathProof { payment: bundle.payments()[index], rivals: Vec::new(), noes: vec![part] }
     }
 }

@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::starts_with_signer;
 use crate::hash::{Digest, Domain, SealHash};
 use crate::merkle::Tree;
 use crate::network::Network;
 use crate::proof_error::ProofError;
 use crate::signature::{SecretKey, Signature, SignatureCheck};
 use crate::stamp::Stamp;
-use crate::units::{Sequence, Timestamp, ValidatorIndex};
+use crate::units::{Sequence, Term, Timestamp, ValidatorIndex};
 
 /// No seal has more stamps than this.
 pub const MAX_SEAL_STAMPS: usize = 1024;
@@ -24,9 +25,13 @@ pub struct Gap {
 
 /// What a seal says: "this is all that I stamped since my last seal".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct SealHeader {
     /// Whose log this is.
     pub validator: ValidatorIndex,
+    /// Which of its keys signs.
+    #[serde(default, skip_serializing_if = "Term::is_first")]
+    pub term: Term,
     /// The position in that log.
     pub sequence: Sequence,
     /// The time of every vote in it. It never goes back along the log.
@@ -38,6 +43,8 @@ pub struct SealHeader {
     /// Whether the validator was away since the seal before it.
     pub gap: Option<Gap>,
 }
+
+starts_with_signer!(SealHeader { sequence, timestamp, previous, stamps, gap });
 
 /// A signed header. The signature may be false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,8 +91,7 @@ impl SealHeader {
 impl Seal {
     /// The signature to check. Its digest is the seal's hash.
     pub fn signature_check(&self, network: &Network) -> Result<SignatureCheck, ProofError> {
-        let validator = self.header.validator;
-        let key = network.validator(validator).ok_or(ProofError::UnknownValidator(validator))?.key;
+        let key = network.validator_key(self.header.validator, self.header.term)?;
         let digest = Digest(self.header.hash(network).0);
         Ok(SignatureCheck { key, domain: Domain::Seal, digest, signature: self.signature })
     }

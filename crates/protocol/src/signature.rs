@@ -8,9 +8,6 @@ use commonware_codec::DecodeExt as _;
 use commonware_cryptography::{BatchEntry, BatchVerifier as _};
 use commonware_cryptography_curve25519::signing;
 use commonware_parallel::Sequential;
-use curve25519_dalek::EdwardsPoint;
-use curve25519_dalek::scalar::{Scalar, clamp_integer};
-use sha2::{Digest as _, Sha512};
 
 use crate::fixed::fixed_bytes;
 use crate::hash::{Digest, Domain};
@@ -92,21 +89,6 @@ impl SecretKey {
         Signature(
             self.inner.sign(domain.label(), &digest.0).as_ref().try_into().expect("signatures have 64 bytes"),
         )
-    }
-
-    /// Another signature of the same hash for each salt. It is RFC 8032's signing, with the salt hashed into the nonce between the
-    /// secret prefix and the message, which neither library offers. So the nonce is still secret, and no two messages share one.
-    pub fn sign_salted(&self, domain: Domain, digest: &Digest, salt: &[u8; 32]) -> Signature {
-        let hash =
-            |parts: &[&[u8]]| Scalar::from_bytes_mod_order_wide(&Sha512::digest(parts.concat()).into());
-        let expanded = Sha512::digest(self.seed());
-        let (secret, prefix) = expanded.split_first_chunk().expect("SHA-512 gives 64 bytes");
-        let message = [&[domain.label().len() as u8], domain.label(), &digest.0].concat();
-        let nonce = hash(&[prefix, salt, &message]);
-        let commitment = EdwardsPoint::mul_base(&nonce).compress().0;
-        let challenge = hash(&[&commitment, &self.public.0, &message]);
-        let response = nonce + challenge * Scalar::from_bytes_mod_order(clamp_integer(*secret));
-        Signature([commitment, response.to_bytes()].concat().try_into().expect("signatures have 64 bytes"))
     }
 }
 

@@ -44,6 +44,44 @@ unit! {
     BankIndex(u16)
 }
 
+unit! {
+    /// A round of voting on a payment, from zero.
+    Round(u32)
+}
+unit! {
+    /// Which of its owner's keys made a signature, from zero.
+    Term(u16)
+}
+unit! {
+    /// Orders an account's allowances: a higher generation revokes the lower ones.
+    Generation(u64)
+}
+
+impl Round {
+    /// Round 0, which needs no proposal. An honest payment ends in it.
+    pub const FIRST: Self = Self(0);
+
+    /// The round after this one.
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// The round before this one.
+    pub fn previous(self) -> Option<Self> {
+        self.0.checked_sub(1).map(Self)
+    }
+}
+
+impl Term {
+    /// The term of the key in the network file. No other is in use yet.
+    pub const FIRST: Self = Self(0);
+
+    /// Whether it is [`Self::FIRST`].
+    pub fn is_first(&self) -> bool {
+        *self == Self::FIRST
+    }
+}
+
 impl Timestamp {
     /// The head of a validator that has not been heard from.
     pub const ZERO: Self = Self(0);

@@ -4,35 +4,45 @@
 //! bytes. The bundle's sender also gets a signature over the stamp itself, 64 bytes, which keeps receipts
 //! small at no cost to readers. An honest validator releases both at the same moment, and a signed stamp
 //! that its log does not bear out is evidence.
+//!
+//! A bundle that gets only noes is not logged unless an archive sent it, or anyone could fill the log with dead
+//! payments. Those noes are signed under a label of their own, which says nothing about the log and is never a yes.
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::{signer, starts_with_signer};
 use crate::hash::{BundleRoot, Digest, Domain, SealHash};
 use crate::merkle::{Path, Tree};
 use crate::network::Network;
 use crate::proof_error::ProofError;
 use crate::seal::{Gap, Record, Seal, SealHeader};
 use crate::signature::{SecretKey, Signature, SignatureCheck};
-use crate::stamp::{Exclusions, Stamp};
-use crate::units::{Sequence, Timestamp, ValidatorIndex};
+use crate::stamp::{Ballot, Choice, Stamp};
+use crate::units::{Round, Sequence, Term, Timestamp, ValidatorIndex};
 
-/// "My seal `sequence`, made at `timestamp`, stamps this bundle but for `exclusions`."
+/// "My seal `sequence`, made at `timestamp`, stamps this bundle with `ballot`."
 /// The bundle's root is not repeated in each vote; whoever checks it supplies it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Vote {
     /// Who votes.
     pub validator: ValidatorIndex,
+    /// Which of its keys signs.
+    #[serde(default, skip_serializing_if = "Term::is_first")]
+    pub term: Term,
     /// The seal that holds the stamp.
     pub sequence: Sequence,
     /// That seal's timestamp.
     pub timestamp: Timestamp,
-    /// The payments that get no vote.
-    pub exclusions: Exclusions,
+    /// What each payment gets.
+    pub ballot: Ballot,
     /// Why to believe it.
     pub proof: VoteProof,
 }
 
-/// The validator's signature, in one of two forms.
+starts_with_signer!(Vote { sequence, timestamp, ballot, proof });
+
+/// The validator's signature, in one of three forms.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VoteProof {
     /// Over the vote itself.
@@ -48,6 +58,8 @@ pub enum VoteProof {
         /// The seal's signature.
         signature: Signature,
     },
+    /// Over noes of round 0 that are in no log. The vote's sequence number means nothing.
+    Unlogged(Signature),
 }
 
 impl Vote {
@@ -58,14 +70,56 @@ impl Vote {
         (validator, sequence, timestamp): (ValidatorIndex, Sequence, Timestamp),
         stamp: &Stamp,
     ) -> Self {
-        let digest = signed_digest(network, (validator, sequence, timestamp), stamp.leaf());
+        let term = Term::FIRST;
+        let digest =
+            digest(Domain::Vote, network, (signer(validator, term), sequence, timestamp), stamp.leaf());
         let proof = VoteProof::Signed(key.sign(Domain::Vote, &digest));
-        Self { validator, sequence, timestamp, exclusions: stamp.exclusions.clone(), proof }
+        Self { validator, term, sequence, timestamp, ballot: stamp.ballot.clone(), proof }
     }
 
-    /// Whether this is a vote for the payment at `index` of the bundle.
+    /// Signs the noes of a stamp of round 0 that is not logged.
+    pub fn sign_unlogged(
+        network: &Network,
+        key: &SecretKey,
+        validator: ValidatorIndex,
+        timestamp: Timestamp,
+        stamp: &Stamp,
+    ) -> Self {
+        let (term, sequence) = (Term::FIRST, Sequence(0));
+        let digest =
+            digest(Domain::No, network, (signer(validator, term), sequence, timestamp), stamp.leaf());
+        let proof = VoteProof::Unlogged(key.sign(Domain::No, &digest));
+        Self { validator, term, sequence, timestamp, ballot: stamp.ballot.clone(), proof }
+    }
+
+    /// Whether it claims to be in its validator's log.
+    #[inline]
+    pub fn is_logged(&self) -> bool {
+        !matches!(self.proof, VoteProof::Unlogged(_))
+    }
+
+    /// The round.
+    #[inline]
+    pub fn round(&self) -> Round {
+        self.ballot.round()
+    }
+
+    /// What it says of the payment at `index` of the bundle.
+    #[inline]
+    pub fn choice(&self, index: usize) -> Option<Choice> {
+        self.ballot.choice(index).filter(|&choice| choice == Choice::No || self.is_logged())
+    }
+
+    /// Whether it says yes to the payment at `index`, in whichever round.
+    #[inline]
     pub fn covers(&self, index: usize) -> bool {
-        !self.exclusions.contains(index)
+        self.choice(index) == Some(Choice::Yes)
+    }
+
+    /// The time by which the validator dates the payment at `index`, if it says yes to that. Bounds use this.
+    #[inline]
+    pub fn first_yes(&self, index: usize) -> Timestamp {
+        self.ballot.first_yes(index, self.timestamp)
     }
 
     /// The signature that must hold for this to be a vote on `bundle`.
@@ -74,20 +128,20 @@ impl Vote {
         network: &Network,
         bundle: &BundleRoot,
     ) -> Result<SignatureCheck, ProofError> {
-        let &Self { validator, sequence, timestamp, .. } = self;
-        let leaf = self.exclusions.stamp_leaf(bundle);
-        match self.proof {
-            VoteProof::Signed(signature) => {
-                let key = network.validator(validator).ok_or(ProofError::UnknownValidator(validator))?.key;
-                let digest = signed_digest(network, (validator, sequence, timestamp), leaf);
-                Ok(SignatureCheck { key, domain: Domain::Vote, digest, signature })
-            }
+        let &Self { validator, term, sequence, timestamp, .. } = self;
+        let leaf = self.ballot.stamp_leaf(bundle);
+        let (domain, signature) = match self.proof {
+            VoteProof::Signed(signature) => (Domain::Vote, signature),
+            VoteProof::Unlogged(signature) if self.round() == Round::FIRST => (Domain::No, signature),
+            VoteProof::Unlogged(_) => return Err(ProofError::WrongRound),
             VoteProof::Sealed { previous, gap, ref path, signature } => {
                 let stamps = path.root(leaf).ok_or(ProofError::BadPath)?;
-                let header = SealHeader { validator, sequence, timestamp, previous, stamps, gap };
-                Seal { header, signature }.signature_check(network)
+                let header = SealHeader { validator, term, sequence, timestamp, previous, stamps, gap };
+                return Seal { header, signature }.signature_check(network);
             }
-        }
+        };
+        let digest = digest(domain, network, (signer(validator, term), sequence, timestamp), leaf);
+        Ok(SignatureCheck { key: network.validator_key(validator, term)?, domain, digest, signature })
     }
 
     /// Checks that this is a vote on `bundle`.
@@ -126,9 +180,10 @@ impl Record {
         let (Seal { header, signature }, tree) = (self.seal, Tree::new(self.stamps.iter().map(Stamp::leaf)));
         move |index| Vote {
             validator: header.validator,
+            term: header.term,
             sequence: header.sequence,
             timestamp: header.timestamp,
-            exclusions: self.stamps[index].exclusions.clone(),
+            ballot: self.stamps[index].ballot.clone(),
             proof: VoteProof::Sealed {
                 previous: header.previous,
                 gap: header.gap,
@@ -139,6 +194,6 @@ impl Record {
     }
 }
 
-fn signed_digest(network: &Network, seal: (ValidatorIndex, Sequence, Timestamp), leaf: Digest) -> Digest {
-    Domain::Vote.hash(&(network.id(), seal, leaf))
+fn digest(domain: Domain, network: &Network, seal: (u32, Sequence, Timestamp), leaf: Digest) -> Digest {
+    domain.hash(&(network.id(), seal, leaf))
 }

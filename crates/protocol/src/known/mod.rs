@@ -29,7 +29,8 @@ struct Ring {
 }
 
 impl KnownValid {
-    /// Gives the verdicts of [`Bundle::verify_each`], and remembers the payments of the valid bundles.
+    /// Gives the verdicts of [`Bundle::verify_each`], and remembers the payments of the valid bundles. These are bundles to vote
+    /// on, so one that has a payment of format 1 is refused.
     pub fn verify_each(
         &self,
         network: &Network,
@@ -40,6 +41,7 @@ impl KnownValid {
             bundles.iter().map(|bundle| bundle.leaves().iter().map(|leaf| held.has(leaf)).collect()).collect()
         };
         let verdicts = Bundle::verify_unknown(network, bundles, |bundle, index| known[bundle][index]);
+        let verdicts: Vec<_> = verdicts.into_iter().map(|verdict| verdict.and_then(current)).collect();
         let mut held = self.lock();
         verdicts.iter().flatten().flat_map(|valid| valid.leaves()).for_each(|leaf| held.add(leaf));
         verdicts
@@ -48,6 +50,13 @@ impl KnownValid {
     fn lock(&self) -> MutexGuard<'_, Ring> {
         self.0.lock().expect("nothing panics under this lock")
     }
+}
+
+fn current(bundle: ValidBundle) -> Result<ValidBundle, BundleError> {
+    for (index, payment) in (0..).zip(bundle.payments()) {
+        payment.terms.check_current().map_err(|reason| BundleError::Invalid { index, reason })?;
+    }
+    Ok(bundle)
 }
 
 impl Default for Ring {

@@ -2,9 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::batch::DeathBatch;
 use crate::bundle::Body;
+use crate::death::DeathProof;
 use crate::encoding::at_most;
 use crate::evidence::Evidence;
+use crate::file::ProofFile;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::lost::LossNotice;
 use crate::network::MAX_VALIDATORS;
@@ -40,6 +43,10 @@ pub enum ToArchive {
     Imported(String),
     /// Asks, for each validator in turn, which is the first record that the archive holds from this sequence number on.
     FirstHeld(Vec<Sequence>),
+    /// Asks for one [`FromArchive::Deaths`], about at most [`MAX_RECEIPT_REQUESTS`] payments.
+    Deaths(Vec<PaymentId>),
+    /// Hands in a receipt, a proof of death or a release. Answered by [`FromArchive::HandedIn`].
+    HandIn(Box<ProofFile>),
 }
 
 /// From an archive, which may lie.
@@ -69,9 +76,16 @@ pub enum FromArchive {
         /// Evidence against validators.
         #[serde(deserialize_with = "at_most::<MAX_IMPORTED, _, _>")]
         evidence: Vec<Evidence>,
+        /// Proofs of death and releases that it took as votes.
+        #[serde(deserialize_with = "at_most::<MAX_IMPORTED, _, _>")]
+        proofs: Vec<ProofFile>,
         /// Where the next page starts. At the end it is the one that was asked with.
         cursor: String,
     },
     /// The answer to [`ToArchive::FirstHeld`].
     FirstHeld(Vec<Option<Sequence>>),
+    /// Proofs of death for some of the payments asked for: by the bundle where noes suffice, and singly where rivals are needed.
+    Deaths(DeathBatch, Vec<DeathProof>),
+    /// Whether the proof that was handed in holds, and is on the archive's disk.
+    HandedIn(bool),
 }

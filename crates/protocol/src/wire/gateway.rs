@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Retry;
 use crate::amendment::BankRefusal;
-use crate::batch::ReceiptBatch;
+use crate::batch::{DeathBatch, ReceiptBatch};
 use crate::hash::PaymentId;
 use crate::payment::{Invalid, Payment};
 use crate::range::Range;
@@ -50,6 +50,8 @@ pub enum FromGateway {
     Failed(Vec<(PaymentId, Failure)>),
     /// A sign of life, when a submission has been followed by nothing else for [`SIGN_OF_LIFE_AFTER`].
     Alive,
+    /// Proofs of death for payments submitted on this link.
+    Deaths(DeathBatch),
 }
 
 /// Why a gateway has no receipt. Only `Invalid`, which the wallet can check, means that there never will be.
@@ -66,10 +68,12 @@ pub enum Failure {
     Overlaps,
     #[error("the payment is dated more than 30 s ahead; retry later")]
     Early,
-    #[error("the account has too many holes; re-send the payments in them, then retry")]
+    #[error("the account has too many holes; cancel them, then retry")]
     TooManyHoles(Vec<Range>),
     #[error("validators refuse it for now: {0}")]
     Bank(BankRefusal),
+    #[error("the vote is split; the archives will end it, so ask one")]
+    Split,
 }
 
 impl Failure {
@@ -78,7 +82,7 @@ impl Failure {
         match self {
             Self::Invalid(_) => Retry::No,
             // Validators say this too of a confirmed payment that they have forgotten. Only a proof is final.
-            Self::Overlaps => Retry::Later,
+            Self::Overlaps | Self::Split => Retry::Later,
             Self::Busy { .. } | Self::NoQuorum | Self::Early | Self::TooManyHoles(_) | Self::Bank(_) => {
                 Retry::Later
             }

@@ -9,10 +9,11 @@ use crate::bundle::{Body, Bundle, BundleError, Place};
 use crate::encoding::at_most;
 use crate::hash::{BundleRoot, NetworkId, PaymentId};
 use crate::lost::LossNotice;
+use crate::proposal::{Proposal, ProposalError};
 use crate::range::Range;
 use crate::seal::{Record, Seal};
 use crate::stamp::Stamp;
-use crate::units::{Sequence, Timestamp};
+use crate::units::{Round, Sequence, Timestamp};
 use crate::vote::Vote;
 
 /// The most bodies that one [`ToValidator::GetBodies`] may name.
@@ -76,6 +77,8 @@ pub enum ToValidator {
     Amend(Box<SignedAmendment>),
     /// Answered by one [`FromValidator::Places`].
     GetPlaces(Box<PlacesWanted>),
+    /// An archive asks for votes in a later round. Answered by [`FromValidator::Voted`] or [`FromValidator::Declined`].
+    Propose(Box<Proposal>),
 }
 
 /// Asks where the payments of a submitted bundle sit in the earlier bundles that its [`Answer`] cites. That takes a few
@@ -112,7 +115,8 @@ impl PlacesFound {
 
     /// Adds the wanted payments that `stamp` votes for in its `bundle`.
     pub fn search(&mut self, stamp: &Stamp, bundle: &Bundle) {
-        let stamped = bundle.ids().iter().enumerate().filter(|&(index, _)| !stamp.exclusions.contains(index));
+        let stamped =
+            bundle.ids().iter().enumerate().filter(|&(index, _)| !stamp.ballot.exclusions().contains(index));
         self.places
             .extend(stamped.filter_map(|(index, id)| Some((self.missing.remove(id)?, bundle.place(index)))));
     }
@@ -158,6 +162,10 @@ pub enum FromValidator {
     Lost(Box<LossNotice>),
     /// Where payments of that submitted bundle, named by their positions, sit in the earlier ones.
     Places(BundleRoot, #[serde(deserialize_with = "at_most::<MAX_BUNDLE_PAYMENTS, _, _>")] Vec<(u16, Place)>),
+    /// What became of each payment that a proposal for this round asked about.
+    Voted(Round, Box<Answer>),
+    /// A proposal was refused whole.
+    Declined(BundleRoot, Round, ProposalError),
 }
 
 /// A validator's answer to a valid bundle. Only the votes are signed; the refusals are hints.
@@ -165,7 +173,7 @@ pub enum FromValidator {
 pub struct Answer {
     /// The bundle.
     pub bundle: BundleRoot,
-    /// The new stamp, unless it would have left out every payment.
+    /// The new stamp, unless it would have had neither a yes nor a no. With only noes it may be unlogged.
     pub vote: Option<Vote>,
     /// Earlier stamps that already voted for payments left out of the new one. They may be on this very
     /// bundle. [`ToValidator::GetBodies`] or [`ToValidator::GetPlaces`] tells what is in the others.
@@ -178,7 +186,7 @@ pub struct Answer {
 /// The most holes that a [`Refusal`] may name.
 pub const MAX_NAMED_HOLES: usize = 16;
 
-/// Why a validator leaves out a valid payment.
+/// Why a validator gives a valid payment neither a yes nor a no.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Refusal {
@@ -186,8 +194,16 @@ pub enum Refusal {
     Overlaps,
     #[error("it is dated more than 30 s ahead; retry later")]
     Early,
-    #[error("the account has too many holes; re-send the payments in them, then retry")]
+    #[error("the account has too many holes; cancel them, then retry")]
     TooManyHoles(#[serde(deserialize_with = "at_most::<MAX_NAMED_HOLES, _, _>")] Vec<Range>),
     #[error("{0}")]
     Bank(BankRefusal),
+    #[error("it starts below the account's floor, or its signer knew less than that; ask an archive")]
+    BelowFloor,
+    #[error("this round is another archive's for now; retry later")]
+    OutOfTurn,
+    #[error("its range is taken, so the proposal must show the validator its own yes there")]
+    OwnYesNeeded,
+    #[error("the validator remembers as many later votes as it allows this archive, bank or account")]
+    ProposalQuota,
 }
