@@ -148,7 +148,7 @@ impl Api {
     /// to say that it overlaps. In an outage every payment is short of votes, and the archives are spared those.
     fn may_be_forgotten(&self, failure: &Failure) -> bool {
         match failure {
-            Failure::Overlaps => true,
+            Failure::Overlaps | Failure::Split => true,
             Failure::NoQuorum => *self.relay.watch_answering().borrow() >= self.network.quorum().size(),
             _ => false,
         }
@@ -191,7 +191,7 @@ fn problem(failure: &Failure) -> Problem {
         Failure::Bank(reason) => {
             problem(StatusCode::SERVICE_UNAVAILABLE, "bank_refused").with("reason", reason)
         }
-        Failure::Overlaps => problem(StatusCode::CONFLICT, "overlaps"),
+        Failure::Overlaps | Failure::Split => problem(StatusCode::CONFLICT, "overlaps"),
         Failure::TooManyHoles(holes) => {
             let holes: Vec<_> =
                 holes.iter().map(|hole| Hole { start: hole.start.0, end: hole.end.0 }).collect();

@@ -125,7 +125,7 @@ impl Wallet {
 
     fn judge(&self, reply: &FromGateway) {
         match reply {
-            FromGateway::Alive => return,
+            FromGateway::Alive | FromGateway::Deaths(_) => return,
             FromGateway::Receipts(batch) => {
                 let new = self.alarm.lock().handle_receipts(Instant::now(), batch);
                 self.reputation.lock().handle_receipts(new);

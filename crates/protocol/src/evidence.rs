@@ -4,13 +4,15 @@
 //! for a payment in each round, says yes to at most one of two rivals in each round, and dates a payment once. Each kind below
 //! contradicts one of those facts using nothing but what the validator signed, so no arrangement of honest output verifies.
 
-use serde::{Deserialize, Serialize};
+use serde::de::SeqAccess;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::amendment::SignedAmendment;
 use crate::bundle::Place;
+use crate::encoding::{Fields, field, fields};
 use crate::hash::{BundleRoot, PaymentId};
 use crate::network::Network;
-use crate::payment::Payment;
+use crate::payment::{Format, Payment};
 use crate::proof_error::ProofError;
 use crate::seal::{Record, Seal};
 use crate::signature::SignatureCheck;
@@ -29,11 +31,12 @@ pub enum SealOrVote {
 
 /// One validator's vote on one payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct PaymentVote {
-    /// The payment, with the signature that it has in the bundle.
+    /// The payment.
     pub payment: Payment,
-    /// Where it sits in the bundle.
-    pub path: crate::merkle::Path,
+    /// Where it sits in the bundle, perhaps with another signature. For a payment of format 1, only the path is encoded.
+    pub place: Place,
     /// The vote on the bundle.
     pub vote: Vote,
 }
@@ -74,14 +77,40 @@ impl Conviction {
     }
 }
 
+impl Serialize for PaymentVote {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        if out.is_human_readable() || self.payment.terms.format == Format::Two {
+            return Self::serialize(self, out);
+        }
+        (self.payment.terms, &self.place, &self.vote).serialize(out)
+    }
+}
+
+impl<'de> Deserialize<'de> for PaymentVote {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        if input.is_human_readable() { Self::deserialize(input) } else { fields(input) }
+    }
+}
+
+impl<'de> Fields<'de> for PaymentVote {
+    fn read<A: SeqAccess<'de>>(input: &mut A) -> Result<Self, A::Error> {
+        let payment: Payment = field(input)?;
+        let place = match payment.terms.format {
+            Format::One => Place { signature_hash: payment.signature_hash(), path: field(input)? },
+            Format::Two => field(input)?,
+        };
+        Ok(Self { payment, place, vote: field(input)? })
+    }
+}
+
 impl PaymentVote {
     /// What the vote says of the payment.
     pub fn choice(&self) -> Option<Choice> {
-        self.vote.choice(self.path.index.into())
+        self.vote.choice(self.place.index())
     }
 
     fn first_yes(&self) -> Timestamp {
-        self.vote.first_yes(self.path.index.into())
+        self.vote.first_yes(self.place.index())
     }
 }
 
@@ -140,7 +169,7 @@ impl Evidence {
             Self::TimeReversed(first, second) => court.time_reversed(first, second),
             Self::DoubleVote(first, second) => court.double_vote(first, second),
             Self::OverlappingVotes(first, second) => court.overlapping_votes(first, second),
-            Self::InvalidVote(only) => court.vote_for(only).map(|_| only.payment.verify(network).is_err()),
+            Self::InvalidVote(only) => court.invalid_vote(only),
             Self::UnloggedVote(record, bundle, vote) => court.unlogged_vote(record, bundle, vote),
             Self::ForgedAllowance(cast, signed) => court.forged_allowance(cast, signed),
             Self::YesAndNo(yes, no) => court.yes_and_no(yes, no),
@@ -196,7 +225,7 @@ impl Court<'_> {
     fn double_vote(&self, first: &PaymentVote, second: &PaymentVote) -> Result<bool, ProofError> {
         let ((id, bundle), (other_id, other_bundle)) = (self.vote_for(first)?, self.vote_for(second)?);
         // The form of the proof is left out: one stamp can be shown both signed and sealed.
-        let content = |cast: &PaymentVote| (cast.vote.sequence, cast.vote.timestamp, cast.path.index);
+        let content = |cast: &PaymentVote| (cast.vote.sequence, cast.vote.timestamp, cast.place.index());
         let same_stamp = bundle == other_bundle && first.vote.ballot == second.vote.ballot;
         let in_round_0 = first.vote.round().max(second.vote.round()) == Round::FIRST;
         Ok(id == other_id && in_round_0 && !(same_stamp && content(first) == content(second)))
@@ -206,6 +235,13 @@ impl Court<'_> {
         let different = self.vote_for(first)?.0 != self.vote_for(second)?.0;
         let in_one_round = first.vote.round() == second.vote.round();
         Ok(different && in_one_round && first.payment.terms.is_rival(&second.payment.terms))
+    }
+
+    /// Anyone can put a false signature on a valid payment's terms, so it must be the one in the bundle.
+    fn invalid_vote(&self, cast: &PaymentVote) -> Result<bool, ProofError> {
+        self.vote_for(cast)?;
+        let is_as_voted = cast.place.signature_hash == cast.payment.signature_hash();
+        Ok(is_as_voted && cast.payment.verify(self.network).is_err())
     }
 
     fn yes_and_no(&self, yes: &PaymentVote, no: &PaymentVote) -> Result<bool, ProofError> {
@@ -242,8 +278,7 @@ impl Court<'_> {
 
     fn vote_on(&self, cast: &PaymentVote) -> Result<(PaymentId, BundleRoot), ProofError> {
         let id = cast.payment.id(self.network);
-        let place = Place { signature_hash: cast.payment.signature_hash(), path: cast.path.clone() };
-        let bundle = place.bundle(&id)?;
+        let bundle = cast.place.bundle(&id)?;
         self.signed(cast.vote.validator, cast.vote.signature_check(self.network, &bundle)?)?;
         Ok((id, bundle))
     }

@@ -11,7 +11,7 @@ fn setting() -> (Sample, Bundle) {
 }
 
 fn stamp(bundle: &Bundle, left_out: &[usize]) -> Stamp {
-    Stamp { bundle: bundle.root(), exclusions: left_out.iter().copied().collect() }
+    Stamp { bundle: bundle.root(), ballot: left_out.iter().copied().collect() }
 }
 
 fn assert_no_bit_can_change(network: &Network, file: &ProofFile) {

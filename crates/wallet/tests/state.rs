@@ -112,7 +112,7 @@ impl Bench {
     fn next_floor(&mut self, after: Duration) -> u64 {
         self.now = self.now + after;
         let id = self.pay_in_part(1);
-        self.payment(id).terms.floor.0
+        self.payment(id).terms.allowance.floor.0
     }
 }
 
@@ -398,7 +398,7 @@ fn the_floor_does_not_pass_what_a_dead_payment_left_behind() {
     bench.now = bench.now + 5 * MINUTE;
     bench.kill(id, bench.twin(0, 4), 0..5);
     let cancels = bench.wallet.sweep(bench.now + 600 * MINUTE).unwrap();
-    assert!(cancels.iter().map(|&id| bench.payment(id).terms.floor.0).eq([4, 4]));
+    assert!(cancels.iter().map(|&id| bench.payment(id).terms.allowance.floor.0).eq([4, 4]));
 }
 
 #[test]

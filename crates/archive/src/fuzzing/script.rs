@@ -38,11 +38,11 @@ pub fn script(sample: &Sample, rng: &mut StdRng, payers: u64) -> Script {
         let payments = payments.into_iter().map(|pair| pair[usize::from(rng.random_ratio(1, 4))]).collect();
         let bundle = Arc::new(Bundle::new(network, payments));
         for validator in (0..VALIDATORS).filter(|_| rng.random_ratio(3, 5)) {
-            let mut stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+            let mut stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
             for (index, (payment, id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
                 seen.insert((payment.terms.payer, *id));
                 if chosen.contains_key(&(payment.terms.payer, validator)) {
-                    stamp.exclusions.insert(index);
+                    stamp.ballot.abstain(index);
                 }
                 chosen.entry((payment.terms.payer, validator)).or_insert(*id);
             }

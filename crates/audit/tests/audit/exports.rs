@@ -502,7 +502,14 @@ fn a_log_goes_on_past_a_lost_body_and_its_head_does_not_stand_in_for_that_vote()
     let (id, companion) = (payment.id(&network), transcript.sample.payment(8, 1, 0, 10));
     let bundle = transcript.submit(&[payment, companion], [3]);
     let (validator, sequence, timestamp) = (ValidatorIndex(3), Sequence(1), transcript.clock);
-    let lost = LostBody { validator, sequence, timestamp, bundle: bundle.root(), ids: bundle.ids().to_vec() };
+    let lost = LostBody {
+        validator,
+        term: tallyline_protocol::Term::FIRST,
+        sequence,
+        timestamp,
+        bundle: bundle.root(),
+        ids: bundle.ids().to_vec(),
+    };
     transcript.submit(&[payment], [0]);
     transcript.confirm_more();
 

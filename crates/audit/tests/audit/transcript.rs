@@ -20,7 +20,7 @@ pub struct Transcript {
 }
 
 pub fn stamp(bundle: &Bundle, left_out: impl IntoIterator<Item = usize>) -> Stamp {
-    Stamp { bundle: bundle.root(), exclusions: left_out.into_iter().collect() }
+    Stamp { bundle: bundle.root(), ballot: left_out.into_iter().collect() }
 }
 
 impl Transcript {

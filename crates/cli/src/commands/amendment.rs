@@ -186,7 +186,15 @@ impl Proposal {
             (bank, info.clone(), self.suspend.is_some())
         };
         let version = self.version.unwrap_or(network.version_of(bank).saturating_add(1));
-        Ok(Amendment { network: network.id(), bank, version, suspended, key, name, http })
+        Ok(Amendment {
+            network: network.id(),
+            subject: tallyline_protocol::Subject::Bank(bank),
+            version,
+            suspended,
+            key,
+            name,
+            http,
+        })
     }
 }
 
@@ -218,7 +226,10 @@ fn write(network: &Network, signed: &SignedAmendment, path: &Path, json: bool) -
 }
 
 fn describe(amendment: &Amendment) -> String {
-    let Amendment { bank, version, suspended, key, name, http, .. } = amendment;
+    let Amendment { version, suspended, key, name, http, .. } = amendment;
+    let Some(bank) = amendment.bank() else {
+        return tallyline_protocol::AmendmentError::UnsupportedSubject.to_string();
+    };
     let state = if *suspended { "is suspended" } else { "may pay other banks" };
     let (http, digest) = (http.as_deref().unwrap_or("none").escape_debug(), amendment.digest());
     format!(

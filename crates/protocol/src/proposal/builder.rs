@@ -52,10 +52,11 @@ impl ProposalBuilder {
         self.proposal.ask(index, choice);
     }
 
-    /// Shows votes on a payment of the bundle, or on a rival of one. What has been shown before is left out.
+    /// Shows votes on a payment of the bundle, or on a rival of one. What has been shown before is left out, so a
+    /// part whose votes were shown for another payment needs only its place.
     pub fn show(&mut self, network: &Network, terms: &Terms, parts: &[Part]) {
         let id = terms.id(network);
-        for part in parts.iter().filter(|part| !part.votes.is_empty()) {
+        for part in parts {
             let Ok(bundle) = part.place.bundle(&id) else { continue };
             let certificate = self.certificate(bundle, &part.votes);
             if bundle != self.proposal.bundle && self.placed.insert((certificate, part.place.index())) {

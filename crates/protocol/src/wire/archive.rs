@@ -45,8 +45,6 @@ pub enum ToArchive {
     FirstHeld(Vec<Sequence>),
     /// Asks for one [`FromArchive::Deaths`], about at most [`MAX_RECEIPT_REQUESTS`] payments.
     Deaths(Vec<PaymentId>),
-    /// Hands in a receipt, a proof of death or a release. Answered by [`FromArchive::HandedIn`].
-    HandIn(Box<ProofFile>),
 }
 
 /// From an archive, which may lie.
@@ -76,7 +74,7 @@ pub enum FromArchive {
         /// Evidence against validators.
         #[serde(deserialize_with = "at_most::<MAX_IMPORTED, _, _>")]
         evidence: Vec<Evidence>,
-        /// Proofs of death and releases that it took as votes.
+        /// Releases that it took as votes.
         #[serde(deserialize_with = "at_most::<MAX_IMPORTED, _, _>")]
         proofs: Vec<ProofFile>,
         /// Where the next page starts. At the end it is the one that was asked with.
@@ -86,6 +84,4 @@ pub enum FromArchive {
     FirstHeld(Vec<Option<Sequence>>),
     /// Proofs of death for some of the payments asked for: by the bundle where noes suffice, and singly where rivals are needed.
     Deaths(DeathBatch, Vec<DeathProof>),
-    /// Whether the proof that was handed in holds, and is on the archive's disk.
-    HandedIn(bool),
 }

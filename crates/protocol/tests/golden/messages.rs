@@ -18,7 +18,14 @@ const HOLE: Range = Range { start: Offset(100), end: Offset(350) };
 
 fn loss(bundle: &Bundle) -> Box<LossNotice> {
     let (validator, sequence, ids) = (ValidatorIndex(3), Sequence(300), bundle.ids().to_vec());
-    let lost = LostBody { validator, sequence, timestamp: at(10), bundle: bundle.root(), ids };
+    let lost = LostBody {
+        validator,
+        term: tallyline_protocol::Term::FIRST,
+        sequence,
+        timestamp: at(10),
+        bundle: bundle.root(),
+        ids,
+    };
     Box::new(lost.sign(network(), &SAMPLE.validators[3]))
 }
 

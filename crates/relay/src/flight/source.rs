@@ -71,8 +71,8 @@ impl Source {
     /// Keeps a vote for checking if it covers any of `wanted`, and returns those.
     pub fn take(&mut self, vote: Vote, wanted: Positions) -> Option<Positions> {
         let left_out: Positions = match &self.layout {
-            _ if vote.exclusions.is_empty() => Positions::default(),
-            Layout::Own(_) => vote.exclusions.iter().collect(),
+            _ if vote.ballot.exclusions().is_empty() => Positions::default(),
+            Layout::Own(_) => vote.ballot.exclusions().iter().collect(),
             Layout::Placed(places) => places
                 .iter()
                 .filter(|(_, place)| !vote.covers(place.index()))

@@ -99,7 +99,10 @@ impl Amendments {
                 let json = std::fs::read(&path)?;
                 let signed = serde_json::from_slice(&json).map_err(io::Error::other)?;
                 network.amend(&signed)?;
-                Ok((signed.amendment.bank, Saved::new(signed.amendment.version, &json)))
+                Ok((
+                    signed.amendment.bank().expect("it took effect"),
+                    Saved::new(signed.amendment.version, &json),
+                ))
             };
             match load() {
                 Ok(file) => saved.extend([file]),
@@ -134,7 +137,7 @@ impl Amendments {
 
     /// The newest version that is known of each bank's amendments.
     pub fn versions(&self) -> Vec<Amended> {
-        self.network().file().amendments.iter().map(Amended::from).collect()
+        self.network().amendments().map(Amended::from).collect()
     }
 
     /// Whether the archive at this address has given all that it had, at some time since the start.
@@ -156,8 +159,8 @@ impl Amendments {
         let _changing = self.0.saved.lock();
         let mut network = Network::clone(&self.network());
         if network.amend(signed)? {
-            let Amendment { bank, version, suspended, .. } = signed.amendment;
-            tracing::info!(%bank, version, suspended, "an amendment is in effect");
+            let Amendment { subject, version, suspended, .. } = signed.amendment;
+            tracing::info!(?subject, version, suspended, "an amendment is in effect");
             self.0.network.send_replace(Arc::new(network));
         }
         Ok(())
@@ -167,8 +170,8 @@ impl Amendments {
     fn save(&self) -> Result<(), NotTaken> {
         let Some(folder) = &self.0.folder else { return Ok(()) };
         let mut saved = self.0.saved.lock();
-        for signed in &self.network().file().amendments {
-            let Amendment { bank, version, .. } = signed.amendment;
+        for (bank, signed) in self.network().amendments() {
+            let version = signed.amendment.version;
             if saved.get(&bank).is_none_or(|it| it.version < version) {
                 let json = serde_json::to_vec(signed).map_err(io::Error::other)?;
                 save(folder, &file_name(bank), &json)?;
@@ -211,12 +214,12 @@ impl Amendments {
     /// either cannot save them it fails, but only once all are in effect at both.
     pub async fn exchange(&self, receiver: &mut Receiver, sender: &mut Sender) -> Result<(), ExchangeError> {
         let network = self.network();
-        let ours: Vec<_> = network.file().amendments.iter().map(Amended::from).collect();
+        let ours: Vec<_> = network.amendments().map(Amended::from).collect();
         let ((), theirs) = tokio::try_join!(sender.send(&ours), receiver.next::<Vec<Amended>>())?;
         let theirs: BTreeMap<_, _> = theirs.into_iter().map(|it| (it.bank, it.version)).collect();
         let give = async {
-            for signed in &network.file().amendments {
-                if theirs.get(&signed.amendment.bank) < Some(&signed.amendment.version) {
+            for (bank, signed) in network.amendments() {
+                if theirs.get(&bank) < Some(&signed.amendment.version) {
                     sender.send(signed).await?;
                 }
             }
@@ -271,8 +274,8 @@ impl Amendments {
     async fn give(&self, archive: &str, listed: &[Amended]) -> Result<(), CallError> {
         let (network, listed) =
             (self.network(), BTreeMap::from_iter(listed.iter().map(|it| (it.bank, it.version))));
-        let is_lacking = |it: &&SignedAmendment| listed.get(&it.amendment.bank) < Some(&it.amendment.version);
-        let Some(signed) = network.file().amendments.iter().find(is_lacking) else { return Ok(()) };
+        let is_lacking = |(bank, it): &(_, &SignedAmendment)| listed.get(bank) < Some(&it.amendment.version);
+        let Some((_, signed)) = network.amendments().find(is_lacking) else { return Ok(()) };
         let request = self.http().await?.post(format!("{archive}/v1/amendments")).json(signed);
         client::open(request.timeout(INTERVAL)).await.map(drop)
     }

@@ -126,6 +126,7 @@ impl Connection {
                         drop(ask.send(Request::Bodies(wanted)).await)
                     }
                     ToValidator::GetPlaces(wanted) => drop(ask.send(Request::Places(wanted)).await),
+                    ToValidator::Propose(_) => {}
                     ToValidator::Archived(next) => {
                         self.shared.pruning.handle_archived(self.peer, next, &open)
                     }

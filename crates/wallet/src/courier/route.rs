@@ -164,7 +164,7 @@ fn take_reply(reply: FromGateway, index: usize, shared: &Shared) -> Result<(), P
             let batch = Arc::new(batch.verify(&shared.network)?);
             shared.decide(|dispatcher, now| dispatcher.handle_receipts(now, index, &batch));
         }
-        FromGateway::Receipts(_) | FromGateway::Alive => {
+        FromGateway::Receipts(_) | FromGateway::Alive | FromGateway::Deaths(_) => {
             shared.decide(|dispatcher, _| dispatcher.handle_alive(index))
         }
         FromGateway::Failed(failures) => {

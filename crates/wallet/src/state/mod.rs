@@ -289,8 +289,11 @@ impl WalletState {
 
     /// A fatal number of votes for the payment `id` is a proof of death for every rival, so a cancel needs no archive.
     fn deaths_by(&self, id: PaymentId, votes: &Endorsement) -> Vec<DeathProof> {
-        let kill =
-            |rival: &OutgoingPayment| DeathProof { payment: rival.payment, rivals: vec![votes.clone()] };
+        let kill = |rival: &OutgoingPayment| DeathProof {
+            noes: Vec::new(),
+            payment: rival.payment,
+            rivals: vec![votes.clone()],
+        };
         self.rivals(id).map(kill).collect()
     }
 
