@@ -151,14 +151,14 @@ impl Bank {
 
     /// See [`Signer::skip`].
     pub fn skip_markers(&self) -> Result<bool, Error> {
-        Ok(self.write(None, |ledger| self.signer.lock().skip(ledger, rand::random()))?.0)
+        Ok(self.write(None, |ledger| self.signer.lock().skip(ledger, tallyline_protocol::random::value()))?.0)
     }
 
     /// Takes what has been learned of a marker, and returns the one to learn about next, which is safe to send.
     pub fn next_marker(&self, finding: Option<Finding>) -> Result<Option<Marker>, Error> {
         let poll = |ledger: &mut Ledger<Database>| {
             finding.map(|finding| ledger.handle_news(News::Found(finding))).transpose()?;
-            self.signer.lock().poll(ledger, rand::random())
+            self.signer.lock().poll(ledger, tallyline_protocol::random::value())
         };
         Ok(self.write(None, poll)?.0)
     }

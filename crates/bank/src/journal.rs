@@ -65,7 +65,7 @@ impl Journal {
 
     /// Returns the new end, if there was any news.
     pub fn append(&mut self, news: &[News]) -> Result<Option<Place>, Error> {
-        let tag = rand::random::<[u8; 16]>();
+        let tag = tallyline_protocol::random::value::<[u8; 16]>();
         let record = |news| Record { head: Default::default(), payload: wire::encode(&(tag, news)) };
         self.log.append(&news.chunks(NEWS_PER_ENTRY).map(record).collect::<Vec<_>>())?;
         Ok((!news.is_empty()).then(|| Place { entries: self.count(), tag }))

@@ -61,7 +61,8 @@ pub fn start(
 
 impl Messenger {
     async fn send_markers(self, receipts: mpsc::Sender<Base64>) -> Result<Infallible, Error> {
-        let (mut finding, mut first_gateway, mut previous) = (None, rand::random::<u16>().into(), None);
+        let (mut finding, mut first_gateway, mut previous) =
+            (None, tallyline_protocol::random::value::<u16>().into(), None);
         let mut patience = PATIENCE;
         loop {
             let began = Instant::now();

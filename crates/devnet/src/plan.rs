@@ -86,7 +86,7 @@ impl Plan {
     pub(crate) fn secret(&self, purpose: &str) -> [u8; 32] {
         match self.seed {
             Some(seed) => Sha256::digest(format!("tallyline devnet {seed} {purpose}")).into(),
-            None => rand::random(),
+            None => tallyline_protocol::random::value(),
         }
     }
 

@@ -24,7 +24,8 @@ pub(crate) struct Reservation {
 pub(crate) fn find(count: usize) -> Result<(u16, Reservation)> {
     let starts = BLOCKS.start..BLOCKS.end.saturating_sub(count.div_ceil(BLOCK));
     let attempt = |_| {
-        let base = (!starts.is_empty()).then(|| rand::random_range(starts.clone()) * BLOCK)? as u16;
+        let base =
+            (!starts.is_empty()).then(|| tallyline_protocol::random::within(starts.clone()) * BLOCK)? as u16;
         let reservation = reserve(base, count)?;
         let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
         (base..).take(count).all(free).then_some((base, reservation))

@@ -19,7 +19,9 @@ use tallyline_protocol::{Network, Payment, ProofFile, Retry};
 use tallyline_relay::{Origin, Relay};
 use tallyline_service::Problem;
 use tallyline_service::api::BINARY;
-use tallyline_service::api::gateway::{Confirmed, Hole, NetworkDescription, Submission, SubmitQuery};
+use tallyline_service::api::gateway::{
+    Confirmed, Hole, NetworkDescription, Submission, SubmitQuery, problem,
+};
 use tallyline_service::api::text::Base64;
 use utoipa::OpenApi;
 
@@ -173,29 +175,6 @@ impl Api {
             }
             Some(receipt) => Ok(receipt),
             None => Err(problem(failure)),
-        }
-    }
-}
-
-fn problem(failure: &Failure) -> Problem {
-    let problem = |status, code| Problem::new(status, code, failure.retry(), failure);
-    match failure {
-        Failure::Invalid(reason) => {
-            problem(StatusCode::UNPROCESSABLE_ENTITY, "invalid_payment").with("reason", reason)
-        }
-        Failure::Busy { retry_after_ms } => {
-            problem(StatusCode::SERVICE_UNAVAILABLE, "busy").with("retry_after_ms", retry_after_ms)
-        }
-        Failure::NoQuorum => problem(StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
-        Failure::Early => problem(StatusCode::SERVICE_UNAVAILABLE, "early"),
-        Failure::Bank(reason) => {
-            problem(StatusCode::SERVICE_UNAVAILABLE, "bank_refused").with("reason", reason)
-        }
-        Failure::Overlaps => problem(StatusCode::CONFLICT, "overlaps"),
-        Failure::TooManyHoles(holes) => {
-            let holes: Vec<_> =
-                holes.iter().map(|hole| Hole { start: hole.start.0, end: hole.end.0 }).collect();
-            problem(StatusCode::CONFLICT, "too_many_holes").with("holes", holes)
         }
     }
 }

@@ -7,8 +7,10 @@ use std::time::Instant;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tallyline_link::{Error, Link, Listener, Receiver, Sender, SharedRate};
-use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway, SIGN_OF_LIFE_AFTER, ToGateway};
+use tallyline_link::{Awaited, Error, Link, Listener, Receiver, Sender, SharedRate};
+use tallyline_protocol::wire::{
+    self, Attempt, Failure, FromGateway, LONGEST_BACKOFF, SIGN_OF_LIFE_AFTER, ToGateway,
+};
 use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Payment};
 use tallyline_relay::{Relay, Replies, Submitter, TIMEOUT};
 use tallyline_service::Monitor;
@@ -36,6 +38,7 @@ struct Wallet {
     reputation: Mutex<Reputation>,
     submitted: Notify,
     judged: Notify,
+    awaited: Awaited,
 }
 
 /// Serves links until it is dropped.
@@ -51,7 +54,7 @@ pub(crate) async fn serve(listener: Listener, relay: &Relay, monitor: &Monitor) 
         tokio::select! {
             link = listener.accept() => {
                 let (reputation, submitted, judged) = Default::default();
-                let wallet = Wallet { alarm: alarm.clone(), reputation, submitted, judged };
+                let wallet = Wallet { alarm: alarm.clone(), reputation, submitted, judged, awaited: link.awaited() };
                 links.spawn(wallet.serve(link, relay.session(), rates.clone()));
             }
             Some(_ended) = links.join_next() => {}
@@ -80,7 +83,9 @@ impl Wallet {
             let enough = if in_flood { self.reputation.lock().left() } else { usize::MAX };
             for (attempt, payments) in arrived(receiver, enough.min(MAX_BUNDLE_PAYMENTS)).await? {
                 self.submitted.notify_one();
-                self.handle_waste(repeats(&payments), 0);
+                let repeats = repeats(&payments);
+                self.awaited.add(payments.len() - repeats);
+                self.handle_waste(repeats, 0);
                 self.submit(&submitter, &rates, attempt, payments).await;
             }
         }
@@ -115,6 +120,11 @@ impl Wallet {
                     tokio::select! {
                         reply = replies.next() => reply.ok_or(Error::TimedOut)?,
                         () = self.submitted.notified().then(|()| sleep(SIGN_OF_LIFE_AFTER)) => FromGateway::Alive,
+                        // Copies of one payment may share an answer, and a wallet that still waits has sent another by now.
+                        () = sleep(2 * LONGEST_BACKOFF) => {
+                            self.awaited.remove(usize::MAX);
+                            continue;
+                        }
                     }
                 }
             };
@@ -127,10 +137,12 @@ impl Wallet {
         match reply {
             FromGateway::Alive => return,
             FromGateway::Receipts(batch) => {
+                self.awaited.remove(batch.entries.len());
                 let new = self.alarm.lock().handle_receipts(Instant::now(), batch);
                 self.reputation.lock().handle_receipts(new);
             }
             FromGateway::Failed(failed) => {
+                self.awaited.remove(failed.len());
                 let count =
                     |is_one: fn(&Failure) -> bool| failed.iter().filter(|(_, why)| is_one(why)).count();
                 self.handle_waste(count(is_waste), count(|why| matches!(why, Failure::Invalid(_))));

@@ -22,7 +22,7 @@ impl Backoff {
 
     /// The next wait, for a caller that keeps its own timer.
     pub fn next_delay(&mut self) -> Duration {
-        let delay = rand::random_range(self.ceiling / 2..=self.ceiling);
+        let delay = tallyline_protocol::random::within(self.ceiling / 2..=self.ceiling);
         self.ceiling = Self::LONGEST.min(self.ceiling * 2);
         delay
     }

@@ -11,7 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
+
+use crate::link::PATIENCE;
 
 /// Longer than most round trips. An attempt to connect that takes longer is joined by another.
 const INTERVAL: Duration = Duration::from_millis(200);
@@ -19,6 +21,8 @@ const INTERVAL: Duration = Duration::from_millis(200);
 /// process does not pass for a loss.
 const INTERVALS_TO_KERNEL_RETRY: usize = 5;
 const MAX_INTERVALS: usize = 10;
+/// Time alone does not show that a peer is gone, since this process may have stalled.
+const FAILURES_OF_A_LOST_PEER: usize = 3;
 /// How long a link has to come back by itself, once a new connection has got through.
 const GRACE: Duration = Duration::from_millis(100);
 
@@ -77,12 +81,13 @@ pub(crate) async fn stranded(activity: &Activity, peer: SocketAddr) {
             continue;
         }
         sleep(2 * INTERVAL).await;
-        let mut was_cut = false;
+        let (mut was_cut, mut failures, began) = (false, 0, Instant::now());
         while is_silent() {
             let (outcome, was_lost) = dial(&[peer]).await;
             let is_cut = outcome.is_err_and(|error| is_unreachable(&error));
             was_cut |= was_lost || is_cut;
-            if !is_cut {
+            failures += usize::from(is_cut);
+            if !is_cut || (failures >= FAILURES_OF_A_LOST_PEER && began.elapsed() >= PATIENCE) {
                 break;
             }
             sleep(INTERVAL).await;
@@ -91,13 +96,15 @@ pub(crate) async fn stranded(activity: &Activity, peer: SocketAddr) {
         if was_cut && is_silent() {
             return;
         }
-        // A slow peer gets one connection for each silence, however long.
-        while is_silent() {
+        // A slow peer is called again only now and then, in case its machine has gone since.
+        let reached = Instant::now();
+        while is_silent() && reached.elapsed() < PATIENCE {
             sleep(INTERVAL).await;
         }
     }
 }
 
 fn is_unreachable(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::HostUnreachable | ErrorKind::NetworkUnreachable)
+    use ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, TimedOut};
+    matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable | ConnectionRefused)
 }

@@ -30,6 +30,16 @@ pub enum Error {
     /// Somebody answered, but not with the pinned key.
     #[error("the peer does not hold the expected link key; check its address and the network file")]
     WrongKey,
+    /// The two programs speak different versions.
+    #[error(
+        "the client speaks link version {client} and the server link version {server}; upgrade the older program"
+    )]
+    Version {
+        /// The version of the side that dialled.
+        client: u32,
+        /// The version of the side that listens.
+        server: u32,
+    },
     /// The peer did not finish connecting in time.
     #[error("the peer did not answer in time; try again later")]
     TimedOut,
@@ -53,7 +63,7 @@ impl Error {
     /// Whether doing the same again can end differently.
     pub fn retry(&self) -> Retry {
         match self {
-            Self::Oversized { .. } | Self::Malformed(_) | Self::WrongKey => Retry::No,
+            Self::Oversized { .. } | Self::Malformed(_) | Self::WrongKey | Self::Version { .. } => Retry::No,
             Self::Closed | Self::Truncated | Self::TimedOut | Self::NoSlot | Self::Io(_) => Retry::Later,
             Self::Farewell { retry, .. } => *retry,
         }

@@ -14,7 +14,7 @@ use tokio_rustls::{TlsConnector, TlsStream};
 
 use crate::dial::{self, dial};
 use crate::tls::Stream;
-use crate::{Error, Receiver, Result, Sender, Slot, sender, tcp, tls};
+use crate::{Awaited, Error, Receiver, Result, Sender, Slot, VERSION, sender, tcp, tls, version};
 
 /// Shorter than the kernel's later SYN retries, so that a healed partition is found by a fresh attempt soon.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,15 +41,37 @@ pub async fn connect(
     identity: Option<&SecretKey>,
     max_frame: usize,
 ) -> Result<Link> {
+    connect_as(VERSION, address, expect, identity, max_frame).await
+}
+
+pub(crate) async fn connect_as(
+    own_version: u32,
+    address: &str,
+    expect: &PublicKey,
+    identity: Option<&SecretKey>,
+    max_frame: usize,
+) -> Result<Link> {
     // Before dialling, since the first in a process is slow, and the server's deadline runs from the connection.
-    let connector = TlsConnector::from(tls::client(expect, identity));
+    let connector = TlsConnector::from(tls::client(expect, identity, own_version));
     let dialing = async { dial(&Vec::from_iter(lookup_host(address).await?)).await.0 };
     let socket = timeout(CONNECT_TIMEOUT, dialing).await.map_err(|_| Error::TimedOut)??;
     let peer_address = socket.peer_addr()?;
     let name = ServerName::from(peer_address.ip());
     let handshake = connector.connect(name, prepare(socket)?);
-    let stream = timeout(PATIENCE, handshake).await.map_err(|_| Error::TimedOut)?;
-    Ok(Link::new(stream.map_err(explain)?.into(), peer_address, max_frame))
+    let stream = timeout(PATIENCE, handshake).await.map_err(|_| Error::TimedOut)?.map_err(explain)?;
+    let server_version =
+        stream.get_ref().1.alpn_protocol().map_or(Some(version::WITHOUT_ALPN), version::parse);
+    let mut link = Link::new(stream.into(), peer_address, max_frame);
+    let refusal = match server_version {
+        Some(server) if server == own_version => return Ok(link),
+        Some(server) => Error::Version { client: own_version, server },
+        None => match timeout(PATIENCE, link.receiver.frame()).await.map_err(|_| Error::TimedOut)? {
+            Err(farewell) => farewell,
+            Ok(_) => Error::Malformed("a server of another version must send a farewell".to_owned()),
+        },
+    };
+    version::warn(peer_address, &refusal);
+    Err(refusal)
 }
 
 /// Whether anything takes a connection at `address`. The machine of a process that hangs still does.
@@ -102,14 +124,19 @@ impl Link {
 
     /// Waits until a new link would do better than this one, which the caller has dialled and goes on reading.
     ///
-    /// That is when the peer has not answered, its machine has been out of reach since, and it is now in reach again. A peer
-    /// that is slow or paused keeps its link.
+    /// That is when the peer has not answered, its machine has been out of reach since, and it is now in reach again or has
+    /// stayed out of reach for 5 s. A peer that is slow or paused keeps its link.
     pub fn stranded(&self) -> impl Future<Output = Error> + use<> {
         let (activity, peer) = (self.receiver.activity.clone(), self.peer_address);
         async move {
             dial::stranded(&activity, peer).await;
             Error::TimedOut
         }
+    }
+
+    /// A count of the answers that the client waits for, which its server keeps. The link is not idle while there are any.
+    pub fn awaited(&self) -> Awaited {
+        Awaited::new(self.sender.slot.clone())
     }
 
     /// The key that the peer proved it holds, or `None` for an anonymous client.

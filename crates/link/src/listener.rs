@@ -15,15 +15,16 @@ use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustls::ServerConfig;
 use tallyline_protocol::{HEARTBEAT, PublicKey, SecretKey};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
 use crate::link::{PATIENCE, prepare};
-use crate::{Error, Link, Result, Slots, tcp, tls};
+use crate::{Error, Link, Result, Slots, VERSION, tcp, tls, version};
 
 const MAX_STRANGERS: usize = 4096;
 /// What a stranger may send in a round trip where the heavy senders are listed: 3,500 payments a second at 80 ms.
@@ -33,6 +34,7 @@ const OPEN_WINDOW_BYTES: usize = 512 << 10;
 /// Three heartbeats, so no link that follows a log is idle. A wallet that finds every slot idle waits this
 /// long for a slot, and must still be paid within its second.
 const STRANGER_IDLE: Duration = HEARTBEAT.saturating_mul(3);
+const MAX_GREETING_BYTES: usize = 4 << 10;
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// An honest node opens two at most, but the links of its earlier runs may not have been found dead yet.
 const LINKS_A_LISTED_KEY: usize = 8;
@@ -59,7 +61,7 @@ pub struct Listener {
 }
 
 struct Acceptor {
-    tls: TlsAcceptor,
+    tls: Arc<ServerConfig>,
     max_frame: usize,
     listed: HashMap<PublicKey, Slots>,
     strangers: Slots,
@@ -87,7 +89,7 @@ impl Listener {
         let is_for_anyone = access_list.listed.is_empty();
         let own_slots = |key| (key, Slots::idle_after(LINKS_A_LISTED_KEY, Duration::ZERO));
         let acceptor = Arc::new(Acceptor {
-            tls: tls::server(identity).into(),
+            tls: tls::server(identity),
             max_frame,
             listed: access_list.listed.into_iter().map(own_slots).collect(),
             strangers: Slots::within_descriptors(access_list.strangers, 4, STRANGER_IDLE),
@@ -160,8 +162,24 @@ async fn accept_sockets(listener: Socket, acceptor: Arc<Acceptor>) {
 
 impl Acceptor {
     async fn admit(&self, socket: TcpStream, address: SocketAddr) -> Result<()> {
-        let handshake = timeout(PATIENCE, self.tls.accept(prepare(socket)?));
-        let mut stream = handshake.await.map_err(|_| Error::TimedOut)??;
+        let handshake = async {
+            let started = LazyConfigAcceptor::new(Default::default(), prepare(socket)?).await?;
+            let offered = started.client_hello().alpn().and_then(|mut names| names.find_map(version::parse));
+            io::Result::Ok((
+                offered.unwrap_or(version::WITHOUT_ALPN),
+                started.into_stream(self.tls.clone()).await?,
+            ))
+        };
+        let (client, mut stream) = timeout(PATIENCE, handshake).await.map_err(|_| Error::TimedOut)??;
+        if client != VERSION {
+            let refusal = Error::Version { client, server: VERSION };
+            version::warn(address, &refusal);
+            let (mut receiver, sender) = Link::new(stream.into(), address, MAX_GREETING_BYTES).split();
+            sender.hang_up(&refusal).await;
+            // Closing a socket with the client's greeting unread would reset it, and the client might never see the farewell.
+            let _best_effort = timeout(PATIENCE, receiver.frame()).await;
+            return Err(refusal);
+        }
         let (socket, session) = stream.get_ref();
         let key = session.peer_certificates().and_then(<[_]>::first).and_then(tls::public_key);
         let slot = match key.and_then(|key| self.listed.get(&key)) {

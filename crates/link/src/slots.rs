@@ -1,7 +1,8 @@
 //! A bound on open connections that cannot be used to lock others out.
 //!
 //! First come, first served would let a few machines take every slot and keep it. So when all are taken, the network
-//! with the most slots gives up a quiet one to a network with fewer. Among equals, only an idle slot is taken.
+//! with the most slots gives up a quiet one to a network with fewer. Among equals, only an idle slot is taken. A client that
+//! waits for the server, as for the next event of a stream, is never idle.
 //!
 //! Addresses come in blocks, so networks are compared from the widest to the narrowest. Whoever has a whole block then
 //! counts as one against everybody outside it.
@@ -10,15 +11,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio_util::sync::CancellationToken;
 
-/// A request may wait this long for its answer, with nothing sent either way.
+/// How long an HTTP client may take to send its next request before it counts as idle.
 const IDLE: Duration = Duration::from_secs(2);
+/// How many addresses are searched for an idle slot, for one newcomer. The next newcomer's search goes on from there.
+const ADDRESSES_SEARCHED: usize = 32;
 
 /// The lengths of the prefixes at each level below everyone: the sizes in which addresses are handed out.
 const IPV4_BITS: [u32; ADDRESS] = [8, 16, 24, 32];
@@ -71,6 +74,8 @@ struct Held {
 struct Holder {
     /// In microseconds since the table was made.
     used_at: AtomicU64,
+    /// How many [`InUse`] there are.
+    uses: AtomicUsize,
     evicted: CancellationToken,
 }
 
@@ -82,6 +87,10 @@ pub struct Slot {
     holder: Arc<Holder>,
     table: Arc<Table>,
 }
+
+/// Keeps a slot from counting as idle until it is dropped.
+#[derive(Debug)]
+pub struct InUse(Arc<Slot>);
 
 /// Who is answerable for an address: for IPv6, the half that its holder is not free to change.
 pub fn source(address: IpAddr) -> IpAddr {
@@ -124,12 +133,13 @@ impl Slots {
         if taken.count(own) >= share {
             table.evict(&mut taken, own, table.idle)?;
         } else if taken.count(EVERYONE) >= table.capacity {
-            let (fullest, oldest) = (taken.fullest_in(EVERYONE)?, *taken.turns.first_key_value()?.1);
-            let richer = taken.richer_than(address).map(|richer| (richer, Duration::ZERO));
-            let mut asked = [(fullest, table.idle), (oldest, table.idle)].into_iter().chain(richer);
-            asked.find_map(|(address, quiet)| table.evict(&mut taken, address, quiet))?;
+            table.make_room(&mut taken, address)?;
         }
-        let holder = Arc::new(Holder { used_at: table.now().into(), evicted: CancellationToken::new() });
+        let holder = Arc::new(Holder {
+            used_at: table.now().into(),
+            uses: 0.into(),
+            evicted: CancellationToken::new(),
+        });
         let number = taken.newest;
         taken.change(address, |slots| slots.insert(number, holder.clone()));
         Some(Slot { address, number, holder, table: table.clone() })
@@ -141,12 +151,26 @@ impl Table {
         self.opened.elapsed().as_micros() as u64
     }
 
+    /// Frees an idle slot, or else one of a network that has more than that of `address`.
+    fn make_room(&self, taken: &mut Taken, address: IpAddr) -> Option<()> {
+        let (fullest, richer) = (taken.fullest_in(EVERYONE)?, taken.richer_than(address));
+        let others = ADDRESSES_SEARCHED.min(taken.turns.len() - 1);
+        self.evict(taken, fullest, self.idle)
+            .or_else(|| {
+                (0..others).find_map(|_| self.evict(taken, *taken.turns.first_key_value()?.1, self.idle))
+            })
+            .or_else(|| self.evict(taken, richer?, Duration::ZERO))
+    }
+
     /// Takes an address's quietest slot from its holder, if it has been `quiet` for so long.
     fn evict(&self, taken: &mut Taken, address: Prefix, quiet: Duration) -> Option<()> {
+        let now = self.now();
+        let used_at = |holder: &Holder| {
+            if holder.uses.load(Relaxed) > 0 { u64::MAX } else { holder.used_at.load(Relaxed) }
+        };
         let evicted = taken.change(address.first, |slots| {
-            let (used_at, number) =
-                slots.iter().map(|(&number, holder)| (holder.used_at.load(Relaxed), number)).min()?;
-            let is_quiet = Duration::from_micros(self.now().saturating_sub(used_at)) >= quiet;
+            let (used_at, number) = slots.iter().map(|(&number, holder)| (used_at(holder), number)).min()?;
+            let is_quiet = Duration::from_micros(now.saturating_sub(used_at)) >= quiet;
             if is_quiet { slots.remove(&number) } else { None }
         });
         evicted.map(|holder| holder.evicted.cancel())
@@ -218,9 +242,22 @@ impl Slot {
         self.holder.used_at.store(self.table.now(), Relaxed);
     }
 
+    /// Notes that the client is waiting for the server, so that silence is no sign of idleness.
+    pub fn in_use(self: &Arc<Self>) -> InUse {
+        self.holder.uses.fetch_add(1, Relaxed);
+        InUse(self.clone())
+    }
+
     /// Waits until the slot has been given to another.
     pub fn lost(&self) -> impl Future<Output = ()> + use<> {
         self.holder.evicted.clone().cancelled_owned()
+    }
+}
+
+impl Drop for InUse {
+    fn drop(&mut self) {
+        self.0.touch();
+        self.0.holder.uses.fetch_sub(1, Relaxed);
     }
 }
 

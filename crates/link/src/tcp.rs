@@ -33,17 +33,13 @@ pub fn hold_little(stream: &TcpStream, window_bytes: usize) -> io::Result<()> {
     socket.set_recv_buffer_size(window_bytes)
 }
 
-/// Sends without delay, and fails the connection once the peer's machine has been silent for `patience`.
+/// Sends without delay, and fails an idle connection once the peer's machine has been silent for `patience`.
 ///
-/// Keepalive probes cover an idle connection; the user timeout covers one with unacknowledged bytes, which the
-/// kernel would otherwise retry for a quarter of an hour.
+/// `TCP_USER_TIMEOUT` would cover a connection with unacknowledged bytes too, but it also ends one whose peer is alive and only
+/// not reading. So a client uses [`crate::Link::stranded`], and a server leaves such a connection to the kernel or to its [`crate::Slots`].
 pub fn tune(stream: &TcpStream, patience: Duration) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);
     let probe = (patience / 4).max(Duration::from_secs(1));
-    socket
-        .set_tcp_keepalive(&TcpKeepalive::new().with_time(probe * 2).with_interval(probe).with_retries(3))?;
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(patience))?;
-    Ok(())
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(probe * 2).with_interval(probe).with_retries(3))
 }

@@ -9,7 +9,8 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client::TlsStream};
 
-use crate::{Error, Listener, Receiver, connect, tcp, tls};
+use crate::link::connect_as;
+use crate::{Error, Listener, Receiver, VERSION, connect, tcp, tls};
 
 const ANY_PORT: &str = "127.0.0.1:0";
 
@@ -19,7 +20,7 @@ async fn raw_client(max_frame: usize) -> (TlsStream<TcpStream>, Receiver) {
     let listener = Listener::bind(ANY_PORT.parse().unwrap(), &key, max_frame).await.unwrap();
     let address = listener.local_addr();
     let socket = TcpStream::connect(address).await.unwrap();
-    let connector = TlsConnector::from(tls::client(&key.public(), None));
+    let connector = TlsConnector::from(tls::client(&key.public(), None, VERSION));
     let client = connector.connect(address.ip().into(), socket).await.unwrap();
     (client, listener.accept().await.split().0)
 }
@@ -75,7 +76,7 @@ async fn showing_the_pinned_key_without_holding_it_fails() {
 #[tokio::test]
 async fn a_client_cannot_claim_a_key_that_it_does_not_hold() {
     let (server, victim, impostor) = (SecretKey::generate(), SecretKey::generate(), SecretKey::generate());
-    let mut config = (*tls::client(&server.public(), None)).clone();
+    let mut config = (*tls::client(&server.public(), None, VERSION)).clone();
     let mut stolen = (*tls::certified(&victim)).clone();
     stolen.key = tls::certified(&impostor).key.clone();
     config.client_auth_cert_resolver =
@@ -103,4 +104,52 @@ async fn a_frame_may_take_any_time_while_it_keeps_coming() {
     let (frame, ()) = tokio::join!(receiver.frame_unless_silent(patience), trickle);
     assert_eq!(frame.unwrap()[..], [7, 7, 7]);
     assert!(matches!(receiver.frame_unless_silent(patience).await, Err(Error::TimedOut)));
+}
+
+fn assert_names_both(error: &Error, client: u32, server: u32) {
+    let both = format!("client speaks link version {client} and the server link version {server}");
+    assert!(error.to_string().contains(&both), "{error}");
+    assert_eq!(error.retry(), Retry::No);
+}
+
+#[tokio::test]
+async fn a_client_of_another_version_is_told_both_and_gets_no_link() {
+    let (key, caller) = (SecretKey::generate(), SecretKey::generate());
+    let listener = Listener::bind(ANY_PORT.parse().unwrap(), &key, 16).await.unwrap();
+    let address = listener.local_addr().to_string();
+    for version in [VERSION - 1, VERSION + 1] {
+        let error = connect_as(version, &address, &key.public(), None, 16).await.unwrap_err();
+        assert_names_both(&error, version, VERSION);
+    }
+    let _same = connect(&address, &key.public(), Some(&caller), 16).await.unwrap();
+    assert_eq!(listener.accept().await.peer(), Some(caller.public()));
+}
+
+#[tokio::test]
+async fn a_server_without_alpn_is_of_version_1() {
+    let key = SecretKey::generate();
+    let mut config = (*tls::server(&key)).clone();
+    config.alpn_protocols.clear();
+    let (listener, acceptor) =
+        (tcp::listen(ANY_PORT.parse().unwrap()).unwrap(), TlsAcceptor::from(Arc::new(config)));
+    let (address, public) = (listener.local_addr().unwrap().to_string(), key.public());
+    let call = async |version| {
+        let accept = async { acceptor.accept(listener.accept().await.unwrap().0).await };
+        tokio::join!(connect_as(version, &address, &public, None, 16), accept).0
+    };
+    call(1).await.unwrap();
+    assert_names_both(&call(2).await.unwrap_err(), 2, 1);
+}
+
+#[tokio::test]
+async fn a_client_without_alpn_is_of_version_1() {
+    let key = SecretKey::generate();
+    let listener = Listener::bind(ANY_PORT.parse().unwrap(), &key, 16).await.unwrap();
+    let mut config = (*tls::client(&key.public(), None, VERSION)).clone();
+    config.alpn_protocols.clear();
+    let (address, connector) = (listener.local_addr(), TlsConnector::from(Arc::new(config)));
+    let mut client =
+        connector.connect(address.ip().into(), TcpStream::connect(address).await.unwrap()).await.unwrap();
+    client.write_all(&[0, 0, 0, 1, 7]).await.unwrap();
+    assert_eq!(listener.accept().await.split().0.frame().await.unwrap(), [7][..]);
 }

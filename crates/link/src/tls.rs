@@ -42,7 +42,7 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(provider)
 });
 
-pub(crate) fn client(expect: &PublicKey, identity: Option<&SecretKey>) -> Arc<ClientConfig> {
+pub(crate) fn client(expect: &PublicKey, identity: Option<&SecretKey>, version: u32) -> Arc<ClientConfig> {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3")
@@ -51,6 +51,7 @@ pub(crate) fn client(expect: &PublicKey, identity: Option<&SecretKey>) -> Arc<Cl
         .with_client_cert_resolver(Arc::new(ClientIdentity(identity.map(certified))));
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
+    config.alpn_protocols = crate::version::names(version);
     Arc::new(config)
 }
 
@@ -62,6 +63,7 @@ pub(crate) fn server(identity: &SecretKey) -> Arc<ServerConfig> {
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified(identity))));
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
+    config.alpn_protocols = crate::version::names(crate::VERSION);
     Arc::new(config)
 }
 

@@ -265,3 +265,61 @@ fn backoff_grows_within_its_bounds_and_resets() {
     backoff.reset();
     assert!(backoff.next_delay().as_millis() <= 40);
 }
+
+#[tokio::test]
+async fn a_peer_that_does_not_read_for_a_long_time_keeps_its_link() {
+    let (client, server) = pair(None).await;
+    let exchange = async |link: Link| {
+        let (mut receiver, mut sender) = link.split();
+        let write = async { sender.feed(&pattern(MAX_FRAME)).await.and(sender.flush().await) };
+        let read = async {
+            tokio::time::sleep(Duration::from_secs(9)).await;
+            receiver.frame().await
+        };
+        assert_eq!(tokio::try_join!(write, read).unwrap().1.len(), MAX_FRAME);
+    };
+    tokio::join!(exchange(client), exchange(server));
+}
+
+#[tokio::test]
+async fn a_slot_in_use_gives_way_only_to_a_network_with_fewer() {
+    let idle = Duration::from_millis(1);
+    let slots = Slots::idle_after(16, idle);
+    let take =
+        |network: u8, host: u8| slots.take(IpAddr::from([network, 0, 2, host])).map(std::sync::Arc::new);
+    let held: Vec<_> = (0..16).map(|host| take(192, host).unwrap()).collect();
+    let mut uses: Vec<_> = held.iter().map(|slot| slot.in_use()).collect();
+    tokio::time::sleep(2 * idle).await;
+    assert!(take(192, 99).is_none());
+
+    uses.remove(9);
+    tokio::time::sleep(2 * idle).await;
+    uses.push(take(192, 99).expect("the one idle slot is found").in_use());
+    for (host, slot) in held.iter().enumerate() {
+        assert_eq!(timeout(Duration::ZERO, slot.lost()).await.is_ok(), host == 9, "slot {host}");
+    }
+    assert!(take(198, 1).is_some());
+}
+
+#[tokio::test]
+async fn a_client_that_waits_for_an_answer_keeps_its_link_in_a_full_room() {
+    let (key, access_list) = (SecretKey::generate(), AccessList { listed: Vec::new(), strangers: 1 });
+    let listener = Listener::bind_for(access_list, "127.0.0.1:0".parse().unwrap(), &key, 16).await.unwrap();
+    let address = listener.local_addr().to_string();
+    let call_after_a_silence = async || {
+        tokio::time::sleep(Duration::from_millis(400)).await;
+        connect(&address, &key.public(), None, 16).await.unwrap()
+    };
+    let (_first, served) = (call_after_a_silence().await, listener.accept().await);
+    let awaited = served.awaited();
+    awaited.add(2);
+    awaited.remove(1);
+    let mut second = call_after_a_silence().await.split().0;
+    tokio::select! {
+        farewell = second.frame() => assert!(farewell.unwrap_err().to_string().contains("no slot")),
+        _ = served.evicted() => panic!("it lost its link"),
+    }
+    awaited.remove(1);
+    let _third = call_after_a_silence().await;
+    assert!(matches!(served.evicted().await, Error::NoSlot));
+}

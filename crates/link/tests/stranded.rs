@@ -103,3 +103,15 @@ async fn a_link_that_only_listens_is_given_up_too_but_not_while_it_is_left_unrea
         _ = mend(&door) => {}
     }
 }
+
+#[tokio::test]
+async fn a_link_to_a_machine_that_stays_out_of_reach_is_given_up_even_if_it_was_only_slow_at_first() {
+    let (client, _server, door) = link_through_a_door().await;
+    let (stranded, (_receiver, mut sender)) = (client.stranded(), client.split());
+    sender.send(&1u8).await.unwrap();
+    let slow_then_gone = async {
+        door.accept().await.unwrap();
+        cut(&door).await
+    };
+    tokio::join!(timeout(DEADLINE, stranded), slow_then_gone).0.unwrap();
+}

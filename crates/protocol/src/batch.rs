@@ -67,6 +67,16 @@ pub struct VerifiedBatch {
 }
 
 impl ReceiptBatch {
+    /// The batch that says of payment `id` what a receipt with these parts does.
+    pub fn of_one(id: PaymentId, parts: Vec<Part>) -> Result<Self, ProofError> {
+        let (mut certificates, mut places) = (Vec::new(), Vec::new());
+        for (certificate, Part { place, votes }) in (0..=u16::MAX).zip(parts) {
+            certificates.push(Certificate { bundle: place.bundle(&id)?, votes: votes.into() });
+            places.push(BatchPlace { certificate, place });
+        }
+        Ok(Self { certificates, entries: vec![BatchEntry { id, places }] })
+    }
+
     /// Checks every vote, every path, and every payment's quorum.
     pub fn verify(self, network: &Network) -> Result<VerifiedBatch, ProofError> {
         let votes =

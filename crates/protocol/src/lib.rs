@@ -39,6 +39,7 @@ pub mod pasted;
 mod payback;
 mod payment;
 mod proof_error;
+pub mod random;
 mod range;
 mod receipt;
 mod reference_text;

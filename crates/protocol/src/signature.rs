@@ -74,7 +74,7 @@ impl SecretKey {
 
     /// A new random key.
     pub fn generate() -> Self {
-        Self::from_seed(rand::random())
+        Self::from_seed(crate::random::value())
     }
 
     /// The secret itself, for key files.
@@ -198,7 +198,7 @@ impl SignatureCheck {
     fn batch_with_commonware(checks: &[Self]) -> bool {
         let decoded: Vec<_> = checks.iter().map(|check| (check, check.decode())).collect();
         signing::VerifyingKey::verify_batch(
-            &mut rand::rng(),
+            &mut crate::random::generator(),
             &decoded,
             |_, (check, (public_key, signature))| BatchEntry {
                 namespace: check.domain.label(),
@@ -223,7 +223,7 @@ impl SignatureCheck {
             let key = ed25519_zebra::VerificationKeyBytes::from(check.key.0);
             batch.queue((key, ed25519_zebra::Signature::from_bytes(&check.signature.0), &message));
         }
-        batch.verify(rand::rng()).is_ok()
+        batch.verify(crate::random::generator()).is_ok()
     }
 
     fn decode(&self) -> (signing::VerifyingKey, signing::Signature) {

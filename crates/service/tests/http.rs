@@ -149,3 +149,35 @@ async fn a_request_that_never_ends_does_not_hold_up_a_stop() {
     let serving = server.serve(Router::new().route("/", get(endless)), shutdown);
     tokio::time::timeout(Duration::from_secs(60), serving).await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn a_full_server_keeps_quiet_streams_and_long_polls() {
+    let (release, released) = tokio::sync::watch::channel(false);
+    let (arrived, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
+    let news = move || {
+        let mut released = released.clone();
+        arrived.send(()).unwrap();
+        async move { released.wait_for(|&it| it).await.map(|_| "news").map_err(|error| error.to_string()) }
+    };
+    let routes = Router::new().route("/poll", get(news.clone())).route(
+        "/stream",
+        get(async move || axum::body::Body::from_stream(futures_util::stream::once(news()))),
+    );
+    let server = Server::bind(HttpConfig { max_connections: 2, ..config() }).await.unwrap();
+    let url = format!("http://{}", server.local_addr());
+    tokio::spawn(server.serve(routes, Shutdown::new()));
+    let waiting = ["poll", "stream"].map(|path| {
+        let request = client().get(format!("{url}/{path}"));
+        tokio::spawn(async { request.send().await?.text().await })
+    });
+    arrivals.recv().await.and(arrivals.recv().await).unwrap();
+    tokio::time::sleep(Duration::from_millis(2500)).await;
+    assert!(
+        client().get(&url).send().await.is_err(),
+        "a newcomer took the place of a client that was waiting"
+    );
+    release.send_replace(true);
+    for answer in waiting {
+        assert_eq!(answer.await.unwrap().unwrap(), "news");
+    }
+}

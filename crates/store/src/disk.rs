@@ -24,7 +24,7 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self) -> io::Result<u64>;
     /// A number that no stranger can guess, for a new log's checksums.
     fn salt(&self) -> NonZeroU32 {
-        rand::random()
+        tallyline_protocol::random::value()
     }
 }
 

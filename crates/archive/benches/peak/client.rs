@@ -163,12 +163,15 @@ impl Client {
             Age::Recent => offers.len().saturating_sub(RECENT_BUNDLES),
             Age::Unknown => return None,
         };
-        Some(offers[rand::random_range(oldest..offers.len())].clone())
+        Some(offers[tallyline_protocol::random::within(oldest..offers.len())].clone())
     }
 
     /// Anything short of "confirmed" must be explained by how far the archive says that it has caught up.
     async fn check_status(&self, offer: Option<&Offer>) -> Result<(), Box<dyn std::error::Error>> {
-        let id = offer.map_or_else(|| PaymentId(rand::random()), |offer| offer.payment.id(self.network()));
+        let id = offer.map_or_else(
+            || PaymentId(tallyline_protocol::random::value()),
+            |offer| offer.payment.id(self.network()),
+        );
         let may_be_unconfirmed = |time| offer.is_none_or(|offer| !offer.is_final_by(time));
         let response = self.request(&format!("/v1/payments/{id}")).await?;
         if response.status() != 200 {

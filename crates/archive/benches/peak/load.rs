@@ -121,7 +121,7 @@ impl Load {
             std::thread::sleep(Duration::from_millis(10));
         }
         let (mut payments, began) = (std::mem::take(&mut *self.stranded.lock()), Instant::now());
-        payments.shuffle(&mut rand::rng());
+        payments.shuffle(&mut tallyline_protocol::random::generator());
         for (number, payments) in (0..).zip(payments.chunks(BUNDLE_PAYMENTS as usize)) {
             let due = began + Duration::from_secs_f64((number * BUNDLE_PAYMENTS) as f64 / rate as f64);
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
@@ -136,8 +136,10 @@ impl Load {
         let hedge = (self.splits && half.is_none() && !heard.is_empty()).then(|| {
             (self.committee.bundle(heard.iter().map(|&at| payments[at]).collect()).root(), heard.clone())
         });
-        let (payment, bundle) =
-            (payments[rand::random_range(0..payments.len())], self.committee.bundle(payments));
+        let (payment, bundle) = (
+            payments[tallyline_protocol::random::within(0..payments.len())],
+            self.committee.bundle(payments),
+        );
         let (stamps, last_stamp, final_at) = Default::default();
         let offer =
             Arc::new(Offer { root: bundle.root(), payment, hedge, half, stamps, last_stamp, final_at });
@@ -178,9 +180,9 @@ fn payment(sample: &Sample, template: Terms, merchants: &[Account], number: u64)
     let payer = Account { bank: BankIndex((number % 3) as u16), key: key.public() };
     let terms = Terms {
         payer,
-        payee: merchants[(rand::random::<f64>().powi(3) * MERCHANTS as f64) as usize],
+        payee: merchants[(tallyline_protocol::random::value::<f64>().powi(3) * MERCHANTS as f64) as usize],
         offset: Offset(20_000 * (1 + number / WALLETS)),
-        amount: Amount(rand::random_range(100..20_000)),
+        amount: Amount(tallyline_protocol::random::within(100..20_000)),
         allowance: Allowance::issue(
             &sample.network,
             &sample.banks[payer.bank.as_usize()],

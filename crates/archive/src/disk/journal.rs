@@ -145,7 +145,7 @@ impl Journal {
     /// The first address of one of its files, at random.
     pub fn any_file(&self) -> Address {
         let starts = &self.files.lock().starts;
-        Address(starts.iter().nth(rand::random_range(0..starts.len())).copied().unwrap_or(0))
+        Address(starts.iter().nth(tallyline_protocol::random::within(0..starts.len())).copied().unwrap_or(0))
     }
 
     /// Puts an entry back, durably, at the start of some damaged bytes. One that would reach beyond them is not written.

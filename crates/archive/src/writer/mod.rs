@@ -123,7 +123,7 @@ impl Writer {
     }
 
     fn start_checkpoint(&mut self) -> Result<()> {
-        self.commit(&[Entry::Tag(rand::random())])?;
+        self.commit(&[Entry::Tag(tallyline_protocol::random::value())])?;
         self.indexer.start_checkpoint()
     }
 

@@ -70,7 +70,7 @@ impl Writer {
         indexer.update_review_queue(Duration::ZERO)?;
 
         let appender = journal.append_from(end, JOURNAL_FILE_BYTES)?;
-        let opened = Entry::Opened { network: store.network.id(), run: rand::random() };
+        let opened = Entry::Opened { network: store.network.id(), run: tallyline_protocol::random::value() };
         let (resender, searches, unfinished) = Default::default();
         let mut writer = Self { store, appender, indexer, resender, searches, unfinished };
         writer.commit(&[opened])?;

@@ -91,7 +91,8 @@ fn configure(folder: &Path, index: usize, checkpoint_kib: u64) -> (PathBuf, Serv
 /// Below the range from which the system picks, so that nothing takes it while its archive is down, and in turn,
 /// so that no two tests share one.
 fn free_port() -> SocketAddr {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random_range(10_000..30_000)));
+    static NEXT: LazyLock<AtomicU16> =
+        LazyLock::new(|| AtomicU16::new(tallyline_protocol::random::within(10_000..30_000)));
     let ports =
         std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], NEXT.fetch_add(1, Ordering::Relaxed))));
     ports.take(1000).find(|address| TcpListener::bind(address).is_ok()).unwrap()

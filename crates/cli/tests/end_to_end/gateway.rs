@@ -195,3 +195,22 @@ fn a_gateway_is_not_ready_while_too_many_of_its_validators_are_silent() {
     rig.wait_ready();
     rig.submit(0, &payment).unwrap();
 }
+
+#[test]
+fn a_wallet_that_can_reach_only_http_ports_pays() {
+    let rig = Rig::whole();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut file = rig.devnet.network().file().clone();
+    let services = file.gateways.iter_mut().chain(&mut file.archives).map(|it| &mut it.address);
+    for address in services.chain(file.validators.iter_mut().map(|it| &mut it.address)) {
+        *address = silent.local_addr().unwrap().to_string();
+    }
+    let walled = rig.devnet.dir().join("walled.toml");
+    std::fs::write(&walled, toml::to_string(&file).unwrap()).unwrap();
+    let [alice, bob] = ["alice", "bob"].map(|name| rig.devnet.dir().join("wallets").join(name));
+    let bob = tallyline_wallet::Wallet::account_in(bob).unwrap().to_string();
+    let mut pay = std::process::Command::new(TALLYLINE);
+    pay.args(["pay", "--to", &bob, "--amount", "5", "--network"]).arg(walled).arg("--wallet").arg(alice);
+    let paid = pay.output().unwrap();
+    assert!(paid.status.success(), "{}", String::from_utf8_lossy(&paid.stderr));
+}

@@ -60,7 +60,7 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     if network.file().gateways.is_empty() {
         bail!(Usage::in_file(&args.network, "lists no gateway"));
     }
-    let salt = args.start_at.map_or_else(rand::random, |start| load.salt(start));
+    let salt = args.start_at.map_or_else(tallyline_protocol::random::value, |start| load.salt(start));
     let keys = args.keys.clone().unwrap_or_else(|| config::resolve(&args.network, "keys"));
     let signer = signer(&network, &keys, salt)?;
     let workload = load.workload(args.shard)?;

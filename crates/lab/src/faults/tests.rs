@@ -106,7 +106,7 @@ fn losing_power_keeps_what_was_synced_and_no_more() {
     file.truncate(3).unwrap();
     disk.create("nameless").and_then(|file| file.sync()).unwrap();
 
-    disk.lose_power(rand::random()).unwrap();
+    disk.lose_power(tallyline_protocol::random::value()).unwrap();
     assert_eq!(std::fs::read(folder.path().join("log")).unwrap(), b"synced bytes");
     assert_eq!(disk.list().unwrap(), ["log"]);
     assert!(!folder.path().join("nameless").exists() && disk.create("late").is_err());

@@ -85,7 +85,7 @@ fn disk(folder: &Path, schedule: Arc<Schedule>, mut power_loss: unix::Signal) ->
     tokio::spawn(async move {
         power_loss.recv().await;
         // Nothing else on this thread runs again, so the node sends nothing more.
-        tracing::warn!(outcome = ?doomed.lose_power(rand::random()), "the power has failed");
+        tracing::warn!(outcome = ?doomed.lose_power(tallyline_protocol::random::value()), "the power has failed");
         // The SIGCONT that lets a paused node get this far may come only after it has stopped itself.
         while kill_process(getpid(), Signal::STOP).is_ok() {}
     });

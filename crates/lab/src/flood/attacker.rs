@@ -111,8 +111,12 @@ impl Attacker {
             Kind::Scraps => self.repeat(&ToValidator::Submit(BundleRoot([0; 32]), Body(Bytes::new()))).await,
             Kind::Rewinds => self.repeat(&ToValidator::Follow(Start::At(Sequence(0)))).await,
             Kind::Status => {
-                let id = hex::encode(rand::random::<[u8; 32]>());
-                let path = if rand::random() { "status".to_owned() } else { format!("payments/{id}") };
+                let id = hex::encode(tallyline_protocol::random::value::<[u8; 32]>());
+                let path = if tallyline_protocol::random::value() {
+                    "status".to_owned()
+                } else {
+                    format!("payments/{id}")
+                };
                 self.request(self.http.get(format!("{}/v1/{path}", self.node.http))).await
             }
             Kind::Deaf => self.ask_without_reading(|| submit(FORGERIES_A_FRAME)).await,

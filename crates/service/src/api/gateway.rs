@@ -15,12 +15,15 @@
 //! | 503 | `busy`, `no_quorum`, `early` | yes | Send the same bytes again. `busy` has the member `retry_after_ms`. |
 //! | 503 | `bank_refused` | yes | The member `reason` is `unknown_bank`, `suspended`, `forged_allowance` or `over_quota`. |
 
+use axum::http::StatusCode;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::wire::Attempt;
-use tallyline_protocol::{Network, NetworkFile, NetworkId, Payment, PaymentId, wire};
+use tallyline_protocol::wire::{Attempt, Failure};
+use tallyline_protocol::{Network, NetworkFile, NetworkId, Offset, Payment, PaymentId, Range, wire};
 use utoipa::{IntoParams, ToSchema};
 
 use super::text::{self, Base64};
+use crate::Problem;
 
 /// A payment to confirm. Submitting it again is harmless.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -86,4 +89,49 @@ impl From<&Network> for NetworkDescription {
     fn from(network: &Network) -> Self {
         Self { id: network.id(), quorum: network.quorum().size(), file: network.file().clone() }
     }
+}
+
+/// How a gateway reports a failure over HTTP.
+pub fn problem(failure: &Failure) -> Problem {
+    let problem = |status, code| Problem::new(status, code, failure.retry(), failure);
+    match failure {
+        Failure::Invalid(reason) => {
+            problem(StatusCode::UNPROCESSABLE_ENTITY, "invalid_payment").with("reason", reason)
+        }
+        Failure::Busy { retry_after_ms } => {
+            problem(StatusCode::SERVICE_UNAVAILABLE, "busy").with("retry_after_ms", retry_after_ms)
+        }
+        Failure::NoQuorum => problem(StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
+        Failure::Early => problem(StatusCode::SERVICE_UNAVAILABLE, "early"),
+        Failure::Bank(reason) => {
+            problem(StatusCode::SERVICE_UNAVAILABLE, "bank_refused").with("reason", reason)
+        }
+        Failure::Overlaps => problem(StatusCode::CONFLICT, "overlaps"),
+        Failure::TooManyHoles(holes) => {
+            let holes: Vec<_> =
+                holes.iter().map(|hole| Hole { start: hole.start.0, end: hole.end.0 }).collect();
+            problem(StatusCode::CONFLICT, "too_many_holes").with("holes", holes)
+        }
+    }
+}
+
+/// The inverse of [`problem`], or `None` for any other problem.
+pub fn failure(problem: &Problem) -> Option<Failure> {
+    Some(match problem.code.as_str() {
+        "invalid_payment" => Failure::Invalid(member(problem, "reason")?),
+        "busy" => Failure::Busy { retry_after_ms: member(problem, "retry_after_ms")? },
+        "no_quorum" => Failure::NoQuorum,
+        "early" => Failure::Early,
+        "bank_refused" => Failure::Bank(member(problem, "reason")?),
+        "overlaps" => Failure::Overlaps,
+        "too_many_holes" => {
+            let range = |hole: Hole| Range { start: Offset(hole.start), end: Offset(hole.end) };
+            Failure::TooManyHoles(member::<Vec<Hole>>(problem, "holes")?.into_iter().map(range).collect())
+        }
+        _ => return None,
+    })
+}
+
+fn member<T: DeserializeOwned>(problem: &Problem, name: &str) -> Option<T> {
+    T::deserialize(problem.extensions.get(name)?).ok()
 }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -11,11 +12,13 @@ use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request};
 use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
+use tallyline_link::Slot;
 use tokio::time::timeout;
 use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use super::rate::RateLimit;
+use super::waiting::AwaitedBody;
 use super::{HttpConfig, Problem};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -37,13 +40,20 @@ impl Guard {
         Ok(Self { routes: routes.with_state(()), rate, cors, max_body_bytes })
     }
 
-    pub async fn answer(&self, client: SocketAddr, request: Request) -> Result<Response, Infallible> {
-        let admit =
-            move |request| async move { Ok(errors_as_problems(self.admit(client, request).await).await) };
-        self.cors.layer(service_fn(admit)).oneshot(request).await
+    pub async fn answer(
+        &self,
+        client: SocketAddr,
+        slot: &Arc<Slot>,
+        request: Request,
+    ) -> Result<Response<AwaitedBody>, Infallible> {
+        let admit = move |request| async move {
+            Ok(errors_as_problems(self.admit(client, slot, request).await).await)
+        };
+        let answer = self.cors.layer(service_fn(admit)).oneshot(request).await;
+        answer.map(|answer| answer.map(|body| AwaitedBody::new(body, slot.clone())))
     }
 
-    async fn admit(&self, client: SocketAddr, request: Request) -> Response {
+    async fn admit(&self, client: SocketAddr, slot: &Arc<Slot>, request: Request) -> Response {
         let monitoring = matches!(request.uri().path(), "/ready" | "/metrics");
         if !monitoring && !self.rate.admit(tallyline_link::source(client.ip())) {
             let detail = "too many requests from this address; try again in a second";
@@ -60,6 +70,7 @@ impl Guard {
         };
         DefaultBodyLimit::disable().apply(&mut request);
         request.extensions_mut().insert(ConnectInfo(client));
+        let _waiting = slot.in_use();
         self.routes.clone().oneshot(request).await.into_response()
     }
 }

@@ -9,6 +9,7 @@ mod guard;
 mod problem;
 mod rate;
 mod server;
+mod waiting;
 
 use axum::Router;
 use axum::body::Bytes;

@@ -70,7 +70,7 @@ impl Server {
                 sleep(tcp::ACCEPT_PAUSE).await;
                 continue;
             };
-            let Some(slot) = slots.take(client.ip()) else { continue };
+            let Some(slot) = slots.take(client.ip()).map(Arc::new) else { continue };
             let connection = Connection { client, slot, guard: guard.clone(), shutdown: shutdown.clone() };
             let tls = self.tls.clone();
             connections.spawn(async move {
@@ -90,7 +90,7 @@ impl Server {
 
 struct Connection {
     client: SocketAddr,
-    slot: Slot,
+    slot: Arc<Slot>,
     guard: Arc<Guard>,
     shutdown: Shutdown,
 }
@@ -109,7 +109,7 @@ impl Connection {
     async fn answer(self, stream: impl AsyncRead + AsyncWrite + Unpin) -> hyper::Result<()> {
         let service = service_fn(|request: hyper::Request<Incoming>| {
             self.slot.touch();
-            self.guard.answer(self.client, request.map(Body::new))
+            self.guard.answer(self.client, &self.slot, request.map(Body::new))
         });
         let mut connection = pin!(
             http1::Builder::new()

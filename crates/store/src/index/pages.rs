@@ -69,7 +69,7 @@ impl Extent {
 
 impl PageWriter {
     pub fn create(disk: &dyn Disk) -> io::Result<Self> {
-        let id = rand::random();
+        let id = tallyline_protocol::random::value();
         Ok(Self {
             file: disk.create(&Extent { id, bytes: 0 }.name())?,
             id,

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use tallyline_link::{Link, Outbox, Receiver, SharedRate, outbox, source};
+use tallyline_link::{Awaited, Link, Outbox, Receiver, SharedRate, outbox, source};
 use tallyline_protocol::wire::{
     self, FromValidator, LISTED_CREDIT, MAX_BODY_REQUESTS, PlacesFound, PlacesWanted, STRANGER_CREDIT, Start,
     ToValidator,
@@ -57,15 +57,17 @@ struct Connection {
     address: IpAddr,
     peer: Option<PublicKey>,
     outbox: Outbox,
+    awaited: Awaited,
 }
 
 /// Serves one link until it ends.
 pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, rate: SharedRate, link: Link) {
     let (peer, address, evicted) = (link.peer(), link.peer_address(), link.evicted());
-    let (mut receiver, mut writer) = link.split();
+    let (awaited, (mut receiver, mut writer)) = (link.awaited(), link.split());
     let (outbox, drain) =
         outbox(if let Sender::Listed(_) = sender { OUTBOX_BYTES } else { STRANGER_OUTBOX_BYTES });
-    let connection = Connection { shared, client, sender, address: source(address.ip()), peer, outbox };
+    let connection =
+        Connection { shared, client, sender, address: source(address.ip()), peer, outbox, awaited };
     let mut joined = false;
     let converse = async {
         let answers = connection.greet(&mut receiver, &rate).await?;
@@ -114,11 +116,13 @@ impl Connection {
                 match wire::decode(&frame).map_err(Hangup::malformed)? {
                     ToValidator::Submit(root, body) => {
                         credit.spend(root, body.cost()).await;
+                        self.awaited.add(1);
                         let Self { client, sender, address, .. } = *self;
                         self.tell(Event::Submitted(Submission { client, sender, address, root, body }))
                             .await?;
                     }
                     ToValidator::Follow(start) => {
+                        self.awaited.add(1);
                         follow.send_replace(Some(start));
                         rate.spend(FOLLOW_BYTES).await;
                     }
@@ -183,6 +187,7 @@ impl Connection {
     /// Credit comes back only once an answer is on its way, so a client that does not read is soon not read either.
     async fn send_answers(&self, mut answers: Answered, credit: &Credit) -> Result<(), Hangup> {
         while let Some(answer) = answers.recv().await {
+            self.awaited.remove(1);
             self.send(&answer).await?;
             match answer {
                 FromValidator::Answer(answer) => credit.restore(answer.bundle),

@@ -7,6 +7,7 @@
 mod backlog;
 mod delivery;
 mod dispatcher;
+mod http;
 mod route;
 mod routes;
 mod scout;
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 pub use route::Route;
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{Network, Payment, PaymentId, Timestamp};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::task::JoinSet;
 
 /// Timers are looked at this often, and only while there are any. It is short beside every deadline, and wakes a busy
@@ -63,6 +64,8 @@ struct Shared {
     unread: Arc<AtomicUsize>,
     connected: watch::Sender<usize>,
     has_timers: Notify,
+    /// Made when a gateway is first tried over HTTP.
+    http: OnceCell<reqwest::Client>,
 }
 
 impl Courier {
@@ -83,6 +86,7 @@ impl Courier {
             unread: Arc::default(),
             connected: watch::Sender::new(0),
             has_timers: Notify::new(),
+            http: OnceCell::new(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(route::as_last_resort(routes.len(), last_resort, shared.clone()));

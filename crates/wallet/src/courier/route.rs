@@ -3,24 +3,24 @@
 use std::sync::Arc;
 
 use futures_util::FutureExt;
-use tallyline_link::{Backoff, Receiver, Sender};
+use tallyline_link::{Backoff, Link, Receiver, Sender};
 use tallyline_protocol::wire::{self, Attempt, FromGateway, LONGEST_BACKOFF, MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, ProofError, ReceiptBatch, ServiceInfo};
 use tallyline_relay::{Relay, Replies};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::Shared;
+use super::{Shared, http};
 
 /// Receipts that have already arrived are verified together, up to this many bundles.
 const MAX_POOLED_CERTIFICATES: usize = 8;
 
-type Queue = mpsc::Receiver<(Attempt, Vec<Payment>)>;
+pub(super) type Queue = mpsc::Receiver<(Attempt, Vec<Payment>)>;
 
 /// A way to the validators.
 #[derive(Clone)]
 pub enum Route {
-    /// Through a gateway's link.
+    /// Through a gateway: by its link, or over HTTP while that is out of reach.
     Gateway(ServiceInfo),
     /// Straight to the validators, as one's own gateway.
     Direct(Relay),
@@ -54,23 +54,52 @@ impl Route {
     }
 }
 
+/// Tells the dispatcher that a route is connected, until it is dropped.
+pub(super) struct Connected<'a> {
+    index: usize,
+    shared: &'a Shared,
+}
+
+impl<'a> Connected<'a> {
+    pub fn new(index: usize, queue: &mut Queue, shared: &'a Shared) -> Self {
+        // What was queued for an earlier connection has taken another route by now.
+        while queue.try_recv().is_ok() {}
+        shared.set_connected(index, true);
+        Self { index, shared }
+    }
+}
+
+impl Drop for Connected<'_> {
+    fn drop(&mut self) {
+        self.shared.set_connected(self.index, false);
+    }
+}
+
 async fn through_gateway(gateway: ServiceInfo, index: usize, mut queue: Queue, shared: &Shared) {
     let mut backoff = Backoff::new();
     loop {
+        let link = tokio::select! {
+            link = dial(&gateway, &mut backoff) => link,
+            never = http::carry(&gateway, index, &mut queue, shared) => match never {},
+        };
+        let (stranded, (receiver, sender)) = (link.stranded(), link.split());
+        let connected = Connected::new(index, &mut queue, shared);
+        let Err(error) = tokio::select! {
+            biased;
+            ended = send(sender, &mut queue) => ended,
+            ended = receive(receiver, index, shared, &mut backoff) => ended,
+            error = stranded => Err(error.into()),
+        };
+        drop(connected);
+        tracing::info!(gateway = gateway.name, %error, "lost a gateway");
+        backoff.wait().await;
+    }
+}
+
+async fn dial(gateway: &ServiceInfo, backoff: &mut Backoff) -> Link {
+    loop {
         match tallyline_link::connect(&gateway.address, &gateway.link_key, None, MAX_FRAME_BYTES).await {
-            Ok(link) => {
-                let (receiver, sender) = link.split();
-                shared.set_connected(index, true);
-                let Err(error) = tokio::select! {
-                    biased;
-                    ended = send(sender, &mut queue) => ended,
-                    ended = receive(receiver, index, shared, &mut backoff) => ended,
-                };
-                shared.set_connected(index, false);
-                tracing::info!(gateway = gateway.name, %error, "lost a gateway");
-                // What was queued has taken another route by now.
-                while queue.try_recv().is_ok() {}
-            }
+            Ok(link) => return link,
             Err(error) => tracing::debug!(gateway = gateway.name, %error, "cannot reach a gateway"),
         }
         backoff.wait().await;
@@ -158,7 +187,7 @@ fn pool(batch: &mut ReceiptBatch, mut more: ReceiptBatch) {
     batch.entries.append(&mut more.entries);
 }
 
-fn take_reply(reply: FromGateway, index: usize, shared: &Shared) -> Result<(), ProofError> {
+pub(super) fn take_reply(reply: FromGateway, index: usize, shared: &Shared) -> Result<(), ProofError> {
     match reply {
         FromGateway::Receipts(batch) if shared.dispatcher.lock().awaits(&batch) => {
             let batch = Arc::new(batch.verify(&shared.network)?);

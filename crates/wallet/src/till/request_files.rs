@@ -67,7 +67,7 @@ impl RequestFiles {
             let (seen, mark) = (self.unrequested(new.reference), self.home.join(REOPENED));
             // First, so that a crash can only have the pay-backs looked at once too often.
             if opened.is_none() && seen.try_exists().map_err(at(&seen))? {
-                write_atomic(&mark, rand::random::<[u8; 16]>()).map_err(at(&mark))?;
+                write_atomic(&mark, tallyline_protocol::random::value::<[u8; 16]>()).map_err(at(&mark))?;
             }
             Ok(opened.get_or_insert(new).clone())
         })?

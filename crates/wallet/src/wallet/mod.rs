@@ -96,7 +96,7 @@ impl Wallet {
         let last_resort = options.routes.is_empty();
         let routes = if last_resort { Route::gateways(&network) } else { options.routes };
         // The state bounds the payments in flight.
-        let (seed, max_in_flight) = (rand::random(), usize::MAX);
+        let (seed, max_in_flight) = (tallyline_protocol::random::value(), usize::MAX);
         let delivery = CourierOptions {
             seed,
             max_in_flight,

@@ -1,0 +1,96 @@
+//! Reaching a gateway over HTTP while its link is out of reach, as behind a firewall that lets only the web through.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use reqwest::Client;
+use reqwest::header::{ACCEPT, CONTENT_TYPE};
+use tallyline_link::Backoff;
+use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway, MAX_FRAME_BYTES};
+use tallyline_protocol::{Payment, ProofFile, ReceiptBatch, ServiceInfo};
+use tallyline_service::api::BINARY;
+use tallyline_service::api::client::{self, CallError};
+use tallyline_service::api::gateway::{SubmitQuery, failure};
+use tokio::time::sleep;
+
+use super::Shared;
+use super::route::{Connected, Queue, take_reply};
+use crate::retry;
+
+/// Each takes a connection.
+const MAX_REQUESTS: usize = 64;
+/// A gateway answers within its relay's time-out, even in an outage.
+const PATIENCE: Duration = tallyline_relay::TIMEOUT.saturating_mul(2);
+
+/// Carries the route's payments whenever the gateway answers over HTTP. The link gets a head start, and ends this once it is up.
+pub(super) async fn carry(
+    gateway: &ServiceInfo,
+    index: usize,
+    queue: &mut Queue,
+    shared: &Shared,
+) -> Infallible {
+    sleep(retry::SILENCE).await;
+    let mut backoff = Backoff::new();
+    loop {
+        if let Err(error) = carry_until_failure(gateway, index, queue, shared).await {
+            tracing::debug!(gateway = gateway.name, %error, "cannot use a gateway over HTTP");
+        }
+        backoff.wait().await;
+    }
+}
+
+async fn carry_until_failure(
+    gateway: &ServiceInfo,
+    index: usize,
+    queue: &mut Queue,
+    shared: &Shared,
+) -> Result<(), CallError> {
+    let client = shared.http.get_or_try_init(async || client::new()).await?;
+    client::open(client.head(format!("{}/v1/network", gateway.http)).timeout(PATIENCE)).await?;
+    tracing::info!(
+        gateway = gateway.name,
+        "a gateway's link is out of reach, so payments go to it over HTTP"
+    );
+    let _connected = Connected::new(index, queue, shared);
+    stream::poll_fn(|context| queue.poll_recv(context))
+        .flat_map(|(attempt, payments)| stream::iter(payments).map(move |payment| Ok((attempt, payment))))
+        .try_for_each_concurrent(MAX_REQUESTS, |(attempt, payment)| async move {
+            // HTTP has no sign of life before the answer, so the route must not be taken for silent meanwhile.
+            shared.decide(|dispatcher, _| dispatcher.handle_alive(index));
+            let reply = post(client, gateway, attempt, &payment, shared).await?;
+            take_reply(reply, index, shared).map_err(malformed)
+        })
+        .await
+}
+
+/// Submits one payment, and gives the answer as a link would have. It is not verified yet.
+async fn post(
+    client: &Client,
+    gateway: &ServiceInfo,
+    attempt: Attempt,
+    payment: &Payment,
+    shared: &Shared,
+) -> Result<FromGateway, CallError> {
+    let id = payment.id(&shared.network);
+    let request = client.post(format!("{}/v1/payments", gateway.http)).query(&SubmitQuery { attempt });
+    let request = request.header(CONTENT_TYPE, BINARY).header(ACCEPT, BINARY).body(wire::encode(payment));
+    let proof = match client::open(request.timeout(PATIENCE)).await {
+        Ok(answer) => client::body(answer, MAX_FRAME_BYTES).await?,
+        Err(CallError::Refused(problem)) => {
+            let failure = if problem.code == "dead" { Some(Failure::Overlaps) } else { failure(&problem) };
+            return Ok(FromGateway::Failed(vec![(id, failure.ok_or(CallError::Refused(problem))?)]));
+        }
+        Err(error) => return Err(error),
+    };
+    let receipt = match ProofFile::decode(&shared.network, &proof).map_err(malformed)? {
+        ProofFile::Receipt(receipt) => receipt,
+        ProofFile::Packed(packed) => packed.unpack(&shared.network).map_err(malformed)?,
+        _ => return Err(malformed("it is not a receipt")),
+    };
+    Ok(FromGateway::Receipts(ReceiptBatch::of_one(id, receipt.0.parts).map_err(malformed)?))
+}
+
+fn malformed(error: impl ToString) -> CallError {
+    CallError::Malformed(error.to_string())
+}
