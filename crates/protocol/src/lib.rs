@@ -45,6 +45,7 @@ mod payment;
 mod positions;
 mod proof_error;
 mod proposal;
+pub mod random;
 mod range;
 mod receipt;
 mod reference_text;

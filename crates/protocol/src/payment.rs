@@ -147,7 +147,7 @@ impl Salt {
 
     /// A new one.
     pub fn random() -> Self {
-        Self(rand::random())
+        Self(crate::random::value())
     }
 }
 

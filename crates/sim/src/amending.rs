@@ -98,7 +98,7 @@ fn hear(
     let mut arrivals = Vec::new();
     for (position, signed) in all.iter().enumerate() {
         let is_replaced =
-            all[position + 1..].iter().any(|later| later.amendment.bank == signed.amendment.bank);
+            all[position + 1..].iter().any(|later| later.amendment.subject == signed.amendment.subject);
         if !(is_replaced && dice.percent(25)) {
             let latest = setting.heals_at * (position as u32 + 1) / all.len() as u32;
             arrivals.push((dice.up_to(latest), signed));

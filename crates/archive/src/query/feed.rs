@@ -160,7 +160,7 @@ impl QueryContext<'_> {
                 page.add_payment(
                     self.store,
                     ballots,
-                    (payment, vec![self.bundle(outcome.bundle)?.place(index)]),
+                    (*payment, vec![self.bundle(outcome.bundle)?.place(index)]),
                 )?;
             } else {
                 self.add_split(page, *payment)?;

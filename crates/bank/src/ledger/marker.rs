@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, Endorsement, Grant, Network, Offset, Payment, PaymentId,
-    ProofFile, Range, Reference, SecretKey, Terms, Timestamp,
+    Account, Amount, BankIndex, Endorsement, Grant, Network, Offset, Payment, PaymentId, ProofFile, Range,
+    Reference, SecretKey, Terms, Timestamp,
 };
 
 use super::totals::Credit;
