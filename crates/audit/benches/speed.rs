@@ -77,7 +77,7 @@ impl Source for Traffic<'_> {
     fn records(&self, validator: ValidatorIndex, _: Sequence) -> Result<Records<'_>, Fault> {
         let mut last = self.heads[validator.as_usize()].clone();
         let seal = move |bundles: &[(Timestamp, BundleRoot)]| {
-            let stamps = bundles.iter().map(|&(_, bundle)| Stamp { bundle, exclusions: Default::default() });
+            let stamps = bundles.iter().map(|&(_, bundle)| Stamp { bundle, ballot: Default::default() });
             let timestamp = Timestamp(bundles[bundles.len() - 1].0.0 + u64::from(validator.0));
             last = Some(self.sample.record(validator.0, last.as_ref(), timestamp, stamps.collect()));
             last.clone().ok_or(Fault::Missing)

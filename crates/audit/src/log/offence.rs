@@ -78,8 +78,8 @@ impl Ballot {
         if position >= record.stamps.len() {
             return Err(wanted.flaw(Fault::OtherBranch));
         }
-        let (payment, path) = (bundle.payments()[index], bundle.place(index).path);
-        Ok(PaymentVote { payment, path, vote: record.vote(position) })
+        let (payment, place) = (bundle.payments()[index], bundle.place(index));
+        Ok(PaymentVote { payment, place, vote: record.vote(position) })
     }
 }
 

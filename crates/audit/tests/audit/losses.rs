@@ -54,6 +54,7 @@ fn stamp_and_lose(transcript: &mut Transcript, bundle: &Bundle, voters: impl Int
         transcript.submit(bundle.payments(), [voter]);
         let lost = LostBody {
             validator: ValidatorIndex(voter),
+            term: tallyline_protocol::Term::FIRST,
             sequence: Sequence(transcript.logs[usize::from(voter)].len() as u64 - 1),
             timestamp: transcript.clock,
             bundle: bundle.root(),

@@ -80,8 +80,7 @@ fn an_equivocator_forks_and_votes_for_what_it_had_refused() {
     assert_ne!(one.verify(&sample.network).unwrap(), other.verify(&sample.network).unwrap());
 
     let (mut face, bundle) = (face(&sample, 1), BundleRoot([7; 32]));
-    let vote =
-        Some(sample.vote(1, 4, Sample::EPOCH, &Stamp { bundle, exclusions: [0].into_iter().collect() }));
+    let vote = Some(sample.vote(1, 4, Sample::EPOCH, &Stamp { bundle, ballot: [0].into_iter().collect() }));
     face.handle(
         conditions,
         FromValidator::Answer(Box::new(Answer { bundle, vote, earlier: vec![], refusals: vec![] })),
@@ -106,7 +105,7 @@ fn losing_power_keeps_what_was_synced_and_no_more() {
     file.truncate(3).unwrap();
     disk.create("nameless").and_then(|file| file.sync()).unwrap();
 
-    disk.lose_power(rand::random()).unwrap();
+    disk.lose_power(tallyline_protocol::random::value()).unwrap();
     assert_eq!(std::fs::read(folder.path().join("log")).unwrap(), b"synced bytes");
     assert_eq!(disk.list().unwrap(), ["log"]);
     assert!(!folder.path().join("nameless").exists() && disk.create("late").is_err());

@@ -99,7 +99,7 @@ fn compare(
     } else if timestamp != header.timestamp || is_another_seal(network, seal, other) {
         Evidence::Fork(own, other.clone())
     } else if let (Some(record), SealOrVote::Vote(root, vote)) = (record, other)
-        && !record.stamps.iter().any(|stamp| stamp.bundle == *root && stamp.exclusions == vote.exclusions)
+        && !record.stamps.iter().any(|stamp| stamp.bundle == *root && stamp.ballot == vote.ballot)
     {
         Evidence::UnloggedVote((**record).clone(), *root, vote.clone())
     } else {

@@ -32,7 +32,8 @@ pub(super) struct Payload<'a> {
 
 impl Claim {
     /// The claim of a valid payment.
-    pub fn new(id: PaymentId, account: AccountKey, &Terms { floor, offset, amount, .. }: &Terms) -> Self {
+    pub fn new(id: PaymentId, account: AccountKey, &Terms { allowance, offset, amount, .. }: &Terms) -> Self {
+        let floor = allowance.floor;
         Self { id, account, floor, above_floor: Amount(offset.0 - floor.0), amount }
     }
 
@@ -72,6 +73,13 @@ pub fn loss_notice(
     let claims = stamps.filter(|(stamp, _)| stamp.bundle == bundle).flat_map(|(_, claims)| claims);
     let ids: Vec<_> = claims.map(|claim| claim.id).collect();
     let SealHeader { validator, timestamp, .. } = entry.head.header;
-    let lost = (!ids.is_empty()).then_some(LostBody { validator, sequence, timestamp, bundle, ids });
+    let lost = (!ids.is_empty()).then_some(LostBody {
+        validator,
+        term: tallyline_protocol::Term::FIRST,
+        sequence,
+        timestamp,
+        bundle,
+        ids,
+    });
     Ok(lost.map(|lost| lost.sign(&identity.network, &identity.key)))
 }

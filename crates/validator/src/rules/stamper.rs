@@ -168,6 +168,7 @@ impl Stamper {
         }
         let header = SealHeader {
             validator: self.identity.index,
+            term: tallyline_protocol::Term::FIRST,
             sequence,
             timestamp,
             previous: tip.hash(&self.identity.network),

@@ -51,7 +51,7 @@ fn a_rival_is_left_out_and_the_rest_of_its_bundle_is_stamped() {
     let mut running = site.start().unwrap();
     let pay = |payee, offset| site.sample.payment(1, payee, offset, 10);
     let answer = site.submit(&mut running, &[pay(2, 0), pay(3, 9), pay(3, 10)]);
-    assert_eq!(answer.vote.unwrap().exclusions.iter().collect::<Vec<_>>(), [1]);
+    assert_eq!(answer.vote.unwrap().ballot.exclusions().iter().collect::<Vec<_>>(), [1]);
     assert_eq!(answer.refusals, [(1, Refusal::Overlaps)]);
 }
 
@@ -116,7 +116,7 @@ proptest! {
             let release = site.commit(&mut running, &[payment]);
             prop_assert_eq!(release.answers[0].1.vote.is_some(), free);
             if free {
-                taken.extend((0..terms.floor.0).chain(offset..offset + amount).map(|point| (payer, point)));
+                taken.extend((0..terms.allowance.floor.0).chain(offset..offset + amount).map(|point| (payer, point)));
             }
             if action == 0 {
                 running.chain.pruner().prune(release.entry.head.replay_from.0).unwrap();

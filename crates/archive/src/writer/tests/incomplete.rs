@@ -74,7 +74,7 @@ impl Stage {
     ) {
         let bundle = Arc::new(Bundle::new(&self.sample.network, payments.to_vec()));
         for validator in validators {
-            let stamp = Stamp { bundle: bundle.root(), exclusions: excluded.clone().collect() };
+            let stamp = Stamp { bundle: bundle.root(), ballot: excluded.clone().collect() };
             let record = self.sign(validator, Sample::EPOCH + self.now, vec![stamp]);
             self.writer.take(&[Followed::Bundle(bundle.clone()), record], self.now).unwrap();
         }
@@ -90,11 +90,18 @@ impl Stage {
     fn lose(&mut self, validator: u16, payments: &[Payment]) {
         let (network, timestamp) = (self.sample.network.clone(), Sample::EPOCH + self.now);
         let bundle = Bundle::new(&network, payments.to_vec());
-        let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+        let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
         let record = self.sign(validator, timestamp, vec![stamp]);
         let sequence = self.logs[usize::from(validator)].as_ref().unwrap().seal.header.sequence;
         let (bundle, ids) = (bundle.root(), bundle.ids().to_vec());
-        let lost = LostBody { validator: ValidatorIndex(validator), sequence, timestamp, bundle, ids };
+        let lost = LostBody {
+            validator: ValidatorIndex(validator),
+            term: tallyline_protocol::Term::FIRST,
+            sequence,
+            timestamp,
+            bundle,
+            ids,
+        };
         let notice = lost.sign(&network, &self.sample.validators[usize::from(validator)]);
         self.writer.take(&[Followed::Lost(Arc::new(notice)), record], self.now).unwrap();
     }
@@ -364,7 +371,7 @@ fn a_liars_votes_for_ever_new_future_seals_are_not_all_journaled() {
     let bundle = Bundle::new(&stage.sample.network, vec![stage.sample.payment(0, 1, 0, 1)]);
     stage.stamp(0..5, bundle.payments());
     stage.wait();
-    let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+    let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
     let [first, second] = [1000..1200, 1200..1210].map(|seals| {
         for seal in seals {
             let mut receipt = Receipt(stage.sample.endorsement(&bundle, 0, 0..4));
@@ -387,7 +394,7 @@ fn the_first_future_vote_is_held_against_later_ones_and_against_the_log_across_a
     let post = |stage: &mut Stage, filler| {
         let [bundle, other] = [vec![payment], vec![payment, stage.sample.payment(2, 1, filler, 1)]]
             .map(|payments| Bundle::new(&stage.sample.network, payments));
-        let stamp = Stamp { bundle: other.root(), exclusions: Default::default() };
+        let stamp = Stamp { bundle: other.root(), ballot: Default::default() };
         let vote = stage.sample.vote(5, 1000, Sample::EPOCH + Duration::from_secs(1), &stamp);
         let mut receipt = Receipt(stage.sample.endorsement(&bundle, 0, 0..4));
         receipt.0.parts.push(Part { place: other.place(0), votes: vec![vote] });
