@@ -66,8 +66,12 @@ impl Amending {
             (FOUNDER, &founder, nowhere, Kind::Refused, None),
         ]) {
             let due = due.unwrap_or_else(|| WARM_UP + dice.up_to(setting.heals_at - WARM_UP));
-            let mut terms = sample.terms(payer, payer + 1, 0, 1);
-            (terms.payer.bank, terms.payee.bank, terms.issued_at) = (from, to, Sample::EPOCH + due);
+            let mut terms = sample.terms(payer, payer + 1, 0, 1).dated(Sample::EPOCH + due);
+            (terms.payer.bank, terms.payee.bank) = (from, to);
+            if kind == Kind::Doubtful {
+                // A suspension may stop it half way, and then only its deadline ends it.
+                terms.deadline = Sample::EPOCH + settled;
+            }
             terms.allowance = Allowance::issue(&sample.network, signer, &terms.payer, Sample::LIMIT);
             let payment = terms.sign(&sample.network, &sample.wallet(payer));
             let by_rogue = due < setting.heals_at && dice.percent(40);

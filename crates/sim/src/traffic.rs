@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Amount, MAX_ISSUED_AHEAD, Offset, Payment, PaymentId, Signature};
+use tallyline_protocol::{Amount, Generation, Grant, MAX_ISSUED_AHEAD, Offset, Payment, PaymentId, Run, Signature};
 
 use crate::dice::{Dice, ms};
 use crate::scenario::{RECOVERY, Setting, WARM_UP};
 
 const HONEST_PAYERS: usize = 3;
 const CHEATS: [u64; 2] = [10, 11];
-const BUSY_PAYER: u64 = 12;
+pub(crate) const BUSY_PAYER: u64 = 12;
 const PAYEE: u64 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,7 +23,7 @@ pub(crate) enum Kind {
     Amended,
     /// Valid, but no honest validator may stamp it, because of its banks.
     Refused,
-    /// Valid, but it may overlap another, lie under a floor, or be dated too far ahead.
+    /// Valid, but it may have a rival, lie under a floor, be revoked, expire, or be dated too far ahead.
     Doubtful,
     Invalid,
 }
@@ -78,15 +78,14 @@ impl Planner<'_> {
     /// Times are drawn in any order, so an account's payments arrive out of order and leave holes.
     fn honest(&mut self, due: Duration, by_rogue: bool) {
         let (payer, amount) = (self.dice.index(HONEST_PAYERS), self.dice.roll(1..=9));
-        let mut terms = self.sample.terms(payer as u64, PAYEE, self.spent[payer], amount);
+        let payment = self.in_one_run(payer as u64, self.spent[payer], amount, due);
         self.spent[payer] += amount;
-        terms.issued_at = Sample::EPOCH + due;
-        self.add(
-            due,
-            Kind::Honest,
-            terms.sign(&self.sample.network, &self.sample.wallet(payer as u64)),
-            by_rogue,
-        );
+        self.add(due, Kind::Honest, payment, by_rogue);
+    }
+
+    fn in_one_run(&self, payer: u64, offset: u64, amount: u64, due: Duration) -> Payment {
+        let terms = self.sample.run_payment(payer, PAYEE, offset, amount).terms;
+        terms.dated(Sample::EPOCH + due).sign(&self.sample.network, &self.sample.wallet(payer))
     }
 
     /// Makes more holes than validators allow: every other payment is early, and the rest follow one by one.
@@ -95,14 +94,7 @@ impl Planner<'_> {
         for offset in 0..2 * (setting.pace.most_holes as u64 + 5) {
             let due =
                 start + self.dice.up_to(if offset % 2 == 1 { ms(20) } else { setting.heals_at - start });
-            let mut terms = self.sample.terms(BUSY_PAYER, PAYEE, offset, 1);
-            terms.issued_at = Sample::EPOCH + due;
-            self.add(
-                due,
-                Kind::Riddled,
-                terms.sign(&self.sample.network, &self.sample.wallet(BUSY_PAYER)),
-                false,
-            );
+            self.add(due, Kind::Riddled, self.in_one_run(BUSY_PAYER, offset, 1, due), false);
         }
     }
 
@@ -111,9 +103,17 @@ impl Planner<'_> {
         let payee = self.dice.pick(&[PAYEE, PAYEE, payer]);
         let (offset, amount) = (self.dice.roll(0..=20), self.dice.roll(1..=10));
         let mut terms = self.sample.terms(payer, payee, offset, amount);
-        terms.known = Offset(self.dice.pick(&[0, 0, 0, offset]));
+        let floor = self.dice.pick(&[0, 0, 0, offset]);
         let ahead = self.dice.pick(&[ms(0), ms(0), MAX_ISSUED_AHEAD - ms(500)]);
         terms.issued_at = Sample::EPOCH + due + ahead + self.dice.up_to(ms(1000));
+        // These have dice of their own, so that they do not change which faults a seed stands for.
+        let mut dice = Dice::new(terms.issued_at.0);
+        let (floor, generation) = (Offset(floor), Generation(dice.pick(&[0, 0, 0, 0, 1, 2])));
+        let grant = Grant { floor, generation, ..terms.allowance.grant() };
+        terms.allowance = grant.sign(&self.sample.network, &self.sample.bank_key(terms.payer.bank), &terms.payer);
+        terms.known = Offset(if dice.percent(50) { offset } else { dice.roll(floor.0..=offset) });
+        terms.run = dice.pick(&[None, Some(Run([1; 16])), Some(Run([2; 16]))]);
+        terms.deadline = terms.issued_at + dice.duration(ms(4000));
         let by_rogue = self.dice.percent(60);
         self.add(due, Kind::Doubtful, terms.sign(&self.sample.network, &self.sample.wallet(payer)), by_rogue);
     }

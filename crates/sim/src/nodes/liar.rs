@@ -1,5 +1,6 @@
 //! Scripted validators whose script the seed writes. They keep no ranges, so they vote for double spends, for
-//! invalid payments and for the same payment twice. After a restart they begin their logs again.
+//! invalid payments and for the same payment twice, and both ways in any round.
+//! After a restart they begin their logs again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use tallyline_protocol::wire::{
     Answer, FromValidator, PlacesFound, PlacesWanted, Refusal, Start, ToValidator,
 };
 use tallyline_protocol::{
-    Body, Bundle, BundleError, BundleRoot, LostBody, MAX_BUNDLE_PAYMENTS, SealHash, Sequence, Signature,
+    Ballot, Round, Term, Body, Bundle, BundleError, BundleRoot, LostBody, MAX_BUNDLE_PAYMENTS, SealHash, Sequence, Signature,
     Stamp, Timestamp, ValidatorIndex, VoteProof,
 };
 use tallyline_stand_in::{Cursor, Validator};
@@ -39,6 +40,8 @@ struct Habits {
     wanders: bool,
     is_silent: bool,
     omits: u64,
+    says_no: u64,
+    invents_rounds: u64,
     withholds_bodies: u64,
     invents_bundles: u64,
     corrupts: u64,
@@ -53,11 +56,28 @@ impl Face {
             wanders: dice.percent(15),
             is_silent: dice.percent(15),
             omits: dice.pick(&[0, 0, 0, 40]),
+            says_no: dice.pick(&[0, 0, 40, 100]),
+            invents_rounds: dice.pick(&[0, 0, 30]),
             withholds_bodies: dice.pick(&[0, 0, 50, 100]),
             invents_bundles: dice.pick(&[0, 0, 0, 0, 10]),
             corrupts: dice.pick(&[0, 0, 0, 20]),
         };
         Self { validator: Validator::new(context.signer(index)), habits }
+    }
+
+    /// It pays no heed to what was proposed, and gives a later yes any date.
+    fn ballot(&self, context: &mut Context, round: Round, count: usize) -> Ballot {
+        let (mut ballot, now, dice) = (Ballot::new(round), context.wall(), context.dice());
+        for index in 0..=count {
+            if dice.percent(self.habits.omits) {
+                ballot.abstain(index);
+            } else if dice.percent(self.habits.says_no) {
+                ballot.say_no(index);
+            } else if round != Round::FIRST {
+                ballot.date_yes(index, dice.pick(&[now, now, Timestamp::ZERO, Timestamp(u64::MAX)]));
+            }
+        }
+        ballot
     }
 
     fn seal(&mut self, context: &mut Context, mut stamps: Vec<Stamp>) {
@@ -84,15 +104,16 @@ impl Liar {
     }
 
     /// Every face stamps the bundle in its own way, and the sender is answered by the one that it knows.
-    fn stamp(&mut self, context: &mut Context, link: LinkId, root: BundleRoot, body: Body) {
+    fn stamp(&mut self, context: &mut Context, link: LinkId, root: BundleRoot, body: Body, round: Round) {
         let count = body.claimed_count();
         self.bodies.insert(root, body);
         for face in &mut self.faces {
-            let exclusions = (0..=count).filter(|_| context.dice().percent(face.habits.omits)).collect();
-            face.seal(
-                context,
-                vec![Stamp { bundle: root, ballot: tallyline_protocol::Positions::into(exclusions) }],
-            );
+            let mut stamps = vec![Stamp { bundle: root, ballot: face.ballot(context, round, count) }];
+            if context.dice().percent(face.habits.invents_rounds) {
+                let round = Round(context.dice().pick(&[0, 1, 1, 2, 3, u32::MAX]));
+                stamps.push(Stamp { bundle: root, ballot: face.ballot(context, round, count) });
+            }
+            face.seal(context, stamps);
         }
         let face = &self.faces[self.clients[&link].0];
         let record = face.validator.log.last().expect("it has just sealed");
@@ -109,8 +130,9 @@ impl Liar {
             Some(3) => earlier.extend(self.bodies.keys().map(|&other| (other, vote.clone()))),
             Some(_) => return context.send(link, &FromValidator::Rejected(root, BundleError::Malformed)),
         }
-        let answer = Answer { bundle: root, vote: Some(vote), earlier, refusals };
-        context.send(link, &FromValidator::Answer(Box::new(answer)));
+        let answer = Box::new(Answer { bundle: root, vote: Some(vote), earlier, refusals });
+        let answer = if round == Round::FIRST { FromValidator::Answer(answer) } else { FromValidator::Voted(round, answer) };
+        context.send(link, &answer);
     }
 
     fn send_body(&self, context: &mut Context, link: LinkId, (sequence, root): (Sequence, BundleRoot)) {
@@ -154,7 +176,7 @@ impl Liar {
         let timestamp = context.dice().pick(&times);
         let validator = ValidatorIndex(self.index.0 ^ u16::from(context.dice().percent(20)));
         let notice =
-            LostBody { validator, term: tallyline_protocol::Term::FIRST, sequence, timestamp, bundle, ids }
+            LostBody { validator, term: Term::FIRST, sequence, timestamp, bundle, ids }
                 .sign(&scenario.network, &scenario.sample.validators[self.index.as_usize()]);
         context.judge().count("false loss notices");
         context.send(link, &FromValidator::Lost(Box::new(notice)));
@@ -175,7 +197,8 @@ impl Node for Liar {
         let Face { validator, habits } = &mut self.faces[*face];
         match request {
             _ if habits.is_silent && !matches!(request, ToValidator::Greeting(_)) => {}
-            ToValidator::Submit(root, body) => self.stamp(context, link, root, body),
+            ToValidator::Submit(root, body) => self.stamp(context, link, root, body, Round::FIRST),
+            ToValidator::Propose(it) => self.stamp(context, link, it.bundle, it.body, it.round),
             ToValidator::Follow(Start::Before(_) | Start::Newest) => {
                 *sent = Some(context.dice().index(validator.log.len() + 1));
             }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::wire::ToValidator;
-use tallyline_protocol::{Sequence, ValidatorIndex};
+use tallyline_protocol::{Receipt, ValidatorIndex};
 use tallyline_reader::{Begin, Core, Event, Follower, Options};
 
+use super::archive::Archivist;
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode};
 use crate::context::Context;
@@ -13,21 +13,21 @@ use crate::dice::ms;
 use crate::host::Address;
 use crate::judge::Promise;
 
-const ACKNOWLEDGE_INTERVAL: Duration = ms(400);
-
 pub(super) struct Reader {
     core: Core,
     validators: Dialer,
     turns_at: Duration,
-    /// When the archive next tells validators how far it has read.
-    acknowledges_at: Option<Duration>,
+    /// Only in the reader that is the first archive.
+    archivist: Option<Archivist>,
 }
 
 impl Reader {
     pub fn start(context: &mut Context) -> Self {
         let is_archive = context.me.address == Address::ARCHIVE;
         let skip_holes = context.scenario.skips_holes(context.me.address);
-        let mut options = Options { skip_holes, ..Options::default() };
+        // Where there are wallets, it is left to the archives to end payments.
+        let resend = !is_archive && context.scenario.holders.is_empty();
+        let mut options = Options { skip_holes, resend, ..Options::default() };
         if is_archive {
             options.begin = Begin::After(Vec::new());
         } else {
@@ -54,8 +54,13 @@ impl Reader {
             core,
             validators: Dialer::to_validators(context),
             turns_at: context.now,
-            acknowledges_at: context.scenario.setting.retention.filter(|_| is_archive),
+            archivist: is_archive.then(|| Archivist::new(context, 0)),
         }
+    }
+
+    fn import(&mut self, context: &mut Context, receipt: &Receipt) {
+        let imported = self.core.handle_receipt(receipt);
+        context.judge().require(imported.is_ok(), Promise::P1, || format!("{imported:?}"));
     }
 
     /// A payment has a range before it is confirmed, which is asked for and not reported.
@@ -67,35 +72,27 @@ impl Reader {
             context.judge().ranged(me, id, status.sway);
         }
     }
+}
 
-    fn acknowledge(&mut self, context: &Context) {
-        self.acknowledges_at = Some(context.now + ACKNOWLEDGE_INTERVAL);
-        for index in context.scenario.setting.indexes() {
-            let next = self
-                .core
-                .follower
-                .progress(index)
-                .taken
-                .map_or(Sequence(0), |seal| seal.header.sequence.next());
-            self.core.follower.send(index, ToValidator::Archived(next));
-        }
+pub(super) fn follow(context: &Context, follower: &mut Follower, news: News) {
+    let (index, now) = (|peer| ValidatorIndex(peer as u16), context.steady());
+    match news {
+        News::Up(peer) => follower.handle_connected(index(peer), now),
+        News::Down(peer) => follower.handle_disconnected(index(peer)),
+        News::From(peer, bytes) => follower.handle_message(index(peer), decode(&bytes), now),
+        News::Other(..) | News::Nothing => {}
     }
 }
 
 impl Node for Reader {
     fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
-        let (follower, now) = (&mut self.core.follower, context.steady());
         match self.validators.handle(context, input) {
-            News::Up(peer) => follower.handle_connected(ValidatorIndex(peer as u16), now),
-            News::Down(peer) => follower.handle_disconnected(ValidatorIndex(peer as u16)),
-            News::From(peer, bytes) => {
-                follower.handle_message(ValidatorIndex(peer as u16), decode(&bytes), now)
-            }
             News::Other(_, bytes) => {
-                let imported = self.core.handle_receipt(&decode(&bytes));
-                context.judge().require(imported.is_ok(), Promise::P1, || format!("{imported:?}"));
+                let receipt = decode(&bytes);
+                self.archivist.iter().for_each(|_| context.hand_in_receipt(0, &receipt));
+                self.import(context, &receipt);
             }
-            News::Nothing => {}
+            news => follow(context, &mut self.core.follower, news),
         }
         Ok(())
     }
@@ -106,12 +103,14 @@ impl Node for Reader {
         }
         self.turns_at = context.now + Follower::TICK;
         self.core.handle_timeout_with(context.steady(), |followed| {
-            if context.me.address == Address::ARCHIVE {
+            if let Some(archivist) = &mut self.archivist {
                 context.judge().archived(followed);
+                archivist.keep(context, followed);
             }
         });
-        if self.acknowledges_at.is_some_and(|at| at <= context.now) {
-            self.acknowledge(context);
+        if let Some(archivist) = &mut self.archivist {
+            let receipts = archivist.take_turn(context, &mut self.core.follower, &self.validators);
+            receipts.iter().for_each(|receipt| self.import(context, receipt));
         }
         while let Some((validator, message)) = self.core.follower.poll_transmit() {
             self.validators.send(context, validator.as_usize(), &message);

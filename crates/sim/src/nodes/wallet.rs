@@ -1,14 +1,14 @@
-//! Every payer, behind one courier. After a restart it sends again whatever has no receipt.
+//! Every scripted payer, behind one courier. After a restart it sends again whatever has no receipt.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::Range;
+use tallyline_protocol::{ProofError, Range, Terms};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromGateway, ToGateway};
 use tallyline_wallet::{
-    Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission, retry, to_resend,
+    Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission, VerifiedDeaths, retry,
 };
 
 use super::dialer::{Dialer, News};
@@ -18,7 +18,7 @@ use crate::dice::ms;
 use crate::host::Address;
 use crate::judge::Promise;
 use crate::scenario::READERS;
-use crate::traffic::Kind;
+use crate::traffic::{BUSY_PAYER, Kind};
 
 pub(super) struct Wallet {
     courier: Dispatcher,
@@ -28,6 +28,18 @@ pub(super) struct Wallet {
     /// Indexes into the scenario's payments, by when to submit them.
     due: BTreeSet<(Duration, usize)>,
     resends_from: Duration,
+}
+
+/// Verifies a gateway's reply, and gives it to a courier.
+pub(super) fn take_reply(context: &Context, courier: &mut Dispatcher, route: usize, reply: FromGateway) -> Result<(), ProofError> {
+    let (network, now) = (&context.scenario.network, context.steady());
+    match reply {
+        FromGateway::Failed(failures) => courier.handle_failures(now, route, failures),
+        FromGateway::Alive => courier.handle_alive(route),
+        FromGateway::Receipts(batch) => courier.handle_receipts(now, route, &Arc::new(batch.verify(network)?)),
+        FromGateway::Deaths(batch) => courier.handle_deaths(now, route, &Arc::new(VerifiedDeaths::new(network, batch)?)),
+    }
+    Ok(())
 }
 
 impl Wallet {
@@ -49,19 +61,12 @@ impl Wallet {
     }
 
     fn handle_reply(&mut self, context: &mut Context, route: usize, reply: FromGateway) {
-        match reply {
-            FromGateway::Failed(failures) => self.courier.handle_failures(context.steady(), route, failures),
-            FromGateway::Alive | FromGateway::Deaths(_) => self.courier.handle_alive(route),
-            FromGateway::Receipts(batch) => match batch.verify(&context.scenario.network) {
-                Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
-                Err(error) => {
-                    let is_rogue = route == context.scenario.setting.gateways;
-                    let detail = || format!("honest gateway {route} sent a bad receipt: {error}");
-                    context.judge().require(is_rogue, Promise::P1, detail);
-                    self.peers.hang_up(context, route);
-                    self.courier.handle_disconnected(context.steady(), route);
-                }
-            },
+        if let Err(error) = take_reply(context, &mut self.courier, route, reply) {
+            let is_rogue = route == context.scenario.setting.gateways;
+            let detail = || format!("honest gateway {route} sent a bad proof: {error}");
+            context.judge().require(is_rogue, Promise::P1, detail);
+            self.peers.hang_up(context, route);
+            self.courier.handle_disconnected(context.steady(), route);
         }
     }
 
@@ -89,21 +94,29 @@ impl Wallet {
                 self.due.retain(|&(_, index)| index != tag as usize);
                 self.due.insert((context.now + ms(500), tag as usize));
             }
-            Outcome::Overlaps => {}
+            Outcome::Overlaps | Outcome::Contested => {}
+            Outcome::Dead(_) => context.judge().called_dead(Address::Wallet, id),
             Outcome::Holes { route, holes } => self.fill_holes(context, route, &holes),
         }
     }
 
-    /// Only one payer ever has so many holes, though a liar may say so of any.
+    /// Only one payer ever has so many holes, though a liar may say so of any. It cancels those that it has spent.
     fn fill_holes(&mut self, context: &mut Context, route: usize, holes: &[Range]) {
         context.judge().count("refusals for holes");
         if context.now < self.resends_from {
             return;
         }
         self.resends_from = context.now + retry::SILENCE;
-        let sent =
-            context.scenario.payments.iter().filter(|it| it.kind == Kind::Riddled && it.due <= context.now);
-        self.courier.handle_resend(route, to_resend(holes, sent.map(|it| &it.payment)));
+        let (scenario, mut cancels) = (context.scenario.clone(), Vec::new());
+        for planned in scenario.payments.iter().filter(|it| it.kind == Kind::Riddled) {
+            let terms = planned.payment.terms;
+            if context.judge().is_settled(&planned.id) && holes.iter().any(|hole| hole.overlaps(&terms.range())) {
+                let cancel = Terms { payee: terms.payer, ..terms };
+                cancels.push(cancel.sign(&scenario.network, &scenario.sample.wallet(BUSY_PAYER)));
+            }
+        }
+        cancels.iter().for_each(|&cancel| _ = context.signed(cancel));
+        self.courier.handle_resend(route, cancels);
     }
 
     fn handle_confirmed(&mut self, context: &mut Context, confirmed: &Confirmed) {

@@ -7,7 +7,7 @@ mod ledger;
 
 use std::collections::BTreeMap;
 
-use tallyline_protocol::{Account, Allowance, Bundle, Choice, Payment, PaymentId, Receipt, Round, Vote};
+use tallyline_protocol::{Account, Allowance, Bundle, Choice, Payment, PaymentId, Receipt, Round, SignedExpiry, Vote};
 
 pub(crate) use self::books::Books;
 pub(crate) use self::ledger::{Ledger, Voted};
@@ -18,6 +18,8 @@ pub(crate) struct Services {
     /// The honest archives'. They come first in the network's list.
     pub ledgers: Vec<Ledger>,
     pub inboxes: Vec<Inbox>,
+    /// By the numbers of the archive and of the request.
+    pub expiries: BTreeMap<(usize, usize), SignedExpiry>,
     /// Every payment of a holder and every honest vote on it, from the moment of signing. The lying validators' votes are here
     /// too, both ways in each round, and in no log.
     pub overheard: Ledger,
@@ -37,6 +39,7 @@ impl Services {
         Self {
             ledgers: (0..scenario.setting.honest_archives).map(|_| ledger()).collect(),
             inboxes: vec![Inbox::default(); scenario.setting.honest_archives],
+            expiries: BTreeMap::new(),
             overheard: ledger(),
             books: scenario.holders.iter().map(|holder| (holder.account, Books::default())).collect(),
         }
