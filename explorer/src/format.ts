@@ -1,6 +1,6 @@
 // Numbers and names, for people.
 
-import { type Network, parseAccount, payBackOf, type Terms } from "@tallyline/sdk";
+import { type Network, parseAccount, payBackOf, showReference, type Terms } from "@tallyline/sdk";
 
 export const count = (value: number | bigint) => value.toLocaleString("en").replace("-", "−");
 
@@ -57,15 +57,13 @@ export function summary(network: Network, { payer, payee, amount }: Terms): [str
 
 const toHex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 
-/** A reference as text if it is plain ASCII, and otherwise in hex, so that it cannot pass for something else. */
+/** A reference as text, with an escape for each hidden character, or in hex if it is binary. */
 export function purpose({ reference }: Terms): string {
   const payBack = payBackOf({ reference });
-  if (payBack) return `claims to pay back ${short(payBack.original)}`;
-  if (reference.every((byte) => byte >= 0x20 && byte < 0x7f)) return String.fromCharCode(...reference) || "–";
-  return `0x${toHex(reference)}`;
+  return payBack ? `claims to pay back ${short(payBack.original)}` : showReference(reference) || "–";
 }
 
 /** From either of those forms. */
 export function referenceInHex(text: string): string {
-  return text.match(/^0x((?:[0-9a-f]{2})+)$/)?.[1] ?? toHex(new TextEncoder().encode(text));
+  return text.match(/^0x((?:[0-9a-f]{2})+)$/i)?.[1]?.toLowerCase() ?? toHex(new TextEncoder().encode(text));
 }

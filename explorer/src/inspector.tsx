@@ -5,6 +5,8 @@ import {
   fromBase64,
   type Network,
   Payment,
+  parseAddress,
+  parseId,
   payBackOf,
   TallylineError,
   type Verdict,
@@ -17,14 +19,33 @@ import { bankOf, money, purpose, shortAddress, words } from "./format.js";
 import { Matches } from "./matches.js";
 import { Timeline, type Timing } from "./timeline.js";
 
-/** A payment to look up, or a file to verify. */
-type Single = { id: string } | { name: string; read: () => Promise<Uint8Array> };
+/** A proof to verify. */
+type Offered = { name: string; read: () => Promise<Uint8Array | string> };
 
-/** Or else an address or a reference, whose payments are listed. */
-export type Subject = Single | { search: string };
+/** A payment to look up, or a proof. */
+type Single = { id: string } | Offered;
 
-export const subjectOf = (text: string): Subject =>
-  /^[0-9a-f]{64}$/i.test(text) ? { id: text.toLowerCase() } : { search: text };
+/** A payment, some proofs, or an address or a reference whose payments are listed. */
+export type Subject = { id: string } | { proofs: Offered[] } | { search: string };
+
+/** No reference is this long, even in hex. */
+const SHORTEST_PASTED_PROOF = 256;
+
+/** What some pasted text names. */
+export function subjectOf(text: string): Subject {
+  const readings = [() => ({ id: parseId(text) }), () => ({ search: parseAddress(text) })];
+  for (const reading of readings) {
+    try {
+      return reading();
+    } catch {}
+  }
+  const reference = new URLSearchParams(text.replace(/\s/g, "").match(/tallyline:\w+(\?.*)/i)?.[1]).get(
+    "reference",
+  );
+  if (reference) return { search: reference };
+  if (text.length < SHORTEST_PASTED_PROOF) return { search: text.trim() };
+  return { proofs: [{ name: "The pasted text", read: async () => text }] };
+}
 
 const MAX_FILE_BYTES = 4 << 20;
 
@@ -64,12 +85,14 @@ export function useSubject(): [Subject | undefined, (subject: Subject) => void] 
 }
 
 function offer(files: FileList | null | undefined, inspect: (subject: Subject) => void) {
-  const file = files?.[0];
-  if (!file) return;
-  inspect({
+  const proofs = Array.from(files ?? [], (file) => ({
     name: file.name,
-    read: async () => new Uint8Array(await file.slice(0, MAX_FILE_BYTES).arrayBuffer()),
-  });
+    read: async () => {
+      if (file.size > MAX_FILE_BYTES) throw new Error("the file is larger than any proof");
+      return new Uint8Array(await file.arrayBuffer());
+    },
+  }));
+  if (proofs.length > 0) inspect({ proofs });
 }
 
 function proved(network: Network, verdict: Verdict): Finding {
@@ -132,35 +155,53 @@ export function Inspector({
   subject?: Subject;
   inspect: (subject: Subject) => void;
 }) {
-  const ask = useCallback(
-    async (last?: { finding?: Finding }) => ({
-      subject,
-      finding: subject && !("search" in subject) ? await examine(network, subject, last?.finding) : undefined,
-    }),
-    [network, subject],
-  );
-  const { value } = usePolled<{ subject?: Subject; finding?: Finding }>(ask, 1000);
-  // The verdict on one file must never stand beside the name of the next.
-  const finding = value?.subject === subject ? value?.finding : undefined;
   const search = subject && "search" in subject && subject.search;
+  const singles = !subject || "search" in subject ? [] : "proofs" in subject ? subject.proofs : [subject];
+  const choose = (input: HTMLInputElement) => {
+    offer(input.files, inspect);
+    // A browser says nothing when the path that it holds is chosen again, though the file may have changed.
+    input.value = "";
+  };
   return (
     <section class="card inspector" aria-label="Payment">
-      <div class="heading">
-        <h2>{search ? "Payments" : "Payment"}</h2>
-        {search && <code class="muted id">{search}</code>}
-        {finding?.id && <code class="muted id">{finding.id}</code>}
-      </div>
-      {finding && <Report network={network} finding={finding} />}
+      {singles.length === 0 && (
+        <div class="heading">
+          <h2>{search ? "Payments" : "Payment"}</h2>
+          {search && <code class="muted id">{search}</code>}
+        </div>
+      )}
+      {singles.map((single, index) => (
+        <Examined key={index} network={network} subject={single} />
+      ))}
       {search && <Matches key={search} network={network} search={search} />}
-      {subject && !search && !finding && <p class="muted">Checking…</p>}
       <label class={`drop ${subject ? "" : "alone"}`}>
-        <input type="file" onChange={(event) => offer(event.currentTarget.files, inspect)} />
+        <input type="file" multiple onChange={(event) => choose(event.currentTarget)} />
         <span>
           Drop a receipt, a proof of death or evidence anywhere, or <u>choose a file</u>. It stays in your
           browser.
         </span>
       </label>
     </section>
+  );
+}
+
+function Examined({ network, subject }: { network: Network; subject: Single }) {
+  type Examination = { subject: Single; finding: Finding };
+  const ask = useCallback(
+    async (last?: Examination) => ({ subject, finding: await examine(network, subject, last?.finding) }),
+    [network, subject],
+  );
+  const { value } = usePolled<Examination>(ask, 1000);
+  // The verdict on one file must never stand beside the name of the next.
+  const finding = value?.subject === subject ? value.finding : undefined;
+  return (
+    <>
+      <div class="heading">
+        <h2>{"name" in subject ? subject.name : "Payment"}</h2>
+        {finding?.id && <code class="muted id">{finding.id}</code>}
+      </div>
+      {finding ? <Report network={network} finding={finding} /> : <p class="muted">Checking…</p>}
+    </>
   );
 }
 

@@ -5,8 +5,8 @@ import { archive, type Status, usePolled } from "./archive.js";
 import { short } from "./format.js";
 import { Inspector, type Subject, subjectOf, useSubject } from "./inspector.js";
 import { Latest } from "./latest.js";
-import { Positions } from "./positions.js";
-import { Validators } from "./validators.js";
+import { Turnover } from "./turnover.js";
+import { isAway, isSlow, Validators } from "./validators.js";
 import { type Sample, sampled, Vitals } from "./vitals.js";
 
 interface Live {
@@ -21,14 +21,20 @@ async function refresh(last?: Live): Promise<Live> {
   return { network, status, samples: sampled(last?.samples ?? [], status) };
 }
 
+/** Whether payments can go through, as far as this archive can tell. */
+function condition(live?: Live): [tone: string, state: string] {
+  if (!live) return ["warn", "Connecting"];
+  const heard = live.status.validators.filter((validator) => !isAway(validator));
+  const { size } = live.network.quorum;
+  if (heard.length < size) return ["bad", "No quorum"];
+  if (!live.status.ready) return ["warn", "Catching up"];
+  return heard.filter((validator) => !isSlow(validator)).length < size ? ["warn", "Slow"] : ["good", "Live"];
+}
+
 function Explorer() {
   const { value: live, error } = usePolled(refresh, 500);
   const [subject, inspect] = useSubject();
-  const [tone, state] = error
-    ? ["bad", "Archive unreachable"]
-    : live?.status.ready
-      ? ["good", "Live"]
-      : ["warn", live ? "Catching up" : "Connecting"];
+  const [tone, state] = error ? ["bad", "Archive unreachable"] : condition(live);
   return (
     <>
       <header>
@@ -53,7 +59,7 @@ function Explorer() {
           <Validators status={live.status} inspect={inspect} />
           <Inspector network={live.network} subject={subject} inspect={inspect} />
           <div class="side">
-            <Positions network={live.network} />
+            <Turnover network={live.network} />
             <Latest network={live.network} status={live.status} />
           </div>
         </main>

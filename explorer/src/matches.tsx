@@ -1,71 +1,82 @@
 // The payments of an address, or with a reference. The list is the archive's word; a payment is verified when it is opened.
 
-import { decode, fromBase64, type Network, Payment, paymentId, TallylineError } from "@tallyline/sdk";
-import { useEffect, useState } from "preact/hooks";
-import { archive, type Page } from "./archive.js";
+import { decode, fromBase64, type Network, Payment, paymentId, refusesCursor } from "@tallyline/sdk";
+import { useCallback, useRef, useState } from "preact/hooks";
+import { archive, type Page, usePolled } from "./archive.js";
 import { incomplete, purpose, referenceInHex, short, summary } from "./format.js";
+
+const REFRESH_MS = 2000;
 
 export function Matches({ network, search }: { network: Network; search: string }) {
   const address = search.toLowerCase();
   if (!/^tl1\w{34,}$/.test(address)) {
-    const ask = (cursor: string) => archive.withReference(referenceInHex(search), cursor);
-    return <List title="With this reference" network={network} ask={ask} />;
+    // The payer's keyboard may store an accent in another way than the reader's.
+    const spellings = new Set([search, search.normalize("NFC"), search.normalize("NFD")].map(referenceInHex));
+    const sources = [...spellings].map(
+      (reference) => (cursor: string) => archive.withReference(reference, cursor),
+    );
+    return <List title="With this reference" network={network} sources={sources} />;
   }
   return (
     <>
       <List
         title="Received"
         network={network}
-        ask={(cursor) => archive.history(address, "incoming", cursor)}
+        sources={[(cursor) => archive.history(address, "incoming", cursor)]}
       />
-      <List title="Paid" network={network} ask={(cursor) => archive.history(address, "outgoing", cursor)} />
+      <List
+        title="Paid"
+        network={network}
+        sources={[(cursor) => archive.history(address, "outgoing", cursor)]}
+      />
     </>
   );
 }
 
-interface ListProps {
-  title: string;
-  network: Network;
-  ask: (cursor: string) => Promise<Page>;
+type Source = (cursor: string) => Promise<Page>;
+
+/** The first so many pages. */
+async function readPages(source: Source, count: number): Promise<Page[]> {
+  const pages = [await source("")];
+  try {
+    for (let next = pages[0]?.next; next && pages.length < count; next = pages.at(-1)?.next)
+      pages.push(await source(next));
+    return pages;
+  } catch (error) {
+    // The archive's journal has been replaced, and the new one may list them in another order.
+    if (refusesCursor(error)) return [await source("")];
+    throw error;
+  }
 }
 
-function List({ title, network, ask }: ListProps) {
-  const [rows, setRows] = useState<{ state: string; payment: Payment }[]>([]);
-  /** `null` after the last page, and `undefined` while one is on its way. */
-  const [next, setNext] = useState<string | null>();
-  const [failure, setFailure] = useState("");
-  const [horizon, setHorizon] = useState<number>();
-  const read = async (cursor: string): Promise<void> => {
-    setNext(undefined);
-    try {
-      const page = await ask(cursor);
-      const more = page.payments.map(({ state, payment }) => ({
-        state,
-        payment: decode(Payment, fromBase64(payment)),
-      }));
-      setRows((rows) => [...rows, ...more]);
-      setHorizon((last) => (page.horizon === null ? last : Math.max(last ?? 0, page.horizon)));
-      setNext(page.next);
-      setFailure("");
-    } catch (error) {
-      // The archive's journal has been replaced, and the new one may list them in another order.
-      if (cursor && error instanceof TallylineError && error.members.status === 400) {
-        setRows([]);
-        setHorizon(undefined);
-        return read("");
-      }
-      setNext(cursor);
-      setFailure((error as Error).message);
-    }
-  };
-  useEffect(() => void read(""), []);
-  const isEmpty = next === null && rows.length === 0;
-  const remark = horizon === undefined ? isEmpty && "nothing" : incomplete(horizon);
+function List({ title, network, sources }: { title: string; network: Network; sources: Source[] }) {
+  const [count, setCount] = useState(1);
+  const fixed = useRef(sources).current;
+  // Only the first spelling is the reader's own. Another may be too long to be a reference.
+  const ask = useCallback(
+    () =>
+      Promise.all(
+        fixed.map((source, index) =>
+          readPages(source, count).catch((error) =>
+            index > 0 && refusesCursor(error) ? [] : Promise.reject(error),
+          ),
+        ),
+      ),
+    [fixed, count],
+  );
+  const { value, error } = usePolled<Page[][]>(ask, REFRESH_MS);
+  const pages = value?.flat() ?? [];
+  const rows = pages
+    .flatMap(({ payments }) => payments)
+    .map(({ state, payment }) => ({ state, payment: decode(Payment, fromBase64(payment)) }));
+  const horizons = pages.flatMap(({ horizon }) => horizon ?? []);
+  const remark =
+    horizons.length > 0 ? incomplete(Math.max(...horizons)) : value && rows.length === 0 && "nothing";
   return (
     <section class="matches" aria-label={title}>
       <div class="heading">
         <h2>{title}</h2>
-        <span class="muted">{failure || remark}</span>
+        <span class="muted">{error?.message ?? remark}</span>
       </div>
       <ul class="rows">
         {rows.map(({ state, payment: { terms } }) => {
@@ -85,9 +96,9 @@ function List({ title, network, ask }: ListProps) {
           );
         })}
       </ul>
-      {typeof next === "string" && (
-        <button type="button" onClick={() => read(next)}>
-          {failure ? "Try again" : "More"}
+      {value?.some((pages) => pages.at(-1)?.next) && (
+        <button type="button" onClick={() => setCount(count + 1)}>
+          More
         </button>
       )}
     </section>

@@ -6,19 +6,26 @@ import { archive, type Status, type Validator } from "./archive.js";
 import { clock, count, duration, signed, words } from "./format.js";
 import type { Subject } from "./inspector.js";
 
-const SLOW_MS = 500;
+/** A silence of several heartbeats. */
+const SILENT_MS = 500;
+/** Behind the median validator, one way. Twice this uses up half of a payment's second. */
+const LATE_MS = 250;
 const AWAY_MS = 3000;
-const SKEWED_MS = 500;
+/** A delay and a clock that is behind look alike. Beyond this, the clock is the likelier cause. */
+const SKEWED_MS = 1000;
 const RECENT_GAP_US = 60_000_000;
 
 export const isAway = ({ connected, lag_ms }: Validator) => !connected || lag_ms === null || lag_ms > AWAY_MS;
+
+export const isSlow = ({ lag_ms, skew_ms }: Validator) =>
+  (lag_ms ?? 0) > SILENT_MS || (-(skew_ms ?? 0) > LATE_MS && -(skew_ms ?? 0) <= SKEWED_MS);
 
 /** The worst first. Each has a mark as well as a colour. */
 const CONDITIONS = [
   { name: "evidence", mark: "!", holds: (validator: Validator) => validator.evidence.length > 0 },
   { name: "away", mark: "×", holds: isAway },
-  { name: "slow", mark: "◔", holds: ({ lag_ms }: Validator) => (lag_ms ?? 0) > SLOW_MS },
-  { name: "skewed", mark: "±", holds: ({ skew_ms }: Validator) => Math.abs(skew_ms ?? 0) > SKEWED_MS },
+  { name: "slow", mark: "◔", holds: isSlow },
+  { name: "skewed", mark: "±", holds: ({ skew_ms }: Validator) => Math.abs(skew_ms ?? 0) > LATE_MS },
   { name: "healthy", mark: "", holds: () => true },
 ];
 
@@ -132,7 +139,7 @@ function Details({ validator, inspect }: { validator: Validator; inspect: (subje
               type="button"
               class="pill bad"
               aria-label={`Verify ${words(kind)}`}
-              onClick={() => inspect({ name: `${name}.evidence`, read: examine(kind) })}
+              onClick={() => inspect({ proofs: [{ name: `${name}.evidence`, read: examine(kind) }] })}
             >
               {words(kind)} ›
             </button>

@@ -1,5 +1,5 @@
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
 import {
   type Account,
@@ -81,8 +81,10 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await page.goto(home);
     await shows("Validators heard", "6 of 6");
     await shows("Past-perfect lag", /\d m?s/);
-    await shows("Net positions", "+90,071,992,547,409.93 EUR");
-    await shows("Net positions", "−90,071,992,547,409.93 EUR");
+    await shows("Turnover between banks", "90,071,992,547,409.93 EUR in");
+    await shows("Turnover between banks", "90,071,992,547,409.93 EUR out");
+    // It does not know what has been settled, so it names no debtor.
+    equal(await page.getByText(/Net position|−90,071/).count(), 0);
     const second = await wallet.pay({ payee: await shop(), amount: 7n });
     await page.locator(`a[href="#${second.id}"]`).waitFor();
     // The two payments, and the banks' markers, of which more may come at any time.
@@ -122,7 +124,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await rewrite<object>("positions", (positions) => ({ ...positions, horizon }));
     await rewrite<object>("accounts/*/payments?*", (list) => ({ ...list, payments: [], horizon }));
     await page.goto(`${home}/#${wallet.account}`);
-    for (const region of ["Net positions", "Received", "Paid"])
+    for (const region of ["Turnover between banks", "Received", "Paid"])
       await shows(region, "incomplete: payments up to 2030-01-02 00:00:00 UTC may be missing");
   });
 
@@ -224,6 +226,61 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await drop(paid.proof.map((byte, at) => (at === paid.proof.length - 9 ? byte ^ 1 : byte)));
     await shows("Payment", "dropped proves nothing");
     equal(await page.locator(".timeline").count(), 0);
+  });
+
+  test("judges each file that is chosen, even under the last one's name", async () => {
+    const [file, other] = [`${devnet.dir}/receipt`, `${devnet.dir}/other`];
+    const spoiled = paid.proof.map((byte, at) => (at === paid.proof.length - 9 ? byte ^ 1 : byte));
+    await page.goto(home);
+    writeFileSync(file, paid.proof);
+    await page.setInputFiles("[type=file]", file);
+    await shows("Payment", "Final");
+    // Only then does a browser tell of the same path again.
+    equal(await page.inputValue("[type=file]"), "");
+    writeFileSync(file, spoiled);
+    await page.setInputFiles("[type=file]", file);
+    await shows("Payment", "receipt proves nothing");
+    equal(await page.getByText("Final").count(), 0);
+
+    writeFileSync(
+      other,
+      `\ufeff${JSON.stringify({ proof: Buffer.from(paid.proof).toString("base64") })}\r\n`,
+    );
+    await page.setInputFiles("[type=file]", [other, file]);
+    await Promise.all([shows("Payment", "Final"), shows("Payment", "receipt proves nothing")]);
+  });
+
+  test("keeps a search up to date, shows accents, and takes what was pasted", async () => {
+    const payee = await shop();
+    await page.goto(home);
+    await search(` "${payee.toUpperCase()}" `);
+    await page.getByRole("region", { name: "Received" }).waitFor();
+    await shows("Paid", "nothing");
+    const { id, proof } = await wallet.pay({ payee, amount: 3n, reference: "Miete Ma\u0308rz" });
+    await shows("Received", "Miete Ma\u0308rz");
+    await search("Miete M\u00e4rz");
+    await shows("With this reference", "0.03 EUR");
+    await search(`0x${id.toUpperCase()}\u200b`);
+    await shows("Payment", "Receipt verified");
+    await search(Buffer.from(proof).toString("base64"));
+    await Promise.all([shows("Payment", "The pasted text"), shows("Payment", "Receipt verified")]);
+  });
+
+  test("is not live with no quorum, and calls no validator healthy that is a third of a second late", async () => {
+    await page.goto(home);
+    const says = (state: string) => page.getByRole("status").getByText(state).waitFor();
+    await says("Live");
+    await devnet.pausing("validator", [0, 1], () => says("No quorum"));
+    await rewrite("status", (status: Status) => ({
+      ...status,
+      validators: status.validators.map((it) => ({
+        ...it,
+        connected: true,
+        lag_ms: 50,
+        skew_ms: it.index < 2 ? -330 : 0,
+      })),
+    }));
+    await Promise.all([says("Slow"), shows("Validators", "4 healthy"), shows("Validators", "2 slow")]);
   });
 
   test("does not take the archive's word that a payment is final", async () => {

@@ -14,4 +14,8 @@ Status: fixed
 
 **Cost.** None.
 
-**What remains.** A hard link, or a mount of the file without its folder, is a second real path and has its own lock. Node has no call that locks the file itself.
+**Hard links.** A hard link, or a mount of the file alone, is a second real path. Two wallets wrote through one, and the journal never opened again. Node has no call that locks the file itself.
+Refusing a file with two links would stop a wallet whenever a backup tool made one. So a second lock is named after the inode: an abstract socket on Linux, a pipe on Windows, and a folder in `/tmp` elsewhere.
+Only Linux was tested. Each append also checks that the file is as long as its writer left it.
+
+**What remains.** Two containers that each mount the file alone share neither lock. The check of the length stops the second writer, unless both append in the same instant.

@@ -3,7 +3,7 @@
 export { fetchAmendments } from "./client/amendments.js";
 export { type BankAllowance, BankOperator, fetchAllowance } from "./client/bank.js";
 export { Courier, type CourierOptions, type DeliveryOptions } from "./client/courier.js";
-export { call, fromBase64 } from "./client/http.js";
+export { call, fromBase64, refusesCursor } from "./client/http.js";
 export type { Disposition, Holdup, Outcome } from "./client/outcome.js";
 export type { Order } from "./client/requests.js";
 export { type Bill, NotSigned, type OutgoingPayment, type Refund, type Wait } from "./client/state.js";
@@ -17,6 +17,7 @@ export { type Amendment, type SignedAmendment, verifyAmendment } from "./protoco
 export { order, Quorum, type Sway, type Votes } from "./protocol/bounds.js";
 export { decode, encode, type Hex } from "./protocol/codec.js";
 export { type Currency, Network, type NetworkFile } from "./protocol/network.js";
+export { parseId } from "./protocol/pasted.js";
 export { type PayBack, payBackOf } from "./protocol/payback.js";
 export {
   type Account,
@@ -25,12 +26,14 @@ export {
   Body,
   Payment,
   parseAccount,
+  parseAddress,
   paymentId,
   signPayment,
   type Terms,
   verifyPayment,
 } from "./protocol/payment.js";
 export { type Fate, type Paid, type Verdict, verifyFate, verifyProof } from "./protocol/proof.js";
+export { showReference } from "./protocol/reference.js";
 export {
   type PaymentRequest,
   parseRequest,

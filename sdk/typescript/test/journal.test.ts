@@ -2,7 +2,7 @@ import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readdirSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
-import { open, symlink, writeFile } from "node:fs/promises";
+import { appendFile, link, open, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
@@ -161,4 +161,37 @@ test("of many that open a journal at once, at most one has it", async (t) => {
     await opened[0]?.close();
   }
   await visit(path);
+});
+
+test("a journal has one lock by whichever hard link it is opened", async (t) => {
+  const path = newPath(t);
+  await visit(path, ENTRIES.slice(0, 1));
+  await link(path, `${path}.link`);
+  const journal = await FileJournal.open(path);
+  await rejects(visit(`${path}.link`), { code: "in_use" }).finally(() => journal.close());
+  await visit(`${path}.link`, ENTRIES.slice(1));
+  deepEqual(await visit(path), ENTRIES);
+});
+
+test("a journal that something else has added to takes no more lines, and opens again", async (t) => {
+  const path = newPath(t);
+  await visit(`${path}.other`, ENTRIES);
+  const writer = new JournalWriter<object>(await FileJournal.open(path));
+  await writer.read();
+  await appendFile(path, readFileSync(`${path}.other`));
+  await rejects(writer.write({ sale: 3 }), { code: "in_use" }).finally(() => writer.close());
+  deepEqual(await visit(path), ENTRIES);
+});
+
+test("a journal of a newer format is refused, and not even its torn end is changed", async (t) => {
+  const path = newPath(t);
+  const writer = new JournalWriter<object>(await FileJournal.open(path), "a wallet");
+  await writer.read();
+  await writer.write({ sale: 1 }).finally(() => writer.close());
+  const whole = readFileSync(path, "utf8");
+  for (const newer of [whole.replace(/"format":\d+/, '"format":99'), `${whole}0123 {"format":99}\n`]) {
+    writeFileSync(path, `${newer}torn`);
+    await rejects(visit(path), { code: "newer_format", message: /format 99/ });
+    equal(readFileSync(path, "utf8"), `${newer}torn`);
+  }
 });

@@ -111,7 +111,7 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const unsent = [await wallet.pay({ payee, amount: 1n }), await wallet.pay({ payee, amount: 2n })];
     const archive = await liar(t, (response) => {
       const paid = response.req.url?.endsWith("cursor=") ? unsent.shift() : undefined;
-      if (!paid) return says(400, { code: "malformed" })(response);
+      if (!paid) return response.writeHead(414).end("<html>");
       return response.end(`data: ${JSON.stringify({ cursor: "x", proof: base64.encode(paid.proof) })}\n\n`);
     });
     deepEqual(await takings(payee, 1, { archives: [archive] }), [

@@ -432,6 +432,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       proof: paid,
     });
     const reopened = await devnet.wallet(key, { ...options, archives: [], journal: inMemory(lines) });
+    await reopened.reclaim();
     equal(await reopened.balance(), 1000n);
   });
 
@@ -811,6 +812,27 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     gate = sleep(2000);
     const [fate, balance] = await Promise.all([wallet.cancel(id), wallet.balance()]);
     deepEqual([fate.verdict, balance], ["dead", 1000n]);
+  });
+
+  test("signs nothing to show the balance of a second device", async () => {
+    const key = await devnet.customer();
+    const [phone, tablet] = [await devnet.wallet(key), await devnet.wallet(key, { journal: inMemory([]) })];
+    for (const left of [900n, 800n]) {
+      await archived((await phone.pay(bill(100n))).id);
+      equal(await tablet.balance(), left);
+    }
+    deepEqual(
+      tablet.payments.map(({ id }) => id),
+      phone.payments.map(({ id }) => id),
+    );
+  });
+
+  test("takes an address and an id as they were pasted, and pays that bill once", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    const { id } = await wallet.pay(bill(5n, "rent"));
+    equal((await wallet.pay({ ...bill(5n, "rent"), payee: ` ${payee.toUpperCase()}\r\n` })).id, id);
+    equal((await wallet.fate(`${id.toUpperCase()}\n`)).id, id);
+    await rejects(wallet.pay({ payee: `${wallet.account} `, amount: 1n }), { code: "to_self" });
   });
 
   test("is restored from its key alone", async () => {

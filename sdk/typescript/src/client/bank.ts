@@ -4,7 +4,13 @@ import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { encode } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { type Account, type Allowance, parseAccount, verifyAllowance } from "../protocol/payment.js";
+import {
+  type Account,
+  type Allowance,
+  parseAccount,
+  parseAddress,
+  verifyAllowance,
+} from "../protocol/payment.js";
 import type { Paid } from "../protocol/proof.js";
 import { VoidVotes } from "../protocol/receipt.js";
 import { call, type Request } from "./http.js";
@@ -118,7 +124,7 @@ async function askTotals(
     released: string;
     horizon?: number;
     paid_back_until?: number;
-  }>(http, `/v1/accounts/${account}${path}`, request);
+  }>(http, `/v1/accounts/${parseAddress(account)}${path}`, request);
   const shaped = /^[0-9]{1,20}$/.test(answer?.limit) && /^[0-9a-f]{128}$/.test(answer.signature);
   ensure(shaped, "malformed", "the bank's answer is not an allowance");
   const allowance = { limit: BigInt(answer.limit), signature: answer.signature };

@@ -10,6 +10,7 @@ export const ANSWER_WITHIN_MS = 10_000;
 /** An idle stream sends a comment every 15 s. */
 const STREAM_SILENCE_MS = 20_000;
 const MAX_ANSWER_LENGTH = 4 << 20;
+const MAX_CURSOR_BYTES = 256;
 const BINARY = "application/octet-stream";
 /**
  * The codes that a server may give its refusal. Any other becomes `refused`, so that no server can pass for the SDK and
@@ -66,12 +67,7 @@ async function exchange<T>(
 ): Promise<T> {
   const scope = new Scope(signal).endAfter(withinMs);
   try {
-    const response = await fetch(locate(base, path), { ...init, signal: scope.signal });
-    const answer = await whole(response);
-    if (response.ok) return read(answer);
-    const problem = parse(answer);
-    const code = SERVERS_CODES.has(problem.code) ? problem.code : "refused";
-    throw new TallylineError(code, String(problem.detail), problem.retry === true, problem);
+    return read(await whole(await reach(base, path, { ...init, signal: scope.signal })));
   } catch (error) {
     if (error instanceof TallylineError) throw error;
     // A browser does not say whether the request left.
@@ -83,6 +79,42 @@ async function exchange<T>(
   } finally {
     scope.end();
   }
+}
+
+/**
+ * The server's good answer. Its refusal is thrown. Whatever else comes is from something in between, such as a proxy or a hotel's
+ * login page, and counts as no answer. A redirect is never followed, or any server could aim a client at any address.
+ */
+async function reach(base: string, path: string, init: RequestInit): Promise<Response> {
+  const response = await fetch(locate(base, path), { ...init, redirect: "manual" });
+  const { ok, status, headers } = response;
+  const isPage = /^text\/html/i.test(headers.get("content-type") ?? "");
+  if (ok && !isPage) return response;
+  const problem =
+    status >= 400
+      ? await whole(response)
+          .then(parse)
+          .catch(() => null)
+      : null;
+  if (typeof problem?.code === "string") {
+    const code = SERVERS_CODES.has(problem.code) ? problem.code : "refused";
+    throw new TallylineError(code, String(problem.detail), problem.retry === true, { ...problem, status });
+  }
+  const answer = ok ? "a web page" : status < 400 ? "a redirect, which is not followed" : `status ${status}`;
+  const message = `no answer from ${base || "the server"}: something in its place, such as a proxy, gave ${answer}`;
+  throw new TallylineError("unreachable", message, true, { status });
+}
+
+/** Whether a request that had a cursor must be made again without one. A proxy may refuse it before the archive can. */
+export function refusesCursor(error: unknown): boolean {
+  return error instanceof TallylineError && [400, 414, 431].includes(error.members.status as number);
+}
+
+/** A cursor as an archive gave it. */
+export function cursorFrom(cursor: unknown): string {
+  const fits = typeof cursor === "string" && new TextEncoder().encode(cursor).length <= MAX_CURSOR_BYTES;
+  ensure(fits, "malformed", "an archive's cursor is missing or too long");
+  return cursor;
 }
 
 /** The JSON of each server-sent event, until the stream breaks or falls silent. */
@@ -100,9 +132,10 @@ export async function* events<T>(
     onError: ({ type }) => ensure(type !== "max-buffer-size-exceeded", "too_large", "an event is too large"),
   });
   try {
-    const response = await fetch(locate(base, path), { signal: scope.signal });
-    ensure(response.status !== 400, "bad_request", `${base} cannot read the request`);
-    if (!response.ok) throw new TallylineError("unreachable", `${base} answers ${response.status}`, true);
+    const response = await reach(base, path, {
+      headers: { accept: "text/event-stream" },
+      signal: scope.signal,
+    });
     scope.endAfter(STREAM_SILENCE_MS);
     onOpen?.();
     const decoder = new TextDecoder();

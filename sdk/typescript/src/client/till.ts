@@ -11,12 +11,12 @@ import { type Journal, JournalWriter, type Recall } from "../journal/journal.js"
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { payBackOf } from "../protocol/payback.js";
-import { type Account, isCancel, parseAccount } from "../protocol/payment.js";
+import { type Account, isCancel, parseAccount, parseAddress } from "../protocol/payment.js";
 import { type Paid, verifyProof } from "../protocol/proof.js";
 import type { PaymentRequest } from "../protocol/request.js";
 import { fetchAmendments } from "./amendments.js";
 import { forward, isAhead, noArchive, PATIENCE_MS, type SavedReceipt } from "./archives.js";
-import { events, fromBase64 } from "./http.js";
+import { cursorFrom, events, fromBase64, refusesCursor } from "./http.js";
 import type { Disposition, Holdup, Outcome } from "./outcome.js";
 import { type Progress, WorkQueue } from "./queue.js";
 import { type Order, type RequestEntry, Requests } from "./requests.js";
@@ -77,7 +77,6 @@ type Incoming = { id: Hex; cursor: string; proof: string };
 const PAY_BACKS = "pay-backs";
 /** How many verified receipts are kept in memory, since each is needed a few times soon after it comes. */
 const MAX_VERIFIED = 64;
-const MAX_CURSOR_CHARACTERS = 256;
 const START = `0-${"0".repeat(32)}`;
 
 export class Till {
@@ -140,7 +139,7 @@ export class Till {
   /** Reads the journal, and starts following the archives. */
   static async open(options: TillOptions): Promise<Till> {
     try {
-      const till = new Till(options);
+      const till = new Till({ ...options, account: parseAddress(options.account) });
       await till.#start();
       return till;
     } catch (error) {
@@ -211,7 +210,7 @@ export class Till {
    * Takes a receipt that a payer hands over, and needs no archive to be up. The same receipt is accepted any number of
    * times, so act on `outcome` or `next`.
    */
-  async accept(proof: Uint8Array): Promise<Paid> {
+  async accept(proof: Uint8Array | string): Promise<Paid> {
     const paid = this.#verify(proof);
     ensure(!isCancel(paid.payment.terms), "wrong_payment", "the receipt is for a cancel");
     await this.#take(paid, true);
@@ -235,7 +234,6 @@ export class Till {
 
   async #start(): Promise<void> {
     const { account, wallet, from = 0 } = this.#options;
-    parseAccount(account);
     ensure(!wallet || wallet.account === account, "wrong_account", "the wallet is another account's");
     ensure(this.#archives.length > 0, "no_archive", "there is no archive to watch");
     const entries: Entry[] = [];
@@ -276,7 +274,7 @@ export class Till {
           const paid = this.#ids.has(event.id) ? undefined : this.#verify(fromBase64(event.proof));
           if (paid && this.#ids.has(paid.id)) await pause(backoffMs(failures++), signal);
           // It is saved with the next payment that is news, so an archive that repeats itself costs no writes.
-          this.#cursors[archive] = String(event.cursor).slice(0, MAX_CURSOR_CHARACTERS);
+          this.#cursors[archive] = cursorFrom(event.cursor);
           if (paid && isCancel(paid.payment.terms)) this.#ids.add(paid.id);
           else if (paid) await this.#take(paid, false);
           failures = 0;
@@ -284,7 +282,7 @@ export class Till {
       } catch (error) {
         if (signal.aborted) return;
         // A cursor that the archive cannot read would stop its stream for ever.
-        if (error instanceof TallylineError && error.code === "bad_request") delete this.#cursors[archive];
+        if (refusesCursor(error)) delete this.#cursors[archive];
         this.#reach(archive, false);
         onSetback?.(archive, error);
       }
@@ -372,7 +370,7 @@ export class Till {
     return paid;
   }
 
-  #verify(proof: Uint8Array): Paid {
+  #verify(proof: Uint8Array | string): Paid {
     const verdict = verifyProof(this.#options.network, proof);
     const ours = verdict.verdict === "confirmed" && verdict.payment.terms.payee === this.#options.account;
     ensure(ours, "wrong_payment", "the proof is not a receipt for a payment to this account");

@@ -8,6 +8,7 @@ import { ensure, TallylineError, TimedOut } from "../error.js";
 import { type Journal, JournalWriter, type Recall } from "../journal/journal.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
+import { parseId } from "../protocol/pasted.js";
 import {
   type Account,
   type Allowance,
@@ -16,11 +17,12 @@ import {
   isCancel,
   Payment,
   parseAccount,
+  parseAddress,
   paymentId,
   rangeOf,
 } from "../protocol/payment.js";
 import { endorsementsIn, type Fate, type Paid, proofFile, verifyFate } from "../protocol/proof.js";
-import { greatest, overlap, type Range } from "../protocol/range.js";
+import { greatest, joined, overlap, type Range } from "../protocol/range.js";
 import { Endorsement, votersIn } from "../protocol/receipt.js";
 import { nonceFor, parseRequest, referenceFor } from "../protocol/request.js";
 import type { SecretKey } from "../protocol/signature.js";
@@ -112,6 +114,8 @@ export class Wallet {
   /** How many callers are trying to have a payment with no reference signed. */
   #queued = 0;
   #horizon: bigint | undefined;
+  /** All that has come into the account, by the bank's last word. */
+  #paidIn = 0n;
   /** What is being done for those who wait, by what they wait for, so that they share it. */
   readonly #steps = new Map<string, Promise<void>>();
   /** Wakes those who wait for the next entry. */
@@ -182,7 +186,7 @@ export class Wallet {
   }
 
   /**
-   * What is left to spend. It asks the bank for the allowance and the archives for unknown payments, and catches up if it has to.
+   * What is left to spend. It asks the bank for the allowance and the archives for unknown payments. It signs nothing.
    * An empty journal may be a lost one, so then it throws `no_archive` unless one answers. With a `horizon` it may be too low.
    */
   async balance(waiting: Waiting = {}): Promise<bigint> {
@@ -191,13 +195,21 @@ export class Wallet {
     if (!isHeard && this.payments.length === 0 && this.#courier.archives.length > 0) {
       if (!(await until(this.#list(PATIENCE_MS), waiting.signal))) throw noArchive();
     }
-    // Another call may have begun the sweep, whose money is not back until it has its votes and the bank has released it.
-    const { isBehind, returning, pending } = this.#state;
-    const isSweeping = returning > 0n || pending.some(({ payment }) => isCancel(payment.terms));
-    if (isBehind || isSweeping || this.#state.unclaimed(Date.now()).length > 0) await this.reclaim(waiting);
-    const spendable = greatest(this.#state.spendable, 0n);
+    // Where payments overlap, only their ends say which of them spent the money.
+    const isInDoubt = ({ id, payment }: OutgoingPayment) =>
+      isCancel(payment.terms) ||
+      this.payments.some((it) => it.id !== id && compete(it.payment.terms, payment.terms));
+    const inDoubt = this.#state.pending.filter(isInDoubt);
+    await this.#whenReady(() => {
+      const open = inDoubt.find(({ id, state }) => state === "pending" && !this.#state.awaitsRelease(id));
+      if (open) throw new NotSigned({ for: "payment", id: open.id });
+    }, waiting);
+    const spent = this.payments
+      .filter(({ state, payment }) => state !== "dead" && !isCancel(payment.terms))
+      .reduce((ranges: Range[], { payment }) => joined(ranges, rangeOf(payment.terms)), [])
+      .reduce((sum, { start, end }) => sum + end - start, 0n);
     await this.#writer.saved();
-    return spendable;
+    return greatest(this.#paidIn - spent, 0n);
   }
 
   /**
@@ -227,7 +239,7 @@ export class Wallet {
   async refund(payment: Hex | Paid, refund: Refund = {}, waiting: Waiting = {}): Promise<Paid> {
     const [network, { signal }] = [this.#network, waiting];
     const original =
-      typeof payment === "string" ? await soon(() => this.#fetch(payment, signal), signal) : payment;
+      typeof payment === "string" ? await soon(() => this.#fetch(parseId(payment), signal), signal) : payment;
     const isOurs = original.payment.terms.payee === this.account;
     ensure(isOurs, "wrong_payment", `payment ${original.id} was not to this account`);
     this.#allow(await soon(() => fetchCredit(network, original, signal), signal));
@@ -297,7 +309,8 @@ export class Wallet {
    * Sends a saved payment until there is a proof either way, unless the journal has one. A signal that times out throws
    * `TimedOut`. For a cancel it may throw `released`.
    */
-  async fate(id: Hex, waiting: Waiting = {}): Promise<Fate> {
+  async fate(payment: Hex, waiting: Waiting = {}): Promise<Fate> {
+    const id = parseId(payment);
     if (this.#held.has(id)) {
       this.#ensureOpen();
       waiting.signal?.throwIfAborted();
@@ -316,7 +329,8 @@ export class Wallet {
    * Races a payment with a cancel, and returns the payment's fate: `dead` if the cancel won, and then the bank
    * releases it; `confirmed` if it came too late. If the payment was sent, the vote may split and throw `contested`.
    */
-  async cancel(id: Hex, waiting: Waiting = {}): Promise<Fate> {
+  async cancel(payment: Hex, waiting: Waiting = {}): Promise<Fate> {
+    const id = parseId(payment);
     const cancels = this.#state.cancel(Date.now(), id).map((cancel) => this.#hold(cancel));
     const [fate] = await Promise.all([
       this.#fate(id, waiting),
@@ -547,7 +561,7 @@ export class Wallet {
     // An old journal would say that nothing was paid.
     const isExpired = bill.expiresAt !== undefined && BigInt(Date.now()) * 1000n >= bill.expiresAt;
     if (isExpired && !this.#state.paymentFor(bill)) await until(this.#list(GLANCE_MS), waiting.signal);
-    const [state, own] = [this.#state, { ...bill }];
+    const [state, own] = [this.#state, { ...bill, payee: parseAddress(bill.payee) }];
     const decide = () => {
       try {
         return state.pay(Date.now(), own);
@@ -713,6 +727,9 @@ export class Wallet {
   async #askBank(signal: AbortSignal | undefined): Promise<void> {
     const { allowance, released, horizon } = await fetchTotals(this.#network, this.account, signal);
     this.#allow(allowance);
+    const limit = this.#state.spendable + this.#state.next;
+    this.#paidIn =
+      limit - (allowance.limit < limit ? greatest(released, this.#state.releasedTotal) : released);
     this.#horizon = horizon;
     this.#state.releasedByBank = released;
     if (this.#open.signal.aborted) return;

@@ -14,6 +14,7 @@ import {
   writeFile,
 } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
+import { ensure } from "../error.js";
 import { damaged, type Journal } from "./journal.js";
 import { lock } from "./lock.js";
 
@@ -37,9 +38,10 @@ export class FileJournal implements Journal {
     // The lock and the notes lie beside the file itself, whichever link leads there. Only a file that exists has a real path.
     await (await open(name, "a", 0o600)).close();
     const path = await realpath(name);
-    const release = await lock(`${path}.lock`);
+    const release = await lock(path);
     try {
-      await renewIfOverwritten(path);
+      // The new file needs a lock of its own.
+      if (await renewIfOverwritten(path)) return await release().then(() => FileJournal.open(path));
       const file = await open(path, "a+", 0o600);
       await syncFolder(dirname(path));
       const { ino, birthtimeNs } = await file.stat({ bigint: true });
@@ -82,6 +84,9 @@ export class FileJournal implements Journal {
   }
 
   async append(line: string): Promise<void> {
+    // No lock reaches a process that is in another container and has another name for the file.
+    const isAsLeft = (await this.file.stat()).size === this.#length;
+    ensure(isAsLeft, "in_use", `something else has written to ${this.path}: close it, and open it again`);
     await this.file.appendFile(`${line}\n`);
     await this.file.datasync();
     const before = note(this.path, this.#length);
@@ -130,13 +135,17 @@ async function notedLengths(path: string): Promise<number[]> {
 }
 
 /** A backup that was written over the journal is made a new file, so that it has another identity, as any other copy has. */
-async function renewIfOverwritten(path: string): Promise<void> {
-  const size = (await stat(path).catch(() => undefined))?.size;
-  if (size === undefined || (await notedLengths(path)).every((length) => length <= size)) return;
+async function renewIfOverwritten(path: string): Promise<boolean> {
+  const { size } = await stat(path);
+  const beyond = (await notedLengths(path)).filter((length) => length > size);
+  if (beyond.length === 0) return false;
   await copyFile(path, `${path}.new`);
   const copy = await open(`${path}.new`, "r+");
   await copy.sync().finally(() => copy.close());
   await rename(`${path}.new`, path);
+  await syncFolder(dirname(path));
+  for (const length of beyond) await rm(note(path, length));
+  return true;
 }
 
 /** A synced file is still lost if the name of a folder above it is. */

@@ -24,6 +24,10 @@ export interface Journal {
 export type Recall<Entry> = () => Promise<Entry>;
 
 const CHECKSUM_DIGITS = 16;
+/** What this release writes. A journal that names no format is of format 1. */
+const FORMAT = 1;
+/** Every format begins the line that names it in this way, whatever else it changes. */
+const NAMES_FORMAT = /^\S+ \{"format":(\d+)/;
 
 /** The refusal of a journal that does not hold what was saved in it. */
 export function damaged(what: string): TallylineError {
@@ -51,6 +55,9 @@ export class JournalWriter<Entry> {
   async scan(visit: (entry: Entry) => void): Promise<void> {
     const take = (line: string) => {
       const json = line.slice(CHECKSUM_DIGITS + 1);
+      const format = Number(line.match(NAMES_FORMAT)?.[1] ?? 0);
+      const newer = `the journal is of format ${format}, and this SDK reads up to format ${FORMAT}`;
+      ensure(format <= FORMAT, "newer_format", `${newer}: upgrade the SDK. Nothing was changed`);
       this.#lines += 1;
       if (!line.startsWith(this.#chain(json))) throw damaged(`line ${this.#lines} fails its checksum`);
       const entry = JSON.parse(json);
@@ -70,11 +77,12 @@ export class JournalWriter<Entry> {
 
   write(entry: Entry): Promise<void> {
     // If this fails, so does the next.
-    if (this.#lines === 0 && this.owner !== undefined) void this.#append({ owner: this.owner });
+    if (this.#lines === 0 && this.owner !== undefined)
+      void this.#append({ format: FORMAT, owner: this.owner });
     return this.#append(entry);
   }
 
-  #append(entry: Entry | { owner: string }): Promise<void> {
+  #append(entry: Entry | { format: number; owner: string }): Promise<void> {
     this.#lines += 1;
     this.#last = this.#last.then(() => {
       const json = JSON.stringify(entry);

@@ -1,9 +1,9 @@
 // Keeps a second process out of a `FileJournal`. Node has no `flock`, so the claim is a listening socket: the kernel
 // closes it when its process dies, and it answers any process that can see the folder, in whatever container.
 
-import { createHash, randomBytes } from "node:crypto";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { chmod, mkdir, open, readdir, realpath, rename, rm } from "node:fs/promises";
+import { chmod, mkdir, open, readdir, rename, rm, stat } from "node:fs/promises";
 import { connect, createServer, type Server } from "node:net";
 import { join } from "node:path";
 import { ensure, TallylineError } from "../error.js";
@@ -11,13 +11,30 @@ import { ensure, TallylineError } from "../error.js";
 /** A longer path of a socket is silently cut short. */
 const MAX_SOCKET_PATH_BYTES = 103;
 
+/** Gives a lock back. */
+type Release = () => Promise<void>;
+
 /**
- * Resolves to the function that gives the lock back. Each claimant announces itself and only then looks for others that
- * are alive, so of two that race at least one backs off.
+ * Locks a file twice. The lock in the folder beside it holds across containers, but only for one of the file's names. The lock on
+ * its inode holds for every name, hard links and mounts included, but only within a container.
  */
-export async function lock(folder: string): Promise<() => Promise<void>> {
+export async function lock(path: string): Promise<Release> {
+  const releases: Release[] = [];
+  const release = async () => void (await Promise.all(releases.splice(0).map((it) => it())));
+  try {
+    if (process.platform !== "win32") releases.push(await lockFolder(`${path}.lock`));
+    const { dev, ino } = await stat(path, { bigint: true });
+    releases.push(await lockName(`tallyline-${dev}-${ino}`, path));
+    return release;
+  } catch (error) {
+    await release();
+    throw error;
+  }
+}
+
+/** Each claimant announces itself and only then looks for others that are alive, so of two that race at least one backs off. */
+async function lockFolder(folder: string): Promise<Release> {
   await mkdir(folder, { recursive: true });
-  if (process.platform === "win32") return lockByPipe(folder);
   const handle = await open(folder, "r");
   const shortPath = (name: string) => {
     const path = join(process.platform === "linux" ? `/proc/self/fd/${handle.fd}` : folder, name);
@@ -52,14 +69,15 @@ export async function lock(folder: string): Promise<() => Promise<void>> {
   }
 }
 
-/** Windows has no sockets in folders, and lets only one process have a pipe of a given name. */
-async function lockByPipe(folder: string): Promise<() => Promise<void>> {
-  const path = await realpath(folder);
-  const name = createHash("sha256").update(path).digest("hex");
-  const server = await listen(`\\\\.\\pipe\\tallyline-${name}`).catch((error) => {
-    throw error.code === "EADDRINUSE" ? inUse(folder) : error;
+/** Linux and Windows let only one process listen on a name that is in no folder. */
+async function lockName(name: string, path: string): Promise<Release> {
+  const prefixes: Partial<Record<NodeJS.Platform, string>> = { linux: "\0", win32: "\\\\.\\pipe\\" };
+  const prefix = prefixes[process.platform];
+  if (!prefix) return lockFolder(join("/tmp", name));
+  const server = await listen(prefix + name).catch((error) => {
+    throw error.code === "EADDRINUSE" ? inUse(path) : error;
   });
-  return async () => void server.close();
+  return async () => void (await once(server.close(), "close"));
 }
 
 async function listen(path: string): Promise<Server> {

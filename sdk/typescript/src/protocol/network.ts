@@ -104,7 +104,7 @@ export class Network {
 
   static fromToml(text: string): Network {
     try {
-      return new Network(parse(text) as unknown as NetworkFile);
+      return new Network(parse(text.replace(/^\ufeff/, "")) as unknown as NetworkFile);
     } catch (error) {
       if (error instanceof TallylineError) throw error;
       throw new TallylineError("malformed", `the network file is malformed: ${error}`);

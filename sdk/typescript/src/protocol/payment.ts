@@ -19,6 +19,7 @@ import {
   u64,
 } from "./codec.js";
 import type { Network } from "./network.js";
+import { lowerCase, pastedCode } from "./pasted.js";
 import { least, overlap, type Range } from "./range.js";
 import { digest, isWeak, type SecretKey, signatureHolds } from "./signature.js";
 
@@ -35,13 +36,10 @@ export function accountOf(bank: number, key: Hex): Account {
 }
 
 /** Refuses an address with a typo as `mistyped`. Call it on what people type, to tell them at once. */
-export function parseAccount(account: Account): { bank: number; key: Hex } {
-  const shape = "an address is 64 lower-case letters and digits, and starts with `tl1`";
-  ensure(
-    typeof account === "string" && account.length === 64 && account.startsWith("tl1"),
-    "malformed",
-    shape,
-  );
+export function parseAccount(address: string): { bank: number; key: Hex } {
+  const shape = "an address is 64 letters and digits, and starts with `tl1`";
+  const account = typeof address === "string" ? lowerCase(pastedCode(address)) : "";
+  ensure(account.length === 64 && account.startsWith("tl1"), "malformed", shape);
   const checked = bech32m.decodeUnsafe(account);
   ensure(
     checked,
@@ -51,6 +49,12 @@ export function parseAccount(account: Account): { bank: number; key: Hex } {
   const data = bech32m.fromWordsUnsafe(checked.words);
   ensure(data && checked.prefix === "tl", "malformed", shape);
   return { bank: new DataView(data.buffer, data.byteOffset).getUint16(0), key: hex.encode(data.subarray(2)) };
+}
+
+/** The one spelling of an address, however it was pasted. */
+export function parseAddress(address: string): Account {
+  const { bank, key } = parseAccount(address);
+  return accountOf(bank, key);
 }
 
 const Account = mapped(

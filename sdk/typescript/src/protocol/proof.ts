@@ -5,6 +5,7 @@ import { type Decoded, decode, encode, hash, variants } from "./codec.js";
 import { type Convicted, Evidence, verifyEvidence } from "./evidence.js";
 import type { Network } from "./network.js";
 import { PackedReceipt, unpack } from "./packed.js";
+import { parseId, proofBytes } from "./pasted.js";
 import { type Confirmed, type Dead, DeathProof, Endorsement, verifyDeath, verifyReceipt } from "./receipt.js";
 
 const MAGIC = "TLY1";
@@ -24,8 +25,12 @@ export type Fate = Extract<Verdict, Confirmed | Dead>;
 /** A payment that is final. */
 export type Paid = Extract<Verdict, Confirmed>;
 
-/** Checks a receipt, a proof of death or evidence, with nothing but the network file. Throws if it proves nothing. */
-export function verifyProof(network: Network, proof: Uint8Array): Verdict {
+/**
+ * Checks a receipt, a proof of death or evidence, with nothing but the network file. Throws if it proves nothing. The proof may be
+ * binary, hex, base64 or the API's JSON answer.
+ */
+export function verifyProof(network: Network, saved: Uint8Array | string): Verdict {
+  const proof = proofBytes(saved);
   ensure(
     String.fromCharCode(...proof.subarray(0, 4)) === MAGIC,
     "not_a_proof",
@@ -48,10 +53,10 @@ export function verifyProof(network: Network, proof: Uint8Array): Verdict {
 }
 
 /** As `verifyProof`, for a file that is said to settle the payment `id`. */
-export function verifyFate(network: Network, id: string, proof: Uint8Array): Fate {
+export function verifyFate(network: Network, id: string, proof: Uint8Array | string): Fate {
   const verdict = verifyProof(network, proof);
   ensure(
-    verdict.verdict !== "convicted" && verdict.id === id,
+    verdict.verdict !== "convicted" && verdict.id === parseId(id),
     "wrong_payment",
     "the proof is not about this payment",
   );

@@ -7,7 +7,8 @@ import { ensure } from "../error.js";
 import type { Quorum, Votes } from "./bounds.js";
 import { U64_MAX } from "./codec.js";
 import type { Network } from "./network.js";
-import { type Account, parseAccount } from "./payment.js";
+import { lowerCase, trimmed } from "./pasted.js";
+import { type Account, parseAddress } from "./payment.js";
 import type { SecretKey } from "./signature.js";
 
 export interface PaymentRequest {
@@ -75,9 +76,12 @@ export function requestUri(
 export function parseRequest(network: Network, uri: string): PaymentRequest {
   const malformed = (part: string) =>
     `this is not a payment request: its ${part} is missing, repeated or malformed`;
-  const [, payee, rest] = uri.match(/^tallyline:([^?]*)(\?.*)$/s) ?? [];
-  ensure(payee !== undefined, "malformed", malformed("scheme"));
+  const unwrapped = trimmed(uri).replace(/[\t\n\r]/g, "");
+  const [, address, rest] = unwrapped.match(/^tallyline:([^?]*)(\?.*)$/is) ?? [];
+  ensure(address !== undefined, "malformed", malformed("scheme"));
   const query = new URLSearchParams(rest);
+  const shouted = "the request was changed to capital letters, which alters its reference";
+  ensure(!query.has("REFERENCE"), "case_changed", `${shouted}; turn off Caps Lock and scan it again`);
   const text = (name: string) => {
     const [value, repeat] = query.getAll(name);
     ensure(value !== undefined && repeat === undefined, "malformed", malformed(name));
@@ -87,9 +91,13 @@ export function parseRequest(network: Network, uri: string): PaymentRequest {
     ensure(/^[0-9]+$/.test(text(name)) && BigInt(text(name)) <= U64_MAX, "malformed", malformed(name));
     return BigInt(text(name));
   };
-  parseAccount(payee);
-  ensure(text("network") === network.tag, "wrong_network", "the request is for another network");
-  ensure(text("currency") === network.currency.code, "wrong_currency", "the request is in another currency");
+  const payee = parseAddress(address);
+  ensure(lowerCase(text("network")) === network.tag, "wrong_network", "the request is for another network");
+  ensure(
+    lowerCase(text("currency")) === lowerCase(network.currency.code),
+    "wrong_currency",
+    "the request is in another currency",
+  );
   const [amount, reference] = [number("amount"), text("reference")];
   ensure(amount > 0n, "malformed", malformed("amount"));
   // A decoder puts U+FFFD in place of bytes that are not text.

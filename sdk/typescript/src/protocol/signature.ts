@@ -6,6 +6,7 @@ import { sha256, sha512 } from "@noble/hashes/sha2.js";
 import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { type Codec, encode, type Hex, hash } from "./codec.js";
+import { parseId } from "./pasted.js";
 
 export type Label =
   `tl/${"network" | "amendment" | "allowance" | "payment" | "leaf/pay" | "leaf/stamp" | "node" | "root" | "seal" | "vote"}`;
@@ -46,7 +47,7 @@ export class SecretKey {
   readonly publicKey: Hex;
 
   constructor(seed: Hex) {
-    this.#seed = encode(hash, seed);
+    this.#seed = hex.decode(parseId(seed));
     this.publicKey = hex.encode(ed25519.getPublicKey(this.#seed));
   }
 

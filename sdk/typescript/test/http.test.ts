@@ -1,0 +1,47 @@
+// What stands between a client and a server.
+
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { test } from "node:test";
+import { call, refusesCursor } from "@tallyline/sdk";
+import { events, post } from "../src/client/http.js";
+import { liar, says } from "./liar.js";
+
+/** Each way in which the SDK asks a server. */
+const requests = (server: string): (() => Promise<unknown>)[] => [
+  () => call(server, "/v1/status"),
+  () => call(server, "/v1/accounts/a", { method: "PUT", token: "secret" }),
+  () => post(server, "/v1/payments", Uint8Array.of(1)),
+  () => events(server, "/v1/accounts/a/incoming", new AbortController().signal).next(),
+];
+
+test("no redirect is followed", async (t) => {
+  let visits = 0;
+  const location = await liar(t, (response) => says(200, ++visits)(response));
+  for (const status of [301, 302, 307, 308]) {
+    const server = await liar(t, (response) => response.writeHead(status, { location }).end());
+    for (const ask of requests(server)) await rejects(ask, { code: "unreachable", message: /redirect/ });
+  }
+  equal(visits, 0);
+});
+
+test("a proxy's page is no answer, whatever its status", async (t) => {
+  for (const status of [200, 403, 404, 502]) {
+    const server = await liar(t, (response) =>
+      response.writeHead(status, { "content-type": "text/html" }).end("<html>"),
+    );
+    for (const ask of requests(server))
+      await rejects(ask, { code: "unreachable", retry: true, message: /proxy/ });
+  }
+  const balancer = await liar(t, says(502, { message: "Bad gateway" }));
+  for (const ask of requests(balancer)) await rejects(ask, { code: "unreachable", retry: true });
+});
+
+test("a cursor is given up when the archive or a proxy refuses it, and not for an outage", async (t) => {
+  const refused: number[] = [];
+  for (const status of [400, 414, 431, 502, 503]) {
+    const server = await liar(t, (response) => response.writeHead(status).end());
+    if (await call(server, "/").catch(refusesCursor)) refused.push(status);
+  }
+  deepEqual(refused, [400, 414, 431]);
+  ok(await call(await liar(t, says(400, { code: "malformed" })), "/").catch(refusesCursor));
+});
