@@ -191,21 +191,23 @@ export class Wallet {
    */
   async balance(waiting: Waiting = {}): Promise<bigint> {
     await this.#askBank(waiting.signal);
-    const isHeard = this.#state.isBehind || (await until(this.#list(GLANCE_MS), waiting.signal));
-    if (!isHeard && this.payments.length === 0 && this.#courier.archives.length > 0) {
+    const isHeard = await until(this.#list(GLANCE_MS), waiting.signal);
+    if (!isHeard && (this.payments.length === 0 || this.isBehind) && this.#courier.archives.length > 0) {
       if (!(await until(this.#list(PATIENCE_MS), waiting.signal))) throw noArchive();
     }
+    const isReleased = ({ terms }: Payment) =>
+      this.#state.line.released.some((it) => overlap(it, rangeOf(terms)));
     // Where payments overlap, only their ends say which of them spent the money.
     const isInDoubt = ({ id, payment }: OutgoingPayment) =>
       isCancel(payment.terms) ||
       this.payments.some((it) => it.id !== id && compete(it.payment.terms, payment.terms));
     const inDoubt = this.#state.pending.filter(isInDoubt);
     await this.#whenReady(() => {
-      const open = inDoubt.find(({ id, state }) => state === "pending" && !this.#state.awaitsRelease(id));
+      const open = inDoubt.find(({ state, payment }) => state === "pending" && !isReleased(payment));
       if (open) throw new NotSigned({ for: "payment", id: open.id });
     }, waiting);
     const spent = this.payments
-      .filter(({ state, payment }) => state !== "dead" && !isCancel(payment.terms))
+      .filter(({ state, payment }) => state !== "dead" && !isCancel(payment.terms) && !isReleased(payment))
       .reduce((ranges: Range[], { payment }) => joined(ranges, rangeOf(payment.terms)), [])
       .reduce((sum, { start, end }) => sum + end - start, 0n);
     await this.#writer.saved();
