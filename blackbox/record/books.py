@@ -66,7 +66,7 @@ async def save_evidence(session: Session) -> None:
 async def verify_evidence(session: Session) -> None:
     await save_evidence(session)
     for file in sorted((session.folder / "evidence").rglob("*.evidence")):
-        await session.command("verify", file, step="evidence")
+        await session.command("verify", file, "--kind", "evidence", step="evidence")
 
 
 async def _ask_for_order(session: Session) -> None:
@@ -90,7 +90,7 @@ async def _spoil_books(session: Session) -> None:
     statement = json.loads(newest.read_text())
     statement["payments"] += 1
     newest.write_text(json.dumps(statement))
-    await session.command("verify", newest, step="spoiled")
+    await session.command("verify", newest, "--kind", "statement", step="spoiled")
     await session.command("settle", "--statements", copy, "--check", step="spoiled")
     log = session.random.choice(sorted(copy.glob("log/logs/*.bin")))
     content = log.read_bytes()

@@ -103,6 +103,7 @@ class SecondThoughts:
         for release in () if self.sdk else ([], ["--release"]):
             file = self.session.folder / f"{purse.name}.proof"
             if (await purse.wallet("proof", id, file, *release))["code"] == 0:
-                verdict = await self.session.command("verify", file, step="unspoiled")
+                kinds = "release" if release else "receipt,cancel,dead"
+                verdict = await self.session.command("verify", file, "--kind", kinds, step="unspoiled")
                 proof = base64.b64encode(file.read_bytes()).decode()
                 self.session.journal.write("wallet's proof", id=id, release=bool(release), proof=proof, **verdict)

@@ -1,11 +1,15 @@
 //! The forms that people and HTTP clients write.
 #![no_main]
 
-use tallyline_protocol::{Account, PaymentId, PaymentRequest, ProofFile};
+use tallyline_protocol::{Account, PaymentId, PaymentRequest, ProofFile, pasted};
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     if let Ok(account) = text.parse::<Account>() {
-        assert_eq!(account.to_string(), text, "an account has one spelling");
+        assert_eq!(
+            account.to_string(),
+            pasted::code(text).to_ascii_lowercase(),
+            "an account has one spelling"
+        );
     }
     let _ = text.parse::<PaymentId>();
     let network = tallyline_fuzz::network();

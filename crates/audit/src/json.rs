@@ -4,13 +4,15 @@ use std::path::Path;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tallyline_protocol::pasted;
 
 use crate::error::Error;
 
 /// Reads a file. What it holds is not yet checked.
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let bytes = std::fs::read(path).map_err(Error::file(path))?;
-    serde_json::from_slice(&bytes).map_err(|reason| Error::Malformed { path: path.to_owned(), reason })
+    serde_json::from_slice(&pasted::file(&bytes))
+        .map_err(|reason| Error::Malformed { path: path.to_owned(), reason })
 }
 
 /// Creates or replaces a file, durably.

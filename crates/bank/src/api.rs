@@ -26,6 +26,7 @@ use crate::Error;
 use crate::bank::Bank;
 use crate::feed::Follower;
 use crate::ledger::{Order, Progress, Refused};
+use crate::no_fields::NoFields;
 use crate::turns::Turns;
 
 const MAX_NAME_BYTES: usize = 64;
@@ -200,6 +201,8 @@ async fn release(
 async fn open(
     State(api): State<Arc<Api>>,
     Path(account): Path<String>,
+    _: Query<NoFields>,
+    _: NoFields,
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
     api.order(key, Order::Open(key)).await
@@ -228,6 +231,7 @@ async fn open(
 async fn deposit(
     State(api): State<Arc<Api>>,
     Path((account, name)): Path<(String, String)>,
+    _: Query<NoFields>,
     Json(Deposit { amount }): Json<Deposit>,
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
@@ -273,6 +277,7 @@ async fn recovery(State(api): State<Arc<Api>>) -> Result<Json<Recovery>, Problem
 async fn complete(
     State(api): State<Arc<Api>>,
     Query(CompleteQuery { restore }): Query<CompleteQuery>,
+    _: NoFields,
 ) -> Result<Json<Recovery>, Problem> {
     api.check_started()?;
     let detail = "this is not the restore that the order names: read `restore` at GET /v1/recovery, and then repeat every order";
@@ -296,7 +301,11 @@ async fn complete(
             body = Problem, content_type = "application/problem+json"),
     )
 )]
-async fn skip(State(api): State<Arc<Api>>) -> Result<Json<Recovery>, Problem> {
+async fn skip(
+    State(api): State<Arc<Api>>,
+    _: Query<NoFields>,
+    _: NoFields,
+) -> Result<Json<Recovery>, Problem> {
     let detail = "the bank knows all its markers, so there is nothing to skip";
     let needless = || Problem::new(StatusCode::CONFLICT, "already_started", Retry::No, detail);
     api.at_disk(Bank::skip_markers).await?.then(|| api.recovery()).ok_or_else(needless)

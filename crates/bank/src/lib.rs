@@ -17,6 +17,7 @@ mod feed;
 mod journal;
 pub mod ledger;
 mod markers;
+mod no_fields;
 mod pay_backs;
 mod scrub;
 mod turns;

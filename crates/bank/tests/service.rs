@@ -237,6 +237,19 @@ async fn only_the_operator_gives_orders_and_repeating_one_changes_nothing() {
 }
 
 #[tokio::test]
+async fn an_order_with_a_field_that_the_bank_does_not_know_is_refused_and_does_nothing() {
+    let rig = Rig::start().await;
+    let put = |rest: &str| rig.http.put(rig.url(3) + rest).bearer_auth(TOKEN);
+    let deposit = put("/deposits/cash?currency=SEK").json(&Deposit { amount: 5 });
+    for request in [put("").body(r#"{"frozen":true}"#), put("").body("frozen"), put("?frozen=true"), deposit]
+    {
+        assert_eq!(code(call::<AccountState>(request, PATIENCE).await), "malformed");
+    }
+    assert_eq!(code(rig.state(3).await), "unknown_account");
+    call::<AccountState>(put("").body("{}"), PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_lying_archive_adds_nothing_and_money_waits_for_its_account() {
     let rig = Rig::start().await;
     rig.publish(0, (1, 0, 0, 500), 4);

@@ -15,6 +15,7 @@ mod runtime;
 mod statements;
 mod table;
 mod tills;
+mod typed;
 mod wallets;
 
 use clap::Parser;

@@ -6,6 +6,7 @@ use std::borrow::Cow;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
+use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointSetData;
 use icu_properties::props::DefaultIgnorableCodePoint;
 use serde::Deserialize;
@@ -33,6 +34,11 @@ pub fn trim(text: &str) -> &str {
 pub fn code(text: &str) -> Cow<'_, str> {
     let text = trim(text);
     if text.contains(is_blank) { text.replace(is_blank, "").into() } else { text.into() }
+}
+
+/// An order's label, without the blanks around it and with its accents composed, so that one order has one label.
+pub fn label(text: &str) -> Cow<'_, str> {
+    ComposingNormalizerBorrowed::new_nfc().normalize(text.trim_matches(is_blank))
 }
 
 /// A saved file's bytes in UTF-8 with no byte order mark. Windows' programs write one, and some of them write UTF-16.

@@ -1,10 +1,12 @@
 //! Reading config files. A misspelt key is an error, since ignoring it would silently run with a default.
 
 use std::fmt::Display;
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
-use tallyline_protocol::{Network, explain_toml};
+use tallyline_protocol::{Network, explain_toml, pasted};
 
 /// A config, key or network file that cannot be used. Retrying does not help; the operator must mend it.
 #[derive(Debug, thiserror::Error)]
@@ -74,5 +76,13 @@ pub fn load_network(path: impl AsRef<Path>) -> Result<Network, ConfigError> {
 }
 
 fn read(path: &Path) -> Result<String, ConfigError> {
-    std::fs::read_to_string(path).map_err(|error| ConfigError::new(path, error))
+    read_text(path, File::open(path).map_err(|error| ConfigError::new(path, error))?)
+}
+
+/// Reads `file`, which is at `path`, however an editor has saved it.
+pub(crate) fn read_text(path: &Path, mut file: File) -> Result<String, ConfigError> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes).map_err(|error| ConfigError::new(path, error))?;
+    String::from_utf8(pasted::file(&bytes).into_owned())
+        .map_err(|_| ConfigError::new(path, "it is not Unicode text; save it as UTF-8"))
 }

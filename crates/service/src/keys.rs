@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::read_to_string;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -71,5 +70,5 @@ pub fn read_private(path: impl AsRef<Path>) -> Result<String, ConfigError> {
         let reason = format!("holds a secret but is open to others (mode {mode:o}); run `chmod 600` on it");
         return Err(ConfigError::new(&path, reason));
     }
-    read_to_string(file).map_err(blame)
+    crate::config::read_text(path.as_ref(), file)
 }

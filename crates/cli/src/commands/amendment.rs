@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use serde_json::json;
 use tallyline_link::connect;
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
-use tallyline_protocol::{Amendment, BankIndex, BankInfo, Network, SignedAmendment, ValidatorInfo};
+use tallyline_protocol::{Amendment, BankIndex, BankInfo, Network, SignedAmendment, ValidatorInfo, pasted};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::Amended;
 use tallyline_service::api::client;
@@ -166,7 +166,15 @@ async fn latest(network: &Path) -> Result<Arc<Network>> {
 impl Proposal {
     fn draft(&self, network: &Network) -> Result<Amendment> {
         let (bank, BankInfo { name, key, http }, suspended) = if let Some(path) = &self.add {
-            let Ok([info]) = <[_; 1]>::try_from(config::load::<PublicPart>(path)?.banks) else {
+            let PublicPart { banks, validators, gateways, archives } = config::load(path)?;
+            ensure!(
+                validators.is_empty() && gateways.is_empty() && archives.is_empty(),
+                Usage(format!(
+                    "{} also has a validator, gateway or archive, which an amendment cannot add; give a copy that has only its [[banks]] table",
+                    path.display()
+                ))
+            );
+            let Ok([info]) = <[_; 1]>::try_from(banks) else {
                 bail!(Usage(format!("{} must have exactly one bank", path.display())));
             };
             let indexes = network.indexes_of(&info.key);
@@ -192,8 +200,8 @@ impl Proposal {
 
 fn read(network: &Network, path: &Path) -> Result<SignedAmendment> {
     let bytes = std::fs::read(path).map_err(|error| Usage(format!("{}: {error}", path.display())))?;
-    let signed =
-        serde_json::from_slice(&bytes).with_context(|| format!("{} is not an amendment", path.display()))?;
+    let signed = serde_json::from_slice(&pasted::file(&bytes))
+        .with_context(|| format!("{} is not an amendment", path.display()))?;
     network.check_signatures(&signed).with_context(|| path.display().to_string())?;
     Ok(signed)
 }

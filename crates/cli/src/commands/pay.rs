@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, required_unless_present = "request", requires = "amount")]
     to: Option<String>,
     /// How much, in minor units
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, value_parser = crate::typed::amount)]
     amount: Option<u64>,
     /// What it is for, in at most 36 bytes. Everyone can read it
     #[arg(long, value_parser = name_of_a_bill)]

@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, value_name = "ID")]
     payment: PaymentId,
     /// How much, in minor units [default: all that has not been paid back]
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, value_parser = crate::typed::amount)]
     amount: Option<u64>,
     /// Which of the payment's refunds this is [default: an unfinished one of the same amount, or else the next]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]

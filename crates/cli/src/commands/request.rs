@@ -37,7 +37,7 @@ pub struct Args {
     #[command(flatten)]
     location: WalletLocation,
     /// How much, in minor units
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, value_parser = crate::typed::amount)]
     amount: u64,
     /// Your label for the sale, such as an order's number. Everyone can read it, unless it has over 22 bytes and is hashed
     #[arg(long)]

@@ -5,10 +5,10 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
 use serde_json::json;
 use tallyline_audit::Statement;
-use tallyline_protocol::{Account, Network, ProofFile, Receipt, Reference, Release, Terms};
-use tallyline_service::api::archive::Proof;
+use tallyline_protocol::{Account, Network, ProofFile, Receipt, Reference, Release, Terms, pasted};
 use tallyline_service::load_network;
 
 use super::settle::Summary;
@@ -22,10 +22,10 @@ const MAX_STATEMENT_BYTES: u64 = 2 << 30;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tallyline verify --network net/network.toml --payee tl1qqqj2q7x… --amount 100 --reference lunch paid.receipt && ship
-  tallyline verify --network net/network.toml --json fork.evidence
+  tallyline verify --network net/network.toml --kind evidence --json fork.evidence
   tallyline verify --network net/network.toml books/statement-000001.json --previous books/statement-000000.json
 
-Exits with 0 if the proof holds, and 1 if it does not. Read what it proves: a proof of death holds too.
+Exits with 0 if the file is the receipt of a payment, and 1 if it is not. Any other proof passes only if --kind asks for it.
 With --payee, --amount or --reference, only a receipt that matches passes. A merchant gives all three, and a new
 reference for each order, since the same receipt passes every time that it is shown. Then run
 `tallyline wallet accept` on it, which sees it into the archives: until it is there, the bank may not credit it.
@@ -34,8 +34,11 @@ pub struct Args {
     /// The network file
     #[arg(long)]
     network: PathBuf,
-    /// The receipt, proof of death, release proof, evidence or statement. An archive's JSON answer will do
+    /// The proof, in binary, hex or base64, or as the API's JSON answer; or a statement
     file: PathBuf,
+    /// The kinds that may pass, with commas between them [default: receipt, or statement with --previous]
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["payee", "amount", "reference"])]
+    kind: Vec<Kind>,
     #[command(flatten)]
     expected: Expected,
     /// For a statement, also check that it follows this one
@@ -46,6 +49,34 @@ pub struct Args {
     json: bool,
 }
 
+/// What a file can prove. Only the first says that anyone was paid.
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Kind {
+    Receipt,
+    Cancel,
+    #[value(alias = "death")]
+    Dead,
+    Release,
+    Evidence,
+    Statement,
+}
+
+impl Args {
+    fn check_kind(&self, finding: &Explanation) -> Result<()> {
+        let usual = [if self.previous.is_some() { Kind::Statement } else { Kind::Receipt }];
+        let wanted = if self.kind.is_empty() { &usual[..] } else { &self.kind };
+        let name = |kind: &Kind| kind.to_possible_value().expect("none is hidden").get_name().to_owned();
+        ensure!(
+            wanted.contains(&finding.kind),
+            "it is not a {}, and passes only with `--kind {}`. {}",
+            if wanted == [Kind::Receipt] { "receipt of a payment" } else { "file of the kind asked for" },
+            name(&finding.kind),
+            finding.text.lines().next().unwrap_or_default()
+        );
+        Ok(())
+    }
+}
+
 /// What the proof must show to have been paid.
 #[derive(clap::Args, Default, PartialEq)]
 struct Expected {
@@ -53,7 +84,7 @@ struct Expected {
     #[arg(long, value_name = "ADDRESS")]
     payee: Option<Account>,
     /// Pass only a receipt for exactly this much, in minor units
-    #[arg(long)]
+    #[arg(long, value_parser = crate::typed::amount)]
     amount: Option<u64>,
     /// Pass only a receipt with exactly this reference
     #[arg(long, value_parser = super::pay::reference)]
@@ -65,10 +96,9 @@ impl Expected {
         if *self == Self::default() {
             return Ok(finding);
         }
-        let Some(Terms { payer, payee, amount, reference, .. }) = finding.confirmed else {
+        let Some(Terms { payee, amount, reference, .. }) = finding.confirmed else {
             bail!("it is not a receipt. {}", finding.text.lines().next().unwrap_or_default());
         };
-        ensure!(payer != payee, "it is the receipt of a cancel, which pays nobody");
         ensure!(self.payee.is_none_or(|wanted| wanted == payee), "its payee is {payee}");
         ensure!(self.amount.is_none_or(|wanted| wanted == amount.0), "its amount is {amount}");
         ensure!(self.reference.is_none_or(|wanted| wanted == reference), "its reference is {reference:?}");
@@ -78,6 +108,7 @@ impl Expected {
 
 /// What a proof showed, for people and for programs.
 struct Explanation {
+    kind: Kind,
     text: String,
     json: String,
     /// The payment, if the proof is its receipt.
@@ -93,7 +124,7 @@ pub fn run(args: Args) -> Result<()> {
         None => check(&network, &bytes),
     };
     let failure = if outcome.is_ok() { "does not show that this bill is paid" } else { "proves nothing" };
-    match outcome.and_then(|finding| args.expected.check(finding)) {
+    match outcome.and_then(|finding| args.check_kind(&finding).and_then(|()| args.expected.check(finding))) {
         Ok(finding) if args.json => println!("{}", finding.json),
         Ok(finding) => println!("{}", finding.text),
         Err(error) => {
@@ -113,12 +144,11 @@ fn read(path: &Path) -> Result<Vec<u8>, Usage> {
         file.take(if is_statement(&bytes) { MAX_STATEMENT_BYTES } else { 0 }).read_to_end(&mut bytes)
     });
     read.map_err(|error| Usage(format!("{}: {error}", path.display())))?;
-    // An archive wraps a proof in JSON unless it is asked not to.
-    Ok(serde_json::from_slice(&bytes).map_or(bytes, |Proof { proof }| proof.0.to_vec()))
+    Ok(pasted::file(&pasted::proof(&bytes)).into_owned())
 }
 
 fn is_statement(bytes: &[u8]) -> bool {
-    bytes.trim_ascii_start().starts_with(b"{")
+    pasted::file(bytes).trim_ascii_start().starts_with(b"{")
 }
 
 fn check(network: &Network, bytes: &[u8]) -> Result<Explanation> {
@@ -129,6 +159,7 @@ fn check(network: &Network, bytes: &[u8]) -> Result<Explanation> {
             let id = proof.verify(network)?.id();
             let text = format!("Dead: payment {id} can never be confirmed. It paid nobody.");
             Ok(Explanation {
+                kind: Kind::Dead,
                 text,
                 json: json!({"valid": true, "kind": "dead", "id": id}).to_string(),
                 confirmed: None,
@@ -139,7 +170,7 @@ fn check(network: &Network, bytes: &[u8]) -> Result<Explanation> {
             let name = network.validator(validator).map_or("", |validator| &validator.name);
             let text = format!("Evidence: validator {validator} ({name}) broke the rules: {offence}.");
             let json = json!({"valid": true, "kind": "evidence", "validator": validator, "offence": offence});
-            Ok(Explanation { text, json: json.to_string(), confirmed: None })
+            Ok(Explanation { kind: Kind::Evidence, text, json: json.to_string(), confirmed: None })
         }
         ProofFile::Release(proof) => Ok(releasable(network, &proof.verify(network)?)),
     }
@@ -152,8 +183,13 @@ fn confirmed(network: &Network, receipt: &Receipt) -> Result<Explanation> {
     let (payer, payee, amount) = (terms.payer.to_string(), terms.payee.to_string(), terms.amount);
     let (min, max) = (sway.min, sway.max.map_or("∞".to_owned(), |max| max.to_string()));
     let (votes, validators) = (receipt.0.votes().count(), network.quorum().validators());
+    let (kind, remark) = if payer == payee {
+        (Kind::Cancel, " It is a cancel, which pays nobody.")
+    } else {
+        (Kind::Receipt, "")
+    };
     let text = format!(
-        "Confirmed: payment {id} is final.
+        "Confirmed: payment {id} is final.{remark}
   amount     {}
   from       {payer}
   to         {payee}
@@ -168,7 +204,7 @@ fn confirmed(network: &Network, receipt: &Receipt) -> Result<Explanation> {
         "offset": terms.offset, "reference": terms.reference, "votes": votes,
         "timestamp": timestamp, "min": sway.min, "max": sway.max,
     });
-    Ok(Explanation { text, json: json.to_string(), confirmed: Some(*terms) })
+    Ok(Explanation { kind, text, json: json.to_string(), confirmed: Some(*terms) })
 }
 
 fn releasable(network: &Network, release: &Release) -> Explanation {
@@ -186,7 +222,7 @@ Its bank gives each point back once. The proof does not say whether it has.",
     );
     let json =
         json!({"valid": true, "kind": "release", "account": account, "amount": amount, "points": ranges});
-    Explanation { text, json: json.to_string(), confirmed: None }
+    Explanation { kind: Kind::Release, text, json: json.to_string(), confirmed: None }
 }
 
 fn statement(network: &Network, args: &Args, bytes: &[u8], previous: Option<&[u8]>) -> Result<Explanation> {
@@ -227,5 +263,10 @@ Nobody signs a statement, so one with false figures can get this far. Compare th
         "valid": true, "kind": "statement", "recomputed": false, "number": number, "hash": hash,
         "payments": payments, "checked": checked, "not_checked": unchecked, "recheck": recheck,
     });
-    Ok(Explanation { text, json: serde_json::to_string(&Summary { summary, positions })?, confirmed: None })
+    Ok(Explanation {
+        kind: Kind::Statement,
+        text,
+        json: serde_json::to_string(&Summary { summary, positions })?,
+        confirmed: None,
+    })
 }

@@ -162,7 +162,7 @@ fn a_bank_is_added_suspended_and_resumed_while_others_pay() {
     let statement = rig.run("settle --network network.toml --statements books --json").json();
     assert_eq!(statement["positions"][2]["net"], 701 - 5550);
     rig.run("settle --network west/network.toml --statements books --check").expect(0);
-    rig.run("verify --network network.toml books/statement-000000.json").expect(0);
+    rig.run("verify --network network.toml --kind statement books/statement-000000.json").expect(0);
 }
 
 #[test]

@@ -182,7 +182,7 @@ fn the_check_names_each_mistake() {
         ("validator.toml", unknown_archive + &read("north/validator.toml"), "would never be pruned"),
         (
             "network.toml",
-            read("north/network.toml").replace("http://b:", "http://thief:"),
+            read("north/network.toml").replace("https://b:", "https://thief:"),
             "this member's bank",
         ),
     ] {
@@ -202,6 +202,33 @@ fn a_validator_with_no_archive_to_wait_for_must_be_told_to_prune_anyway() {
     run(dir, "member init --dir . --name north --validator v --witness w --bank b --one-disk").expect(0);
     run(dir, "network assemble --name test --out network.toml public.toml").expect(0);
     assert!(run(dir, "member check --dir .").expect(1).stdout.contains("prune_after_archives = []"));
+}
+
+#[test]
+fn a_bank_with_no_certificate_keeps_its_token_off_the_network() {
+    let folder = tempfile::tempdir().unwrap();
+    let init = |name: &str, options: &str| {
+        run(folder.path(), &format!("member init --dir {name} --name {name} --bank b --one-disk {options}"))
+            .expect(0);
+        ["bank.toml", "public.toml"]
+            .map(|file| fs::read_to_string(folder.path().join(name).join(file)).unwrap())
+            .concat()
+    };
+    let (plain, secure) = (init("plain", ""), init("secure", "--tls-certificate c --tls-key k"));
+    assert!(plain.contains("127.0.0.1:7501") && plain.contains("https://b:7501"), "{plain}");
+    assert!(secure.contains("0.0.0.0:7501") && secure.contains("https://b:7501"), "{secure}");
+}
+
+#[test]
+fn an_amendment_refuses_the_roles_that_it_cannot_add() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    run(dir, "member init --dir . --name north --validator v --witness w --bank b --one-disk").expect(0);
+    run(dir, "network assemble --name test --out network.toml public.toml").expect(0);
+    run(dir, "member init --dir west --name west --bank b --one-disk --gateway g").expect(0);
+    let refused =
+        run(dir, "amendment propose --network network.toml --add west/public.toml --out draft").expect(2);
+    assert!(refused.stderr.contains("cannot add") && !dir.join("draft").exists(), "{refused:?}");
 }
 
 #[test]

@@ -21,7 +21,9 @@ pub fn offences(mut rig: Rig, folder: &str) -> Vec<Value> {
         fs::read_dir(rig.devnet.dir().join(folder)).unwrap().map(|it| it.unwrap().path()).collect();
     files.sort();
     let verify = |file: &std::path::PathBuf| {
-        let mut verdict = rig.run(&format!("verify --network network.toml --json {}", file.display())).json();
+        let mut verdict = rig
+            .run(&format!("verify --network network.toml --kind evidence --json {}", file.display()))
+            .json();
         assert_eq!(verdict["validator"], LIAR.0);
         verdict["offence"].take()
     };

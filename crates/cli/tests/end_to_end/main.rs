@@ -25,6 +25,7 @@ mod lying;
 mod money;
 mod monitoring;
 mod output;
+mod pasting;
 mod paying;
 mod paying_back;
 mod power;

@@ -41,7 +41,7 @@ impl Rig {
     #[track_caller]
     fn assert_release_proof(&self, id: PaymentId, amount: u64) {
         self.wallet("alice", &format!("proof {id} release --release"));
-        let verdict = self.run("verify --network network.toml release --json").json();
+        let verdict = self.run("verify --network network.toml --kind release release --json").json();
         assert_eq!((&verdict["kind"], &verdict["amount"]), (&"release".into(), &amount.into()));
     }
 
@@ -274,7 +274,7 @@ fn a_cancelled_payment_is_proved_dead_and_released_once() {
     rig.assert_spendable("alice", START - 100);
     assert_eq!(rig.wallet("alice", &format!("cancel {id}")).pop().unwrap()["state"], "dead");
     rig.wallet("alice", &format!("proof {id} dead"));
-    assert_eq!(rig.run("verify --network network.toml dead --json").json()["kind"], "dead");
+    assert_eq!(rig.run("verify --network network.toml --kind dead dead --json").json()["kind"], "dead");
     rig.assert_release_proof(id, 100);
     rig.assert_spendable("alice", START);
     rig.wipe_banks();

@@ -186,12 +186,12 @@ fn an_evenly_split_vote_kills_both_rivals_with_proof_and_locks_no_account() {
     let proof =
         base64::Engine::decode(&base64::prelude::BASE64_STANDARD, dead.extensions["proof"].as_str().unwrap());
     fs::write(rig.devnet.dir().join("dead"), proof.unwrap()).unwrap();
-    let verdict = rig.run("verify --network network.toml dead --json").json();
+    let verdict = rig.run("verify --network network.toml --kind dead dead --json").json();
     assert_eq!(
         (&verdict["kind"], &verdict["id"]),
         (&"dead".into(), &one.id(rig.devnet.network()).to_string().into())
     );
-    for bill in [format!("--payee {}", one.terms.payee), "--amount 10".into()] {
+    for bill in [format!("--payee {}", one.terms.payee), "--amount 10".into(), String::new()] {
         let refused = rig.run(&format!("verify --network network.toml {bill} dead")).expect(1);
         assert!(refused.stderr.contains("not a receipt"), "{refused:?}");
     }

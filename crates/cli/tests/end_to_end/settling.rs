@@ -117,7 +117,10 @@ fn verify_checks_a_statement_alone_and_says_what_it_cannot() {
     rig.stamp_at(0..6, rig.payment(0, 10));
     let hashes = [(); 3].map(|()| settle(&rig, "").json()["hash"].take());
     rig.runtime.block_on(rig.processes.stop());
-    let verify = |rest: &str| rig.run(&format!("verify --network network.toml books/statement-00000{rest}"));
+    let verify = |rest: &str| {
+        rig.run(&format!("verify --network network.toml --kind statement books/statement-00000{rest}"))
+    };
+    rig.run("verify --network network.toml books/statement-000000.json").expect(1);
 
     let verdict = verify("0.json --json").json();
     assert_eq!(json!([verdict["kind"], verdict["recomputed"]]), json!(["statement", false]));

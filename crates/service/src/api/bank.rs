@@ -110,6 +110,7 @@ impl Release {
 /// Which restore the operator has finished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct CompleteQuery {
     /// The `restore` that the bank showed before the orders were repeated.
     #[param(maximum = 18446744073709551615u64)]

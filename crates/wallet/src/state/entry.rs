@@ -67,7 +67,8 @@ pub enum Grounds {
 impl Paid {
     /// Checks that a proof file is the receipt of a payment to `payee` from someone else.
     pub fn to(payee: &Account, network: &Network, file: &[u8]) -> Result<Self, String> {
-        let proof = ProofFile::decode(network, file).map_err(|error| error.to_string())?;
+        let proof = ProofFile::decode(network, &tallyline_protocol::pasted::proof(file))
+            .map_err(|error| error.to_string())?;
         let receipt = proof.into_receipt(network).map_err(|error| error.to_string())?;
         let confirmation = receipt.verify(network).map_err(|error| error.to_string())?;
         match receipt.payment().terms {

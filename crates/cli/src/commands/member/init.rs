@@ -16,6 +16,8 @@ use super::PUBLIC_PART;
 use crate::commands::network::PublicPart;
 use crate::exit::Usage;
 
+const BANK_PORT: u16 = 7501;
+
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("roles").required(true).multiple(true)))]
 #[command(group(clap::ArgGroup::new("second_copy").requires("bank")))]
@@ -61,7 +63,7 @@ pub struct Args {
     /// The folder in which each node keeps its data. This and the next two start from --dir if they are relative
     #[arg(long, default_value = "/var/lib/tallyline")]
     data: String,
-    /// Serve the public APIs over HTTPS, with this PEM certificate chain
+    /// Serve the public APIs over HTTPS, with this PEM certificate chain. Without it, a bank listens only on loopback
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<String>,
     /// The certificate's private key
@@ -76,6 +78,12 @@ pub struct Args {
     /// Print the files' names as JSON
     #[arg(long)]
     json: bool,
+}
+
+impl Args {
+    fn bank_needs_a_proxy(&self) -> bool {
+        self.tls_key.is_none() && self.bank.as_ref().is_some_and(|host| !host.interface().is_loopback())
+    }
 }
 
 /// Where others reach a node.
@@ -155,6 +163,12 @@ fn report(args: &Args, files: &[String], secrets: &[String], away: &[String]) {
     }
     for role in away {
         println!("The {role}'s key is elsewhere, so it is kept, and {role}.toml was not written.");
+    }
+    if args.bank_needs_a_proxy() {
+        println!(
+            "With no certificate the bank listens only on 127.0.0.1, to keep its operator's token off the network.
+Run a proxy that serves the HTTPS address in {PUBLIC_PART}, or run this again with --tls-certificate and --tls-key."
+        );
     }
     println!("\nNext:\n  1. Send {} to the other members, and collect theirs.", public.display());
     println!("  2. tallyline network assemble --name NAME --out {dir}/network.toml PARTS...");
@@ -250,7 +264,14 @@ impl Member<'_> {
             })?;
         }
         let mirror = self.args.mirror.clone().unwrap_or_else(|| format!("{}/bank-mirror", self.args.data));
-        let (table, http) = self.public_http(host, host.port.unwrap_or(7501));
+        let port = host.port.unwrap_or(BANK_PORT);
+        let (table, http) = if self.args.bank_needs_a_proxy() {
+            // The operator's token makes money, so it never crosses a network in the clear.
+            let local = SocketAddr::from((Ipv4Addr::LOCALHOST, port)).to_string();
+            (toml! { listen = local }, format!("https://{}", host.address(port)))
+        } else {
+            self.public_http(host, port)
+        };
         self.configure(
             "bank",
             toml! {
@@ -320,14 +341,17 @@ impl Host {
     }
 
     /// Every interface, since a public address is often not the machine's own, unless the node is a local one.
-    fn listen(&self, port: u16) -> String {
-        let ip = match self.name.trim_matches(['[', ']']).parse::<IpAddr>() {
+    fn interface(&self) -> IpAddr {
+        match self.name.trim_matches(['[', ']']).parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
             _ if self.name == "localhost" => Ipv4Addr::LOCALHOST.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
-        SocketAddr::new(ip, port).to_string()
+        }
+    }
+
+    fn listen(&self, port: u16) -> String {
+        SocketAddr::new(self.interface(), port).to_string()
     }
 }
 
