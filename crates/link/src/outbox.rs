@@ -1,9 +1,11 @@
 //! A queue of frames for one link, bounded in bytes, so that a slow peer holds up nobody else.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Semaphore, TryAcquireError, mpsc};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use crate::{Result, Sender};
 
@@ -16,7 +18,7 @@ pub fn outbox(max_bytes: usize) -> (Outbox, Drain) {
     let room = Arc::new(Semaphore::new(max_bytes as usize));
     // The semaphore is this channel's bound: every frame in it has paid for its bytes.
     let (frames, queued) = mpsc::unbounded_channel();
-    (Outbox { frames, room: room.clone(), max_bytes }, Drain { queued, room })
+    (Outbox { frames, room: room.clone(), max_bytes }, Drain { queued, room, repeated: None })
 }
 
 /// Why a frame was not queued.
@@ -78,9 +80,27 @@ impl Outbox {
 pub struct Drain {
     queued: mpsc::UnboundedReceiver<(Bytes, u32)>,
     room: Arc<Semaphore>,
+    repeated: Option<(Bytes, Interval)>,
 }
 
 impl Drain {
+    /// Also writes `frame` once in each `period`, for as long as the queue is open.
+    pub fn repeating(mut self, frame: Bytes, period: Duration) -> Self {
+        let mut ticks = interval_at(Instant::now() + period, period);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        self.repeated = Some((frame, ticks));
+        self
+    }
+
+    async fn next(&mut self) -> Option<(Bytes, u32)> {
+        let Some((frame, ticks)) = &mut self.repeated else { return self.queued.recv().await };
+        tokio::select! {
+            biased;
+            queued = self.queued.recv() => queued,
+            _ = ticks.tick() => Some((frame.clone(), 0)),
+        }
+    }
+
     /// Writes frames in order, flushing whenever the queue runs dry, until the link fails or every
     /// [`Outbox`] is dropped.
     pub async fn run(self, mut sender: Sender) -> Result<()> {
@@ -90,7 +110,7 @@ impl Drain {
 
     /// [`Self::run`], leaving the sender open for a last word.
     pub async fn run_on(mut self, sender: &mut Sender) -> Result<()> {
-        while let Some((frame, cost)) = self.queued.recv().await {
+        while let Some((frame, cost)) = self.next().await {
             sender.feed(&frame).await?;
             self.room.add_permits(cost as usize);
             if self.queued.is_empty() {

@@ -88,7 +88,7 @@ pub use request::{PaymentRequest, RequestError, Timeliness};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
 pub use signature::{BatchLibrary, PublicKey, SecretKey, Signature, SignatureCheck};
 pub use stamp::{Exclusions, Stamp};
-pub use timing::{FLOOR_AGE, HEARTBEAT, PROMISED};
+pub use timing::{FLOOR_AGE, HEARTBEAT, PROMISED, STILL_HERE};
 pub use units::{Amount, BankIndex, Offset, Sequence, Timestamp, ValidatorIndex};
 pub use validator_set::ValidatorSet;
 pub use vote::{Vote, VoteProof};

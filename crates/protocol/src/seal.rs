@@ -16,7 +16,7 @@ pub const MAX_SEAL_STAMPS: usize = 1024;
 /// A time in which a validator knows that it was not receiving. It stamps nothing strictly inside it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
-    /// The timestamp of the last seal before the gap.
+    /// The timestamp of an earlier seal, after which there have been only heartbeats.
     pub from: Timestamp,
     /// The timestamp of the seal that declares it.
     pub to: Timestamp,

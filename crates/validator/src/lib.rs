@@ -14,4 +14,6 @@ pub mod rules;
 mod server;
 
 pub use config::{Config, Tuning, WitnessAddress};
-pub use server::{Environment, Error, SigningError, create_log, run, run_in, sign_amendment};
+pub use server::{
+    Environment, Error, SigningError, create_log, run, run_in, sign_amendment, vouch_for_disks,
+};

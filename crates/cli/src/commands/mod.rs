@@ -56,7 +56,7 @@ pub enum Command {
     #[command(after_help = amendment::EXAMPLES)]
     Amendment(amendment::Args),
     /// Run a validator, which stamps payments and seals its log
-    Validator(node::LogArgs),
+    Validator(node::ValidatorArgs),
     /// Run a witness, which guards one validator's log from another machine
     Witness(node::LogArgs),
     /// Run a gateway, which relays payments and assembles receipts

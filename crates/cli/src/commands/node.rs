@@ -35,10 +35,24 @@ pub struct LogArgs {
     create_log: bool,
 }
 
-pub fn validator(args: LogArgs) -> Result<()> {
-    use tallyline_validator::{Config, create_log, run};
-    let config = Config::load(&args.node.config)?;
-    if args.create_log { Ok(create_log(&config)?) } else { serve(1, config, run) }
+#[derive(clap::Args)]
+pub struct ValidatorArgs {
+    #[command(flatten)]
+    log: LogArgs,
+    /// Let a validator that waits for the archives sign without them, once, and exit. Only if its disk or its witness's is surely no old copy
+    // Gain: a validator that started with its witness votes while most archives are down. Off because two old disks would
+    // then sign a fork. Turn it on after a power cut that the archives have not survived. See journal/validators/old-disks.md.
+    #[arg(long, conflicts_with = "create_log")]
+    vouch_for_disks: bool,
+}
+
+pub fn validator(args: ValidatorArgs) -> Result<()> {
+    use tallyline_validator::{Config, create_log, run, vouch_for_disks};
+    let config = Config::load(&args.log.node.config)?;
+    if args.vouch_for_disks {
+        return Ok(vouch_for_disks(&config)?);
+    }
+    if args.log.create_log { Ok(create_log(&config)?) } else { serve(1, config, run) }
 }
 
 pub fn witness(args: LogArgs) -> Result<()> {

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use tallyline_devnet::Role::{Archive, Gateway, Validator, Witness};
-use tallyline_devnet::{Node, Role};
+use tallyline_devnet::{Node, Plan, Role};
 use tallyline_protocol::ValidatorIndex;
 use tallyline_protocol::wire::{self, FromArchive, ToArchive};
 
@@ -123,10 +123,10 @@ fn assert_stops_for_good(rig: &mut Rig) {
     assert!(rig.last_words(Validator.node(0)).contains("has stopped for good"));
 }
 
-/// Has validator 0 vote, and waits until every archive has that.
-fn vote_into_the_archives(rig: &Rig) {
+/// Has validator 0 vote, and waits until the first `archives` have that.
+fn vote_into_the_archives(rig: &Rig, archives: usize) {
     let voted = rig.offer(0, &[rig.payment(0, 10)]).unwrap().vote.unwrap().sequence;
-    for archive in &rig.devnet.network().file().archives {
+    for archive in &rig.devnet.network().file().archives[..archives] {
         let newest = async || {
             let link =
                 tallyline_link::connect(&archive.address, &archive.link_key, None, wire::MAX_FRAME_BYTES);
@@ -143,24 +143,61 @@ fn vote_into_the_archives(rig: &Rig) {
 fn an_archive_stops_a_validator_whose_disks_both_went_back() {
     let mut rig = Rig::whole();
     rig.kill(Gateway, 0..2);
-    roll_back(&mut rig, |rig| vote_into_the_archives(rig));
+    roll_back(&mut rig, |rig| vote_into_the_archives(rig, rig.devnet.plan().archives));
+    assert_stops_for_good(&mut rig);
+}
+
+/// With no gateway to show a validator what it has forgotten.
+fn with_three_archives() -> Rig {
+    let mut rig = Rig::start(&Plan { archives: 3, banks: 0, key_only_banks: 2, ..Plan::default() });
+    rig.kill(Gateway, 0..2);
+    rig
+}
+
+#[track_caller]
+fn assert_waits(rig: &Rig) {
+    eventually("it waits for the archives", || {
+        let reason = rig.readiness(rig.node(Validator.node(0))).expect_err("it has signed a fork");
+        reason.contains("waits for archives").then_some(())
+    })
+}
+
+#[test]
+fn old_disks_wait_for_a_majority_of_the_archives_though_those_are_switched_off() {
+    let mut rig = with_three_archives();
+    rig.kill(Archive, 2..3);
+    roll_back(&mut rig, |rig| {
+        vote_into_the_archives(rig, 2);
+        rig.kill(Archive, 0..2);
+    });
+    // This one has nothing newer than the backups.
+    rig.restart(Archive, 2..3);
+    assert_waits(&rig);
+    rig.restart(Archive, 0..1);
     assert_stops_for_good(&mut rig);
 }
 
 #[test]
+fn the_operators_word_stands_in_for_the_archives_once() {
+    let mut rig = with_three_archives();
+    rig.kill(Archive, 0..2);
+    for _ in 0..2 {
+        [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
+        [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
+        assert_waits(&rig);
+        let config = rig.node(Validator.node(0)).config.display();
+        rig.run(&format!("validator --config {config} --vouch-for-disks")).expect(0);
+        eventually("it is ready", || rig.readiness(rig.node(Validator.node(0))).ok());
+    }
+}
+
+#[test]
 fn a_validator_that_starts_with_its_witness_waits_for_slow_archives_however_often_it_is_started() {
-    let mut rig = Rig::without_banks();
-    rig.kill(Gateway, 0..2);
+    let mut rig = with_three_archives();
     roll_back(&mut rig, |rig| {
-        vote_into_the_archives(rig);
-        (0..2).for_each(|archive| rig.processes.pause(Archive.node(archive)).unwrap());
+        vote_into_the_archives(rig, 3);
+        (0..3).for_each(|archive| rig.processes.pause(Archive.node(archive)).unwrap());
     });
-    let assert_waits = |rig: &Rig| {
-        eventually("it waits for the archives", || {
-            let reason = rig.readiness(rig.node(Validator.node(0))).expect_err("it has signed a fork");
-            reason.contains("waits for archives").then_some(())
-        })
-    };
     assert_waits(&rig);
     rig.kill(Validator, 0..1);
     rig.restart(Validator, 0..1);
@@ -176,6 +213,7 @@ fn a_validator_that_starts_with_its_witness_waits_for_slow_archives_however_ofte
     assert_stops_for_good(&mut rig);
 
     // One archive that hangs keeps nobody down.
+    rig.processes.resume(Archive.node(1)).unwrap();
     for role in [Witness, Validator] {
         rig.kill(role, 1..2);
     }

@@ -33,7 +33,7 @@ pub struct Greeting {
     pub newest_seal: Option<Seal>,
     /// The same for a client that holds only votes.
     pub newest_vote: Option<(BundleRoot, Vote)>,
-    /// Whether the client relays payments. While no such client is connected, the validator declares a gap.
+    /// Whether the client relays payments. While no such client is connected, or none is heard, the validator declares a gap.
     pub submits: bool,
 }
 
@@ -76,6 +76,11 @@ pub enum ToValidator {
     Amend(Box<SignedAmendment>),
     /// Answered by one [`FromValidator::Places`].
     GetPlaces(Box<PlacesWanted>),
+}
+
+impl ToValidator {
+    /// Asks for nothing and gets no answer. It shows the validator that a bundle would have reached it.
+    pub const STILL_HERE: Self = Self::GetBodies(Vec::new());
 }
 
 /// Asks where the payments of a submitted bundle sit in the earlier bundles that its [`Answer`] cites. That takes a few

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tallyline_link::{Backoff, Error, Outbox, Receiver, SharedRate, connect, outbox};
 use tallyline_protocol::wire::{self, FromValidator, Greeting, LISTED_CREDIT, MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{
-    BundleRoot, MAX_BUNDLE_PAYMENTS, MAX_PAYMENT_BYTES, Network, SecretKey, ValidatorIndex, Vote,
+    BundleRoot, MAX_BUNDLE_PAYMENTS, MAX_PAYMENT_BYTES, Network, STILL_HERE, SecretKey, ValidatorIndex, Vote,
 };
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
@@ -99,6 +99,8 @@ impl ValidatorLink {
         }
 
         let (outbox, drain) = outbox(OUTBOX_BYTES);
+        // It lets the validator tell a quiet network from a line that has stalled.
+        let drain = drain.repeating(wire::encode(&ToValidator::STILL_HERE), STILL_HERE);
         self.report(Event::Up(outbox)).await;
         let ended = tokio::select! {
             written = drain.run(sender) => written.err().unwrap_or(Error::Closed),

@@ -26,11 +26,11 @@ pub enum Heard {
 
 /// Whether a validator whose two disks may both have gone back has heard enough to sign.
 ///
-/// Time does not decide it, since an archive that is slow may hold the proof. Half of those in reach must answer, so that
-/// one which hangs on purpose keeps nobody down while another works.
+/// That takes answers from a majority of the archives, as pruning does. Neither time nor a refused connection decides it, since
+/// an archive that is slow or switched off may hold the proof.
 pub fn has_heard_enough(archives: &[Heard]) -> bool {
-    let count = |wanted| archives.iter().filter(|&&heard| heard == wanted).count();
-    count(Heard::Answer) >= count(Heard::Silence)
+    archives.is_empty()
+        || 2 * archives.iter().filter(|&&heard| heard == Heard::Answer).count() > archives.len()
 }
 
 /// Compares something said to be signed by this validator with its log, whose seals below `released` are all

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tallyline_chain::{Entry, Head, MAX_UNSIGNED, WitnessStatus};
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
-    BundleRoot, Gap, MAX_SEAL_STAMPS, Record, SealHeader, Sequence, Timestamp, ValidBundle,
+    BundleRoot, Gap, MAX_SEAL_STAMPS, Record, STILL_HERE, SealHeader, Sequence, Timestamp, ValidBundle,
 };
 
 use super::memory::{Memory, Outcome};
@@ -24,6 +24,9 @@ const MAX_ENTRY_PAYMENTS: usize = 8192;
 
 /// A seal that is late by more than this many of the usual heartbeats means that the validator was not running.
 const MISSED_HEARTBEATS: u32 = 4;
+
+/// A validator that has heard from no client for this long is cut off, whatever links it has.
+const CUT_OFF_AFTER: Duration = STILL_HERE.saturating_mul(3);
 
 /// An entry that both copies hold, signed, with the answers that waited for it.
 #[derive(Debug)]
@@ -64,6 +67,9 @@ pub struct Stamper {
     receiving: bool,
     /// Whether the validator has been away at some time that no seal has declared yet.
     was_away: bool,
+    heard_at: Duration,
+    /// The time of the last seal before a client was heard, or of a later one with stamps or a gap.
+    quiet_from: Timestamp,
 }
 
 impl Stamper {
@@ -79,6 +85,8 @@ impl Stamper {
         Self {
             timekeeper: Timekeeper::new(memory.tip.timestamp, witness.clock, uptime),
             pace: Pace { seals_in_flight: pace.seals_in_flight.clamp(1, MAX_UNSIGNED as usize), ..pace },
+            heard_at: uptime,
+            quiet_from: memory.tip.timestamp,
             identity,
             memory,
             waiting: VecDeque::new(),
@@ -107,6 +115,11 @@ impl Stamper {
     pub fn handle_receiving(&mut self, receiving: bool) {
         self.receiving = receiving;
         self.was_away |= !receiving;
+    }
+
+    /// A bundle has arrived, or the word of a client that it has none to send. An open link alone does not show that one could.
+    pub fn handle_heard(&mut self, uptime: Duration) {
+        (self.heard_at, self.quiet_from) = (uptime, self.memory.tip.timestamp);
     }
 
     /// Says whether both disks have their reserve. Without it no entry is made, not even a heartbeat: a validator that filled
@@ -174,6 +187,9 @@ impl Stamper {
             stamps: SealHeader::stamps_root(&stamps),
             gap: self.take_gap(timestamp, now.uptime),
         };
+        if header.gap.is_some() || !stamps.is_empty() {
+            self.quiet_from = timestamp;
+        }
         let (payload, replay_from) = self.memory.payload(sequence, &claims);
         let payments = claims.iter().map(Vec::len).sum::<usize>() as u32;
         let entry = Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies };
@@ -219,7 +235,7 @@ impl Stamper {
         self.waiting_payments
     }
 
-    /// Whether the wall clock has leapt, and is being ignored.
+    /// Whether the wall clock has strayed from the witness's, and is being ignored.
     pub fn clock_alarm(&self) -> bool {
         self.timekeeper.alarm()
     }
@@ -243,7 +259,8 @@ impl Stamper {
             .collect()
     }
 
-    /// A gap runs from the last seal to this one, so no stamp can ever fall strictly inside it.
+    /// A gap runs from the last seal to this one. Being cut off shows only after a while, so that gap reaches back over the
+    /// heartbeats since a client was last heard. Either way no stamp falls strictly inside it.
     fn take_gap(&mut self, timestamp: Timestamp, uptime: Duration) -> Option<Gap> {
         let from = self.memory.tip.timestamp;
         let silence = self.last_entry_at.map_or(Duration::MAX, |last| uptime.saturating_sub(last));
@@ -251,8 +268,11 @@ impl Stamper {
             silence.max(timestamp.since(from)) > self.pace.heartbeat + MISSED_HEARTBEATS * HEARTBEAT;
         // A leap that is ignored may be real, and an absence may last until the later of the two clocks' times.
         self.was_away |= self.timekeeper.alarm();
+        let is_cut_off = uptime.saturating_sub(self.heard_at) > CUT_OFF_AFTER;
+        self.was_away |= is_cut_off;
+        let from = if is_cut_off { self.quiet_from } else { from };
         let gap = (self.was_away && from < timestamp).then_some(Gap { from, to: timestamp })?;
-        self.was_away = !self.receiving || !self.timekeeper.is_confirmed();
+        self.was_away = is_cut_off || !self.receiving || !self.timekeeper.is_confirmed();
         Some(gap)
     }
 }

@@ -1,9 +1,9 @@
 //! The time that goes into seals.
 //!
-//! A timestamp can never be taken back, so one wrong reading of the wall clock could put a validator in the
-//! future for years. Small steps are followed. A leap is followed only if the witness's clock has made it too;
-//! until then time runs on from the last believed reading, and an alarm is raised. Steps that the witness has not
-//! made add up, so a clock that runs away in small ones is caught as a leap too.
+//! A timestamp can never be taken back, so a wrong wall clock could put a validator in the future for years. The uptime
+//! shows a step of the wall clock, but not a slew, since NTP slews both. So the wall clock is held against the *reference*:
+//! the witness's clock, less the steps that the witness has made alone. If it strays from both that and the witness's clock
+//! itself, whether at once or over days, an alarm is raised and seals stop following it.
 
 use std::time::Duration;
 
@@ -15,8 +15,11 @@ use super::Moment;
 /// which a payment may be dated ahead.
 const LEAP: Duration = Duration::from_secs(5);
 
-/// A clock may gain or lose one part in this many for ever. That is twice the most that NTP slews by.
-const DRIFT: u32 = 1000;
+/// A reading of the witness's clock is a step if it is this far from what the last one foretold, beyond any slew.
+const STEP: Duration = Duration::from_secs(1);
+
+/// A slew changes a clock by less than one part in this many. chrony's default limit is one in twelve.
+const SLEW: u32 = 8;
 
 /// A time that was believed at some uptime, and so can be carried forward.
 #[derive(Clone, Copy)]
@@ -28,6 +31,8 @@ struct Anchor {
 pub(super) struct Timekeeper {
     believed: Anchor,
     witness: Anchor,
+    /// `None` until the first reading.
+    reference: Option<Anchor>,
     alarm: bool,
     is_confirmed: bool,
 }
@@ -38,32 +43,53 @@ impl Anchor {
     }
 }
 
+fn apart(one: Timestamp, other: Timestamp) -> Duration {
+    one.since(other).max(other.since(one))
+}
+
 impl Timekeeper {
     pub(super) fn new(last_sealed: Timestamp, witness: Timestamp, uptime: Duration) -> Self {
         Self {
             believed: Anchor { time: last_sealed, uptime },
             witness: Anchor { time: witness, uptime },
+            reference: None,
             alarm: false,
             is_confirmed: false,
         }
     }
 
     pub(super) fn handle_witness_clock(&mut self, time: Timestamp, uptime: Duration) {
+        let foretold = self.witness.at(uptime);
+        let is_step = apart(time, foretold) > STEP + uptime.saturating_sub(self.witness.uptime) / SLEW;
+        if let Some(reference) = self.reference.as_mut().filter(|_| !is_step) {
+            *reference =
+                Anchor { time: reference.at(uptime) + time.since(foretold) - foretold.since(time), uptime };
+        }
         self.witness = Anchor { time, uptime };
     }
 
     /// The best guess at the time. It may be below an earlier guess; the caller keeps seals from going back.
-    pub(super) fn read(&mut self, now: Moment) -> Timestamp {
-        let (expected, witness) = (self.believed.at(now.uptime), self.witness.at(now.uptime));
-        let agrees = |other: Timestamp| now.wall.since(other).max(other.since(now.wall)) <= LEAP;
-        self.alarm = !agrees(expected) && !agrees(witness);
+    pub(super) fn read(&mut self, Moment { wall, uptime }: Moment) -> Timestamp {
+        let (expected, witness) = (self.believed.at(uptime), self.witness.at(uptime));
         // In doubt, it is at least as late as both clocks say.
-        let time = if self.alarm { expected.max(now.wall.min(witness)) } else { now.wall };
-        let drift = now.uptime.saturating_sub(self.believed.uptime) / DRIFT;
-        self.is_confirmed = agrees(witness);
-        let is_unconfirmed = !self.alarm && !self.is_confirmed;
-        let believed = if is_unconfirmed { time.clamp(expected - drift, expected + drift) } else { time };
-        self.believed = Anchor { time: believed, uptime: now.uptime };
+        let in_doubt = expected.max(wall.min(witness));
+        self.is_confirmed = apart(wall, witness) <= LEAP;
+        let reference = match self.reference {
+            _ if self.is_confirmed => witness,
+            Some(reference) => reference.at(uptime),
+            None => {
+                // Seals lead a sound witness by about one leap, and this guess by two. So restarts cannot add to that lead.
+                let guess = if apart(wall, expected) <= LEAP { wall } else { in_doubt };
+                if apart(guess, witness) > 3 * LEAP { guess } else { witness }
+            }
+        };
+        self.alarm = apart(wall, reference) > LEAP;
+        let time = if self.alarm { in_doubt.min(reference.max(wall.min(witness)) + LEAP) } else { wall };
+        // Once both clocks have left the reference behind, the earlier of them takes its place.
+        let both = wall.min(witness);
+        self.reference =
+            Some(Anchor { time: if both > reference + LEAP { both } else { reference }, uptime });
+        self.believed = Anchor { time, uptime };
         time
     }
 

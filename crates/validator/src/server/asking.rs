@@ -51,7 +51,8 @@ impl Asking {
 
     pub(super) async fn wait_for_enough(&self, monitor: &Monitor) {
         if !has_heard_enough(&self.heard.borrow()) {
-            let reason = "it started together with its witness, and waits for archives that take a connection but do not answer";
+            let reason = "it started together with its witness, and waits for archives: a majority must say what it last signed. \
+                If they cannot, and you are sure that not both disks are old copies, run it once with --vouch-for-disks";
             tracing::warn!("{reason}");
             monitor.set_not_ready(reason);
         }

@@ -126,6 +126,9 @@ impl Connection {
                         follow.send_replace(Some(start));
                         rate.spend(FOLLOW_BYTES).await;
                     }
+                    ToValidator::GetBodies(wanted) if wanted.is_empty() => {
+                        self.tell(Event::StillHere).await?
+                    }
                     ToValidator::GetBodies(wanted) if wanted.len() <= MAX_BODY_REQUESTS => {
                         drop(ask.send(Request::Bodies(wanted)).await)
                     }

@@ -10,8 +10,14 @@ use crate::rules::{Client, Sender, Submission};
 pub(super) type Answers = mpsc::UnboundedSender<FromValidator>;
 
 pub(super) enum Event {
-    Joined { client: Client, answers: Answers, submits: bool },
+    Joined {
+        client: Client,
+        answers: Answers,
+        submits: bool,
+    },
     Submitted(Submission),
+    /// A client has nothing to submit.
+    StillHere,
     Left(Client, Sender),
     Failed(Error),
 }

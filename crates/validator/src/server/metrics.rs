@@ -54,8 +54,10 @@ impl Metrics {
                 .gauge("validator_quota_used_percent", "How much of `ranges_a_bank` the fullest bank has"),
             clients: monitor.gauge("validator_clients", "Connected clients"),
             free_bytes: monitor.gauge("validator_disk_free_bytes", "Room left on the log's disk"),
-            clock_alarm: monitor
-                .gauge("validator_clock_alarm", "1 while the wall clock has leapt and is ignored"),
+            clock_alarm: monitor.gauge(
+                "validator_clock_alarm",
+                "1 while the wall clock has leapt or drifted, and is ignored",
+            ),
             witness_connected: monitor.gauge("validator_witness_connected", "1 while the witness is in step"),
             verify_seconds: monitor.histogram("validator_verify_seconds", "Checking one batch of bundles"),
             sync_seconds: monitor
@@ -68,7 +70,7 @@ impl Metrics {
     pub(super) fn show(&self, stamper: &Stamper) {
         if self.clock_alarm.set(i64::from(stamper.clock_alarm())) == 0 && stamper.clock_alarm() {
             tracing::error!(
-                "the wall clock has leapt and the witness's has not; seals ignore it until they agree"
+                "the wall clock has leapt or drifted away from the witness's; seals ignore it until they agree"
             );
         }
         self.next_sequence.set(stamper.released().0 as i64);

@@ -18,13 +18,14 @@ mod node;
 mod pruning;
 mod repairing;
 mod start;
+mod vouching;
 mod witness;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use amendments::{SigningError, sign_amendment};
-pub use start::{create_log, run, run_in};
+pub use start::{create_log, run, run_in, vouch_for_disks};
 use tallyline_service::{Clock, ConfigError};
 use tallyline_store::Disk;
 

@@ -196,7 +196,11 @@ impl Node {
     }
 
     fn handle_event(&mut self, event: Event) -> Result<(), Error> {
+        if matches!(event, Event::Submitted(_) | Event::StillHere | Event::Joined { submits: true, .. }) {
+            self.parts.stamper.handle_heard(self.parts.clocks.uptime());
+        }
         match event {
+            Event::StillHere => return Ok(()),
             Event::Submitted(submission) => {
                 self.parts.intake.handle_submission(submission);
                 return Ok(());
@@ -350,8 +354,9 @@ impl Node {
                 };
                 monitor.set_not_ready(format!("{disk} is nearly full; not signing until there is room{cure}"))
             }
-            _ if self.parts.stamper.clock_alarm() => monitor
-                .set_not_ready("the clock has leapt and the witness's has not; correct whichever is wrong"),
+            _ if self.parts.stamper.clock_alarm() => monitor.set_not_ready(
+                "the clock has leapt or drifted away from the witness's; correct whichever is wrong",
+            ),
             _ if stalled => monitor.set_not_ready("the disk or the witness has not saved the last seal"),
             _ if self.parts.feed.scrubber.awaits_missing() => monitor
                 .set_not_ready("a file of the log is missing; signing, and copying it from the witness"),

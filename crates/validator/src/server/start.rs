@@ -25,7 +25,7 @@ use super::metrics::Metrics;
 use super::node::{Node, Parts};
 use super::pruning::Pruning;
 use super::witness::WitnessDialer;
-use super::{Clocks, Environment, Error, blocking, repairing};
+use super::{Clocks, Environment, Error, blocking, repairing, vouching};
 use crate::config::Config;
 use crate::rules::{Identity, Intake, Phase, Stamper};
 
@@ -41,7 +41,14 @@ fn listening_time() -> Duration {
 /// Starts the log of a validator whose key has never signed. A lost log is restored from the witness instead.
 pub fn create_log(config: &Config) -> Result<(), Error> {
     let (identity, _) = identify(config)?;
-    Ok(open(Arc::new(RealDisk::open(&config.data)?), config.tuning.layout(), &identity)?.create()?)
+    open(Arc::new(RealDisk::open(&config.data)?), config.tuning.layout(), &identity)?.create()?;
+    vouch_for_disks(config)
+}
+
+/// Lets a validator that waits for the archives, or that starts within an hour, sign without their answers. The caller answers
+/// for its disk or its witness's having all that it has signed.
+pub fn vouch_for_disks(config: &Config) -> Result<(), Error> {
+    vouching::give(&config.data).map_err(|error| ConfigError::new(&config.data, error).into())
 }
 
 /// Runs a validator until `shutdown`, or until it must not go on.
@@ -121,12 +128,15 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     let memory = memory?;
     if !witness.status.is_current {
         tokio::select! {
+            biased;
+            () = vouching::given(&config.data) => tracing::info!("the operator has vouched for the disks"),
             () = asking.wait_for_enough(monitor) => {}
             // Nothing else is queued before the welcome.
             Some(Event::Failed(failure)) = inbox.recv() => return Err(failure),
         }
     }
     drop(asking);
+    vouching::use_up(&config.data)?;
     let stamper = Stamper::new(identity.clone(), pace, memory, witness.status, reconciled_at);
     let (next, accounts) = (stamper.released().0, stamper.memory().accounts());
     tracing::info!(index = identity.index.0, next, accounts, took = ?clocks.now().uptime, "validator has caught up");

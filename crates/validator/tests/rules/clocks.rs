@@ -111,3 +111,43 @@ fn an_outage_is_declared_whichever_clock_is_behind() {
         assert_eq!(site.heartbeat(&mut running).seal.header.gap, None);
     }
 }
+
+/// NTP slews the uptime with the wall clock, so from here it is the witness that seems to lose or gain.
+#[test]
+fn a_slewed_clock_raises_the_alarm_and_takes_no_seal_ahead_however_often_it_restarts() {
+    for (step, is_fast, restarts) in
+        [(12, true, false), (12, true, true), (12, false, false), (5000, true, false)]
+    {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        for _ in 0..300 {
+            site.wait(Duration::from_secs(step));
+            let slip = Duration::from_secs(1);
+            site.witness_clock = if is_fast { site.witness_clock - slip } else { site.witness_clock + slip };
+            site.heartbeat(&mut running);
+            if restarts {
+                running = site.start().unwrap();
+            }
+            let sealed = site.heartbeat(&mut running).seal.header.timestamp;
+            assert!(sealed.since(site.witness_clock) < Duration::from_secs(7));
+        }
+        assert!(running.stamper.clock_alarm());
+    }
+}
+
+#[test]
+fn all_of_a_time_in_which_nothing_is_heard_on_open_links_is_declared() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    assert!(site.stamps(&mut running, 1, 0, 1));
+    let mut declared_to = site.heartbeat(&mut running).seal.header.timestamp;
+    running.stamper.handle_heard(site.now.uptime);
+    for beat in 0..=50 {
+        site.hears = beat == 50;
+        if let Some(gap) = site.heartbeat(&mut running).seal.header.gap {
+            assert_eq!(std::mem::replace(&mut declared_to, gap.to), gap.from);
+        }
+    }
+    assert_eq!(declared_to, site.now.wall);
+    assert_eq!(site.heartbeat(&mut running).seal.header.gap, None);
+}

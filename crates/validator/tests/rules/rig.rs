@@ -35,6 +35,8 @@ pub struct Site {
     pub pace: Pace,
     pub now: Moment,
     pub witness_clock: Timestamp,
+    /// Whether clients' frames arrive.
+    pub hears: bool,
     sessions: u64,
 }
 
@@ -73,6 +75,7 @@ impl Site {
             pace: PACE,
             now,
             witness_clock: Sample::EPOCH,
+            hears: true,
             sessions: 0,
         }
     }
@@ -130,6 +133,9 @@ impl Site {
             running.stamper.handle_bundle(Client(1), bundle.verify(&self.sample.network).unwrap());
         }
         self.wait(running.stamper.deadline().unwrap().saturating_sub(self.now.uptime));
+        if self.hears {
+            running.stamper.handle_heard(self.now.uptime);
+        }
         running.stamper.poll_entry(self.now).unwrap()
     }
 
