@@ -4,17 +4,28 @@ use std::future::pending;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::StatusCode;
+use axum::response::Html;
 use axum::routing::{get, post};
 use reqwest::{Client, Method, RequestBuilder};
+use tallyline_service::api::archive::MAX_CURSOR_BYTES;
+use tallyline_service::api::client::{CallError, open};
 use tallyline_service::http::{Json, Path, Server, TlsFiles};
 use tallyline_service::{HttpConfig, Monitor, Problem, Shutdown, write_atomic, write_private};
 
 fn routes(monitor: &Monitor) -> Router {
     let hole = || Problem::unavailable("holes", "send the missing ones").with("holes", [3, 4]);
+    let status = |number| StatusCode::from_u16(number).unwrap();
     Router::new()
         .route("/double", post(async |Json(number): Json<u32>| Json(2 * u64::from(number))))
         .route("/echo/{number}", get(async |Path(number): Path<u32>| Json(number)))
         .route("/holes", get(async move || hole()))
+        .route("/events", get(async || ([("content-type", "text/event-stream")], "id: 1\n\n")))
+        .route(
+            "/proxy/html/{status}",
+            get(async move |Path(it): Path<u16>| (status(it), Html("<h1>Sorry</h1>"))),
+        )
+        .route("/proxy/json/{status}", get(async move |Path(it): Path<u16>| (status(it), Json("sorry"))))
         .merge(monitor.router())
 }
 
@@ -180,4 +191,34 @@ async fn a_full_server_keeps_quiet_streams_and_long_polls() {
     for answer in waiting {
         assert_eq!(answer.await.unwrap().unwrap(), "news");
     }
+}
+
+#[tokio::test]
+async fn an_event_stream_tells_proxies_not_to_hold_it_back() {
+    let url = start(config(), &Monitor::new()).await;
+    let answer = async |path| client().get(format!("{url}{path}")).send().await.unwrap();
+    let stream = answer("/events").await;
+    assert_eq!(stream.headers()["x-accel-buffering"], "no");
+    assert_eq!(stream.headers()["cache-control"], "no-cache, no-transform");
+    assert!(!answer("/echo/7").await.headers().contains_key("x-accel-buffering"));
+}
+
+#[tokio::test]
+async fn a_proxys_own_answer_is_an_outage_and_may_refuse_a_cursor() {
+    let url = start(config(), &Monitor::new()).await;
+    let outages = ["html/200", "html/404", "html/502", "html/504", "json/503"].map(|path| (path, false));
+    let refusals = ["html/400", "html/414", "json/431"].map(|path| (path, true));
+    for (path, drops_cursor) in outages.into_iter().chain(refusals) {
+        let error = open(client().get(format!("{url}/proxy/{path}"))).await.unwrap_err();
+        assert!(matches!(error, CallError::Intercepted(_)), "{path}: {error}");
+        assert_eq!(error.is_bad_request(), drops_cursor, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn the_longest_cursor_fits_a_request_however_it_is_escaped() {
+    const NGINX_REQUEST_LINE_BYTES: usize = 8 << 10;
+    let url = start(config(), &Monitor::new()).await;
+    let request = client().get(format!("{url}/echo/7")).query(&[("cursor", "%".repeat(MAX_CURSOR_BYTES))]);
+    assert!(open(request).await.unwrap().url().as_str().len() < NGINX_REQUEST_LINE_BYTES / 2);
 }

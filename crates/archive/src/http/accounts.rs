@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use futures_util::{Stream, stream};
+use futures_util::{Stream, StreamExt, stream};
 use tallyline_protocol::Account;
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{CursorQuery, Direction, History, HistoryQuery, Incoming, KEEP_ALIVE};
@@ -39,7 +39,7 @@ pub(super) async fn history(
 }
 
 /// Every confirmed payment to an account with its receipt, as server-sent `payment` events: first those that
-/// the client missed, then each as it is confirmed.
+/// the client missed, then each as it is confirmed. It opens with an `id` and no data, from which it can be resumed.
 #[utoipa::path(get, path = "/v1/accounts/{account}/incoming",
     params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), CursorQuery),
     responses((status = 200, body = Incoming, content_type = "text/event-stream"),
@@ -67,7 +67,9 @@ pub(super) async fn incoming(
         let payment = incoming.next().await?;
         Some((Event::default().event("payment").id(&payment.cursor).json_data(&payment), incoming))
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE)))
+    // Without this, a client that reconnects before its first payment would ask for `now` again, and skip what came between.
+    let opening = stream::iter([Ok(Event::default().id(cursor.to_string()))]);
+    Ok(Sse::new(opening.chain(events)).keep_alive(KeepAlive::new().interval(KEEP_ALIVE)))
 }
 
 /// A stream reads from the disk at its client's pace, so a slow client makes nothing pile up.

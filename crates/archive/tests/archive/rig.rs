@@ -289,6 +289,15 @@ pub struct Stream<'a> {
 }
 
 impl Stream<'_> {
+    /// The id with which the stream opens, before any payment or keep-alive.
+    pub async fn opening_id(&mut self) -> String {
+        while !self.unread.contains("\n\n") {
+            self.unread += std::str::from_utf8(&self.response.chunk().await.unwrap().unwrap()).unwrap();
+        }
+        let (opening, _) = self.unread.split_once("\n\n").unwrap();
+        opening.strip_prefix("id: ").expect("a stream opens with an id").to_owned()
+    }
+
     pub async fn next(&mut self) -> Incoming {
         let began = Instant::now();
         loop {

@@ -48,6 +48,26 @@ async fn histories_page_and_a_stream_resumes_where_it_stopped() {
 }
 
 #[tokio::test]
+async fn a_stream_that_breaks_before_its_first_payment_resumes_from_its_opening_id() {
+    let rig = Rig::new().await;
+    let archive = rig.start(0).await;
+    let (before, between) = (rig.payment(0, 1, 0, 1), rig.payment(0, 1, 1, 1));
+    rig.stamp(&[before], 0..6, &[]);
+    let after_first = rig.stream(1, "").await.next().await.cursor;
+    let mut broken = Vec::new();
+    for (start, expected) in [("now", between), (&after_first, between), ("", before)] {
+        broken.push((rig.stream(1, start).await.opening_id().await, expected));
+    }
+    drop(archive);
+    rig.stamp(&[between], 0..6, &[]);
+
+    let _archive = rig.start(0).await;
+    for (id, expected) in broken {
+        assert_eq!(rig.stream(1, &id).await.next().await.id, rig.id(&expected));
+    }
+}
+
+#[tokio::test]
 async fn a_search_finds_each_confirmed_payment_with_a_reference_once_before_and_after_a_restart() {
     let rig = Rig::new().await;
     let (mut archive, sample) = (rig.start(0).await, &rig.committee.sample);

@@ -1,7 +1,7 @@
 //! Where the bank is in one archive's feed: what it asks for next, and what it makes of each answer.
 
 use tallyline_protocol::Timestamp;
-use tallyline_service::api::archive::{FeedPage, FeedQuery};
+use tallyline_service::api::archive::{FeedPage, FeedQuery, MAX_CURSOR_BYTES};
 use tallyline_service::api::client::CallError;
 
 /// How long the archive may hold a request while it has nothing new.
@@ -40,7 +40,7 @@ pub struct Bookmark {
 
 impl Bookmark {
     pub fn new(cursor: Option<String>) -> Self {
-        Self { cursor, has_ended: false }
+        Self { cursor: cursor.filter(|saved| saved.len() <= MAX_CURSOR_BYTES), has_ended: false }
     }
 
     pub fn query(&self) -> FeedQuery {

@@ -48,6 +48,14 @@ fn only_a_cursor_that_the_archive_cannot_read_is_dropped() {
     assert_eq!(bookmark.query().cursor.as_deref(), Some("a"));
     bookmark.handle_error(&CallError::Refused(Problem::bad_request("malformed", "not a cursor")));
     assert_eq!(bookmark.query().cursor, None);
+
+    let mut behind_a_proxy = Bookmark::new(Some("a".to_owned()));
+    let answer = CallError::Intercepted;
+    assert_eq!(behind_a_proxy.handle_error(&answer(reqwest::StatusCode::BAD_GATEWAY)), Progress::Failed);
+    assert_eq!(behind_a_proxy.query().cursor.as_deref(), Some("a"));
+    behind_a_proxy.handle_error(&answer(reqwest::StatusCode::URI_TOO_LONG));
+    assert_eq!(behind_a_proxy.query().cursor, None);
+    assert_eq!(Bookmark::new(Some("a".repeat(64 << 10))).query().cursor, None);
 }
 
 /// Two archives, of which the first has ended both its feeds with this horizon.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use reqwest::header::CONTENT_TYPE;
 use reqwest::redirect::Policy;
 use reqwest::{Client, ClientBuilder, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
@@ -21,16 +22,26 @@ pub enum CallError {
     /// The node could not be reached, or was too slow.
     #[error("{0}; retry later")]
     Unreachable(#[from] reqwest::Error),
+    /// Something in front of the node answered for it, as a proxy does while the node is down.
+    #[error("a proxy or another server answered {0} in the node's place; retry later")]
+    Intercepted(StatusCode),
     /// The node does not speak the API.
     #[error("the answer is malformed: {0}")]
     Malformed(String),
 }
 
 impl CallError {
-    /// Whether the node cannot read the request. A follower that is told so drops its cursor, which would otherwise
-    /// stop it for ever.
+    /// Whether the node, or a proxy in front of it, cannot read the request. A follower that is told so drops its cursor,
+    /// which would otherwise stop it for ever.
     pub fn is_bad_request(&self) -> bool {
-        matches!(self, Self::Refused(problem) if problem.status == StatusCode::BAD_REQUEST)
+        let status = match self {
+            Self::Refused(problem) => problem.status,
+            Self::Intercepted(status) => status.as_u16(),
+            Self::Unreachable(_) | Self::Malformed(_) => return false,
+        };
+        [StatusCode::BAD_REQUEST, StatusCode::URI_TOO_LONG, StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE]
+            .iter()
+            .any(|unreadable| *unreadable == status)
     }
 }
 
@@ -55,12 +66,21 @@ pub async fn open(request: RequestBuilder) -> Result<Response, CallError> {
     successful(request.send().await?).await
 }
 
-/// Passes a successful answer on, and reads the problem in any other.
+/// Passes a successful answer on, and reads the problem in any other. A node's API gives no web page, and no error that is
+/// not a problem, so either is [`CallError::Intercepted`].
 pub async fn successful(response: Response) -> Result<Response, CallError> {
-    if response.status().is_success() {
+    let status = response.status();
+    if response.headers().get(CONTENT_TYPE).is_some_and(|value| value.as_bytes().starts_with(b"text/html")) {
+        return Err(CallError::Intercepted(status));
+    }
+    if status.is_success() {
         return Ok(response);
     }
-    Err(CallError::Refused(read(response, MAX_PROBLEM_BYTES).await?))
+    Err(match read(response, MAX_PROBLEM_BYTES).await {
+        Ok(problem) => CallError::Refused(problem),
+        Err(CallError::Malformed(_)) => CallError::Intercepted(status),
+        Err(error) => error,
+    })
 }
 
 /// Reads an answer's body, unless it is longer than `max_bytes`.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request};
-use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
+use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tallyline_link::Slot;
@@ -47,7 +47,7 @@ impl Guard {
         request: Request,
     ) -> Result<Response<AwaitedBody>, Infallible> {
         let admit = move |request| async move {
-            Ok(errors_as_problems(self.admit(client, slot, request).await).await)
+            Ok(streams_unbuffered(errors_as_problems(self.admit(client, slot, request).await).await))
         };
         let answer = self.cors.layer(service_fn(admit)).oneshot(request).await;
         answer.map(|answer| answer.map(|body| AwaitedBody::new(body, slot.clone())))
@@ -73,6 +73,16 @@ impl Guard {
         let _waiting = slot.in_use();
         self.routes.clone().oneshot(request).await.into_response()
     }
+}
+
+/// Unless told otherwise, a proxy holds events back until it has a buffer's worth to pass on or to compress.
+fn streams_unbuffered(mut response: Response) -> Response {
+    let headers = response.headers_mut();
+    if headers.get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
+        headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+        headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-transform"));
+    }
+    response
 }
 
 async fn errors_as_problems(response: Response) -> Response {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyline_link::Backoff;
 use tallyline_protocol::{Account, Network};
-use tallyline_service::api::archive::{CursorQuery, KEEP_ALIVE};
+use tallyline_service::api::archive::{CursorQuery, KEEP_ALIVE, MAX_CURSOR_BYTES};
 use tallyline_service::api::client::{self, CallError};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
@@ -36,6 +36,7 @@ pub(super) struct Stream {
 
 impl Stream {
     pub async fn run(mut self) {
+        self.cursor.take_if(|saved| saved.len() > MAX_CURSOR_BYTES);
         let mut backoff = Backoff::new();
         loop {
             let ending = self.follow(&mut backoff).await;

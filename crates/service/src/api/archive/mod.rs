@@ -42,5 +42,6 @@ pub use status::{Gap, Status, ValidatorStatus};
 /// A stream of incoming payments is never silent for longer than this, so that a client can tell a dead connection.
 pub const KEEP_ALIVE: std::time::Duration = std::time::Duration::from_secs(15);
 
-/// Clients save cursors, so they take a longer one for a lie.
-pub const MAX_CURSOR_BYTES: usize = 64 << 10;
+/// Clients save cursors and send them back, so they take a longer one for a lie. However it is escaped, this fits the
+/// request line of any ordinary server or proxy.
+pub const MAX_CURSOR_BYTES: usize = 256;
