@@ -64,6 +64,7 @@ impl Entry {
     pub fn genesis(validator: ValidatorIndex) -> Self {
         let header = SealHeader {
             validator,
+            term: tallyline_protocol::Term::FIRST,
             sequence: Sequence(0),
             timestamp: Timestamp::ZERO,
             previous: SealHash::GENESIS,

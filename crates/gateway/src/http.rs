@@ -150,7 +150,7 @@ impl Api {
     /// to say that it overlaps. In an outage every payment is short of votes, and the archives are spared those.
     fn may_be_forgotten(&self, failure: &Failure) -> bool {
         match failure {
-            Failure::Overlaps => true,
+            Failure::Overlaps | Failure::Split => true,
             Failure::NoQuorum => *self.relay.watch_answering().borrow() >= self.network.quorum().size(),
             _ => false,
         }

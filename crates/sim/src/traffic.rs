@@ -111,7 +111,7 @@ impl Planner<'_> {
         let payee = self.dice.pick(&[PAYEE, PAYEE, payer]);
         let (offset, amount) = (self.dice.roll(0..=20), self.dice.roll(1..=10));
         let mut terms = self.sample.terms(payer, payee, offset, amount);
-        terms.floor = Offset(self.dice.pick(&[0, 0, 0, offset]));
+        terms.known = Offset(self.dice.pick(&[0, 0, 0, offset]));
         let ahead = self.dice.pick(&[ms(0), ms(0), MAX_ISSUED_AHEAD - ms(500)]);
         terms.issued_at = Sample::EPOCH + due + ahead + self.dice.up_to(ms(1000));
         let by_rogue = self.dice.percent(60);

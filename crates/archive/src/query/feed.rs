@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
-use tallyline_protocol::{BankIndex, Extract, Payment, Place, Record, Terms, wire};
+use tallyline_protocol::{BankIndex, Extract, Payment, Place, Record, wire};
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::text::Base64;
 
@@ -26,7 +26,7 @@ const MAX_BACKING_BYTES: usize = 8 << 20;
 #[derive(Default)]
 struct Page {
     records: BTreeMap<Address, Record>,
-    payments: Vec<(Terms, Vec<Place>)>,
+    payments: Vec<(Payment, Vec<Place>)>,
     proofs: Vec<Base64>,
     void: Vec<Base64>,
     extract_bytes: usize,
@@ -160,7 +160,7 @@ impl QueryContext<'_> {
                 page.add_payment(
                     self.store,
                     ballots,
-                    (terms, vec![self.bundle(outcome.bundle)?.place(index)]),
+                    (*payment, vec![self.bundle(outcome.bundle)?.place(index)]),
                 )?;
             } else {
                 self.add_split(page, *payment)?;
@@ -186,7 +186,7 @@ impl QueryContext<'_> {
         let copies = BTreeSet::from_iter(quorum.iter().map(|stored| stored.location));
         let place = |location: Location| Ok(self.bundle(location.address())?.place(location.index()));
         let places = copies.into_iter().map(place).collect::<Result<_>>()?;
-        page.add_payment(self.store, quorum.iter().map(|stored| stored.ballot), (payment.terms, places))
+        page.add_payment(self.store, quorum.iter().map(|stored| stored.ballot), (payment, places))
     }
 }
 
@@ -201,7 +201,7 @@ impl Page {
         &mut self,
         store: &Store,
         ballots: impl IntoIterator<Item = &'a Ballot>,
-        payment: (Terms, Vec<Place>),
+        payment: (Payment, Vec<Place>),
     ) -> Result<()> {
         for ballot in ballots {
             if let btree_map::Entry::Vacant(slot) = self.records.entry(ballot.source) {

@@ -68,7 +68,8 @@ impl QueryContext<'_> {
     }
 
     pub fn death(&mut self, known: &KnownPayment, rivals: &[KnownPayment]) -> Result<Base64> {
-        let proof = DeathProof { payment: known.payment, rivals: self.one_vote_each(rivals)? };
+        let proof =
+            DeathProof { payment: known.payment, rivals: self.one_vote_each(rivals)?, noes: Vec::new() };
         Ok(Base64(ProofFile::Death(proof).encode(&self.store.network)))
     }
 
@@ -80,7 +81,11 @@ impl QueryContext<'_> {
     /// Every vote for a cancel, or for a payment that these rivals have killed.
     pub fn void_votes(&mut self, known: &KnownPayment, rivals: &[KnownPayment]) -> Result<Base64> {
         let endorsement = self.all_votes(known)?;
-        Ok(Base64(wire::encode(&VoidVotes { endorsement, rivals: self.one_vote_each(rivals)? })))
+        Ok(Base64(wire::encode(&VoidVotes {
+            endorsement,
+            rivals: self.one_vote_each(rivals)?,
+            noes: Vec::new(),
+        })))
     }
 
     /// What [`DeathProof::new`] would keep, without reading the rest.
@@ -137,9 +142,8 @@ impl QueryContext<'_> {
 
     /// One vote, as evidence quotes it.
     pub fn payment_vote(&mut self, stored: StoredVote) -> Result<PaymentVote> {
-        let (Part { place, mut votes }, mut payment) = (self.part(stored)?, self.payment(stored.location)?);
-        payment.signature = place.signature;
-        Ok(PaymentVote { payment, path: place.path, vote: votes.remove(0) })
+        let (Part { place, mut votes }, payment) = (self.part(stored)?, self.payment(stored.location)?);
+        Ok(PaymentVote { payment, place, vote: votes.remove(0) })
     }
 
     fn endorsement(
@@ -179,7 +183,9 @@ impl QueryContext<'_> {
     fn stamp(&mut self, StoredVote { location, ballot }: StoredVote) -> Result<(Place, Record, usize)> {
         let (bundle, record) = (self.bundle(location.address())?, self.store.record(ballot.source)?);
         let stamp = (record.stamps.iter())
-            .position(|stamp| stamp.bundle == bundle.root() && !stamp.exclusions.contains(location.index()))
+            .position(|stamp| {
+                stamp.bundle == bundle.root() && !stamp.ballot.exclusions().contains(location.index())
+            })
             .ok_or(Error::DamagedIndex)?;
         Ok((bundle.place(location.index()), record, stamp))
     }

@@ -107,7 +107,7 @@ impl Rig {
         excluded: &[usize],
     ) -> Bundle {
         let bundle = self.committee.bundle(payments.to_vec());
-        let stamp = Stamp { bundle: bundle.root(), exclusions: excluded.iter().copied().collect() };
+        let stamp = Stamp { bundle: bundle.root(), ballot: excluded.iter().copied().collect() };
         voters.into_iter().for_each(|voter| self.committee.seal(voter, vec![stamp.clone()]));
         bundle
     }

@@ -43,7 +43,7 @@ fn votes(transcript: &Transcript, validator: usize) -> Vec<(Payment, Timestamp)>
     for record in &transcript.logs[validator] {
         for stamp in &record.stamps {
             let payments = transcript.bodies[&stamp.bundle].payments().unwrap().into_iter().enumerate();
-            let covered = payments.filter(|(index, _)| !stamp.exclusions.contains(*index));
+            let covered = payments.filter(|(index, _)| !stamp.ballot.exclusions().contains(*index));
             votes.extend(covered.map(|(_, payment)| (payment, record.seal.header.timestamp)));
         }
     }
@@ -87,8 +87,9 @@ fn check(transcript: &Transcript) {
             log.iter().any(|(p, _)| p != payment && p.terms.overlaps(&payment.terms))
         };
         let floor = |log: &Vec<(Payment, _)>| {
-            log.iter()
-                .any(|(p, _)| p.terms.payer == payment.terms.payer && p.terms.floor > payment.terms.offset)
+            log.iter().any(|(p, _)| {
+                p.terms.payer == payment.terms.payer && p.terms.allowance.floor > payment.terms.offset
+            })
         };
         let votes: Vec<_> = logs.iter().map(vote).collect();
         let ruled_out = logs.iter().filter(|log| vote(log).is_none() && (rival(log) || floor(log))).count();

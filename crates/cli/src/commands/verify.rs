@@ -173,6 +173,7 @@ fn check(network: &Network, bytes: &[u8]) -> Result<Explanation> {
             Ok(Explanation { kind: Kind::Evidence, text, json: json.to_string(), confirmed: None })
         }
         ProofFile::Release(proof) => Ok(releasable(network, &proof.verify(network)?)),
+        ProofFile::OldRelease(_) => Err(tallyline_protocol::ProofError::OldFormat.into()),
     }
 }
 

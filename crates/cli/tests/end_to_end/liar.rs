@@ -66,9 +66,16 @@ impl Liar {
         for log in &self.logs {
             let sequence = Sequence(log.lock().next());
             for (bundle, ids, timestamp) in losses.iter().cloned() {
-                log.lock().lose(LostBody { validator: LIAR, sequence, timestamp, bundle, ids });
+                log.lock().lose(LostBody {
+                    validator: LIAR,
+                    term: tallyline_protocol::Term::FIRST,
+                    sequence,
+                    timestamp,
+                    bundle,
+                    ids,
+                });
             }
-            let stamps = losses.iter().map(|&(bundle, ..)| Stamp { bundle, exclusions: Default::default() });
+            let stamps = losses.iter().map(|&(bundle, ..)| Stamp { bundle, ballot: Default::default() });
             log.seal(now, stamps.collect());
         }
     }
@@ -92,5 +99,5 @@ fn log(signer: &Signer, bodies: &Bodies, bundles: &[Bundle]) -> Arc<Served> {
 }
 
 fn stamp(bundle: &Bundle) -> Stamp {
-    Stamp { bundle: bundle.root(), exclusions: Default::default() }
+    Stamp { bundle: bundle.root(), ballot: Default::default() }
 }

@@ -23,7 +23,7 @@ fn case(name: &str, intended: &str, bytes: &[u8]) -> Value {
 fn in_text(terms: &Terms) -> Value {
     json!({
         "network": hex::encode(terms.network), "payer": terms.payer.to_string(), "payee": terms.payee.to_string(),
-        "offset": terms.offset.to_string(), "amount": terms.amount.to_string(), "floor": terms.floor.to_string(),
+        "offset": terms.offset.to_string(), "amount": terms.amount.to_string(), "floor": terms.allowance.floor.to_string(),
         "issued_at": terms.issued_at, "reference": terms.reference,
         "allowance": {"limit": terms.allowance.limit.to_string(), "signature": terms.allowance.signature},
     })

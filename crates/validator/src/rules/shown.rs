@@ -60,10 +60,7 @@ pub fn check_shown(
         SealOrVote::Seal(seal) => seal.header == head.header,
         SealOrVote::Vote(bundle, vote) => {
             vote.timestamp == head.header.timestamp
-                && head
-                    .stamps
-                    .iter()
-                    .any(|stamp| stamp.bundle == *bundle && stamp.exclusions == vote.exclusions)
+                && head.stamps.iter().any(|stamp| stamp.bundle == *bundle && stamp.ballot == vote.ballot)
         }
     };
     Ok((!remembered).then_some(Amnesia(sequence)))

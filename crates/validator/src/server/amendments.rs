@@ -140,7 +140,7 @@ impl Witnessed {
 
     /// Puts an amendment into effect. Returns the bank's newest version, once both disks have that.
     pub(super) async fn take(&self, signed: SignedAmendment) -> Result<u32, NotTaken> {
-        let bank = signed.amendment.bank;
+        let bank = signed.amendment.bank().ok_or(tallyline_protocol::AmendmentError::UnsupportedSubject)?;
         self.in_effect.take(signed).await?;
         let version = self.in_effect.network().version_of(bank);
         let mut saved = self.on_both_disks.subscribe();

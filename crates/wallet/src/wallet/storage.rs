@@ -120,5 +120,9 @@ pub(super) fn void_votes(
         Ok(ProofFile::Death(proof)) => Ok(proof.rivals),
         _ => Err(StoreError::Corrupt { number }),
     };
-    Ok(VoidVotes { endorsement, rivals: death.map(rivals).transpose()?.unwrap_or_default() })
+    Ok(VoidVotes {
+        noes: Vec::new(),
+        endorsement,
+        rivals: death.map(rivals).transpose()?.unwrap_or_default(),
+    })
 }

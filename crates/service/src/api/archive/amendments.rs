@@ -14,8 +14,8 @@ pub struct Amended {
     pub version: u32,
 }
 
-impl From<&SignedAmendment> for Amended {
-    fn from(signed: &SignedAmendment) -> Self {
-        Self { bank: signed.amendment.bank, version: signed.amendment.version }
+impl From<(BankIndex, &SignedAmendment)> for Amended {
+    fn from((bank, signed): (BankIndex, &SignedAmendment)) -> Self {
+        Self { bank, version: signed.amendment.version }
     }
 }
