@@ -18,6 +18,7 @@ mod background;
 mod config;
 mod cursor;
 mod disk;
+pub mod endings;
 mod error;
 mod folder;
 mod follow;

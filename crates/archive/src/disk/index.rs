@@ -90,7 +90,7 @@ pub(crate) fn account_tag(account: &Account) -> u64 {
 }
 
 pub(crate) fn search_tag(search: &Search) -> u64 {
-    words(&Domain::Payment.hash(search).0)[0]
+    words(&Domain::Payment.hash(&search.list()).0)[0]
 }
 
 pub(crate) fn id_tag(id: &PaymentId) -> u64 {

@@ -1,12 +1,13 @@
 //! The lists that a search by reference can ask for.
 //!
 //! Anyone may use any reference. So each payment is in two lists: that of its reference, and a narrow one that a till can
-//! read without meeting what strangers have paid to other accounts, or in other amounts.
+//! read without meeting what strangers have paid to other accounts, or in other amounts. The references of one order's
+//! requests share a list, and so do those of one payment's pay-backs.
 
 use serde::Serialize;
-use tallyline_protocol::{Account, Amount, Reference, Terms};
+use tallyline_protocol::{Account, Amount, PayBack, PaymentId, Reference, RequestReference, Terms};
 
-/// One list of payments.
+/// Some payments.
 #[derive(Clone, Copy, PartialEq, Serialize)]
 pub(crate) enum Search {
     /// All with a reference.
@@ -15,10 +16,14 @@ pub(crate) enum Search {
     Paying(Reference, Account, Amount),
     /// An account's own cancels.
     Cancels(Reference, Account),
+    /// Like `Paying`, with the reference of any request that has this stem.
+    Order(Reference, Account, Amount),
+    /// Those that say that they pay this one back.
+    PayingBack(PaymentId),
 }
 
 impl Search {
-    /// The lists that a payment is in. One with no reference is in none.
+    /// The searches for its very reference that find a payment. One with no reference is in none.
     pub fn of(terms: &Terms) -> impl Iterator<Item = Self> + use<> {
         let narrow = if terms.is_self_payment() {
             Self::Cancels(terms.reference, terms.payee)
@@ -29,5 +34,28 @@ impl Search {
             .then_some([Self::All(terms.reference), narrow])
             .into_iter()
             .flatten()
+    }
+
+    pub fn finds(self, terms: &Terms) -> bool {
+        Self::of(terms).any(|search| search == self || search.list() == self)
+    }
+
+    /// The list that has these payments, and perhaps others.
+    pub fn list(self) -> Self {
+        match self {
+            Self::All(reference) if let Some(pay_back) = PayBack::from_reference(&reference) => {
+                Self::PayingBack(pay_back.original)
+            }
+            Self::Paying(reference, payee, amount)
+                if let Some(request) = RequestReference::parse(&reference) =>
+            {
+                Self::Order(
+                    Reference::new(request.stem.as_bytes()).expect("it is part of one"),
+                    payee,
+                    amount,
+                )
+            }
+            other => other,
+        }
     }
 }

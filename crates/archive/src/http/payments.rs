@@ -37,18 +37,26 @@ pub(super) async fn search(
     Query(query): Query<SearchQuery>,
 ) -> Answer<Json<History>> {
     let (from, limit) = (parse_cursor(query.cursor.as_deref())?, page_size(query.limit));
-    if query.reference == Reference::EMPTY {
+    if query.reference == Some(Reference::EMPTY) {
         return Err(Problem::bad_request("malformed", "the reference is empty"));
     }
-    let search = match (query.payee, query.amount, query.cancels_of) {
-        (None, None, None) => Search::All(query.reference),
-        (Some(payee), Some(amount), None) => Search::Paying(query.reference, payee, amount),
-        (None, None, Some(account)) => Search::Cancels(query.reference, account),
+    let search = match (
+        (query.reference, query.label, query.pays_back),
+        query.payee,
+        query.amount,
+        query.cancels_of,
+    ) {
+        ((Some(reference), None, None), None, None, None) => Search::All(reference),
+        ((Some(reference), None, None), Some(payee), Some(amount), None) => {
+            Search::Paying(reference, payee, amount)
+        }
+        ((Some(reference), None, None), None, None, Some(account)) => Search::Cancels(reference, account),
+        ((None, Some(stem), None), Some(payee), Some(amount), None) => Search::Order(stem, payee, amount),
+        ((None, None, Some(original)), None, None, None) => Search::PayingBack(original),
         _ => {
-            return Err(Problem::bad_request(
-                "malformed",
-                "give payee and amount, or cancels_of, or none of them",
-            ));
+            let detail = "give a reference alone, with payee and amount, or with cancels_of; or a label with payee and \
+                          amount; or only pays_back";
+            return Err(Problem::bad_request("malformed", detail));
         }
     };
     frontend.require_ready()?;

@@ -212,6 +212,8 @@ impl<'a> QueryContext<'a> {
             offset: terms.offset.0,
             amount: terms.amount.0,
             votes: votes.iter().flatten().count(),
+            round: 0,
+            noes: 0,
             timestamp: self.quorum.confirmed(&votes),
             min: sway.min,
             max: sway.max,

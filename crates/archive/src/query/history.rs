@@ -69,7 +69,7 @@ impl QueryContext<'_> {
         let (mut payments, mut unread) = (Vec::new(), rows.iter());
         for &(_, location) in unread.by_ref().take(limit) {
             let terms = self.payment(location)?.terms;
-            if Search::of(&terms).any(|it| it == search)
+            if search.finds(&terms)
                 && let Some(known) = self.find(terms.id(&self.store.network))?
             {
                 let fate = match self.judge(&known) {

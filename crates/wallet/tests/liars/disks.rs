@@ -22,6 +22,8 @@ struct World {
 pub fn status(sample: &Sample, payment: &Payment) -> PaymentStatus {
     let terms = payment.terms;
     PaymentStatus {
+        round: 0,
+        noes: 0,
         id: payment.id(&sample.network),
         state: State::Confirmed,
         payment: Base64(wire::encode(payment)),

@@ -1,7 +1,7 @@
 //! One account: its history, and the stream of what it is paid.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Amount, PaymentId, Reference, Timestamp};
+use tallyline_protocol::{Account, Amount, Offset, PaymentId, Reference, Timestamp};
 use utoipa::{IntoParams, ToSchema};
 
 use super::PaymentStatus;
@@ -25,6 +25,9 @@ pub struct HistoryQuery {
     /// Outgoing unless told.
     #[param(inline)]
     pub direction: Option<Direction>,
+    /// Lists only the outgoing payments whose ranges end above this point.
+    #[param(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
+    pub above: Option<Offset>,
     /// The `next` of the page before.
     #[param(pattern = "^([0-9a-f]{1,16}-[0-9a-f]{1,16})?$")]
     pub cursor: Option<String>,
@@ -33,13 +36,19 @@ pub struct HistoryQuery {
     pub limit: Option<u32>,
 }
 
-/// Asks for a page of the confirmed payments with one reference.
+/// Asks for a page of the confirmed payments with one `reference`, `label` or `pays_back`.
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct SearchQuery {
     /// All its bytes, in hex.
-    #[param(value_type = String, pattern = "^([0-9a-fA-F]{2}){1,36}$")]
-    pub reference: Reference,
+    #[param(value_type = Option<String>, pattern = "^([0-9a-fA-F]{2}){1,90}$")]
+    pub reference: Option<Reference>,
+    /// The stem of a request's reference, in hex, whatever its expiry and nonce. It needs `payee` and `amount`.
+    #[param(value_type = Option<String>, pattern = "^([0-9a-fA-F]{2}){0,90}$")]
+    pub label: Option<Reference>,
+    /// The id of a payment, to list every payment whose reference is that of one of its pay-backs. It goes with nothing else.
+    #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
+    pub pays_back: Option<PaymentId>,
     /// Lists only what other accounts pay to this one. It needs `amount`.
     #[param(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
     pub payee: Option<Account>,

@@ -64,7 +64,7 @@ pub struct Feed {
     pub void: Vec<Void>,
 }
 
-/// Why an item of a [`FeedPage`] proves nothing. Another archive may do better.
+/// Why an item of a page proves nothing. Another archive may do better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum FeedError {
@@ -74,6 +74,8 @@ pub enum FeedError {
     File(#[from] FileError),
     #[error(transparent)]
     Proof(#[from] ProofError),
+    #[error("a proof is about another account")]
+    OtherAccount,
 }
 
 impl FeedPage {
@@ -99,7 +101,7 @@ impl FeedPage {
 }
 
 /// An empty item takes three bytes to send, and many times that to keep.
-fn bounded<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Base64>, D::Error> {
+pub(super) fn bounded<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Base64>, D::Error> {
     struct Bounded;
     impl<'de> Visitor<'de> for Bounded {
         type Value = Vec<Base64>;

@@ -4,13 +4,16 @@
 //! |---|---|
 //! | `GET /v1/status` | [`Status`] |
 //! | `GET /v1/payments` | [`SearchQuery`] → [`History`] |
-//! | `GET /v1/payments/{id}` | [`PaymentStatus`]; 404 `unknown_payment` |
+//! | `GET /v1/payments/{id}` | [`StatusQuery`] → [`PaymentStatus`]; 404 `unknown_payment` |
 //! | `GET /v1/payments/{id}/receipt`, `…/death` | [`ReceiptQuery`] → [`Proof`]; 404 `unknown_payment`, `not_confirmed`, `not_dead` |
 //! | `GET /v1/payments/{id}/votes` | [`Votes`] |
 //! | `GET /v1/payments/{id}/endorsement` | [`Endorsed`]; 404 `unknown_payment` |
-//! | `POST /v1/payments/lookup` | [`Lookup`] → [`PaymentStatus`] with its proof, even if nobody stamped it |
+//! | `POST /v1/payments/lookup` | [`WaitQuery`], [`Lookup`] → [`PaymentStatus`] with its proof, even if nobody stamped it |
 //! | `POST /v1/receipts` | [`Proof`] → [`PaymentStatus`]; the archive takes the receipt as votes, and answers once they are durable |
 //! | `GET /v1/accounts/{account}/payments` | [`HistoryQuery`] → [`History`] |
+//! | `GET /v1/accounts/{account}/settled` | [`SettledQuery`] → [`Settled`] |
+//! | `POST /v1/releases` | [`Proof`] → [`Filed`], once it is durable |
+//! | `GET /v1/expiry` | [`ExpiryQuery`] → [`RequestState`] |
 //! | `GET /v1/accounts/{account}/incoming` | [`CursorQuery`] → server-sent `payment` events, each an [`Incoming`] |
 //! | `GET /v1/banks/{bank}/feed`, `…/exceptions` | [`FeedQuery`] → [`FeedPage`] |
 //! | `GET /v1/bundles/{root}` | [`BundleBody`] |
@@ -25,18 +28,24 @@
 
 mod accounts;
 mod amendments;
+mod expiry;
 mod feed;
 mod logs;
 mod payments;
 mod positions;
+mod settled;
 mod status;
 
 pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, SearchQuery};
 pub use amendments::Amended;
+pub use expiry::{Awaited, ExpiryQuery, RequestState};
 pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
-pub use payments::{Endorsed, Lookup, PaymentStatus, Proof, ReceiptQuery, State, VoteEntry, Votes};
+pub use payments::{
+    Endorsed, Lookup, PaymentStatus, Proof, ReceiptQuery, State, StatusQuery, VoteEntry, Votes, WaitQuery,
+};
 pub use positions::{Position, Positions};
+pub use settled::{Filed, Settled, SettledQuery, Settlement};
 pub use status::{Gap, Status, ValidatorStatus};
 
 /// A stream of incoming payments is never silent for longer than this, so that a client can tell a dead connection.

@@ -10,13 +10,13 @@ use crate::api::text::{self, Base64};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
-    /// It has no quorum yet.
+    /// It has not ended yet.
     Pending,
-    /// It has a quorum.
+    /// It has a quorum of yeses in one round.
     Confirmed,
-    /// Too many validators voted for rivals for it to have a quorum, but too few to prove that.
+    /// It is a cancel, which has no later rounds, and has too many noes for a receipt and too few for a proof of death.
     Contested,
-    /// It can never have a quorum.
+    /// It has a quorum of noes in one round.
     Dead,
 }
 
@@ -51,9 +51,15 @@ pub struct PaymentStatus {
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub amount: u64,
-    /// How many validators have voted for it.
+    /// How many validators have voted yes, in any round.
     pub votes: usize,
-    /// The median of its votes, once confirmed.
+    /// The round that ended it, or else the highest with a vote.
+    #[serde(default)]
+    pub round: u32,
+    /// How many validators have voted no in that round, or yes for a rival. It is 0 once the payment is confirmed.
+    #[serde(default)]
+    pub noes: usize,
+    /// The median of its first yeses, once confirmed.
     #[schema(value_type = Option<u64>)]
     pub timestamp: Option<Timestamp>,
     /// The start of its sway range.
@@ -68,9 +74,29 @@ pub struct PaymentStatus {
     /// If not null, the archive has lost history, and this may be incomplete. See its status.
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
-    /// Its receipt or proof of death, as a proof file. Only a lookup gives it.
+    /// Its receipt or proof of death, as a proof file. A lookup gives it, and so does `proof=true`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Base64>,
+}
+
+/// How to ask where a payment stands.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct StatusQuery {
+    /// How long to wait for it to end: not at all unless told, and never over 25,000.
+    #[param(format = "uint32", maximum = 4294967295u32)]
+    pub wait_ms: Option<u32>,
+    /// Whether to give its proof, if it has ended.
+    pub proof: Option<bool>,
+}
+
+/// How long a lookup may take.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WaitQuery {
+    /// How long to wait for the payment to end: not at all unless told, and never over 25,000.
+    #[param(format = "uint32", maximum = 4294967295u32)]
+    pub wait_ms: Option<u32>,
 }
 
 /// The form in which a receipt is wanted.
@@ -88,7 +114,7 @@ pub struct Lookup {
     pub payment: Base64,
 }
 
-/// A receipt, a proof of death or evidence.
+/// A receipt, a proof of death, a release or evidence.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Proof {
     /// A proof file, as `tallyline verify` reads it.
@@ -98,11 +124,11 @@ pub struct Proof {
 /// A payment's votes in a form that can be verified, however few they are.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Endorsed {
-    /// The payment and one vote of each validator that has voted for it: an `Endorsement`, in its wire encoding.
+    /// The payment and its yeses of round 0: an `Endorsement`, in its wire encoding.
     pub endorsement: Base64,
 }
 
-/// The first vote of each validator that has voted for a payment.
+/// The first yes of each validator that has voted for a payment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Votes {
     /// The payment.

@@ -1,0 +1,184 @@
+//! Pacing what an archive sends to validators. Each kind of work has a lane of its own, so that none holds up another.
+//!
+//! Payments that may only be slow are gathered into a few bundles a second, at a fixed rate. What archives add to an overload
+//! therefore does not grow with the overload. Payments that nobody else can end go by the bundle, as fast as they are answered.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tallyline_protocol::wire::ToValidator;
+use tallyline_protocol::{
+    Account, Bundle, BundleRoot, MAX_BUNDLE_PAYMENTS, Network, Offset, Payment, PaymentId, ValidatorIndex,
+    ValidatorSet,
+};
+
+use super::Transmit;
+
+/// A lane that has gathered this many payments takes no other case.
+const GATHERED_PAYMENTS: usize = 256;
+/// The least time between two gathered bundles of a lane: a round trip between any two healthy nodes.
+const GATHERING: Duration = Duration::from_millis(250);
+/// How many payments may be unanswered in a lane that does not gather.
+const WINDOW_PAYMENTS: usize = 4096;
+/// Checking a proposal's support costs a validator about as much as this many payments.
+const MESSAGE_PAYMENTS: usize = 32;
+/// A message that is not answered by then is taken to be lost.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lane {
+    /// Payments whose vote is split, before their deadlines.
+    Disputes,
+    /// Payments that are past their deadlines. An outage can leave millions.
+    Overdue,
+    /// Payments that some validators may never have been sent.
+    Reminders,
+    /// The same, but their payees are paid already.
+    Confirmed,
+    /// Payments with no yes, whose senders want a proof. Anyone with an account can make any number.
+    Lookups,
+}
+
+#[derive(Debug)]
+pub(super) struct Lanes<K> {
+    lanes: [Queue<K>; Lane::ALL.len()],
+    flights: BTreeMap<BundleRoot, Flight>,
+    timeouts: VecDeque<(Duration, BundleRoot)>,
+    ready: VecDeque<Transmit>,
+}
+
+#[derive(Debug)]
+struct Queue<K> {
+    /// The cases that found no room, in order and as a set.
+    waiting: (VecDeque<K>, BTreeSet<K>),
+    /// By offset, since a validator that has voted for a payment says no to a lower one of another run.
+    gathered: BTreeMap<(Offset, PaymentId), Payment>,
+    gathered_for: ValidatorSet,
+    send_at: Duration,
+    unanswered: usize,
+}
+
+/// A bundle that has been sent lately.
+#[derive(Debug)]
+struct Flight {
+    ids: Vec<PaymentId>,
+    lane: Lane,
+    /// What it takes of its lane's window, until most of its recipients have answered.
+    weight: usize,
+    recipients: usize,
+    awaited: ValidatorSet,
+    lost_at: Duration,
+}
+
+impl Lane {
+    const ALL: [Self; 5] = [Self::Disputes, Self::Reminders, Self::Overdue, Self::Confirmed, Self::Lookups];
+
+    /// The time that each payment takes up, if the lane gathers them.
+    pub fn pace(self) -> Option<Duration> {
+        match self {
+            Self::Disputes | Self::Overdue => None,
+            Self::Reminders | Self::Confirmed => Some(Duration::from_millis(1)),
+            Self::Lookups => Some(Duration::from_millis(10)),
+        }
+    }
+}
+
+impl<K: Copy + Ord> Lanes<K> {
+    pub fn new() -> Self {
+        let queue = |_| {
+            let (waiting, gathered, gathered_for, send_at, unanswered) = Default::default();
+            Queue { waiting, gathered, gathered_for, send_at, unanswered }
+        };
+        let (flights, timeouts, ready) = Default::default();
+        Self { lanes: Lane::ALL.map(queue), flights, timeouts, ready }
+    }
+
+    pub fn has_room(&self, lane: Lane) -> bool {
+        let queue = &self.lanes[lane as usize];
+        queue.gathered.len() < GATHERED_PAYMENTS && queue.unanswered < WINDOW_PAYMENTS
+    }
+
+    /// Whether a lane has room, and `payer` has taken under a quarter of it.
+    pub fn has_room_for(&self, lane: Lane, payer: &Account) -> bool {
+        let own = self.lanes[lane as usize].gathered.values().filter(|it| it.terms.payer == *payer);
+        self.has_room(lane) && own.count() < GATHERED_PAYMENTS / 4
+    }
+
+    pub fn wait_for_room(&mut self, lane: Lane, case: K) {
+        let (order, all) = &mut self.lanes[lane as usize].waiting;
+        order.extend(all.insert(case).then_some(case));
+    }
+
+    /// A case whose lane now has room.
+    pub fn poll_waiting(&mut self, now: Duration) -> Option<K> {
+        self.time_out(now);
+        Lane::ALL.into_iter().find_map(|lane| {
+            let has_room = self.has_room(lane);
+            let (order, all) = &mut self.lanes[lane as usize].waiting;
+            order.pop_front_if(|_| has_room).inspect(|case| _ = all.remove(case))
+        })
+    }
+
+    pub fn gather(&mut self, lane: Lane, id: PaymentId, payment: Payment, to: ValidatorSet) {
+        let queue = &mut self.lanes[lane as usize];
+        queue.gathered.insert((payment.terms.offset, id), payment);
+        queue.gathered_for |= to;
+    }
+
+    pub fn submit(&mut self, lane: Lane, bundle: &Bundle, to: ValidatorSet, now: Duration) {
+        let message = ToValidator::Submit(bundle.root(), bundle.body().clone());
+        self.send(lane, bundle, Transmit { to, message }, now);
+    }
+
+    /// Sends a message about `bundle`.
+    pub fn send(&mut self, lane: Lane, bundle: &Bundle, transmit: Transmit, now: Duration) {
+        let (ids, awaited, lost_at) = (bundle.ids().to_vec(), transmit.to, now + ANSWER_TIMEOUT);
+        let weight = if lane.pace().is_some() { 0 } else { ids.len() + MESSAGE_PAYMENTS };
+        self.forget(&bundle.root());
+        self.flights
+            .insert(bundle.root(), Flight { ids, lane, weight, recipients: awaited.len(), awaited, lost_at });
+        self.lanes[lane as usize].unanswered += weight;
+        self.timeouts.push_back((lost_at, bundle.root()));
+        self.ready.push_back(transmit);
+    }
+
+    /// Returns the bundle's payments, if this answer was awaited.
+    pub fn handle_answer(&mut self, validator: ValidatorIndex, bundle: &BundleRoot) -> Option<&[PaymentId]> {
+        let flight = self.flights.get_mut(bundle).filter(|flight| flight.awaited.contains(validator))?;
+        flight.awaited = flight.awaited - ValidatorSet::from_iter([validator]);
+        if 2 * flight.awaited.len() < flight.recipients {
+            self.lanes[flight.lane as usize].unanswered -= std::mem::take(&mut flight.weight);
+        }
+        Some(&flight.ids)
+    }
+
+    pub fn poll_transmit(&mut self, network: &Network, now: Duration) -> Option<Transmit> {
+        self.time_out(now);
+        for lane in Lane::ALL {
+            let queue = &mut self.lanes[lane as usize];
+            if let Some(pace) = lane.pace().filter(|_| queue.send_at <= now && !queue.gathered.is_empty()) {
+                let payments: Vec<_> = std::mem::take(&mut queue.gathered).into_values().collect();
+                let to = std::mem::take(&mut queue.gathered_for);
+                queue.send_at = now + GATHERING.max(pace * payments.len() as u32);
+                for payments in payments.chunks(MAX_BUNDLE_PAYMENTS) {
+                    self.submit(lane, &Bundle::new(network, payments.to_vec()), to, now);
+                }
+            }
+        }
+        self.ready.pop_front()
+    }
+
+    fn time_out(&mut self, now: Duration) {
+        while let Some((_, root)) = self.timeouts.pop_front_if(|&mut (lost_at, _)| lost_at <= now) {
+            if self.flights.get(&root).is_some_and(|flight| flight.lost_at <= now) {
+                self.forget(&root);
+            }
+        }
+    }
+
+    fn forget(&mut self, root: &BundleRoot) {
+        if let Some(flight) = self.flights.remove(root) {
+            self.lanes[flight.lane as usize].unanswered -= flight.weight;
+        }
+    }
+}
