@@ -21,6 +21,7 @@ type Step = (&'static str, fn() -> Result<()>);
 const STEPS: &[Step] = &[
     ("format", rust::format),
     ("lint", rust::lint),
+    ("python", python::lint),
     ("fuzz", rust::fuzz_targets),
     ("build", rust::build_both),
     ("rust", rust::test),

@@ -1,6 +1,6 @@
 //! The Python tools, kept in an environment of their own under `target`, and the black-box check's self-tests.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
@@ -9,17 +9,23 @@ use crate::shell::{command, require_package, root, run, target};
 
 const CRYPTOGRAPHY: &str = "cryptography==48.0.0";
 
-/// Lints the black-box check, and shows on a real network that each of its checks can fail.
+/// Lints the Python code, and checks the types of what has annotations throughout.
+pub fn lint() -> Result<()> {
+    let tools = install(&["ruff==0.17.8", "mypy==2.5.0"])?;
+    tool(&tools, "ruff", "format --no-cache --check blackbox upgrade")?;
+    tool(&tools, "ruff", "check --no-cache blackbox upgrade")?;
+    tool(&tools, "mypy", "--strict --cache-dir /dev/null upgrade")
+}
+
+/// Shows on a real network that each of the black box's checks can fail.
 pub fn blackbox() -> Result<()> {
     crate::rust::build()?;
-    let tools = install(&[CRYPTOGRAPHY, "ruff==0.17.8"])?;
-    let tool = |name: &str, arguments: &str| {
-        let mut tool = Command::new(tools.join(name));
-        run(tool.args(arguments.split(' ')).env("TALLYLINE_BIN", target().join("debug")).current_dir(root()))
-    };
-    tool("ruff", "format --no-cache --check blackbox")?;
-    tool("ruff", "check --no-cache blackbox")?;
-    tool("python", "-m unittest discover -s blackbox -t .")
+    tool(&install(&[CRYPTOGRAPHY])?, "python", "-m unittest discover -s blackbox -t .")
+}
+
+fn tool(tools: &Path, name: &str, arguments: &str) -> Result<()> {
+    let mut tool = Command::new(tools.join(name));
+    run(tool.args(arguments.split(' ')).env("TALLYLINE_BIN", target().join("debug")).current_dir(root()))
 }
 
 /// Runs the script of each bug that is still open, which is expected to fail.

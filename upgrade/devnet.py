@@ -1,0 +1,102 @@
+"""A devnet that is run by the programs of another checkout, and used only as that version's documents say."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+Json = dict[str, Any]
+T = TypeVar("T")
+PATIENCE_S = 120
+
+
+def until(what: str, attempt: Callable[[], T | None]) -> T:
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := attempt()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting until {what}")
+        time.sleep(0.2)
+    return found
+
+
+def ask(url: str, method: str = "GET", body: Json | None = None, token: str = "") -> Json | None:
+    """The answer, if it is a success."""
+    headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {token}"} if token else {})
+    request = urllib.request.Request(url, json.dumps(body).encode() if body else None, headers, method=method)
+    try:
+        with urllib.request.urlopen(request, timeout=20) as answer:
+            is_json = "json" in answer.headers.get("Content-Type", "")
+            return dict(json.load(answer)) if is_json else {"text": answer.read().decode()}
+    except (urllib.error.URLError, ConnectionError, TimeoutError):
+        return None
+
+
+class Devnet:
+    def __init__(self, checkout: Path, folder: Path, base_port: int | None) -> None:
+        self.program = checkout / "target/release/tallyline"
+        self.folder = folder
+        self.options = ["--base-port", str(base_port)] if base_port else []
+        self.nodes: list[Json] = []
+        self.started: list[subprocess.Popen[bytes]] = []
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        manifest = self.folder / "devnet.json"
+        try:
+            self._start([str(self.program), "devnet", "--dir", str(self.folder), *self.options])
+            until("the devnet is ready", manifest.exists)
+            self.nodes = json.loads(manifest.read_text())["nodes"]
+            yield
+        finally:
+            for process in self.started:
+                process.terminate()
+            for process in self.started:
+                process.wait()
+
+    @contextmanager
+    def without(self, nodes: list[Json]) -> Iterator[None]:
+        """Kills these nodes, and afterwards starts them again."""
+        self.kill(nodes)
+        yield
+        self.restart(nodes)
+
+    def kill(self, nodes: list[Json]) -> None:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGKILL)
+        until("the nodes are gone", lambda: not any(ask(f"{node['http']}/metrics") for node in nodes))
+
+    def restart(self, nodes: list[Json]) -> None:
+        for node in nodes:
+            node["pid"] = self._start(node["argv"])
+        validators = [node for node in nodes if node["role"] == "validator"]
+        until("the validators are ready", lambda: all(ask(f"{node['http']}/ready") for node in validators))
+
+    def of(self, role: str) -> list[Json]:
+        return [node for node in self.nodes if node["role"] == role]
+
+    def run(self, *words: object, expect: int = 0) -> list[Json]:
+        """Runs `tallyline WORDS --json` in the devnet's folder, and returns the lines that it prints."""
+        line = [str(word) for word in (self.program, *words, "--json")]
+        ran = subprocess.run(line, cwd=self.folder, capture_output=True, text=True, timeout=PATIENCE_S)
+        if ran.returncode != expect:
+            raise RuntimeError(f"{' '.join(line)} ended with {ran.returncode}: {ran.stdout}{ran.stderr}")
+        return [json.loads(printed) for printed in ran.stdout.splitlines()]
+
+    def wallet(self, name: str, *words: object, expect: int = 0) -> list[Json]:
+        return self.run(*words, "--network", "network.toml", "--wallet", f"wallets/{name}", expect=expect)
+
+    def order(self, bank: int, path: str, body: Json | None = None) -> Json:
+        token = (self.folder / f"keys/bank-{bank}.token").read_text().strip()
+        url = f"{self.of('bank')[bank]['http']}/v1/accounts/{path}"
+        return until(f"the bank takes {path}", lambda: ask(url, "PUT", body, token))
+
+    def _start(self, argv: list[str]) -> int:
+        self.started.append(subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        return self.started[-1].pid
