@@ -135,7 +135,7 @@ impl Wallet {
 
     fn judge(&self, reply: &FromGateway) {
         match reply {
-            FromGateway::Alive => return,
+            FromGateway::Alive | FromGateway::Deaths(_) => return,
             FromGateway::Receipts(batch) => {
                 self.awaited.remove(batch.entries.len());
                 let new = self.alarm.lock().handle_receipts(Instant::now(), batch);

@@ -125,7 +125,9 @@ impl World {
         let (id, terms) = (payment.id(&self.sample.network), payment.terms);
         for validator in validators {
             let mut voted = self.stamped.values().filter(|(_, voters)| voters.contains(&validator));
-            if !voted.any(|(other, _)| other.terms.overlaps(&terms) || other.terms.floor > terms.offset) {
+            if !voted
+                .any(|(other, _)| other.terms.overlaps(&terms) || other.terms.allowance.floor > terms.offset)
+            {
                 self.stamped.entry(id).or_insert((payment, BTreeSet::new())).1.insert(validator);
                 self.copies.insert((id, validator), payment);
             }
@@ -397,7 +399,7 @@ fn a_floor_does_not_stand_in_for_the_payments_below_it() {
     world.now = world.now + 2 * tallyline_protocol::FLOOR_AGE;
     world.pay(&mut wallet, ("tea", 1), nothing).unwrap();
     let mut restored = world.open(Vec::new());
-    let waiting = world.pay(&mut restored, ("rent", 100), |payment| payment.terms.floor.0 == 100);
+    let waiting = world.pay(&mut restored, ("rent", 100), |payment| payment.terms.allowance.floor.0 == 100);
     assert_eq!(waiting, Err(Declined::Waiting(Wait::Proofs(tallyline_protocol::Range::below(Offset(100))))));
     assert_eq!(world.pay(&mut restored, ("rent", 100), |_| true), Ok(rent));
 }

@@ -90,7 +90,7 @@ pub(crate) fn account_tag(account: &Account) -> u64 {
 }
 
 pub(crate) fn search_tag(search: &Search) -> u64 {
-    words(&Domain::Payment.hash(search).0)[0]
+    words(&Domain::Payment.hash(&search.list()).0)[0]
 }
 
 pub(crate) fn id_tag(id: &PaymentId) -> u64 {
@@ -329,7 +329,7 @@ impl Index {
         }
         let row = |index: usize| {
             let terms = &payments[index].terms;
-            (outgoing_key(terms, &id(index)), (terms.amount, terms.floor, bundle.location(index)))
+            (outgoing_key(terms, &id(index)), (terms.amount, terms.allowance.floor, bundle.location(index)))
         };
         self.outgoing.scatter(news.listed.iter().map(row).collect::<Vec<_>>());
         let rows = |index: usize| {
@@ -430,7 +430,8 @@ impl Index {
         for &(source, record @ Record { seal, stamps }) in records {
             let weight = Ballot::weight_of(record);
             let SealHeader { validator, timestamp, .. } = seal.header;
-            for Stamp { bundle, exclusions } in stamps {
+            for Stamp { bundle, ballot } in stamps {
+                let exclusions = ballot.exclusions();
                 let ballot = Ballot { validator, source, timestamp, weight, exclusions: exclusions.clone() };
                 gathered
                     .entry(bundle)
@@ -473,7 +474,7 @@ impl Index {
             source,
             timestamp,
             weight,
-            exclusions: stamp.exclusions.clone(),
+            exclusions: stamp.ballot.exclusions().clone(),
         };
         self.add_ballots(
             bundle,

@@ -84,7 +84,7 @@ impl Copier<'_> {
         let mut from = saved.clone();
         loop {
             let answer = peer.ask(&ToArchive::Imported(from.clone())).await?;
-            let FromArchive::Imported { receipts, awaited, evidence, cursor } = answer else {
+            let FromArchive::Imported { receipts, awaited, evidence, cursor, .. } = answer else {
                 Err(wrong_answer())?
             };
             let next = cursor.parse::<Cursor>()?;

@@ -83,7 +83,8 @@ pub(super) fn read(
         let shared = stamped.is_whole().then(|| summary(0));
         let mut telling = payments.iter().filter(|it| it.valid || it.is_voted);
         telling.try_for_each(|&Checked { index, id, terms, valid, .. }| {
-            let (payer, payee, range, floor) = (terms.payer, terms.payee, terms.range(), terms.floor);
+            let (payer, payee, range, floor) =
+                (terms.payer, terms.payee, terms.range(), terms.allowance.floor);
             let alone = shared
                 .unwrap_or_else(|| summary(index))
                 .filter(|_| !heads.has_lost_vote(&id, terms.issued_at));

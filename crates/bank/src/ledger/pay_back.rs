@@ -7,7 +7,8 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, Network, Offset, PayBack, Payment, PublicKey, SecretKey, Terms,
+    Account, Allowance, Amount, BankIndex, Network, Offset, PayBack, Payment, PublicKey, Range, SecretKey,
+    Terms,
 };
 
 use super::totals::Credit;
@@ -47,17 +48,10 @@ impl Misdirected {
         let key =
             SecretKey::from_seed(Sha256::digest([KEY_LABEL, &bank_key.seed(), &original.0].concat()).into());
         let payer = Account { bank, key: key.public() };
-        let terms = Terms {
-            network: network.tag(),
-            payer,
-            payee: self.payer,
-            offset: Offset(0),
-            amount: self.amount,
-            floor: Offset(0),
-            issued_at,
-            reference: PayBack { original, number: PayBack::AUTOMATIC }.reference(),
-            allowance: Allowance::issue(network, bank_key, &payer, Offset(self.amount.0)),
-        };
-        terms.sign(network, &key)
+        let range = Range::below(Offset(self.amount.0));
+        let allowance = Allowance::issue(network, bank_key, &payer, range.end);
+        let reference = PayBack { original, number: PayBack::AUTOMATIC }.reference();
+        Terms { reference, ..Terms::new(network, payer, self.payer, range, issued_at, allowance) }
+            .sign(network, &key)
     }
 }

@@ -80,8 +80,7 @@ fn an_equivocator_forks_and_votes_for_what_it_had_refused() {
     assert_ne!(one.verify(&sample.network).unwrap(), other.verify(&sample.network).unwrap());
 
     let (mut face, bundle) = (face(&sample, 1), BundleRoot([7; 32]));
-    let vote =
-        Some(sample.vote(1, 4, Sample::EPOCH, &Stamp { bundle, exclusions: [0].into_iter().collect() }));
+    let vote = Some(sample.vote(1, 4, Sample::EPOCH, &Stamp { bundle, ballot: [0].into_iter().collect() }));
     face.handle(
         conditions,
         FromValidator::Answer(Box::new(Answer { bundle, vote, earlier: vec![], refusals: vec![] })),

@@ -174,7 +174,7 @@ fn no_budget_holds_up_more_logs_than_there_can_be_liars() {
 fn a_log_that_no_quorum_needs_is_read_at_a_bounded_rate_in_bytes() {
     let taken = |logs| {
         let mut rig = live(&Options::default());
-        let nothing = Stamp { exclusions: [0, 1023].into_iter().collect(), ..rig.stamp(1) };
+        let nothing = Stamp { ballot: [0, 1023].into_iter().collect(), ..rig.stamp(1) };
         (0..40).for_each(|_| rig.seal(0..logs, at(1), &vec![nothing.clone(); 1024]));
         rig.run(ms(3000));
         rig.taken(0).len()

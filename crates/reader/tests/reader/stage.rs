@@ -17,7 +17,7 @@ pub fn at(seconds: u64) -> Timestamp {
 }
 
 pub fn stamp(bundle: &Bundle, left_out: &[usize]) -> Stamp {
-    Stamp { bundle: bundle.root(), exclusions: left_out.iter().copied().collect() }
+    Stamp { bundle: bundle.root(), ballot: left_out.iter().copied().collect() }
 }
 
 pub struct Stage {

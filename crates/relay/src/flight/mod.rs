@@ -220,7 +220,7 @@ impl Flight {
             self.cited.iter().filter(|(_, votes)| voters(votes) <= self.quorum.byzantine())
         {
             for vote in votes.iter().filter(|vote| may_ask(vote.validator)) {
-                let stamp = Stamp { bundle, exclusions: vote.exclusions.clone() };
+                let stamp = Stamp { bundle, ballot: vote.ballot.clone() };
                 stamps.entry(vote.validator).or_default().push((vote.sequence, stamp));
             }
         }

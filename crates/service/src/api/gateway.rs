@@ -106,7 +106,7 @@ pub fn problem(failure: &Failure) -> Problem {
         Failure::Bank(reason) => {
             problem(StatusCode::SERVICE_UNAVAILABLE, "bank_refused").with("reason", reason)
         }
-        Failure::Overlaps => problem(StatusCode::CONFLICT, "overlaps"),
+        Failure::Overlaps | Failure::Split => problem(StatusCode::CONFLICT, "overlaps"),
         Failure::TooManyHoles(holes) => {
             let holes: Vec<_> =
                 holes.iter().map(|hole| Hole { start: hole.start.0, end: hole.end.0 }).collect();

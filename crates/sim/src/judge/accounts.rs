@@ -22,7 +22,7 @@ impl Judge {
                     let (voters, endorsement) = found.entry(id).or_insert(blank);
                     let new = votes
                         .iter()
-                        .filter(|it| !it.exclusions.contains(index) && voters.insert(it.validator));
+                        .filter(|it| !it.ballot.exclusions().contains(index) && voters.insert(it.validator));
                     let part = Part { place: bundle.place(index), votes: new.cloned().collect() };
                     endorsement.parts.extend((!part.votes.is_empty()).then_some(part));
                 }

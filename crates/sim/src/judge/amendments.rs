@@ -8,7 +8,8 @@ impl Judge {
         let scenario = self.scenario.clone();
         (0..scenario.amending.failed_drafts).for_each(|_| self.count("drafts that found no quorum"));
         for (position, one) in scenario.amending.in_effect.iter().enumerate() {
-            for other in scenario.amending.in_effect[..position].iter().filter(|it| it.bank == one.bank) {
+            for other in scenario.amending.in_effect[..position].iter().filter(|it| it.subject == one.subject)
+            {
                 let agree = one.key == other.key && one.version != other.version;
                 self.require(agree, Promise::P8, || format!("both {one:?} and {other:?} took effect"));
             }

@@ -152,7 +152,7 @@ impl Node for Device {
             News::Down(route) if route < routes => self.courier.handle_disconnected(now, route),
             News::From(route, bytes) => match decode(&bytes) {
                 FromGateway::Failed(failures) => self.courier.handle_failures(now, route, failures),
-                FromGateway::Alive => self.courier.handle_alive(route),
+                FromGateway::Alive | FromGateway::Deaths(_) => self.courier.handle_alive(route),
                 FromGateway::Receipts(batch) => {
                     let batch = batch.verify(&context.scenario.network).expect("its gateways are honest");
                     self.courier.handle_receipts(now, route, &Arc::new(batch));

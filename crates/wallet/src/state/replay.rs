@@ -79,7 +79,7 @@ impl WalletState {
         self.open.insert(id, range);
         self.cancels.extend(terms.is_self_payment().then_some((terms.offset, id)));
         (self.next, self.end) = (self.next.max(range.end), self.end.max(range.end));
-        self.highest_floor = self.highest_floor.max(terms.floor);
+        self.highest_floor = self.highest_floor.max(terms.allowance.floor);
         self.allow(terms.allowance);
         let (state, entry) = (PaymentState::Pending, self.entries);
         self.outgoing.insert(id, OutgoingPayment { id, payment, state, entry, is_adopted });

@@ -347,7 +347,11 @@ impl WalletState {
             payee,
             offset: range.start,
             amount: range.amount(),
-            floor: self.floor.at(now).min(range.start),
+            format: tallyline_protocol::Format::Two,
+            known: self.floor.at(now).min(range.start),
+            run: Some(tallyline_protocol::Run([0; 16])),
+            salt: tallyline_protocol::Salt::ZERO,
+            deadline: now + tallyline_protocol::MAX_LIFETIME,
             issued_at: now,
             reference,
             // Only a payment of nothing gets this far without an allowance.

@@ -147,7 +147,7 @@ async fn a_till_postpones_a_pay_back_only_while_two_archives_and_all_that_answer
         let mut wrong =
             paid(&sample, Terms { reference, issued_at: LONG_AGO, ..sample.terms(1, 0, 0, 1) }, 1).receipt;
         let bundle = Bundle::new(&sample.network, vec![*wrong.payment()]).root();
-        let stamp = Stamp { bundle, exclusions: Default::default() };
+        let stamp = Stamp { bundle, ballot: Default::default() };
         wrong.0.parts[0].votes = (0..QUORUM).map(|voter| sample.vote(voter, 0, LONG_AGO, &stamp)).collect();
         till.accept(&ProofFile::Receipt(wrong).encode(&sample.network)).await.unwrap();
 

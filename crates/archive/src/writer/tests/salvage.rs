@@ -20,7 +20,7 @@ fn salvaged(alter: impl Fn(&mut Record)) -> (u64, usize) {
     let mut appender = backup.append_from(Address(0), 1 << 20).unwrap();
     appender.append(&Entry::Bundle(bundle.body().clone()));
     for validator in 0..5 {
-        let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+        let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
         let mut record = sample.record(validator, None, Sample::EPOCH, vec![stamp]);
         alter(&mut record);
         appender.append(&Entry::Record(Cow::Owned(record)));
@@ -44,7 +44,7 @@ fn only_the_very_entry_that_was_lost_is_taken_to_mend_a_journal() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let [bundle, other] =
         [1, 2].map(|amount| Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, amount)]));
-    let stamp = Stamp { bundle: other.root(), exclusions: Default::default() };
+    let stamp = Stamp { bundle: other.root(), ballot: Default::default() };
     let [held, forked] =
         [Vec::new(), vec![stamp]].map(|stamps| sample.record(0, None, Sample::EPOCH, stamps));
     let forged = Record { stamps: forked.stamps.clone(), ..held.clone() };

@@ -113,11 +113,16 @@ impl Ranges {
     /// Takes the payment's range and floor, unless a rule forbids it. A refusal changes nothing.
     pub(super) fn claim(&mut self, key: AccountKey, terms: &Terms) -> Result<(), Refusal> {
         let (shard, bank) = (&self.shards[self.index(key)], key.bank());
-        shard.check(key, terms.floor, terms.range(), self.quota.holes_allowed(bank, self.most_holes))?;
-        if self.quota.is_spent(bank) && shard.would_grow(key, terms.floor, terms.range()) {
+        shard.check(
+            key,
+            terms.allowance.floor,
+            terms.range(),
+            self.quota.holes_allowed(bank, self.most_holes),
+        )?;
+        if self.quota.is_spent(bank) && shard.would_grow(key, terms.allowance.floor, terms.range()) {
             return Err(Refusal::Bank(BankRefusal::OverQuota));
         }
-        self.add(key, &[Range::below(terms.floor), terms.range()]);
+        self.add(key, &[Range::below(terms.allowance.floor), terms.range()]);
         Ok(())
     }
 
