@@ -6,7 +6,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{
-    Amendment, BankIndex, BankRefusal, Bundle, DraftError, Drafts, Network, Offset, SignedAmendment,
+    Amendment, BankIndex, BankRefusal, Bundle, DraftError, Drafts, Network, Offset, SignedAmendment, Subject,
     ValidatorIndex,
 };
 
@@ -76,10 +76,10 @@ fn a_validator_signs_one_amendment_for_a_version_and_one_key_for_an_index() {
     assert_eq!(sign(network, Amendment { name: "other".into(), ..ours(2) }), Err(DraftError::Version(2)));
     assert_eq!(sign(network, rival(3)), Err(DraftError::RivalKey(ADDED)));
     assert_eq!(
-        sign(network, Amendment { bank: BankIndex(19), ..rival(1) }),
+        sign(network, Amendment { subject: Subject::Bank(BankIndex(19)), ..rival(1) }),
         Err(DraftError::FarIndex(BankIndex(2)))
     );
-    let taken = Amendment { bank: BankIndex(5), key: sample.banks[0].public(), ..ours(1) };
+    let taken = Amendment { subject: Subject::Bank(BankIndex(5)), key: sample.banks[0].public(), ..ours(1) };
     assert_eq!(sign(network, taken), Err(DraftError::RepeatedKey));
 
     // The others chose the rival, so this validator goes along with it.

@@ -42,7 +42,7 @@ fn every_vector_holds() {
 #[test]
 fn the_reference_network_has_the_documented_thresholds() {
     let quorum = Quorum::most_tolerant(150).unwrap();
-    assert_eq!((quorum.byzantine(), quorum.omission(), quorum.size(), quorum.fatal()), (29, 1, 120, 60));
+    assert_eq!((quorum.byzantine(), quorum.omission(), quorum.size(), quorum.support()), (29, 1, 120, 60));
 }
 
 #[test]

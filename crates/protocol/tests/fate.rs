@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use tallyline_protocol::{
-    CastVote, Fate, FirstVotes, Obstacle, Offset, Opposition, Quorum, Range, Timestamp, ValidatorIndex,
-    ValidatorSet,
+    CastVote, Choice, Count, Fate, FirstVotes, Kind, Quorum, Round, Standing, Tally, Timestamp,
+    ValidatorIndex, ValidatorSet,
 };
 
 fn set(validators: std::ops::Range<u16>) -> ValidatorSet {
@@ -15,32 +15,62 @@ fn set(validators: std::ops::Range<u16>) -> ValidatorSet {
 #[test]
 fn the_thresholds_of_150_validators() {
     let quorum = Quorum::most_tolerant(150).unwrap();
-    for (voters, rivals, floors, expected) in [
-        (0..119, 0..0, 0..0, Fate::Pending),
-        (0..120, 120..150, 0..150, Fate::Confirmed),
-        (0..50, 120..150, 0..0, Fate::Pending),
-        (0..50, 119..150, 0..0, Fate::Contested),
-        (0..50, 120..150, 119..150, Fate::Contested),
-        (0..50, 91..150, 0..150, Fate::Contested),
-        (0..50, 90..150, 0..0, Fate::Dead),
-        // A vote stands whatever its validator stamps afterwards, but a liar's rival counts towards a death.
-        (0..119, 0..29, 0..149, Fate::Pending),
-        (0..119, 90..150, 0..0, Fate::Dead),
+    // The yeses and noes of each round from 0.
+    for (kind, rounds, fate, round) in [
+        (Kind::Transfer, &[][..], Fate::Pending, 0),
+        (Kind::Transfer, &[(119, 31)], Fate::Pending, 0),
+        (Kind::Transfer, &[(120, 59)], Fate::Confirmed, 0),
+        (Kind::Transfer, &[(31, 119)], Fate::Pending, 0),
+        (Kind::Transfer, &[(59, 120)], Fate::Dead, 0),
+        (Kind::Transfer, &[(75, 75), (75, 75)], Fate::Pending, 1),
+        (Kind::Transfer, &[(60, 90), (120, 0), (150, 0)], Fate::Confirmed, 1),
+        (Kind::Transfer, &[(90, 60), (60, 90), (0, 120)], Fate::Dead, 2),
+        (Kind::Cancel, &[(119, 30)], Fate::Pending, 0),
+        (Kind::Cancel, &[(119, 31)], Fate::Contested, 0),
+        (Kind::Cancel, &[(120, 59)], Fate::Confirmed, 0),
+        (Kind::Cancel, &[(75, 75), (0, 120)], Fate::Dead, 1),
+        (Kind::Old, &[(50, 59)], Fate::Contested, 0),
+        (Kind::Old, &[(50, 60)], Fate::Dead, 0),
     ] {
-        let (voters, opposition) = (set(voters), Opposition { rivals: set(rivals), floors: set(floors) });
-        assert_eq!(Fate::of(quorum, voters, &opposition), expected, "{voters:?} {opposition:?}");
-        let within_reach = voters.len() + opposition.undecided(quorum, voters).len();
-        assert!(expected.is_final() || (within_reach < 120) == (expected == Fate::Contested));
+        let counts: Vec<_> =
+            (0..).zip(rounds).map(|(round, &(yes, no))| Count { round: Round(round), yes, no }).collect();
+        let both_ways =
+            [Standing::of(quorum, kind, counts.iter().rev().copied()), Standing::of(quorum, kind, counts)];
+        assert_eq!(both_ways, [Standing { fate, round: Round(round) }; 2], "{kind:?} {rounds:?}");
     }
 }
 
 #[test]
-fn a_rival_overlaps_and_a_floor_lies_above_the_start() {
-    let range = |start, end| Range { start: Offset(start), end: Offset(end) };
-    let obstacle = |start, end, floor| Obstacle::to(range(10, 20), range(start, end), Offset(floor));
-    assert_eq!([obstacle(0, 10, 0), obstacle(20, 30, 10)], [None; 2]);
-    assert_eq!([obstacle(0, 11, 0), obstacle(19, 30, 19)], [Some(Obstacle::Rival); 2]);
-    assert_eq!(obstacle(20, 30, 11), Some(Obstacle::Floor));
+fn any_quorum_of_votes_supports_a_proposal() {
+    for quorum in (1..=150).map(|validators| Quorum::most_tolerant(validators).unwrap()) {
+        for yeses in 0..=quorum.size() as u16 {
+            let mut tally = Tally::default();
+            tally.add(Round(3), Choice::Yes, set(0..yeses));
+            tally.add(Round(3), Choice::No, set(yeses..quorum.size() as u16));
+            assert_eq!(tally.next_round(quorum), Some(Round(4)));
+            assert!(tally.proposal(quorum, Round(4), false).is_some());
+            assert_eq!(tally.proposal(quorum, Round(5), false), None);
+        }
+    }
+}
+
+#[test]
+fn a_yes_for_a_rival_is_a_no_of_the_same_round() {
+    let (quorum, mut own, mut rival) =
+        (Quorum::most_tolerant(150).unwrap(), Tally::default(), Tally::default());
+    own.add(Round(0), Choice::Yes, set(0..80));
+    rival.add(Round(0), Choice::Yes, set(80..140));
+    rival.add(Round(0), Choice::No, set(0..80));
+    own.add_rival(&rival);
+    assert_eq!(
+        [false, true].map(|backed| own.proposal(quorum, Round(1), backed)),
+        [Some(Choice::Yes), Some(Choice::No)]
+    );
+    own.add(Round(1), Choice::No, set(0..60));
+    assert_eq!(own.standing(quorum, Kind::Transfer).fate, Fate::Pending);
+    rival.add(Round(1), Choice::Yes, set(50..120));
+    own.add_rival(&rival);
+    assert_eq!(own.standing(quorum, Kind::Transfer), Standing { fate: Fate::Dead, round: Round(1) });
 }
 
 /// A sequence number and a timestamp of validator 1.

@@ -13,8 +13,8 @@ fn each_broken_rule_has_its_own_error() {
         change(&mut terms);
         terms.sign(&sample.network, &sample.wallet(1)).verify(&sample.network).err()
     };
-    assert_eq!(verdict(&|terms| terms.floor = Offset(100)), None);
-    assert_eq!(verdict(&|terms| terms.floor = Offset(101)), Some(Invalid::FloorAboveOffset));
+    assert_eq!(verdict(&|terms| terms.known = Offset(0)), None);
+    assert_eq!(verdict(&|terms| terms.allowance.floor = Offset(101)), Some(Invalid::FloorAboveOffset));
     assert_eq!(verdict(&|terms| terms.amount = Amount(Sample::LIMIT.0 - 100)), None);
     assert_eq!(verdict(&|terms| terms.amount = Amount(Sample::LIMIT.0 - 99)), Some(Invalid::Unfunded));
     assert_eq!(verdict(&|terms| terms.amount = Amount(0)), Some(Invalid::ZeroAmount));
@@ -37,7 +37,10 @@ fn the_longest_payment_fits_its_limit() {
     (terms.allowance.floor, terms.allowance.limit, terms.issued_at) =
         (terms.offset, terms.offset, Timestamp(u64::MAX));
     terms.reference = Reference::new(&[1; Reference::MAX_BYTES]).unwrap();
-    assert!(wire::encode(&payment).len() <= MAX_PAYMENT_BYTES);
+    (terms.known, terms.deadline, terms.run) = (terms.offset, terms.issued_at, Some(Run([1; 16])));
+    let Allowance { signer, generation, term, .. } = &mut terms.allowance;
+    (*signer, generation.0, term.0) = (Some(terms.payer.key), u64::MAX, u16::MAX);
+    assert_eq!(wire::encode(&payment).len(), MAX_PAYMENT_BYTES);
 }
 
 #[test]
@@ -78,18 +81,14 @@ fn a_body_must_be_whole_bounded_and_match_its_root() {
     assert_eq!(decode(wire::encode(&vec![resigned])), Some(BundleError::WrongRoot));
 }
 
-/// Two signatures with one commitment would give the key away, and so would a nonce that needs no secret.
 #[test]
-fn each_salt_gives_a_valid_signature_whose_nonce_no_other_salt_payment_or_key_shares() {
-    let (sample, mut commitments) = (Sample::new(1, 6), std::collections::BTreeSet::new());
-    for terms in [0, 1].map(|offset| sample.terms(0, 1, offset, 5)) {
-        for wallet in 0..2 {
-            let salted = |salt| terms.sign_salted(&sample.network, &sample.wallet(wallet), &[salt; 32]);
-            assert_eq!(salted(0), salted(0));
-            for payment in [terms.sign(&sample.network, &sample.wallet(wallet)), salted(0), salted(1)] {
-                assert_eq!(payment.verify(&sample.network).is_ok(), wallet == 0);
-                assert!(commitments.insert(payment.signature.0[..32].to_vec()));
-            }
-        }
+fn a_bundle_with_a_payment_of_format_1_is_valid_and_gets_no_vote() {
+    let sample = Sample::new(1, 6);
+    let payments = vec![sample.payment(1, 2, 0, 5), sample.old_payment(0, 2, 0, 5)];
+    let (bundle, known) = (Arc::new(Bundle::new(&sample.network, payments)), KnownValid::default());
+    assert!(bundle.clone().verify(&sample.network).is_ok());
+    for _ in 0..2 {
+        let verdict = known.verify_each(&sample.network, vec![bundle.clone()]).remove(0);
+        assert_eq!(verdict.err(), Some(BundleError::Invalid { index: 1, reason: Invalid::OldFormat }));
     }
 }

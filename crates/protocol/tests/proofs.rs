@@ -3,7 +3,7 @@
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::*;
 
-/// n = 6, so α = 5 and three votes for rivals are fatal.
+/// n = 6, so α = 5.
 fn setting() -> (Sample, Bundle) {
     let sample = Sample::new(1, 6);
     let bundle = Bundle::new(&sample.network, (0..3).map(|payer| sample.payment(payer, 9, 10, 10)).collect());
@@ -119,14 +119,19 @@ fn death_takes_enough_different_validators_behind_true_rivals() {
         let payment = sample.payment(payer, 9, offset, amount);
         sample.endorsement(&Bundle::new(&sample.network, vec![payment]), 0, voters)
     };
-    let verdict = |rivals| DeathProof { payment, rivals }.verify(&sample.network).err();
-    let too_few = Some(ProofError::TooFewVotes { held: 2, needed: 3 });
-    assert_eq!(verdict(vec![rival(1, 5, 6, 0..2), rival(1, 19, 5, 0..2)]), too_few);
+    let verdict = |rivals| DeathProof { payment, rivals, noes: Vec::new() }.verify(&sample.network).err();
+    let too_few = Some(ProofError::TooFewVotes { held: 4, needed: 5 });
+    assert_eq!(verdict(vec![rival(1, 5, 6, 0..4), rival(1, 19, 5, 0..2)]), too_few);
     assert_eq!(verdict(vec![rival(1, 10, 10, 0..5)]), Some(ProofError::NotARival));
     assert_eq!(verdict(vec![rival(1, 20, 5, 0..5)]), Some(ProofError::NotARival));
     assert_eq!(verdict(vec![rival(2, 10, 10, 0..5)]), Some(ProofError::NotARival));
     let rivals = vec![rival(1, 5, 6, 0..2), rival(1, 19, 5, 2..3)];
-    assert_no_bit_can_change(&sample.network, &ProofFile::Death(DeathProof { payment, rivals }));
+    let noes = [(1, 0..4), (0, 3..5)]
+        .map(|(round, voters)| sample.part(&bundle, 1, Round(round), Choice::No, voters));
+    assert_no_bit_can_change(
+        &sample.network,
+        &ProofFile::Death(DeathProof::with_noes(payment, noes.into(), rivals)),
+    );
 }
 
 #[test]
@@ -153,9 +158,28 @@ fn an_extract_gives_the_valid_copy_of_a_payment_though_a_liar_stamped_a_forged_o
         let stamped = if voter == 0 { &forged } else { &bundle };
         sample.record(voter, None, Sample::EPOCH, vec![stamp(stamped, &[])])
     };
-    let payments = vec![(payment.terms, vec![forged.place(0), bundle.place(0)])];
-    let confirmed = Extract { records: (0..5).map(record).collect(), payments }.verify(&sample.network);
-    assert_eq!(confirmed.unwrap()[0].1, payment);
+    let verdict = |copy| {
+        let payments = vec![(copy, vec![forged.place(0), bundle.place(0)])];
+        Extract { records: (0..5).map(record).collect(), payments }.verify(&sample.network).map(|it| it[0].1)
+    };
+    assert_eq!(verdict(payment), Ok(payment));
+    assert_eq!(verdict(forged.payments()[0]), Err(Invalid::ForgedPayment.into()));
+}
+
+#[test]
+fn an_extract_counts_one_round_and_dates_a_payment_by_its_first_yeses() {
+    let (sample, bundle) = setting();
+    let record = |(voter, round)| {
+        let vote = sample.part(&bundle, 0, Round(round), Choice::Yes, [voter]).votes.remove(0);
+        sample.record(voter, None, vote.timestamp, vec![Stamp { bundle: bundle.root(), ballot: vote.ballot }])
+    };
+    let verdict = |rounds: &[u32]| {
+        let payments = vec![(bundle.payments()[0], vec![bundle.place(0)])];
+        let records = (0..).zip(rounds.iter().copied()).map(record).collect();
+        Extract { records, payments }.verify(&sample.network).map(|it| (it[0].0.round(), it[0].0.timestamp()))
+    };
+    assert_eq!(verdict(&[1, 1, 1, 1, 1, 0]), Ok((Round(1), Timestamp(Sample::EPOCH.0 + 2))));
+    assert_eq!(verdict(&[1, 1, 1, 1, 2, 0]), Err(ProofError::TooFewVotes { held: 4, needed: 5 }));
 }
 
 /// If each place met each stamp, this would take 10¹¹ steps.
@@ -165,7 +189,7 @@ fn an_extract_that_repeats_stamps_places_and_payments_takes_no_longer_than_to_re
     let (payment, place) = (bundle.payments()[0], bundle.place(0));
     let record = |voter| sample.record(voter, None, Sample::EPOCH, vec![stamp(&bundle, &[]); 1024]);
     let records = (0..5).map(record).flat_map(|record| vec![record; 100]).collect();
-    let mut payments = vec![(payment.terms, vec![place.clone()]); 100_000];
+    let mut payments = vec![(payment, vec![place.clone()]); 100_000];
     payments[0].1 = vec![place; 100_000];
     assert_eq!(Extract { records, payments }.verify(&sample.network).unwrap().len(), 100_000);
 }

@@ -2,11 +2,15 @@
 
 use serde_json::Value;
 use tallyline_protocol::Evidence::{
-    BrokenLink, DoubleVote, ForgedAllowance, Fork, InvalidVote, OverlappingVotes, TimeReversed, UnloggedVote,
+    BrokenLink, DoubleVote, ForgedAllowance, Fork, InvalidVote, OverlappingVotes, TimeReversed,
+    TwoFirstYeses, UnloggedVote, YesAndNo,
 };
-use tallyline_protocol::{BankIndex, Evidence, Payment, PaymentVote, ProofFile, Record, SealOrVote};
+use tallyline_protocol::{
+    BankIndex, Evidence, Offset, Payment, PaymentVote, ProofFile, Record, SealOrVote, Terms, ValidatorIndex,
+    Vote,
+};
 
-use crate::{SAMPLE, at, bundle_with, network, proof_case, stamp};
+use crate::{SAMPLE, at, bundle_with, network, proof_case, sign, stamp, stamp_in};
 
 const GUILTY: &str = "convicted";
 const INNOCENT: &str = "no_contradiction";
@@ -59,7 +63,7 @@ pub fn about_seals() -> Vec<Value> {
 fn cast(validator: u16, payment: Payment, sequence: u64, left_out: &[usize]) -> PaymentVote {
     let bundle = bundle_with(payment, 1, 3);
     let vote = SAMPLE.vote(validator, sequence, at(10), &stamp(&bundle, left_out));
-    PaymentVote { payment, path: bundle.place(1).path, vote }
+    PaymentVote { payment, place: bundle.place(1), vote }
 }
 
 pub fn about_payments() -> Vec<Value> {
@@ -90,17 +94,70 @@ pub fn about_payments() -> Vec<Value> {
         case("two payments", INNOCENT, DoubleVote(vote(), cast(3, pay(0, 1), 1, &[]))),
         case("one point shared", GUILTY, OverlappingVotes(vote(), cast(3, pay(749, 9), 1, &[]))),
         case("a range that overflows", GUILTY, OverlappingVotes(vote(), cast(3, pay(1, u64::MAX), 1, &[]))),
-        case("an empty range", INNOCENT, OverlappingVotes(vote(), cast(3, pay(600, 0), 1, &[]))),
+        case(
+            "an empty range",
+            INNOCENT,
+            OverlappingVotes(vote(), cast(3, SAMPLE.payment(0, 0, 600, 0), 1, &[])),
+        ),
         case("neighbouring ranges", INNOCENT, OverlappingVotes(vote(), cast(3, pay(750, 9), 1, &[]))),
         case("one payment twice", INNOCENT, OverlappingVotes(vote(), vote())),
         case("two validators", INNOCENT, OverlappingVotes(vote(), cast(4, pay(749, 9), 1, &[]))),
         case("a forged payment", GUILTY, InvalidVote(cast(3, forged, 0, &[]))),
         case("an unfunded payment", GUILTY, InvalidVote(cast(3, pay(1 << 40, 1), 0, &[]))),
         case("a valid payment", INNOCENT, InvalidVote(vote())),
+        case("its signature spoiled later", INNOCENT, InvalidVote(PaymentVote { payment: forged, ..vote() })),
+    ]
+}
+
+pub fn about_rounds() -> Vec<Value> {
+    let (payment, rival) = (SAMPLE.payment(0, 1, 500, 250), SAMPLE.payment(0, 2, 749, 9));
+    let unaware = sign(Terms { known: Offset(500), ..SAMPLE.terms(0, 2, 750, 9) });
+    let vote = |payment, round: u32, noes: &[usize], dates: &[(usize, u64)]| {
+        let (bundle, later) = (bundle_with(payment, 1, 3), u64::from(round));
+        let vote = SAMPLE.vote(3, later, at(10 + later), &stamp_in(&bundle, round, noes, dates));
+        PaymentVote { payment, place: bundle.place(1), vote }
+    };
+    let first = |payment| vote(payment, 0, &[], &[]);
+    let yes = |payment, round, first_yes| vote(payment, round, &[], &[(0, first_yes)]);
+    let no = |payment, round| vote(payment, round, &[1], &[]);
+    let bundle = bundle_with(payment, 1, 3);
+    let noes = stamp_in(&bundle, 0, &[1], &[]);
+    let unlogged = || Vote::sign_unlogged(network(), &SAMPLE.validators[3], ValidatorIndex(3), at(99), &noes);
+    let record = SAMPLE.record(3, None, at(10), Vec::new());
+    let repeated = vote(payment, 1, &[2], &[(0, 10)]);
+    let in_run = |offset| first(SAMPLE.run_payment(0, 1, offset, 5));
+    vec![
+        case("in round 0", GUILTY, YesAndNo(first(payment), no(payment, 0))),
         case(
-            "its signature spoiled later",
-            "bad_signature",
-            InvalidVote(PaymentVote { payment: forged, ..vote() }),
+            "an unlogged no",
+            GUILTY,
+            YesAndNo(first(payment), PaymentVote { vote: unlogged(), ..first(payment) }),
+        ),
+        case("in round 2", GUILTY, YesAndNo(yes(payment, 2, 10), no(payment, 2))),
+        case("in two rounds", INNOCENT, YesAndNo(first(payment), no(payment, 1))),
+        case("two payments", INNOCENT, YesAndNo(first(payment), no(rival, 0))),
+        case("no vote is not a no", "not_a_no", YesAndNo(first(payment), cast(3, payment, 1, &[1]))),
+        case("the no first", "excluded", YesAndNo(no(payment, 0), first(payment))),
+        case("another than round 0's", GUILTY, TwoFirstYeses(first(payment), yes(payment, 1, 11))),
+        case("two later rounds", GUILTY, TwoFirstYeses(yes(payment, 1, 11), yes(payment, 2, 12))),
+        case("round 0's", INNOCENT, TwoFirstYeses(first(payment), yes(payment, 1, 10))),
+        case("two payments", INNOCENT, TwoFirstYeses(first(payment), yes(rival, 1, 11))),
+        case("in two rounds", INNOCENT, DoubleVote(first(payment), yes(payment, 1, 10))),
+        case("a later vote repeated", INNOCENT, DoubleVote(yes(payment, 1, 10), repeated)),
+        case("in round 1", GUILTY, OverlappingVotes(yes(payment, 1, 10), yes(rival, 1, 10))),
+        case("in two rounds", INNOCENT, OverlappingVotes(first(payment), yes(rival, 1, 11))),
+        case("rivals by their runs", GUILTY, OverlappingVotes(first(payment), first(unaware))),
+        case("one run", INNOCENT, OverlappingVotes(in_run(0), in_run(5))),
+        case(
+            "two formats",
+            INNOCENT,
+            OverlappingVotes(first(payment), first(SAMPLE.old_payment(0, 1, 500, 250))),
+        ),
+        case("noes that claim no seal", INNOCENT, UnloggedVote(record.clone(), bundle.root(), unlogged())),
+        case(
+            "noes that claim no seal",
+            INNOCENT,
+            Fork(SealOrVote::Seal(record.seal), SealOrVote::Vote(bundle.root(), unlogged())),
         ),
     ]
 }

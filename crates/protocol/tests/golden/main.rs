@@ -3,16 +3,23 @@
 
 mod addresses;
 mod amendments;
+mod ballots;
+mod batches;
 #[path = "../crafted/mod.rs"]
 mod crafted;
+mod deaths;
 mod evidence;
+mod expiries;
+mod format_1;
 mod messages;
 mod packed;
 mod pasted;
 mod payments;
 mod primitives;
 mod receipts;
+mod releases;
 mod requests;
+mod rivals;
 
 use std::fmt::Debug;
 use std::path::{Path, PathBuf};
@@ -22,7 +29,8 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Bundle, FileError, Network, Payment, ProofError, ProofFile, Stamp, Timestamp, Verdict, wire,
+    Ballot, Bundle, FileError, Network, Payment, ProofError, ProofFile, Round, Stamp, Terms, Timestamp,
+    Verdict, wire,
 };
 
 static SAMPLE: LazyLock<Sample> = LazyLock::new(|| Sample::new(1, 11));
@@ -46,6 +54,19 @@ fn stamp(bundle: &Bundle, left_out: &[usize]) -> Stamp {
     Stamp { bundle: bundle.root(), ballot: left_out.iter().copied().collect() }
 }
 
+/// A stamp of any round, with these noes and these dates of first yeses.
+fn stamp_in(bundle: &Bundle, round: u32, noes: &[usize], dates: &[(usize, u64)]) -> Stamp {
+    let mut ballot = Ballot::new(Round(round));
+    noes.iter().for_each(|&index| ballot.say_no(index));
+    dates.iter().for_each(|&(index, time)| ballot.date_yes(index, at(time)));
+    Stamp { bundle: bundle.root(), ballot }
+}
+
+/// The terms, signed by wallet 0.
+fn sign(terms: Terms) -> Payment {
+    terms.sign(network(), &SAMPLE.wallet(0))
+}
+
 fn encoded(value: &impl Serialize) -> String {
     hex::encode(wire::encode(value))
 }
@@ -61,13 +82,17 @@ fn code(error: impl Debug) -> String {
 }
 
 fn proof_case(name: &str, bytes: &[u8], intended: &str) -> Value {
-    let expect = match ProofFile::decode(network(), bytes) {
+    let expect = verdict_on_file(bytes);
+    assert_eq!(expect.get("error").unwrap_or(&expect["verdict"]), intended, "{name}");
+    json!({"name": name, "bytes": hex::encode(bytes), "expect": expect})
+}
+
+fn verdict_on_file(bytes: &[u8]) -> Value {
+    match ProofFile::decode(network(), bytes) {
         Err(FileError::Damaged(_)) => json!({"error": "malformed"}),
         Err(error) => json!({"error": code(error)}),
         Ok(proof) => verdict(&proof),
-    };
-    assert_eq!(expect.get("error").unwrap_or(&expect["verdict"]), intended, "{name}");
-    json!({"name": name, "bytes": hex::encode(bytes), "expect": expect})
+    }
 }
 
 fn verdict(proof: &ProofFile) -> Value {
@@ -76,13 +101,18 @@ fn verdict(proof: &ProofFile) -> Value {
         (Err(error), _) => json!({"error": code(error)}),
         (Ok(Verdict::Confirmed(confirmed)), _) => json!({
             "verdict": "confirmed", "id": confirmed.id(), "timestamp": confirmed.timestamp(),
-            "min": confirmed.sway().min, "max": confirmed.sway().max,
+            "min": confirmed.sway().min, "max": confirmed.sway().max, "round": confirmed.round(),
         }),
-        (Ok(Verdict::Dead(death)), _) => json!({"verdict": "dead", "id": death.id()}),
+        (Ok(Verdict::Dead(death)), _) => json!({
+            "verdict": "dead", "id": death.id(), "round": death.round(), "timestamp": death.timestamp(),
+            "shows_a_yes": death.shows_a_yes(),
+        }),
         (Ok(Verdict::Convicted(conviction)), ProofFile::Evidence(evidence)) => {
             json!({"verdict": "convicted", "validator": conviction.validator(), "offence": evidence.kind()})
         }
-        (Ok(Verdict::Releasable(_)), _) => unreachable!("no vector is a release"),
+        (Ok(Verdict::Releasable(release)), _) => {
+            json!({"verdict": "releasable", "account": release.account(), "points": release.points()})
+        }
         (Ok(Verdict::Convicted(_)), _) => unreachable!("only evidence convicts"),
     }
 }
@@ -106,6 +136,10 @@ fn pin(file: &str, cases: &[Value]) {
 
 #[test]
 fn proofs() {
-    let cases = [receipts::good(), receipts::bad(), receipts::damaged(), receipts::deaths()];
-    pin("proofs.jsonl", &[cases.concat(), evidence::about_seals(), evidence::about_payments()].concat());
+    let cases = [receipts::good(), receipts::bad(), receipts::damaged(), receipts::later(), deaths::cases()];
+    pin(
+        "proofs.jsonl",
+        &[cases.concat(), evidence::about_seals(), evidence::about_payments(), evidence::about_rounds()]
+            .concat(),
+    );
 }

@@ -8,25 +8,39 @@ use tallyline_protocol::wire::{
     Start, ToArchive, ToGateway, ToValidator,
 };
 use tallyline_protocol::{
-    BankRefusal, BatchEntry, BatchPlace, Bundle, BundleError, Certificate, Evidence, Invalid, LossNotice,
-    LostBody, Offset, Range, ReceiptBatch, Record, Sequence, ValidatorIndex,
+    BankRefusal, BatchEntry, BatchPlace, Bundle, BundleError, Certificate, Choice, DeathBatch, Evidence,
+    Invalid, LossNotice, LostBody, Offset, Part, Proposal, ProposalBuilder, ProposalError, Range,
+    ReceiptBatch, Record, Round, Sequence, Term, ValidatorIndex, Vote,
 };
 
-use crate::{SAMPLE, at, bundle_with, encoded, network, pin, stamp};
+use crate::{SAMPLE, at, bundle_with, encoded, network, pin, stamp, stamp_in};
 
 const HOLE: Range = Range { start: Offset(100), end: Offset(350) };
 
 fn loss(bundle: &Bundle) -> Box<LossNotice> {
     let (validator, sequence, ids) = (ValidatorIndex(3), Sequence(300), bundle.ids().to_vec());
-    let lost = LostBody {
-        validator,
-        term: tallyline_protocol::Term::FIRST,
-        sequence,
-        timestamp: at(10),
-        bundle: bundle.root(),
-        ids,
-    };
+    let lost =
+        LostBody { validator, term: Term::FIRST, sequence, timestamp: at(10), bundle: bundle.root(), ids };
     Box::new(lost.sign(network(), &SAMPLE.validators[3]))
+}
+
+fn batch(bundle: &Bundle, choice: Choice) -> ReceiptBatch {
+    let Part { place, votes } = SAMPLE.part(bundle, 0, Round::FIRST, choice, 0..9);
+    ReceiptBatch {
+        certificates: vec![Certificate { bundle: bundle.root(), votes: votes.into() }],
+        entries: vec![BatchEntry { id: bundle.ids()[0], places: vec![BatchPlace { certificate: 0, place }] }],
+    }
+}
+
+fn proposal(bundle: &Bundle) -> Proposal {
+    let rival = SAMPLE.endorsement(&bundle_with(SAMPLE.payment(0, 2, 500, 1), 1, 2), 1, 0..5);
+    let mut builder = ProposalBuilder::new(Round(1), bundle);
+    builder.ask(0, Choice::No);
+    builder.ask(1, Choice::Yes);
+    for shown in [rival, SAMPLE.endorsement(bundle, 1, 5..10)] {
+        builder.show(network(), &shown.payment.terms, &shown.parts);
+    }
+    builder.finish()
 }
 
 /// The messages, then the first of them cut short, then a variant that does not exist.
@@ -63,6 +77,7 @@ fn to_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
             ids: bundle.ids()[..2].to_vec(),
             stamps: vec![(Sequence(300), stamp(bundle, &[0]))],
         })),
+        ToValidator::Propose(Box::new(proposal(bundle))),
     ])
 }
 
@@ -80,6 +95,12 @@ fn from_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
             (200, Refusal::TooManyHoles(vec![HOLE])),
         ],
     };
+    let noes = stamp_in(bundle, 0, &[0, 1], &[]);
+    let noes = Vote::sign_unlogged(network(), &SAMPLE.validators[3], ValidatorIndex(3), at(20), &noes);
+    let noes = Answer { bundle: root, vote: Some(noes), earlier: Vec::new(), refusals: Vec::new() };
+    let reasons = [Refusal::BelowFloor, Refusal::OutOfTurn, Refusal::OwnYesNeeded, Refusal::ProposalQuota];
+    let vote = Some(SAMPLE.vote(3, 301, at(30), &stamp_in(bundle, 1, &[0], &[(1, 20)])));
+    let voted = Answer { bundle: root, vote, earlier: Vec::new(), refusals: (2..).zip(reasons).collect() };
     let bad = |error| FromValidator::Rejected(root, error);
     cases(&[
         FromValidator::Welcome { first: Sequence(7), next: Sequence(300) },
@@ -93,18 +114,20 @@ fn from_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
         FromValidator::Body(root, Some(bundle.body().clone())),
         FromValidator::Lost(loss(bundle)),
         FromValidator::Places(root, vec![(1, bundle.place(1))]),
+        FromValidator::Answer(Box::new(noes)),
+        FromValidator::Voted(Round(1), Box::new(voted)),
+        FromValidator::Declined(root, Round(1), ProposalError::Unsupported { index: 1 }),
     ])
 }
 
 fn from_gateway(bundle: &Bundle) -> Vec<Value> {
     use Invalid::*;
-    let (id, votes) = (bundle.ids()[0], SAMPLE.receipt(bundle, 0).0.votes().cloned().collect::<Vec<_>>());
-    let batch = ReceiptBatch {
-        certificates: vec![Certificate { bundle: bundle.root(), votes: votes.into() }],
-        entries: vec![BatchEntry { id, places: vec![BatchPlace { certificate: 0, place: bundle.place(0) }] }],
-    };
+    let id = bundle.ids()[0];
     let of_terms = [WrongNetwork, UnknownBank, WeakKey, ZeroAmount, Overflow, FloorAboveOffset, Unfunded];
-    let invalid = of_terms.into_iter().chain([ForgedPayment, ForgedAllowance]).map(Failure::Invalid);
+    let invalid = of_terms
+        .into_iter()
+        .chain([ForgedPayment, ForgedAllowance, KnownOutOfRange, BadDeadline, UnknownTerm, OldFormat])
+        .map(Failure::Invalid);
     let others = [
         Failure::Busy { retry_after_ms: 1500 },
         Failure::NoQuorum,
@@ -112,11 +135,18 @@ fn from_gateway(bundle: &Bundle) -> Vec<Value> {
         Failure::Early,
         Failure::Bank(BankRefusal::UnknownBank),
         Failure::TooManyHoles(vec![HOLE]),
+        Failure::Split,
     ];
     let failed = invalid.chain(others).map(|failure| (id, failure)).collect();
     let of_banks = [BankRefusal::Suspended, BankRefusal::ForgedAllowance, BankRefusal::OverQuota];
     let of_banks = FromGateway::Failed(of_banks.map(|refusal| (id, Failure::Bank(refusal))).into());
-    cases(&[FromGateway::Receipts(batch), FromGateway::Failed(failed), FromGateway::Alive, of_banks])
+    cases(&[
+        FromGateway::Receipts(batch(bundle, Choice::Yes)),
+        FromGateway::Failed(failed),
+        FromGateway::Alive,
+        of_banks,
+        FromGateway::Deaths(DeathBatch(batch(bundle, Choice::No))),
+    ])
 }
 
 #[test]
@@ -140,6 +170,7 @@ fn messages() {
             ToArchive::Receipts(bundle.ids().to_vec()),
             ToArchive::Imported("1f-400".to_owned()),
             ToArchive::FirstHeld(vec![Sequence(0), Sequence(300)]),
+            ToArchive::Deaths(bundle.ids().to_vec()),
         ]),
         cases(&[
             FromArchive::NewestSeal(Some(Box::new(record.seal))),
@@ -152,9 +183,14 @@ fn messages() {
                 receipts: vec![SAMPLE.receipt(&bundle, 0)],
                 awaited: vec![SAMPLE.endorsement(&bundle, 0, [3])],
                 evidence: vec![Evidence::BrokenLink(record.seal, record.seal)],
+                proofs: Vec::new(),
                 cursor: "1f-800".to_owned(),
             },
             FromArchive::FirstHeld(vec![None, Some(Sequence(310))]),
+            FromArchive::Deaths(
+                DeathBatch(batch(&bundle, Choice::No)),
+                vec![SAMPLE.death(&bundle, 1, Round(1))],
+            ),
         ]),
     ];
     pin("messages.jsonl", &all.concat());

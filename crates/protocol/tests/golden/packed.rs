@@ -4,7 +4,7 @@ use serde_json::Value;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Digest, Gap, PackedReceipt, Place, ProofFile, Record};
 
-use crate::{SAMPLE, at, bundle_with, network, pin, proof_case, stamp};
+use crate::{SAMPLE, at, bundle_with, network, pin, proof_case, stamp, stamp_in};
 
 /// Nine votes over two bundles. The seals have up to five other stamps, in several orders, and some declare a gap.
 fn votes() -> Vec<(Place, Record, usize)> {
@@ -33,6 +33,17 @@ fn case(name: &str, intended: &str, change: fn(&mut PackedReceipt)) -> Value {
     proof_case(name, &ProofFile::Packed(packed).encode(network()), intended)
 }
 
+fn of_round_2() -> Value {
+    let payment = SAMPLE.payment(0, 1, 500, 250);
+    let bundle = bundle_with(payment, 1, 3);
+    let vote = |validator: u16| {
+        let stamps = vec![stamp(&bundle, &[1]), stamp_in(&bundle, 2, &[0], &[(1, validator.into())])];
+        (bundle.place(1), SAMPLE.record(validator, None, at(5000), stamps), 1)
+    };
+    let packed = PackedReceipt::new(payment, &(0..9).map(vote).collect::<Vec<_>>());
+    proof_case("round 2", &ProofFile::Packed(packed).encode(network()), "confirmed")
+}
+
 #[test]
 fn packed_receipts() {
     let cases = [
@@ -46,6 +57,7 @@ fn packed_receipts() {
         case("a leaf twice", "bad_packing", |it| it.leaves[1] = it.leaves[0]),
         case("a seal of 1,025 stamps", "bad_packing", |it| it.parts[0].1[0].after = vec![0; 1024]),
         case("more votes than validators", "bad_packing", |it| it.parts.extend_from_within(..1)),
+        of_round_2(),
     ];
     pin("packed.jsonl", &cases);
 }

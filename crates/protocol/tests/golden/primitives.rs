@@ -20,7 +20,7 @@ fn networks() {
         change(&mut file);
         let expect = match Network::new(file.clone()) {
             Ok(made) => {
-                json!({"id": made.id(), "quorum": made.quorum().size(), "fatal": made.quorum().fatal()})
+                json!({"id": made.id(), "quorum": made.quorum().size(), "support": made.quorum().support()})
             }
             Err(error) => json!({"error": code(error)}),
         };

@@ -1,15 +1,14 @@
-//! Receipts and proofs of death.
+//! Receipts.
 
 use std::ops::Range;
 
 use serde_json::Value;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Bundle, DeathProof, Endorsement, Gap, Part, Payment, ProofFile, Receipt, Stamp, ValidatorIndex, Vote,
-    VoteProof,
+    Bundle, Endorsement, Gap, Part, Payment, ProofFile, Receipt, Stamp, Term, ValidatorIndex, Vote, VoteProof,
 };
 
-use crate::{SAMPLE, at, bundle_with, network, proof_case, stamp};
+use crate::{SAMPLE, at, bundle_with, network, proof_case, stamp, stamp_in};
 
 const INDEX: usize = 2;
 
@@ -91,6 +90,7 @@ pub fn bad() -> Vec<Value> {
         changed("a stranger", "unknown_validator", signed, |part| {
             part.votes[9].validator = ValidatorIndex(11)
         }),
+        changed("a key of another term", "unknown_term", signed, |part| part.votes[9].term = Term(1)),
         changed("a signed time changed", "bad_signature", signed, |part| part.votes[9].timestamp.0 += 1),
         changed("a sealed time changed", "bad_signature", sealed, |part| part.votes[9].timestamp.0 += 1),
         changed("exclusions changed", "bad_signature", signed, |part| part.votes[9].ballot.abstain(0)),
@@ -122,7 +122,7 @@ pub fn damaged() -> Vec<Value> {
         proof_case("file: empty", &[], "not_a_proof"),
         proof_case("file: another version", &spliced(3, b"2"), "not_a_proof"),
         proof_case("file: another network", &spliced(35, &[!good[35]]), "wrong_network"),
-        proof_case("file: an unknown kind", &spliced(36, &[3]), "malformed"),
+        proof_case("file: an unknown kind", &spliced(36, &[6]), "malformed"),
         proof_case("file: a padded integer", &spliced(36, &[0x80, 0]), "malformed"),
         proof_case("file: exclusions that end in zero", &spliced(last_exclusion, &[0]), "malformed"),
         proof_case("file: cut short", &good[..good.len() - 1], "malformed"),
@@ -130,27 +130,29 @@ pub fn damaged() -> Vec<Value> {
     ]
 }
 
-pub fn deaths() -> Vec<Value> {
-    let rival = |payer, offset, amount, voters: Range<u16>| {
-        SAMPLE.endorsement(&bundle_with(SAMPLE.payment(payer, 2, offset, amount), 1, 2), 1, voters)
+pub fn later() -> Vec<Value> {
+    // Each validator's first yes is before its seal, and differs from those that it gave the payment's neighbours.
+    let part_in = |round, voters: Range<u16>, form: fn(u16, &Stamp) -> Vote, noes: &[usize]| {
+        let dates =
+            |voter| if round == 0 { Vec::new() } else { vec![(1, 0), (INDEX, time_of(voter) / 2), (3, 0)] };
+        let vote = |voter| form(voter, &stamp_in(&bundle(), round, noes, &dates(voter)));
+        Part { place: bundle().place(INDEX), votes: voters.map(vote).collect() }
     };
-    let case = |name: &str, intended, rivals| {
-        let proof = ProofFile::Death(DeathProof { payment: payment(), rivals });
-        proof_case(&format!("death: {name}"), &proof.encode(network()), intended)
+    let unlogged: fn(u16, &Stamp) -> Vote = |voter, stamp| {
+        Vote::sign_unlogged(
+            network(),
+            &SAMPLE.validators[usize::from(voter)],
+            ValidatorIndex(voter),
+            at(0),
+            stamp,
+        )
     };
-    let itself = Endorsement { payment: payment(), parts: vec![part(0..9, signed, &[])] };
-    let unvoted = Endorsement { parts: Vec::new(), ..rival(0, 500, 1, 0..0) };
     vec![
-        case("five votes for one rival", "dead", vec![rival(0, 500, 250, 0..5)]),
-        case("a rival at each end", "dead", vec![rival(0, 0, 501, 0..3), rival(0, 749, 9, 2..5)]),
-        case("n votes", "dead", vec![rival(0, 0, 501, 0..5), rival(0, 749, 9, 0..6)]),
-        case("more than n votes", "too_many_votes", vec![rival(0, 0, 501, 0..6), rival(0, 749, 9, 0..6)]),
-        case("four votes", "too_few_votes", vec![rival(0, 500, 250, 0..4)]),
-        case("the same four twice", "too_few_votes", vec![rival(0, 0, 501, 0..4), rival(0, 749, 9, 0..4)]),
-        case("the range before", "not_a_rival", vec![rival(0, 0, 500, 0..5)]),
-        case("the range after", "not_a_rival", vec![rival(0, 750, 1, 0..5)]),
-        case("another payer", "not_a_rival", vec![rival(3, 500, 250, 0..5)]),
-        case("its own votes", "not_a_rival", vec![itself]),
-        case("a rival with no votes", "no_votes", vec![rival(0, 500, 250, 0..5), unvoted]),
+        case("round 1", "confirmed", vec![part_in(1, 0..11, signed, &[0])]),
+        case("round 300, sealed", "confirmed", vec![part_in(300, 0..9, sealed, &[])]),
+        case("noes to its neighbours", "confirmed", vec![part_in(0, 0..9, sealed, &[1, 3])]),
+        case("two rounds", "wrong_round", vec![part_in(1, 0..5, signed, &[]), retried(5..11, signed)]),
+        case("noes", "excluded", vec![part_in(0, 0..9, signed, &[INDEX])]),
+        case("unlogged votes are never yeses", "excluded", vec![part_in(0, 0..9, unlogged, &[0])]),
     ]
 }

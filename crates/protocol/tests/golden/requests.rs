@@ -2,11 +2,11 @@
 
 use serde_json::json;
 use tallyline_protocol::{
-    Amount, Currency, PayBack, PaymentId, PaymentRequest, Quorum, Reference, RequestError, Timeliness,
-    Timestamp,
+    Amount, Currency, Fit, PayBack, PaymentId, PaymentRequest, Reference, RequestError, RequestReference,
+    SecretKey, Terms,
 };
 
-use crate::{SAMPLE, at, code, network, pin};
+use crate::{SAMPLE, at, code, encoded, network, pin, sign};
 
 pub fn uri(reference: &str) -> String {
     let reference = Reference::new(reference.as_bytes()).unwrap();
@@ -30,10 +30,14 @@ fn requests() {
     };
     let (plain, uuid, odd) = (uri("tea"), "123e4567-e89b-12d3-a456-426614174000", "a b&c=d+é%?#");
     let changed = |from, to| plain.replace(from, to);
+    let made = request("tea", 1250, 60);
+    let made = str::from_utf8(made.reference.as_bytes()).unwrap();
     pin(
         "requests.jsonl",
         &[
             case("plain", plain.clone(), "tea"),
+            case("a till's", request("tea", 1250, 60).to_uri(network()), made),
+            case("another expiry than its reference's", uri(made), "malformed"),
             case("a UUID", uri(uuid), uuid),
             case("characters that need escaping", uri(odd), odd),
             case("an unknown parameter", format!("{plain}&shop=x"), "tea"),
@@ -47,7 +51,7 @@ fn requests() {
             case("no expiry", changed("expires_at", "expires"), "malformed"),
             case("an empty reference", changed("=tea", "="), "malformed"),
             case("a reference that is not text", changed("=tea", "=%FF"), "malformed"),
-            case("too long a reference", uri(uuid).replace(uuid, &format!("{uuid}0")), "malformed"),
+            case("too long a reference", uri(uuid).replace(uuid, &format!("{uuid:0<91}")), "malformed"),
             case("another scheme", changed("tallyline:", "bitcoin:"), "malformed"),
             case("a mistyped address", changed(":tl1q", ":tl1p"), "mistyped"),
             case("another network", format!("{plain}0"), "wrong_network"),
@@ -56,69 +60,80 @@ fn requests() {
     );
 }
 
+const SEED: [u8; 32] = [7; 32];
+const EXPIRY: u64 = 60_000_000;
+
+fn secret() -> [u8; 32] {
+    PaymentRequest::secret(&SecretKey::from_seed(SEED))
+}
+
+fn request(label: &str, amount: u64, lifetime_s: u32) -> PaymentRequest {
+    PaymentRequest::new(&secret(), SAMPLE.account(1), Amount(amount), label, at(EXPIRY), lifetime_s).unwrap()
+}
+
 #[test]
 fn references() {
-    let case = |label: &str| {
-        let random = std::array::from_fn(|index| (index * 21) as u8);
-        let reference = PaymentRequest::reference_for(label, random).unwrap();
-        assert_eq!(PaymentRequest::stem(&reference) == Some(label.as_bytes()), label.len() <= 22);
-        json!({"label": label, "random": hex::encode(random), "expect": str::from_utf8(reference.as_bytes()).unwrap()})
-    };
-    let labels = [
-        "tea",
-        "a.b",
-        &"é".repeat(11),
-        &"é".repeat(12),
-        &"x".repeat(23),
-        "123e4567-e89b-12d3-a456-426614174000",
-    ];
-    pin("references.jsonl", &labels.map(case));
-}
-
-#[test]
-fn timeliness() {
-    let case = |(validators, before, intended): (usize, usize, Timeliness)| {
-        let quorum = Quorum::most_tolerant(validators).unwrap();
-        let votes: Vec<_> =
-            (0..quorum.size()).map(|voter| Timestamp(if voter < before { 99 } else { 100 })).collect();
-        assert_eq!(Timeliness::of(quorum, votes.iter().copied(), Timestamp(100)), intended);
+    let case = |label: &str, amount: u64, lifetime_s| {
+        let PaymentRequest { payee, reference, expires_at, .. } = request(label, amount, lifetime_s);
+        let read = RequestReference::parse(&reference).unwrap();
+        assert_eq!(
+            (read.stem == label, read.expires_at, read.lifetime_s),
+            (label.len() <= 40, expires_at, lifetime_s)
+        );
         json!({
-            "validators": validators, "byzantine": quorum.byzantine(), "omission": quorum.omission(),
-            "votes": votes, "expires_at": 100, "expect": intended,
+            "seed": hex::encode(SEED), "secret": hex::encode(secret()), "payee": payee, "amount": amount.to_string(),
+            "label": label, "expires_at": expires_at, "lifetime_s": lifetime_s,
+            "expect": str::from_utf8(reference.as_bytes()).unwrap(),
         })
     };
-    use Timeliness::{Late, Straddling, Timely};
     let cases = [
-        (6, 1, Late),
-        (6, 2, Straddling),
-        (6, 3, Straddling),
-        (6, 4, Timely),
-        (150, 29, Late),
-        (150, 30, Straddling),
-        (150, 90, Straddling),
-        (150, 91, Timely),
+        case("tea", 1250, 60),
+        case("tea", 1251, 60),
+        case("a.1.2", 1250, 61),
+        case("123e4567-e89b-12d3-a456-426614174000", 1250, 60),
+        case(&"é".repeat(20), u64::MAX, u32::MAX),
+        case(&"x".repeat(41), 1250, 60),
     ];
-    pin("timeliness.jsonl", &cases.map(case));
+    pin("references.jsonl", &cases);
 }
 
 #[test]
-fn keeps() {
-    let (id, reference) = (PaymentId(std::array::from_fn(|index| index as u8)), "tea.k3vq7zj2m5xwd");
-    let case = |id| {
-        let keep = tallyline_protocol::Keep::of(id, &Reference::new(reference.as_bytes()).unwrap()).unwrap();
-        json!({"id": id, "reference": reference, "expect": hex::encode(keep.reference().as_bytes())})
+fn fits() {
+    let request = request("tea", 1250, 60);
+    let case = |name: &str, intended, change: fn(&mut Terms)| {
+        let mut terms =
+            Terms { reference: request.reference, deadline: at(EXPIRY), ..SAMPLE.terms(0, 1, 0, 1250) };
+        change(&mut terms);
+        assert_eq!(Fit::of(&secret(), &request.payee, &terms), intended, "{name}");
+        assert_eq!(request.is_paid_by(&terms), intended == Fit::Right, "{name}");
+        let payment = encoded(&sign(terms));
+        json!({"name": name, "secret": hex::encode(secret()), "payee": request.payee, "payment": payment, "expect": intended})
     };
-    pin("keeps.jsonl", &[Some(id), None].map(case));
+    fn rewrite(terms: &mut Terms, from: &str, to: &str) {
+        let text = str::from_utf8(terms.reference.as_bytes()).unwrap().replace(from, to);
+        terms.reference = Reference::new(text.as_bytes()).unwrap();
+    }
+    let cases = [
+        case("the whole lifetime", Fit::Right, |_| ()),
+        case("an earlier deadline", Fit::Right, |terms| terms.deadline.0 -= 1),
+        case("issued before the lifetime", Fit::WrongDates, |terms| terms.issued_at.0 -= 1),
+        case("a deadline after the expiry", Fit::WrongDates, |terms| terms.deadline.0 += 1),
+        case("another amount", Fit::Unrelated, |terms| terms.amount.0 -= 1),
+        case("another payee", Fit::Unrelated, |terms| terms.payee = SAMPLE.account(2)),
+        case("a cancel", Fit::Unrelated, |terms| terms.payer = terms.payee),
+        case("another label", Fit::Unrelated, |terms| rewrite(terms, "tea.", "jam.")),
+        case("a longer lifetime", Fit::Unrelated, |terms| rewrite(terms, ".60.", ".61.")),
+        case("a leading zero", Fit::Unrelated, |terms| rewrite(terms, ".60.", ".060.")),
+    ];
+    pin("fits.jsonl", &cases);
 }
 
 #[test]
-fn nonces() {
-    let key = tallyline_protocol::SecretKey::from_seed([7; 32]);
-    let case = |(amount, label): (u64, &str)| {
-        let nonce = PaymentRequest::nonce(&PaymentRequest::secret(&key), Amount(amount), label);
-        json!({"seed": hex::encode(key.seed()), "amount": amount.to_string(), "label": label, "expect": hex::encode(nonce)})
-    };
-    pin("nonces.jsonl", &[(1250, "order-17"), (1251, "order-17"), (1250, "thé")].map(case));
+fn a_payer_with_a_slow_clock_makes_a_right_payment() {
+    let request = request("tea", 1250, 50);
+    let (issued_at, deadline) = request.dates(at(0));
+    let terms = Terms { reference: request.reference, issued_at, deadline, ..SAMPLE.terms(0, 1, 0, 1250) };
+    assert!(request.is_paid_by(&terms) && terms.check(network()).is_ok());
 }
 
 #[test]
