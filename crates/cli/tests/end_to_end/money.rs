@@ -503,6 +503,9 @@ fn a_restore_does_not_end_on_the_word_of_an_archive_that_lists_nothing() {
 
     // One honest archive is enough, though the liar stays.
     rig.restart(Role::Archive, 1..2);
+    eventually("it restores", || {
+        (rig.run("wallet restore --dir . --name alice").code == Some(0)).then_some(())
+    });
     rig.assert_spendable("alice", START - 100);
     assert_eq!(rig.pay("--amount 100 --reference rent").json()["id"], rent["id"]);
     drop(liar);
@@ -540,4 +543,21 @@ fn a_wallet_refunds_with_no_archive_once_it_has_the_sale() {
         bob.receipt_within(bob.begin_refund(&sale, Default::default()).await?, PATIENCE).await
     });
     assert_eq!(refunded.unwrap().receipt.payment().terms.amount, Amount(50));
+}
+
+#[test]
+fn showing_a_balance_signs_nothing_and_says_when_no_archive_has_checked_it() {
+    let mut rig = Rig::whole();
+    let identity = Identity::load(&rig.devnet.wallet("alice")).unwrap();
+    Wallet::create(rig.devnet.wallet("tablet"), identity.bank, &identity.key).unwrap();
+    rig.pay("--amount 10 --reference tea").expect(0);
+    eventually("the tablet sees the payment", || {
+        (rig.wallet("tablet", "balance")[0]["spendable"] == START - 10).then_some(())
+    });
+    assert_eq!(rig.wallet("tablet", "list").len(), 1);
+
+    rig.kill(Role::Archive, 0..rig.devnet.plan().archives);
+    let ran = rig.run("wallet balance --dir . --name alice --json");
+    assert!(ran.stderr.contains("no archive answered"), "{ran:?}");
+    assert_eq!(ran.json()["unchecked"], true);
 }

@@ -172,4 +172,7 @@ pub struct Balance {
     /// If present, the account may own more than this shows: by its last word, the bank may lack money that came by this time.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub horizon: Option<Timestamp>,
+    /// The account may own less than this shows: no archive said what other copies of the wallet have paid.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unchecked: bool,
 }

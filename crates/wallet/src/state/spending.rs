@@ -292,6 +292,7 @@ impl WalletState {
             unclaimed: RangeSet::from(self.unclaimed(now)).amount(),
             returning: self.returning(),
             horizon: self.horizon,
+            unchecked: false,
         }
     }
 

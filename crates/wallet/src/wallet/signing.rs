@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::{PaymentId, Retry, Timestamp};
+use tallyline_protocol::{Amount, PaymentId, Retry, Timestamp};
 use tallyline_service::{Clock, SystemClock};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -65,14 +65,19 @@ impl Wallet {
         self.save().await
     }
 
-    /// Asks the bank for the allowance and the archives for unknown payments, catches up if it has to, and returns the balance.
+    /// Asks the bank for the allowance and the archives for unknown payments, and returns the balance. It signs nothing, since
+    /// a cancel could kill what another device is paying. So what is unclaimed counts as spendable: the next bill reclaims it.
     pub async fn refresh(&self) -> Result<Balance, Error> {
         self.ask_bank().await?;
-        self.look_for_news().await;
-        if !self.shared.state.lock().is_complete() || self.balance().unclaimed.0 > 0 {
-            self.reclaim().await?;
-        }
-        self.save().await.map(|()| self.balance())
+        let listed = if self.is_behind() {
+            Ok(patiently(|| self.ask_archives(PATIENCE), |error| error.retry() != Retry::No).await?)
+        } else {
+            self.ask_archives(PROMISED).await
+        };
+        self.save().await?;
+        let balance = self.balance();
+        let spendable = Amount(balance.spendable.0.saturating_add(balance.unclaimed.0));
+        Ok(Balance { spendable, unchecked: listed.is_err(), ..balance })
     }
 
     pub(super) async fn begin_bill(

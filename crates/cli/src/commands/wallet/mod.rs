@@ -159,7 +159,11 @@ async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
             balance.contested,
             "part of what is in flight, stuck behind a split vote; ask your bank",
         ),
-        ("unclaimed", balance.unclaimed, "get it back with `tallyline wallet reclaim`"),
+        (
+            "unclaimed",
+            balance.unclaimed,
+            "part of what is spendable; the next payment first gets it back from your bank",
+        ),
         ("returning", balance.returning, "cancelled, and your bank has yet to give it back"),
     ] {
         if amount.0 > 0 {
@@ -169,6 +173,11 @@ async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
     if balance.horizon.is_some() {
         text +=
             "\nThis may be too low: your bank says that it is catching up, and may lack some of your money.";
+    }
+    if balance.unchecked {
+        eprintln!(
+            "This may be too high: no archive answered, so it lacks whatever another device has paid, or this one since a backup."
+        );
     }
     let mut json = json!(balance);
     json["account"] = json!(account);
