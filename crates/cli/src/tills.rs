@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tallyline_protocol::Network;
-use tallyline_wallet::{Error, Mark, POLL, Requests, Till, Wallet, WalletOptions};
+use tallyline_protocol::{Account, Network};
+use tallyline_wallet::{Error, Mark, POLL, Requests, Terminal, Till, Wallet, WalletOptions};
 
 use crate::wallets::{LOCK_WAIT, WalletLocation};
 
@@ -18,10 +18,21 @@ pub const CUT_OFF: &str = "The till can reach no archive. It hears of a payment 
 
 /// The till's requests, which need no till to be running. They open the wallet beside it when they need it.
 pub fn requests(location: &WalletLocation, network: &Arc<Network>) -> Result<Requests> {
-    let requests = Requests::new(location.till(), network.clone(), Wallet::account_in(location.folder())?);
+    let requests = Requests::new(location.till(), network.clone(), account(location)?);
     let (folder, network) = (location.folder(), network.clone());
-    requests.use_wallet(move || open_wallet(folder.clone(), network.clone()));
+    match Terminal::load(&folder)? {
+        Some(terminal) => requests.use_secret(terminal.request_secret)?,
+        None => requests.use_wallet(move || open_wallet(folder.clone(), network.clone())),
+    }
     Ok(requests)
+}
+
+/// The account of a wallet's folder, or of a terminal's.
+pub fn account(location: &WalletLocation) -> Result<Account> {
+    match Terminal::load(&location.folder())? {
+        Some(terminal) => Ok(terminal.account),
+        None => Ok(Wallet::account_in(location.folder())?),
+    }
 }
 
 /// What must wait is tried again later, and meanwhile other commands can use the wallet.
@@ -29,7 +40,7 @@ async fn open_wallet(folder: PathBuf, network: Arc<Network>) -> Result<Wallet, E
     Wallet::open(folder, network, WalletOptions { patience: LOCK_WAIT / 2, ..WalletOptions::default() }).await
 }
 
-/// Opens the till, which pays back from the wallet beside it. It waits until `deadline` for another process to close it.
+/// Opens the till, which pays back from the wallet beside it, unless it is a terminal. It waits until `deadline` for another process to close it.
 pub async fn open(
     location: &WalletLocation,
     network: &Arc<Network>,
@@ -37,7 +48,7 @@ pub async fn open(
     deadline: Option<Instant>,
 ) -> Result<Till> {
     let (folder, network) = (location.folder(), network.clone());
-    let account = Wallet::account_in(&folder)?;
+    let account = account(location)?;
     let mut till = loop {
         match Till::open(location.till(), network.clone(), account, start) {
             Err(Error::InUse(_)) if deadline.is_none_or(|deadline| Instant::now() < deadline) => {
@@ -46,7 +57,10 @@ pub async fn open(
             opened => break opened?,
         }
     };
-    till.pay_back_with(move || open_wallet(folder.clone(), network.clone()));
+    match Terminal::load(&folder)? {
+        Some(terminal) => till.requests().use_secret(terminal.request_secret)?,
+        None => till.pay_back_with(move || open_wallet(folder.clone(), network.clone())),
+    }
     Ok(till)
 }
 

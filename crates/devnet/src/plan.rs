@@ -55,7 +55,7 @@ impl Default for Plan {
         Self {
             validators: 6,
             gateways: 2,
-            archives: 2,
+            archives: 3,
             banks: 2,
             key_only_banks: 0,
             base_port: None,

@@ -27,7 +27,7 @@ pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::er
     let (wallet, folder) = (devnet.join("wallets/bob"), devnet.join("wallets/bob/till"));
     let bob = Wallet::account_in(&wallet)?;
 
-    // Bob's key pays back what comes late, twice or in the wrong amount, and has the validators record how each request ends.
+    // Bob's key pays back what comes late, twice or in the wrong amount.
     let mut till = Till::open(&folder, network.clone(), bob, Mark::START)?;
     let own = network.clone();
     till.pay_back_with(move || Wallet::open(wallet.clone(), own.clone(), WalletOptions::default()));

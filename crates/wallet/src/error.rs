@@ -38,9 +38,9 @@ pub enum Error {
     NotOpened,
     #[error("a till opens no request until its bank has once said that the account is open: {0}")]
     NotKnownOpen(#[source] CallError),
-    #[error("the request of payment {0} has not ended, so its money stays where it is; retry later")]
-    Undecided(PaymentId),
-    #[error("a till needs its account's wallet to open and end requests, and has not been given it")]
+    #[error("the request could not be paid yet: give it a lifetime of at least {0} s, or an earlier expiry")]
+    LifetimeTooShort(u64),
+    #[error("a till needs its account's wallet or a terminal's secret to open requests, and has neither")]
     NoWallet,
     #[error("the till has no request with this reference")]
     UnknownRequest,
@@ -109,9 +109,7 @@ impl Error {
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
             Self::BankUnchecked(_) | Self::FastClock => Retry::Later,
-            Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) | Self::Undecided(_) => {
-                Retry::Later
-            }
+            Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => Retry::Later,
             _ => Retry::No,
         }
     }

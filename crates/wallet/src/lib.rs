@@ -33,7 +33,9 @@ pub use state::{
     Balance, Declined, Entry, Fate, Grounds, InvalidEntry, OutgoingPayment, Paid, PaymentState, Refund,
     SavedVotes, Wait, WaitingBill, WalletState,
 };
-pub use till::{Disposition, Events, Holdup, Inbox, RequestState, Requests, Taking, Till};
+pub use till::{
+    Disposition, Events, Holdup, Inbox, Order, RequestState, Requests, Returned, Taking, Terminal, Till,
+};
 pub use wallet::{Wallet, WalletOptions};
 
 /// How often to look at what cannot be waited on: another process's files, or a bank's balance. People do not notice it.

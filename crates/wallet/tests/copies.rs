@@ -1,8 +1,5 @@
 //! Copies of one wallet among validators that vote by the real rule, with payments that arrive late and archives that hide some.
 
-#[path = "copies/sales.rs"]
-mod sales;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;

@@ -43,16 +43,11 @@ pub async fn run(args: Args) -> Result<()> {
     let (requests, shared) =
         (Requests::new(args.paying.location.till(), network.clone(), wallet.account()), wallet.clone());
     requests.use_wallet(move || std::future::ready(Ok(shared.clone())));
-    requests.disposition(&original).await?;
     let is_all = amount.is_none_or(|amount| amount == terms.amount);
     // A refund that was made while the request was open keeps its number.
     let reference = args.number.map(|number| PayBack { original: args.payment, number }.reference());
     let is_begun = wallet.payments().iter().any(|it| Some(it.payment.terms.reference) == reference);
-    let owed = match requests.pay_back(&original).await {
-        // The wallet keeps no payment that it has refunded, so the request need not end first.
-        Err(Error::Undecided(_)) => None,
-        owed => owed.map_err(|error| explain(&network, error))?,
-    };
+    let owed = requests.pay_back(&original).await.map_err(|error| explain(&network, error))?;
     let refund = match owed {
         Some(pay_back) if is_all && !is_begun => Refund { amount, ..pay_back },
         _ => Refund { amount, number: args.number },

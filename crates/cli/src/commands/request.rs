@@ -23,37 +23,32 @@ use crate::wallets::WalletLocation;
   tallyline request --dir net --name bob --amount 1250 --reference order-17 --wait && ship
   tallyline request --dir net --name bob --amount 1250 --reference order-18 --json
 
-The payment's reference is yours with an ending that no payer can guess, such as `order-17.k3vq7zj2m5xwd`. Running the same
-command again opens nothing new, and shows the `state`. Never use a reference for a second sale, even at another till.
+The payment's reference is your label, then the expiry, the lifetime and an ending that no payer can guess. Running the same
+command again opens nothing new, and shows the `state`. Never use a label for a second sale, even at another till.
 
-A request ends once and for good: `paid`, by the first payment of the right amount that the validators signed before the
-expiry, or else `expired`, once an archive has shown that there was none. The wallet first has the validators record that
-end, so a till that is put back from a backup gives no other answer. The till runs in `request --wait` or in `wallet watch`.
-While it runs, it also pays back, once, each payment that names a request but comes late, twice or in the wrong amount.
-
-If a request cannot end, a warning says why, as does `holdup` in the JSON. Do not pay from another device with the same key while
-a till runs: the two can split the validators' vote, which strands that payment for good.")]
+The order is `paid` once the till has the receipt of a payment that fits, and `returned` says how much of that has gone back.
+The request has `expired` once most archives have signed that nothing can pay it. If that takes long, a warning says why, as
+does `holdup` in the JSON. The till runs in `request --wait` or in `wallet watch`. While it runs with the account's key, it
+also pays back, once, each payment that names a request but comes late, twice or in the wrong amount.")]
 pub struct Args {
     #[command(flatten)]
     location: WalletLocation,
     /// How much, in minor units
     #[arg(long, value_parser = crate::typed::amount)]
     amount: u64,
-    /// Your label for the sale, such as an order's number. Everyone can read it, unless it has over 22 bytes and is hashed
+    /// Your label for the sale, such as an order's number. Everyone can read it, unless it has over 40 bytes and is hashed
     #[arg(long)]
     reference: String,
     /// How long it can be paid for
     #[arg(long, default_value_t = 300)]
     expires_in_s: u32,
+    /// When that time ends, in microseconds since 1970. The same command then makes the same request at any till, even after a
+    /// lost disk. Another time asks anew for the same order
+    #[arg(long, value_name = "TIME")]
+    expires_at: Option<u64>,
     /// Wait for the outcome, and run the till if nothing else does. Exits with 0 only if the request is paid
     #[arg(long)]
     wait: bool,
-    /// From now on, keep the till's requests in this folder too. On another disk, it keeps those that a backup would lack
-    // Gain: no request is forgotten when a disk goes back. Its cost was not measured. Off because it needs a second disk, and a
-    // till that has a mirror does not start without it. Turn it on for any shop that restores from backups or snapshots. See
-    // journal/bugs/M8-restored-till-changes-outcome.md.
-    #[arg(long, value_name = "FOLDER")]
-    mirror: Option<PathBuf>,
     /// Write the QR code to this file, as SVG
     #[arg(long, value_name = "FILE")]
     qr: Option<PathBuf>,
@@ -75,10 +70,13 @@ pub async fn run(args: Args) -> Result<()> {
     let (amount, label) = (args.amount, &*args.reference);
     let network = args.location.network()?;
     let requests = tills::requests(&args.location, &network)?;
-    args.mirror.as_deref().map(|folder| requests.mirror_to(folder)).transpose()?;
     let mut till = None;
     let expires_in = Duration::from_secs(args.expires_in_s.into());
-    let request = match requests.open(Amount(amount), label, expires_in).await {
+    let opened = match args.expires_at {
+        Some(time) => requests.open_until(Amount(amount), label, Timestamp(time), expires_in).await,
+        None => requests.open(Amount(amount), label, expires_in).await,
+    };
+    let request = match opened {
         Err(Error::Request(_)) => {
             return Err(Usage("a request's reference must be text, and cannot be empty".to_owned()).into());
         }
@@ -96,13 +94,13 @@ pub async fn run(args: Args) -> Result<()> {
         picture.lines().for_each(|line| println!("\x1b[30;107m{line}\x1b[0m"));
     }
     let screen = Screen { network: &network, requests: &requests, request, label, json: args.json };
-    screen.show(state);
+    screen.show(state).await?;
     if state == RequestState::Open && args.wait {
         state = tokio::select! {
             outcome = requests.outcome(request.reference) => outcome?,
             Err(error) = run_till(&args.location, &network, &mut till) => return Err(error),
         };
-        screen.show(state);
+        screen.show(state).await?;
     } else if state == RequestState::Open {
         eprintln!("To hear of its payment at once, keep `tallyline wallet watch` running, or add --wait.");
         warn_if_cut_off(&network).await;
@@ -150,32 +148,40 @@ async fn warn_if_cut_off(network: &Arc<Network>) {
 }
 
 impl Screen<'_> {
-    fn show(&self, state: RequestState) {
+    async fn show(&self, state: RequestState) -> Result<()> {
         let Self { network, request, label, .. } = *self;
         let (uri, amount, reference) =
             (request.to_uri(network), network.currency().format(request.amount), request.reference);
         let left_s = request.expires_at.since(SystemClock.now()).as_secs_f64();
+        let returned = self.requests.returned(reference).await?;
+        let remark = if returned.0 > 0 {
+            format!(" {} has gone back.", network.currency().format(returned))
+        } else {
+            String::new()
+        };
         let (name, id, text) = match state {
             RequestState::Open if left_s == 0.0 => (
                 "open",
                 None,
-                format!(
-                    "{reference:?} is past its expiry, and waits for the network to show and record how it ended."
-                ),
+                format!("{reference:?} is past its expiry, and waits for the archives to show how it ended."),
             ),
             RequestState::Open => {
                 ("open", None, format!("{uri}\n{amount} for {reference:?}, within {left_s:.0} s."))
             }
-            RequestState::Paid(id) => {
-                ("paid", Some(id), format!("{reference:?} is paid: {amount}, and that is final.\n  id  {id}"))
-            }
+            RequestState::Paid(id) => (
+                "paid",
+                Some(id),
+                format!("{reference:?} is paid: {amount}, and that is final.{remark}\n  id  {id}"),
+            ),
             RequestState::Expired => ("expired", None, format!("{reference:?} has expired unpaid.")),
         };
         let json = json!({
             "uri": uri, "payee": request.payee, "amount": request.amount, "currency": network.currency().code,
             "label": label, "reference": String::from_utf8_lossy(reference.as_bytes()), "expires_at": request.expires_at,
-            "state": name, "id": id, "holdup": self.requests.holdup(reference).map(|it| it.to_string()),
+            "state": name, "id": id, "returned": returned,
+            "holdup": self.requests.holdup(reference).map(|it| it.to_string()),
         });
         println!("{}", if self.json { json.to_string() } else { text });
+        Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! A payee's verified record of the payments made to it. Only requests and pay-backs need a secret key.
+//! A payee's verified record of the payments made to it. Only pay-backs need the spending key.
 //!
 //! A till follows every archive at once, so one that is down or leaves a payment out costs nothing. Anyone
 //! can show an old receipt again at any time, so the till counts each payment once, from permanent state: a
@@ -6,42 +6,53 @@
 //!
 //! A payer may also hand over a receipt. However a receipt came, the till sees it into every archive.
 
+mod archives;
 mod events;
-mod history;
 mod inbox;
-mod outcome;
+mod judging;
+mod order;
+mod order_files;
 mod pay_backs;
 mod recorder;
-mod request_files;
 mod requests;
 mod shared_wallet;
 mod store;
 mod stream;
+mod terminal;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
+pub use archives::Holdup;
 pub use events::Events;
 pub use inbox::Inbox;
-pub use outcome::{Disposition, Holdup, RequestState};
+use judging::Judgement;
+pub use order::{Disposition, Order, RequestState, Returned};
 use pay_backs::{PayBackQueue, PayBacks};
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;
 use store::{Saved, TillStore};
 use stream::Stream;
-use tallyline_protocol::{Account, Network};
+use tallyline_protocol::{Account, Amount, Network};
 use tallyline_service::api::client;
 use tallyline_store::TablesError;
+pub use terminal::Terminal;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::queue::WorkQueue;
 use crate::{Error, Inquirer, Mark, Paid, Wallet};
 
 /// The note of how many takings owe their payers nothing.
 const PAID_BACK: &str = "paid-back";
+/// How many takings are judged at once, since each old one costs a question to the archives.
+const READ_AHEAD: u64 = 64;
+
+type Judging = AbortOnDropHandle<Result<(Paid, Judgement), Error>>;
 
 /// A payment received.
 #[derive(Clone, Debug)]
@@ -53,8 +64,10 @@ pub struct Taking {
     pub mark: Mark,
     /// The payment and its verified receipt.
     pub paid: Paid,
-    /// Whether it pays a request, or is to be paid back. If it is undecided or doubtful, [`Requests::disposition`] tells more later.
+    /// Whether it pays a request, or is to be paid back. If it is doubtful, [`Requests::disposition`] tells more later.
     pub disposition: Disposition,
+    /// How much of it has gone back so far, or `None` if too few archives answered to tell.
+    pub returned: Option<Amount>,
 }
 
 /// Watches for payments to one account.
@@ -62,6 +75,8 @@ pub struct Till {
     store: Arc<TillStore>,
     inbox: Inbox,
     mark: Mark,
+    /// The takings from the mark on.
+    ahead: VecDeque<Judging>,
     /// How many takings are durable. It closes if the recorder fails.
     count: watch::Receiver<u64>,
     failure: oneshot::Receiver<Error>,
@@ -98,7 +113,6 @@ impl Till {
         let fits = |own: &Mark| from.digest.is_none() || *own == from;
         let requests = Requests::new(&folder, network.clone(), account);
         let mark = store.mark(from.next)?.filter(fits).ok_or(Error::OtherTill(from))?;
-        requests.files.mend()?;
         let (reaching, reachable) = watch::channel(network.file().archives.len());
         let http = client::new().map_err(Error::Archive)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
@@ -142,6 +156,7 @@ impl Till {
             store,
             inbox,
             mark,
+            ahead: VecDeque::new(),
             count,
             failure,
             look,
@@ -196,10 +211,19 @@ impl Till {
         if self.count.wait_for(|&count| count > number).await.is_err() {
             return Err(self.why_stopped());
         }
-        let saved = read(&Arc::downgrade(&self.store), number)?;
-        let disposition = self.requests.disposition(&saved.paid).await?;
-        self.mark = self.mark.after(saved.paid.confirmation.id());
-        Ok(Taking { number, mark: self.mark, paid: saved.paid, disposition })
+        let end = (*self.count.borrow()).min(number + READ_AHEAD);
+        for later in number + self.ahead.len() as u64..end {
+            let (store, requests) = (Arc::downgrade(&self.store), self.requests.clone());
+            self.ahead.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+                let paid = read(&store, later)?.paid;
+                requests.judge_for_delivery(&paid).await.map(|judgement| (paid, judgement))
+            })));
+        }
+        let judged = (&mut self.ahead[0]).await.unwrap_or(Err(Error::TillStopped));
+        let (paid, Judgement { disposition, returned, .. }) = judged.inspect_err(|_| self.ahead.clear())?;
+        self.ahead.pop_front();
+        self.mark = self.mark.after(paid.confirmation.id());
+        Ok(Taking { number, mark: self.mark, paid, disposition, returned })
     }
 
     /// Takes a receipt that a payer hands over, as a proof file. It needs no archive to be up.

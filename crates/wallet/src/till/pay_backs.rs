@@ -5,13 +5,14 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{MAX_ISSUED_AHEAD, PayBack, Terms};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, PayBack, RequestReference, Terms};
 use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::request_files::RequestFiles;
+use super::judging::Judgement;
+use super::order_files::OrderFiles;
 use super::store::Saved;
 use super::{Disposition, Requests};
 use crate::inquiry::PATIENCE;
@@ -22,15 +23,15 @@ use crate::{Declined, Error, Inquirer, OutgoingPayment, Paid, Refund, Wallet};
 /// The queue of pay-backs. It starts from the first taking again when any process gives the till a request that an earlier payment may
 /// have named.
 pub(super) struct PayBackQueue {
-    files: Arc<RequestFiles>,
-    /// The queue, and the [mark](RequestFiles::reopened_mark) that it was started with.
+    files: Arc<OrderFiles>,
+    /// The queue, and the [mark](OrderFiles::reopened_mark) that it was started with.
     current: watch::Receiver<(String, Arc<WorkQueue>)>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl PayBackQueue {
     /// `start` is given the mark, which it must make part of the queue's seal.
-    pub fn start(files: Arc<RequestFiles>, start: impl Fn(String) -> WorkQueue + Send + 'static) -> Self {
+    pub fn start(files: Arc<OrderFiles>, start: impl Fn(String) -> WorkQueue + Send + 'static) -> Self {
         let start = move |mark: String| (mark.clone(), Arc::new(start(mark)));
         let ((replace, current), watched) = (watch::channel(start(files.reopened_mark())), files.clone());
         let task = tokio::spawn(async move {
@@ -67,14 +68,23 @@ impl PayBacks {
     /// Succeeds once nothing of the payment is owed to its payer.
     pub async fn settle(&self, saved: Saved) -> Result<(), Error> {
         let (paid, id) = (&saved.paid, saved.paid.confirmation.id());
-        // This ends its request, if that can be done.
-        if self.requests.decide(paid).await? == Disposition::Unrequested {
-            self.requests.note_unrequested(paid).await?;
+        let Terms { payer, payee, amount, reference, .. } = paid.receipt.payment().terms;
+        let mut judgement = self.requests.judge(paid, Vec::new(), false).await?;
+        if judgement.disposition == Disposition::Unrequested && RequestReference::parse(&reference).is_some()
+        {
+            self.requests.on_disk(move |files| files.note_unrequested(reference)).await?;
+            judgement = self.requests.judge(paid, Vec::new(), false).await?;
         }
-        let Some(refund) = self.requests.pay_back(paid).await? else { return Ok(()) };
+        let Some(kept) = judgement.owed else { return Ok(()) };
+        // Another till may have returned this payment, or the one that this till takes for the sale.
+        let mut returns = Vec::new();
+        for id in kept.iter().map(|terms| terms.id(self.inquirer.network())).chain([id]).collect::<Vec<_>>() {
+            returns.extend(self.requests.archives.returns(id, PROMISED).await.0);
+        }
+        let Judgement { owed, returned, .. } = self.requests.judge(paid, returns, false).await?;
+        let Some(while_kept) = owed.filter(|_| returned < Some(amount)) else { return Ok(()) };
         // The wallet checks these too, but need not be opened for them.
         self.inquirer.credit(paid).await?;
-        let Terms { payer, payee, .. } = paid.receipt.payment().terms;
         if payer.bank != payee.bank {
             // Any stranger can cause a pay-back, so the network file is not trusted to know of a suspension.
             if !self.inquirer.await_amendments().await {
@@ -83,11 +93,12 @@ impl PayBacks {
             }
             self.inquirer.clears(payee.bank, payer.bank).await?;
         }
-        let outcome = self.requests.wallet.with(|wallet| self.pay_back(wallet, paid, refund)).await;
+        let outcome = self.requests.wallet.with(|wallet| self.pay_back(wallet, paid, while_kept)).await;
         outcome.inspect_err(|error| tracing::warn!(%id, %error, "a payment is not paid back yet"))
     }
 
-    async fn pay_back(&self, wallet: Wallet, paid: &Paid, refund: Refund) -> Result<(), Error> {
+    async fn pay_back(&self, wallet: Wallet, paid: &Paid, _while_kept: Vec<Terms>) -> Result<(), Error> {
+        let refund = Refund { amount: None, number: Some(PayBack::AUTOMATIC) };
         // A merchant's refund counts against the pay-back, and may yet die.
         let unfinished = || {
             let is_for_it = |it: &OutgoingPayment| {

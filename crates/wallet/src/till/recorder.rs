@@ -7,7 +7,7 @@ use std::sync::Weak;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
-use super::request_files::is_damage;
+use super::order_files::is_damage;
 use super::store::{Saved, TillStore};
 use super::stream::Arrival;
 use super::{Inbox, Requests};
@@ -50,13 +50,10 @@ impl Recorder {
                 let handed = handed.into_iter().map(|paid| (paid, Source::Payer));
                 let store = store.upgrade().ok_or(Error::TillStopped)?;
                 let news = store.news(handed.chain(payments).map(|(paid, source)| Saved { paid, source }))?;
-                // The requests hear first, so none can expire beside a taking that was saved in time. One that is
+                // The orders hear first, so that none stays open beside a saved taking that pays it. One that is
                 // damaged says so when it is used.
                 for Saved { paid, .. } in &news {
-                    requests
-                        .take(paid)
-                        .map(drop)
-                        .or_else(|error| is_damage(&error).then_some(()).ok_or(error))?;
+                    requests.take(paid).or_else(|error| is_damage(&error).then_some(()).ok_or(error))?;
                 }
                 if !news.is_empty() {
                     let added = store.save(news, &cursors)?.len() as u64;

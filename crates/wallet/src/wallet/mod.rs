@@ -13,8 +13,8 @@ use std::time::Duration;
 use driver::{Driver, Shared};
 use parking_lot::Mutex;
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, BankRefusal, Keep, Network, PaymentId, PaymentRequest, Reference,
-    SecretKey, Terms, wire,
+    Account, Amount, BankIndex, BankRefusal, Keep, Network, PaymentId, PaymentRequest, Reference, SecretKey,
+    Terms, wire,
 };
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::LogReader;
@@ -240,9 +240,8 @@ impl Wallet {
     }
 
     /// Saves the bank's allowance, so that a keep need not wait for the bank, and returns what requests' nonces are made from.
-    pub(crate) async fn prepare_for_requests(&self, allowance: Allowance) -> Result<[u8; 32], Error> {
-        self.shared.state.lock().handle_allowance(allowance);
-        self.save().await.map(|()| self.shared.state.lock().request_secret())
+    pub fn request_secret(&self) -> [u8; 32] {
+        self.shared.state.lock().request_secret()
     }
 
     async fn await_credit(&self, original: &Paid) -> Result<(), Error> {

@@ -21,11 +21,11 @@ pub const EXAMPLES: &str = "Examples:
   tallyline wallet balance --dir net --name bob
   tallyline wallet watch --dir net --name bob
   tallyline wallet accept --dir net --name bob paid.receipt
+  tallyline wallet terminal --dir net --name bob --out net/wallets/counter-1
   tallyline wallet create --network network.toml --wallet mine --bank 0
   tallyline wallet cancel --network network.toml --wallet mine 5f1c…
 
-A wallet is a folder. Back up its key.toml: alone in an empty folder, that file restores the rest.
-Only the till's requests need more: give `tallyline request` a --mirror.";
+A wallet is a folder. Back up its key.toml: alone in an empty folder, that file restores the rest.";
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -75,6 +75,14 @@ pub enum Args {
         /// How long to wait for the archives. After that, `watch` or the next `accept` hands it to them
         #[arg(long, default_value_t = 10)]
         timeout_s: u64,
+    },
+    /// Make a terminal: a folder that `request`, `watch` and `accept` take for the wallet's, and that cannot spend
+    Terminal {
+        #[command(flatten)]
+        common: CommonArgs,
+        /// The folder to make
+        #[arg(long, value_name = "FOLDER")]
+        out: PathBuf,
     },
     /// Run the till until Ctrl-C: print each payment received, decide requests, and pay back what they do not want
     Watch {
@@ -131,6 +139,7 @@ pub async fn run(args: Args) -> Result<()> {
             send_args.see_out(&wallet, unsettled(&wallet)).await?;
             balance(&send_args.common, &wallet).await
         }
+        Args::Terminal { common, out } => till::terminal(&common, &out).await,
         Args::Accept { common, file, timeout_s } => {
             till::accept(&common, &file, Duration::from_secs(timeout_s)).await
         }

@@ -1,12 +1,12 @@
-//! `tallyline wallet accept` and `watch`: being paid.
+//! `tallyline wallet accept`, `watch` and `terminal`: being paid.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
-use tallyline_protocol::{Currency, Terms};
-use tallyline_wallet::{Disposition, Error, Inbox, Inquirer, Mark, Till, Wallet};
+use tallyline_protocol::{Amount, Currency, Terms};
+use tallyline_wallet::{Disposition, Error, Inbox, Inquirer, Mark, Till};
 use tokio::time::timeout;
 
 use super::common::{CommonArgs, describe, purpose};
@@ -14,12 +14,11 @@ use crate::exit::Usage;
 use crate::tills;
 use crate::wallets::LOCK_WAIT;
 
-const UNDECIDED: &str = "\n  That request has not ended yet. `tallyline request` tells how it does.";
 const DOUBTFUL: &str = "\n  Deliver nothing for it. The bank pays back what comes before an account is opened, and has not ruled that out.\n  `tallyline wallet accept` or `watch` asks it again.";
 
 pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration) -> Result<()> {
     let (folder, network) = (common.location.till(), common.location.network()?);
-    let account = Wallet::account_in(common.location.folder())?;
+    let account = tills::account(&common.location)?;
     let receipt =
         std::fs::read(file).map_err(|error| Usage(format!("cannot read {}: {error}", file.display())))?;
     let (paid, forwarded) = match Till::open(&folder, network.clone(), account, Mark::START) {
@@ -44,7 +43,6 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
     let disposition = requests.disposition(&paid).await?;
     let (pays_request, remark) = match disposition {
         Disposition::Unrequested | Disposition::Doubtful => (None, ""),
-        Disposition::Undecided => (None, UNDECIDED),
         Disposition::Paid => (Some(true), "\n  It pays that request."),
         _ => (
             Some(false),
@@ -74,18 +72,29 @@ pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) 
         json["mark"] = taking.mark.to_string().into();
         json["timestamp"] = taking.paid.confirmation.timestamp().0.into();
         json["disposition"] = json!(taking.disposition);
+        json["returned"] = json!(taking.returned);
+        let returned = match taking.returned {
+            Some(Amount(0)) => String::new(),
+            Some(amount) => format!("\n  {} of it has gone back.", network.currency().format(amount)),
+            None => "\n  Too few archives answered to tell whether any of it has gone back.".to_owned(),
+        };
         let remark = match taking.disposition {
             Disposition::Unrequested | Disposition::Doubtful => "",
             Disposition::Paid => "\n  It pays that request.",
-            Disposition::Undecided => UNDECIDED,
-            Disposition::Late => "\n  That request had expired, so the till pays it back.",
-            Disposition::Duplicate => "\n  That request was paid already, so the till pays it back.",
-            Disposition::WrongAmount => "\n  That request is for another amount, so the till pays it back.",
+            Disposition::Late => {
+                "\n  It was not made to end by that request's expiry, so the till with the key pays it back."
+            }
+            Disposition::Duplicate => {
+                "\n  That request was paid already, so the till with the key pays it back."
+            }
+            Disposition::WrongAmount => {
+                "\n  That request is for another amount. This till pays it back if it has the key; otherwise, refund it."
+            }
         };
         common.print(
             json,
             format!(
-                "{id}\n  #{}: {}{remark}",
+                "{id}\n  #{}: {}{remark}{returned}",
                 taking.number,
                 received(network.currency(), terms, taking.disposition)
             ),
@@ -93,6 +102,24 @@ pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) 
         crate::output::check()?;
     }
     tills::close(till).await;
+    Ok(())
+}
+
+pub(super) async fn terminal(common: &CommonArgs, out: &Path) -> Result<()> {
+    ensure!(
+        !out.join("key.toml").exists(),
+        Usage(format!("{} is a wallet; give the terminal a folder of its own", out.display()))
+    );
+    let terminal = tills::requests(&common.location, &common.location.network()?)?.terminal().await?;
+    terminal.save(out)?;
+    common.print(
+        json!({"account": terminal.account, "folder": out}),
+        format!(
+            "{} takes payments for {}, and cannot spend them. Copy it to each terminal.",
+            out.display(),
+            terminal.account
+        ),
+    );
     Ok(())
 }
 

@@ -1,0 +1,263 @@
+//! What a till asks the archives: which payments name an order, what has gone back, and whether a request has expired.
+//!
+//! Only receipts and signed statements are believed. A question is put to every archive, and is over once a majority has
+//! answered, so a minority that is down, slow or lying costs nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tallyline_link::Backoff;
+use tallyline_protocol::{
+    Account, Expired, Fit, Network, PayBack, Payment, PaymentId, PaymentRequest, ProofFile, RequestReference,
+    SignedExpiry, Terms, wire,
+};
+use tallyline_service::api::archive::{Awaited, History, Proof, RequestState};
+use tallyline_service::api::client::{self, CallError, call};
+use tokio::sync::OnceCell;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::order::{Order, Returned};
+use crate::{Fate, Paid};
+
+const PAGE: usize = 500;
+
+/// Why a request whose time is up is still open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Holdup {
+    #[error("too few archives have shown that it was not paid; most of them must be up, and have caught up")]
+    Archives,
+    #[error("a payment for it is still being decided by the validators")]
+    Payment,
+    #[error(
+        "there is no quorum of validators whose logs have passed its expiry; too many are down, or this machine's clock is fast"
+    )]
+    Validators,
+}
+
+pub(super) struct Archives {
+    network: Arc<Network>,
+    account: Account,
+    /// Made at first use, since that reads the system's certificates.
+    http: OnceCell<reqwest::Client>,
+}
+
+/// The confirmed payments that the archives have shown so far. They count even if the question is cut short.
+type Shown = Mutex<BTreeMap<PaymentId, Paid>>;
+
+/// What the archives have shown of an order.
+pub(super) struct Findings {
+    /// Right payments and pay-backs that the order lacks, the earliest first.
+    pub payments: Vec<Paid>,
+    /// Whether a majority has answered in full. Before the expiry, the only reason why not is [`Holdup::Archives`].
+    pub verdict: Result<Option<Expired>, Holdup>,
+}
+
+/// What a till wants to know of one request.
+pub(super) struct Question<'a> {
+    pub request: &'a PaymentRequest,
+    pub order: &'a Order,
+    pub secret: &'a [u8; 32],
+    /// Whether to ask if the request has expired.
+    pub is_over: bool,
+    pub patience: Duration,
+}
+
+/// One archive's part in one question.
+struct Visit<'a> {
+    archives: &'a Archives,
+    url: &'a str,
+    shown: &'a Shown,
+    patience: Duration,
+}
+
+impl Archives {
+    pub fn new(network: Arc<Network>, account: Account) -> Self {
+        Self { network, account, http: OnceCell::new() }
+    }
+
+    /// Asks for what the order lacks.
+    pub async fn ask(&self, question: &Question<'_>) -> Findings {
+        let (shown, reasons) = (Shown::default(), Mutex::new(Vec::new()));
+        let answer = async |visit: Visit<'_>| {
+            let statement = if question.is_over { Some(visit.expiry(question.request).await?) } else { None };
+            // After the statement, so that no payment can come between the two unseen.
+            visit.find_order(question).await?;
+            Ok(statement.transpose().inspect_err(|&reason| reasons.lock().push(reason)).ok())
+        };
+        let verdict =
+            match self.majority(self.visits(&shown, question.patience).map(&answer), question.patience).await
+            {
+                Some(statements) => {
+                    let statements = Vec::from_iter(statements.into_iter().flatten());
+                    Ok(Expired::verify(&self.network, question.request, &statements).ok())
+                }
+                None => Err(self.holdup(reasons.into_inner())),
+            };
+        let mut payments = Vec::from_iter(shown.into_inner().into_values());
+        payments.sort_by_key(|it| it.confirmation.timestamp());
+        Findings { payments, verdict }
+    }
+
+    /// The pay-backs of one payment, and whether a majority has said that there are no more.
+    pub async fn returns(&self, original: PaymentId, patience: Duration) -> (Vec<Returned>, bool) {
+        let (shown, none) = (Shown::default(), Order::default());
+        let answer = async |visit: Visit<'_>| visit.find_returns(original, &none).await.map(Some);
+        let is_whole = self.majority(self.visits(&shown, patience).map(&answer), patience).await.is_some();
+        let returns = shown.into_inner().into_iter();
+        (returns.filter_map(|(id, paid)| Returned::of(id, &paid.receipt.payment().terms)).collect(), is_whole)
+    }
+
+    fn visits<'a>(&'a self, shown: &'a Shown, patience: Duration) -> std::vec::IntoIter<Visit<'a>> {
+        let archives = self.network.file().archives.iter();
+        Vec::from_iter(archives.map(|it| Visit { archives: self, url: &it.http, shown, patience }))
+            .into_iter()
+    }
+
+    /// The first answers of a majority, if so many come in time.
+    fn majority<T, F: Future<Output = Result<Option<T>, CallError>>, I: Iterator<Item = F>>(
+        &self,
+        answers: I,
+        patience: Duration,
+    ) -> impl Future<Output = Option<Vec<T>>> + use<T, F, I> {
+        let mut pending: FuturesUnordered<_> = answers.collect();
+        let (needed, mut answers) = (self.network.file().archives.len() / 2 + 1, Vec::new());
+        let gather = async move {
+            while answers.len() < needed {
+                answers.extend(pending.next().await?.ok().flatten());
+            }
+            Some(answers)
+        };
+        async move { timeout(patience, gather).await.ok().flatten() }
+    }
+
+    /// The archives are blamed unless those that gave another reason are enough to keep a majority from signing.
+    fn holdup(&self, mut reasons: Vec<Holdup>) -> Holdup {
+        reasons.sort_by(|a, b| b.cmp(a));
+        reasons
+            .get(self.network.file().archives.len().saturating_sub(1) / 2)
+            .copied()
+            .unwrap_or(Holdup::Archives)
+    }
+}
+
+impl Visit<'_> {
+    /// This archive's own statement that the request has expired, or why it gives none.
+    async fn expiry(&self, request: &PaymentRequest) -> Result<Result<SignedExpiry, Holdup>, CallError> {
+        let (network, PaymentRequest { payee, amount, reference, .. }) = (&self.archives.network, request);
+        let (reference, wait_ms) = (hex::encode(reference.as_bytes()), self.patience.as_millis() / 3);
+        let path = format!("expiry?payee={payee}&amount={amount}&reference={reference}&wait_ms={wait_ms}");
+        Ok(match self.get(&path, None).await? {
+            RequestState::Expired { statement } => {
+                let is_its_own = |it: &SignedExpiry| {
+                    it.verify(network, request)
+                        .is_ok_and(|signer| network.file().archives[signer].http == self.url)
+                };
+                Ok(wire::decode(&statement.0)
+                    .ok()
+                    .filter(is_its_own)
+                    .ok_or_else(|| lie("its statement does not hold"))?)
+            }
+            RequestState::Open { waits_for: Awaited::Validators } => Err(Holdup::Validators),
+            RequestState::Open { waits_for: Awaited::CatchingUp | Awaited::History } => Err(Holdup::Archives),
+            // The search that follows finds the receipt.
+            RequestState::Open { waits_for: Awaited::Payment } | RequestState::Paid { .. } => {
+                Err(Holdup::Payment)
+            }
+        })
+    }
+
+    async fn find_order(
+        &self,
+        Question { request, order, secret, .. }: &Question<'_>,
+    ) -> Result<(), CallError> {
+        let PaymentRequest { payee, amount, reference, .. } = request;
+        let stem = RequestReference::parse(reference).expect("the till made the request").stem;
+        let is_right = |it: &Terms| {
+            Fit::of(secret, payee, it) == Fit::Right
+                && it.amount == *amount
+                && RequestReference::parse(&it.reference).is_some_and(|it| it.stem == stem)
+        };
+        let search = format!("label={}&payee={payee}&amount={amount}", hex::encode(stem));
+        let found = self.find(&search, order, is_right).await?;
+        try_join_all(order.payments().chain(found).map(|id| self.find_returns(id, order)).collect::<Vec<_>>())
+            .await
+            .map(drop)
+    }
+
+    async fn find_returns(&self, original: PaymentId, order: &Order) -> Result<(), CallError> {
+        let is_ours = |it: &Terms| {
+            it.payer == self.archives.account
+                && PayBack::from_reference(&it.reference).is_some_and(|it| it.original == original)
+        };
+        self.find(&format!("pays_back={original}"), order, is_ours).await.map(drop)
+    }
+
+    /// Fetches the receipts of the wanted payments of a search, but for those that the order holds, and returns their ids.
+    async fn find(
+        &self,
+        search: &str,
+        order: &Order,
+        is_wanted: impl Fn(&Terms) -> bool,
+    ) -> Result<Vec<PaymentId>, CallError> {
+        let (path, mut cursor, mut found) = (format!("payments?{search}&limit={PAGE}"), None, Vec::new());
+        loop {
+            let page: History = self.get(&path, cursor).await?;
+            for listed in page.payments {
+                let payment: Payment =
+                    wire::decode(&listed.payment.0).map_err(|_| lie("it lists what is no payment"))?;
+                let id = payment.id(&self.archives.network);
+                if is_wanted(&payment.terms) && !order.holds(id) && !found.contains(&id) {
+                    self.fetch_receipt(id).await?;
+                    found.push(id);
+                }
+            }
+            cursor = page.next;
+            if cursor.is_none() {
+                return Ok(found);
+            }
+        }
+    }
+
+    async fn fetch_receipt(&self, id: PaymentId) -> Result<(), CallError> {
+        if self.shown.lock().contains_key(&id) {
+            return Ok(());
+        }
+        let (Proof { proof }, network) =
+            (self.get(&format!("payments/{id}/receipt"), None).await?, &self.archives.network);
+        let proof = ProofFile::decode(network, &proof.0).ok();
+        let Some(Fate::Paid(paid)) = proof.and_then(|proof| Fate::verify(network, id, proof)) else {
+            return Err(lie("it has no receipt for a payment that it lists"));
+        };
+        self.shown.lock().insert(id, paid);
+        Ok(())
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str, cursor: Option<String>) -> Result<T, CallError> {
+        let make = async || spawn_blocking(client::new).await.expect("making a client does not panic");
+        let (http, mut backoff) = (self.archives.http.get_or_try_init(make).await?, Backoff::new());
+        loop {
+            match call(
+                http.get(format!("{}/v1/{path}", self.url)).query(&[("cursor", &cursor)]),
+                self.patience,
+            )
+            .await
+            {
+                Err(CallError::Refused(problem)) if matches!(&*problem.code, "busy" | "rate_limited") => {
+                    backoff.wait().await
+                }
+                answer => return answer,
+            }
+        }
+    }
+}
+
+fn lie(what: &str) -> CallError {
+    CallError::Malformed(what.to_owned())
+}

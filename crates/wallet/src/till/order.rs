@@ -1,0 +1,195 @@
+//! Whether an order is paid, and what each payment that names it is. No I/O and no clock.
+//!
+//! Whether a payment is right depends only on its terms and the shop's secret, so no till's disk or clock changes that. What a
+//! till remembers only chooses which of several right payments it calls the sale. Two tills may choose differently. That loses
+//! nothing, because the wallet returns a right payment only while another has not gone back.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Amount, Fit, PayBack, PaymentId, PaymentRequest, Reference, Terms};
+
+/// Where a payment request stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestState {
+    /// The request can still be paid, or the archives have yet to show that it was not.
+    Open,
+    /// The money came, by this payment. That stays true if it is refunded. An order that was paid twice names the payment
+    /// that the shop keeps, as far as the till knows.
+    Paid(PaymentId),
+    /// A majority of the archives have signed that no payment for this request can be confirmed.
+    Expired,
+}
+
+/// What a payment is to a till.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disposition {
+    /// It names no request, and the bank does not pay it back.
+    Unrequested,
+    /// It names no request, and the bank has not ruled out that it went back for coming before the account was opened.
+    /// Deliver nothing for it. It gives way to `Unrequested` if the bank does so later.
+    Doubtful,
+    /// It pays the order that it names. Deliver once for each label.
+    Paid,
+    /// Its dates do not fit its request: its payer let it live past the expiry.
+    Late,
+    /// Its order was paid by another.
+    Duplicate,
+    /// Its request was for another amount.
+    WrongAmount,
+}
+
+impl Disposition {
+    /// Whether the till pays such a payment back.
+    pub fn is_paid_back(self) -> bool {
+        matches!(self, Self::Late | Self::Duplicate | Self::WrongAmount)
+    }
+}
+
+/// A confirmed pay-back of a payment that the till has received.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Returned {
+    /// The pay-back's own id.
+    pub id: PaymentId,
+    /// The payment that it returns.
+    pub original: PaymentId,
+    /// Whether it was made unasked, and is not a merchant's refund.
+    pub is_automatic: bool,
+    /// How much it returns.
+    pub amount: Amount,
+}
+
+impl Returned {
+    /// What the confirmed payment `id` returns, if it is a pay-back. Its payer must be the till's account.
+    pub fn of(id: PaymentId, terms: &Terms) -> Option<Self> {
+        let PayBack { original, number } = PayBack::from_reference(&terms.reference)?;
+        Some(Self { id, original, is_automatic: number == PayBack::AUTOMATIC, amount: terms.amount })
+    }
+
+    /// How much these return of `original`.
+    pub(super) fn total(returns: &[Self], original: PaymentId) -> Amount {
+        let amounts = returns.iter().filter(|it| it.original == original).map(|it| it.amount.0);
+        Amount(amounts.fold(0, u64::saturating_add))
+    }
+}
+
+/// A request that this till has opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Opened {
+    reference: Reference,
+    amount: Amount,
+    has_expired: bool,
+}
+
+/// All that a till knows of one label.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    requests: Vec<Opened>,
+    /// The right payments whose receipts the till has verified, in the order in which it did.
+    payments: Vec<(PaymentId, Terms)>,
+    returns: Vec<Returned>,
+}
+
+impl Order {
+    /// The till has opened this request. It fails with the order's amount, if that is another.
+    pub fn open(&mut self, request: &PaymentRequest) -> Result<(), Amount> {
+        let PaymentRequest { reference, amount, .. } = *request;
+        if let Some(other) = self.requests.iter().find(|it| it.amount != amount) {
+            return Err(other.amount);
+        }
+        if self.amount_of(&reference).is_none() {
+            self.requests.push(Opened { reference, amount, has_expired: false });
+        }
+        Ok(())
+    }
+
+    /// The till has verified a payment's receipt.
+    pub fn handle_payment(&mut self, id: PaymentId, terms: &Terms, fit: Fit) {
+        if fit == Fit::Right && !self.holds(id) {
+            self.payments.push((id, *terms));
+        }
+    }
+
+    /// The till has verified a pay-back's receipt.
+    pub fn handle_return(&mut self, returned: Returned) {
+        if !self.holds(returned.id) {
+            self.returns.push(returned);
+        }
+    }
+
+    /// The till has verified that the request with this reference has expired.
+    pub fn handle_expired(&mut self, reference: &Reference) {
+        self.requests.iter_mut().for_each(|it| it.has_expired |= it.reference == *reference);
+    }
+
+    /// Where a request stands. A payment for any request of the same label and amount pays it.
+    pub fn state(&self, request: &PaymentRequest) -> RequestState {
+        let has_expired = self.requests.iter().any(|it| it.reference == request.reference && it.has_expired);
+        match self.sale(request.amount) {
+            Some((id, _)) => RequestState::Paid(id),
+            None if has_expired => RequestState::Expired,
+            None => RequestState::Open,
+        }
+    }
+
+    /// What a payment is, which has been [handled](Self::handle_payment).
+    pub fn disposition(&self, id: PaymentId, terms: &Terms, fit: Fit) -> Disposition {
+        let was_turned_down = self.was_turned_down(id);
+        let is_sale = || self.sale(terms.amount).is_some_and(|(sale, _)| sale == id);
+        let has_wrong_amount = || self.amount_of(&terms.reference).is_some_and(|it| it != terms.amount);
+        match fit {
+            Fit::Right if is_sale() && !was_turned_down => Disposition::Paid,
+            Fit::Right => Disposition::Duplicate,
+            Fit::WrongDates => Disposition::Late,
+            // If this till has lost the request, the pay-back shows that a till once held it.
+            Fit::Unrelated if has_wrong_amount() || was_turned_down => Disposition::WrongAmount,
+            Fit::Unrelated => Disposition::Unrequested,
+        }
+    }
+
+    /// If the payment is to go back: the payments of which the shop must still have one whenever the pay-back is signed.
+    /// There are none for a wrong payment.
+    pub fn owed(&self, id: PaymentId, terms: &Terms, fit: Fit) -> Option<Vec<Terms>> {
+        if !self.disposition(id, terms, fit).is_paid_back() {
+            return None;
+        }
+        match fit {
+            Fit::Right => self.sale(terms.amount).filter(|(sale, _)| *sale != id).map(|(_, sale)| vec![sale]),
+            Fit::WrongDates | Fit::Unrelated => Some(Vec::new()),
+        }
+    }
+
+    /// How much of a payment is known to have gone back.
+    pub fn returned(&self, id: PaymentId) -> Amount {
+        Returned::total(&self.returns, id)
+    }
+
+    /// The reference of the request that was opened last.
+    pub(super) fn latest(&self) -> Option<Reference> {
+        self.requests.last().map(|it| it.reference)
+    }
+
+    /// What the request with this reference asks for, if this till has opened it.
+    pub(super) fn amount_of(&self, reference: &Reference) -> Option<Amount> {
+        self.requests.iter().find(|it| it.reference == *reference).map(|it| it.amount)
+    }
+
+    /// Whether the till has had the receipt of this right payment or pay-back, and needs no other.
+    pub(super) fn holds(&self, id: PaymentId) -> bool {
+        self.payments().any(|held| held == id) || self.returns.iter().any(|it| it.id == id)
+    }
+
+    /// The right payments.
+    pub(super) fn payments(&self) -> impl Iterator<Item = PaymentId> {
+        self.payments.iter().map(|(id, _)| *id)
+    }
+
+    /// The first right payment that has not gone back in full, or else the first that the merchant chose to refund.
+    fn sale(&self, amount: Amount) -> Option<(PaymentId, Terms)> {
+        let right = self.payments.iter().filter(|(_, terms)| terms.amount == amount);
+        right.min_by_key(|(id, _)| (self.was_turned_down(*id), self.returned(*id) >= amount)).copied()
+    }
+
+    fn was_turned_down(&self, id: PaymentId) -> bool {
+        self.returns.iter().any(|it| it.original == id && it.is_automatic)
+    }
+}

@@ -1,0 +1,64 @@
+//! A terminal's file: all that a till needs to take payments for an account, and nothing with which to spend them.
+
+use std::fmt;
+use std::path::Path;
+
+use serde::Deserialize;
+use tallyline_protocol::{Account, Digest};
+use tallyline_service::{ConfigError, create_private, read_private};
+use tallyline_store::create_folder_durably;
+
+const FILE_NAME: &str = "terminal.toml";
+
+/// What a shop gives each of its terminals.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Terminal {
+    /// The shop's account.
+    pub account: Account,
+    /// What its requests' nonces are made from. Whoever has it can make a request, at any price, that the shop's tills recognise.
+    pub request_secret: [u8; 32],
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TerminalFile {
+    account: Account,
+    request_secret: Digest,
+}
+
+impl Terminal {
+    /// Reads the terminal's file in `folder`, if there is one.
+    pub fn load(folder: &Path) -> Result<Option<Self>, ConfigError> {
+        let path = folder.join(FILE_NAME);
+        if !path.exists() {
+            return Ok(None);
+        }
+        // The parser's own error would quote the secret.
+        let TerminalFile { account, request_secret } =
+            toml::from_str(&read_private(&path)?).map_err(|_| {
+                ConfigError::new(
+                    &path,
+                    "not a terminal's file: it needs `account`, and a `request_secret` of 64 hex digits",
+                )
+            })?;
+        Ok(Some(Self { account, request_secret: request_secret.0 }))
+    }
+
+    /// Writes the file into `folder`. It never overwrites one.
+    pub fn save(&self, folder: &Path) -> Result<(), ConfigError> {
+        let (path, account, secret) =
+            (folder.join(FILE_NAME), self.account, hex::encode(self.request_secret));
+        let text = format!(
+            "# Secret. It makes payment requests, and cannot spend.\naccount = \"{account}\"\nrequest_secret = \"{secret}\"\n"
+        );
+        create_folder_durably(folder)
+            .and_then(|()| create_private(&path, text))
+            .map_err(|error| ConfigError::new(&path, error))
+    }
+}
+
+impl fmt::Debug for Terminal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Terminal").field("account", &self.account).finish_non_exhaustive()
+    }
+}
