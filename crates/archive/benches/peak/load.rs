@@ -63,9 +63,14 @@ impl Offer {
     fn stamps_of(&self, validator: u16) -> impl Iterator<Item = Stamp> {
         let hedge = self.hedge.as_ref().filter(|_| validator % 2 == 1);
         let exclusions = hedge.into_iter().flat_map(|(_, positions)| positions).copied().collect();
-        let first = hedge.map(|&(bundle, _)| Stamp { bundle, exclusions: Default::default() });
+        let first = hedge.map(|&(bundle, _)| Stamp { bundle, ballot: Default::default() });
         let is_stamped = self.half.is_none_or(|half| validator % 2 == half);
-        first.into_iter().chain(is_stamped.then_some(Stamp { bundle: self.root, exclusions }))
+        first.into_iter().chain(
+            is_stamped.then_some(Stamp {
+                bundle: self.root,
+                ballot: tallyline_protocol::Positions::into(exclusions),
+            }),
+        )
     }
 }
 

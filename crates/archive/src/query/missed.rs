@@ -69,7 +69,13 @@ impl QueryContext<'_> {
             receipts.extend(receipt);
             (bytes, cursor) = (bytes + size, store.cursor(Address(address + 1).location(0)));
         }
-        Ok(wire::FromArchive::Imported { receipts, awaited, evidence, cursor: cursor.to_string() })
+        Ok(wire::FromArchive::Imported {
+            receipts,
+            awaited,
+            evidence,
+            proofs: Vec::new(),
+            cursor: cursor.to_string(),
+        })
     }
 
     /// A receipt for the payment of votes that were kept, unless the logs have passed them all. By then each has proved true, or

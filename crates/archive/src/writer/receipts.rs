@@ -31,8 +31,7 @@ pub(super) fn with_bundles(votes: &Endorsement, id: &PaymentId) -> Option<Vec<(B
 }
 
 fn quote(payment: Payment, place: &Place, vote: &Vote) -> PaymentVote {
-    let payment = Payment { signature: place.signature, ..payment };
-    PaymentVote { payment, path: place.path.clone(), vote: vote.clone() }
+    PaymentVote { payment, place: place.clone(), vote: vote.clone() }
 }
 
 impl Writer {
@@ -64,7 +63,7 @@ impl Writer {
                 {
                     continue;
                 }
-                let says = |vote: &Vote| (vote.sequence, vote.timestamp, vote.exclusions.clone());
+                let says = |vote: &Vote| (vote.sequence, vote.timestamp, vote.ballot.exclusions().clone());
                 match kept.iter().find(|(_, first)| first.validator == vote.validator) {
                     None => new.push(vote.clone()),
                     Some((at, first)) if at == place && says(first) == says(vote) => {}
@@ -139,8 +138,7 @@ impl Writer {
             };
             if record.seal.header.timestamp != vote.timestamp {
                 Evidence::Fork(SealOrVote::Seal(record.seal), said)
-            } else if record.stamps.iter().any(|it| it.bundle == *bundle && it.exclusions == vote.exclusions)
-            {
+            } else if record.stamps.iter().any(|it| it.bundle == *bundle && it.ballot == vote.ballot) {
                 return Ok(true);
             } else {
                 Evidence::UnloggedVote(record, *bundle, vote.clone())

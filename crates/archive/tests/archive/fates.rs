@@ -224,7 +224,7 @@ async fn a_payment_below_too_many_floors_is_contested_and_never_dead() {
 fn receipt_with_a_lie(rig: &Rig, payment: Payment, sequence: u64, timestamp: Timestamp) -> Proof {
     let (bundle, sample) = (rig.stamp(&[payment], 0..4, &[]), &rig.committee.sample);
     let logged = (0..4).map(|it| rig.committee.logs[it].lock().log.last().unwrap().vote(0));
-    let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+    let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
     let votes = logged.chain([sample.vote(5, sequence, timestamp, &stamp)]).collect();
     let receipt = Receipt(Endorsement { payment, parts: vec![Part { place: bundle.place(0), votes }] });
     Proof { proof: Base64(ProofFile::Receipt(receipt).encode(rig.network())) }

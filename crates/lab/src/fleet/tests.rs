@@ -141,7 +141,7 @@ async fn shared_checks_accept_only_what_a_wallet_alone_would() {
         |part| part.votes.truncate(4),
         |part| part.votes[0] = part.votes[1].clone(),
         |part| part.votes[0].timestamp.0 += 1,
-        |part| part.votes[0].exclusions.insert(1),
+        |part| part.votes[0].ballot.abstain(1),
         |part| part.place.path.siblings[0].0[0] ^= 1,
     ];
     for spoil in spoilers {

@@ -43,7 +43,7 @@ fn bundle_with(payment: Payment, index: u64, count: u64) -> Bundle {
 }
 
 fn stamp(bundle: &Bundle, left_out: &[usize]) -> Stamp {
-    Stamp { bundle: bundle.root(), exclusions: left_out.iter().copied().collect() }
+    Stamp { bundle: bundle.root(), ballot: left_out.iter().copied().collect() }
 }
 
 fn encoded(value: &impl Serialize) -> String {

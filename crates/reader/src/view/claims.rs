@@ -33,8 +33,9 @@ pub(super) struct Claims {
 impl Claims {
     pub(super) fn insert(&mut self, key: BundleKey, bundle: &Bundle) {
         let terms = bundle.payments().iter().map(|payment| &payment.terms);
-        let columns =
-            terms.map(|it| (self.payer(&it.payer), Claim { range: it.range(), floor: it.floor })).unzip();
+        let columns = terms
+            .map(|it| (self.payer(&it.payer), Claim { range: it.range(), floor: it.allowance.floor }))
+            .unzip();
         self.bundles.insert(key, columns);
     }
 

@@ -75,8 +75,12 @@ impl Backing {
 
 /// A vote on one copy of a payment, as evidence quotes it.
 pub(super) fn quote(store: &Store, copy: Key, cast: &Cast) -> PaymentVote {
-    let Place { signature, path } = store[copy.bundle].tally.place(copy.index());
-    PaymentVote { payment: Payment { terms: *store.terms(copy), signature }, path, vote: cast.vote() }
+    let place = store[copy.bundle].tally.place(copy.index());
+    PaymentVote {
+        payment: store[copy.bundle].tally.bundle.payments()[copy.index()],
+        place,
+        vote: cast.vote(),
+    }
 }
 
 /// `voter`'s votes on some copies of a payment.

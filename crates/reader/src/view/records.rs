@@ -62,6 +62,6 @@ impl Drop for Kept {
 }
 
 fn record_bytes(record: &VerifiedRecord) -> usize {
-    let exclusions: usize = record.stamps.iter().map(|stamp| stamp.exclusions.bytes()).sum();
+    let exclusions: usize = record.stamps.iter().map(|stamp| stamp.ballot.exclusions().bytes()).sum();
     size_of::<VerifiedRecord>() + size_of_val(&record.stamps[..]) + exclusions
 }

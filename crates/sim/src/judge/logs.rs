@@ -99,7 +99,7 @@ impl Judge {
             if self.scenario.setting.is_honest(vote.validator) {
                 let position = (vote.validator, vote.sequence, vote.timestamp);
                 self.dated(position);
-                self.stamped(position, &Stamp { bundle, exclusions: vote.exclusions.clone() });
+                self.stamped(position, &Stamp { bundle, ballot: vote.ballot.clone() });
             }
         }
         if !answer.earlier.is_empty() {
@@ -120,7 +120,7 @@ impl Judge {
         let bundle = self.bundles[&stamp.bundle].clone();
         for (index, (payment, &id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
             self.require(self.is_valid(payment), Promise::P8, || format!("{position:?} logs invalid {id:?}"));
-            if stamp.exclusions.contains(index) {
+            if stamp.ballot.exclusions().contains(index) {
                 continue;
             }
             let is_early = payment.terms.issued_at > timestamp + MAX_ISSUED_AHEAD;

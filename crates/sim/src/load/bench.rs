@@ -199,7 +199,7 @@ impl Bench {
 
     fn receive(&mut self, at: Duration, session: u64, reply: FromGateway) {
         let outcomes: Vec<_> = match reply {
-            FromGateway::Alive => return,
+            FromGateway::Alive | FromGateway::Deaths(_) => return,
             FromGateway::Failed(failed) => failed.into_iter().map(|(id, why)| (id, Some(why))).collect(),
             FromGateway::Receipts(batch) => {
                 let network = &self.world.scenario.network;

@@ -66,7 +66,7 @@ impl Face {
         let timestamp = Timestamp(context.wall().0.saturating_add_signed(habits.offset_us) - wander);
         if context.dice().percent(habits.invents_bundles) {
             let bundle = BundleRoot([validator.next() as u8; 32]);
-            stamps.push(Stamp { bundle, exclusions: Default::default() });
+            stamps.push(Stamp { bundle, ballot: Default::default() });
         }
         if context.dice().percent(habits.corrupts / 4) {
             validator.seal_with(timestamp, stamps, |header| header.previous = SealHash([1; 32]));
@@ -89,13 +89,17 @@ impl Liar {
         self.bodies.insert(root, body);
         for face in &mut self.faces {
             let exclusions = (0..=count).filter(|_| context.dice().percent(face.habits.omits)).collect();
-            face.seal(context, vec![Stamp { bundle: root, exclusions }]);
+            face.seal(
+                context,
+                vec![Stamp { bundle: root, ballot: tallyline_protocol::Positions::into(exclusions) }],
+            );
         }
         let face = &self.faces[self.clients[&link].0];
         let record = face.validator.log.last().expect("it has just sealed");
         let (header, sample) = (record.seal.header, &context.scenario.sample);
         let mut vote = sample.vote(self.index.0, header.sequence.0, header.timestamp, &record.stamps[0]);
-        let refusals = vote.exclusions.iter().map(|index| (index as u16, Refusal::Overlaps)).collect();
+        let refusals =
+            vote.ballot.exclusions().iter().map(|index| (index as u16, Refusal::Overlaps)).collect();
         let mut earlier = Vec::new();
         match context.dice().percent(face.habits.corrupts).then(|| context.dice().roll(0..=4)) {
             None => {}
@@ -135,7 +139,7 @@ impl Liar {
             if let Some(Ok(bundle)) =
                 self.bodies.get(&root).map(|body| Bundle::decode(&context.scenario.network, body.clone()))
             {
-                found.search(&Stamp { bundle: root, exclusions: Default::default() }, &bundle);
+                found.search(&Stamp { bundle: root, ballot: Default::default() }, &bundle);
             }
         }
         context.send(link, &found.finish());
@@ -149,8 +153,9 @@ impl Liar {
         let times = [Timestamp::ZERO, context.wall(), Timestamp(u64::MAX)];
         let timestamp = context.dice().pick(&times);
         let validator = ValidatorIndex(self.index.0 ^ u16::from(context.dice().percent(20)));
-        let notice = LostBody { validator, sequence, timestamp, bundle, ids }
-            .sign(&scenario.network, &scenario.sample.validators[self.index.as_usize()]);
+        let notice =
+            LostBody { validator, term: tallyline_protocol::Term::FIRST, sequence, timestamp, bundle, ids }
+                .sign(&scenario.network, &scenario.sample.validators[self.index.as_usize()]);
         context.judge().count("false loss notices");
         context.send(link, &FromValidator::Lost(Box::new(notice)));
     }

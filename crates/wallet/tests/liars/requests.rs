@@ -144,7 +144,7 @@ impl Shop {
     fn pay_from(&self, payer: u64, request: &PaymentRequest, before: u16) -> Paid {
         let terms = Terms { reference: request.reference, ..self.sample.terms(payer, 0, 0, PRICE.0) };
         let bundle = Bundle::new(&self.network, vec![terms.sign(&self.network, &self.sample.wallet(payer))]);
-        let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+        let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
         let at =
             |voter| Timestamp(request.expires_at.0 - if voter < before { payer * 3_600_000_000 } else { 0 });
         let votes = (0..QUORUM).map(|voter| self.sample.vote(voter, 0, at(voter), &stamp)).collect();

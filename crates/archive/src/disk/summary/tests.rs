@@ -20,7 +20,7 @@ fn shown(seals: &[(u64, Kind)]) -> Vec<(u64, u64)> {
     let mut last: Record = sample.record(0, None, Timestamp::ZERO, Vec::new());
     summary.add_seal(&last.seal);
     for &(time, kind) in seals {
-        let stamp = Stamp { bundle: BundleRoot([1; 32]), exclusions: Default::default() };
+        let stamp = Stamp { bundle: BundleRoot([1; 32]), ballot: Default::default() };
         let stamps = if matches!(kind, Kind::Idle) { Vec::new() } else { vec![stamp] };
         let gap = Gap { from: last.seal.header.timestamp, to: Timestamp(time) };
         last = sample.record(0, Some(&last), Timestamp(time), stamps);

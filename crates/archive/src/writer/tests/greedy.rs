@@ -122,7 +122,7 @@ fn pages_beside_a_padder(others: u16) -> Vec<usize> {
     for offset in 0..40 {
         let bundle =
             Arc::new(Bundle::new(&stage.sample.network, vec![stage.sample.payment(1, 0, offset, 1)]));
-        let stamp = |excluded| Stamp { bundle: bundle.root(), exclusions: (0..excluded).collect() };
+        let stamp = |excluded| Stamp { bundle: bundle.root(), ballot: (0..excluded).collect() };
         stage.seal(0, &bundle, [vec![stamp(0)], vec![stamp(1024); MAX_SEAL_STAMPS - 1]].concat());
         stage.stamp(1..=others, bundle.payments());
     }
