@@ -1,0 +1,133 @@
+//! Whether a bill or a pay-back needs a new payment, given those that are known. It is judged again each time it is signed.
+//!
+//! A refusal is for good, so it never rests on a payment that is likely to die.
+
+use tallyline_protocol::{Account, Amount, Network, PayBack, PaymentId, Reference, Terms, Timestamp};
+
+use crate::line::Line;
+use crate::{Bill, Declined, OutgoingPayment, PaymentState, Return};
+
+/// What a task comes to.
+pub(crate) enum Verdict {
+    /// This payment does what it asks.
+    Follow(PaymentId),
+    /// That depends on how an open payment ends.
+    Undecided,
+    /// It needs a payment of this amount and reference.
+    Sign(Amount, Reference),
+}
+
+pub(crate) struct Judge<'a> {
+    pub network: &'a Network,
+    pub account: Account,
+    pub line: &'a Line,
+    pub date: Timestamp,
+}
+
+fn amount(outgoing: &OutgoingPayment) -> Amount {
+    outgoing.payment.terms.amount
+}
+
+fn left(original: &Terms, pay_backs: &[(u16, &OutgoingPayment)]) -> Amount {
+    Amount(pay_backs.iter().fold(original.amount.0, |left, (_, it)| left.saturating_sub(amount(it).0)))
+}
+
+impl Judge<'_> {
+    /// `is_returned` says whether a confirmed payment has been paid back in full.
+    pub fn bill(&self, bill: &Bill, is_returned: impl Fn(PaymentId) -> bool) -> Result<Verdict, Declined> {
+        if PayBack::from_reference(&bill.reference).is_some() {
+            return Err(Declined::ReservedReference);
+        }
+        if bill.payee == self.account {
+            return Err(Declined::ToSelf);
+        }
+        let is_same =
+            |it: &OutgoingPayment| (amount(it), it.payment.terms.reference) == (bill.amount, bill.reference);
+        let alive = self.line.alive(bill.payee, &bill.reference).into_iter();
+        let counted = alive.filter(|it| is_same(it) || !is_returned(it.id));
+        let Some(known) = counted.min_by_key(|it| (it.state.is_open(), !is_same(it))) else {
+            return Ok(Verdict::Sign(bill.amount, bill.reference));
+        };
+        let (id, reference) = (known.id, known.payment.terms.reference);
+        if self.is_doubtful(known) {
+            Ok(Verdict::Undecided)
+        } else if is_same(known) {
+            Ok(Verdict::Follow(id))
+        } else if reference == bill.reference {
+            Err(Declined::ReferenceTaken(id))
+        } else {
+            Err(Declined::LookAlike { id, known: reference.into(), asked: bill.reference.into() })
+        }
+    }
+
+    /// Together, the pay-backs of one payment never exceed it.
+    pub fn pay_back(&self, Return { original, refund, while_kept }: &Return) -> Result<Verdict, Declined> {
+        if original.payee != self.account || !original.can_be_paid_back() {
+            return Err(Declined::NotRefundable);
+        }
+        let id = original.id(self.network);
+        let earlier = self.line.pay_backs(original.payer, id);
+        let left = left(original, &earlier);
+        let is_same = |(number, it): &&(u16, &OutgoingPayment)| match refund.number {
+            Some(wanted) => *number == wanted,
+            None => {
+                let is_unfinished = it.state.is_open() && *number != PayBack::AUTOMATIC;
+                is_unfinished && refund.amount.map_or(left.0 == 0, |wanted| wanted == amount(it))
+            }
+        };
+        if let Some((_, same)) = earlier.iter().filter(|(_, it)| !self.is_doubtful(it)).find(is_same) {
+            let fits = refund.amount.is_none_or(|wanted| wanted == amount(same));
+            return if fits { Ok(Verdict::Follow(same.id)) } else { Err(Declined::ReferenceTaken(same.id)) };
+        }
+        if earlier.iter().any(|(_, it)| it.state.is_open()) {
+            return Ok(Verdict::Undecided);
+        }
+
+        let next = earlier.last().map_or(1, |(number, _)| number.saturating_add(1));
+        // The caller may have timed out, and something else have finished that refund since.
+        let is_repeat = |(number, it): &&(u16, &OutgoingPayment)| {
+            *number != PayBack::AUTOMATIC && refund.number.is_none() && refund.amount == Some(amount(it))
+        };
+        if let Some(&(number, _)) = earlier.iter().rfind(is_repeat) {
+            return Err(Declined::Repeated { number, next });
+        }
+        let (amount, number) = (refund.amount.unwrap_or(left), refund.number.unwrap_or(next));
+        if left.0 == 0 || amount > left {
+            return Err(Declined::TooMuch { left });
+        }
+        // A till would take it for the whole of what it owes.
+        if number == PayBack::AUTOMATIC && amount < left {
+            return Err(Declined::ReservedNumber);
+        }
+        // This happens only after the last number of all.
+        if let Some((_, last)) = earlier.iter().find(|(used, _)| *used == number) {
+            return Err(Declined::ReferenceTaken(last.id));
+        }
+        let sign = Verdict::Sign(amount, PayBack { original: id, number }.reference());
+        if while_kept.is_empty() { Ok(sign) } else { self.while_one_is_kept(original, while_kept, sign) }
+    }
+
+    fn while_one_is_kept(
+        &self,
+        original: &Terms,
+        others: &[Terms],
+        sign: Verdict,
+    ) -> Result<Verdict, Declined> {
+        let mut verdict = Err(Declined::NoneKept);
+        for other in others.iter().filter(|&other| other != original) {
+            let pay_backs = self.line.pay_backs(other.payer, other.id(self.network));
+            if left(other, &pay_backs).0 > 0 {
+                return Ok(sign);
+            }
+            if pay_backs.iter().any(|(_, it)| it.state.is_open()) {
+                verdict = Ok(Verdict::Undecided);
+            }
+        }
+        verdict
+    }
+
+    fn is_doubtful(&self, it: &OutgoingPayment) -> bool {
+        let is_ending = self.line.called_off.contains(&it.id) || self.date > it.payment.terms.deadline;
+        it.state != PaymentState::Confirmed && (it.is_adopted || self.line.is_behind || is_ending)
+    }
+}

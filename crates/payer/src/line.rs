@@ -1,0 +1,221 @@
+//! What a payer knows of its account's line. Only entries change it, so a payer that replays its log knows what it knew.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyline_protocol::{
+    Account, Allowance, Amount, Network, Offset, PayBack, Payment, PaymentId, Range, RangeSet, Reference,
+    Terms,
+};
+
+use crate::{Balance, Entry, OutgoingPayment, PaymentState};
+
+/// A payee, and the appearance of a reference that is not empty.
+pub(crate) type BillKey = (Account, Vec<u8>);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Line {
+    pub allowance: Option<Allowance>,
+    /// The points for which it has verified a receipt or a release.
+    pub settled: RangeSet,
+    /// Those of them that reached nobody.
+    pub released: RangeSet,
+    /// The numbers of the entries whose proofs show that.
+    pub releases: Vec<u64>,
+    /// See [`Entry::Top`].
+    pub top: Offset,
+    /// See [`Entry::Behind`].
+    pub is_behind: bool,
+    /// The payments to others that have not ended, by where they start.
+    pub open: BTreeSet<(Offset, PaymentId)>,
+    /// Those of them that are being cancelled.
+    pub called_off: BTreeSet<PaymentId>,
+    /// The cancels and dead payments that have a point which is not settled, by where they end.
+    void: BTreeSet<(Offset, PaymentId)>,
+    payments: BTreeMap<PaymentId, Box<OutgoingPayment>>,
+    /// The payments for each bill that are not dead. None is forgotten, so a bill's age does not matter.
+    bills: BTreeMap<BillKey, Vec<PaymentId>>,
+    pub entries: u64,
+}
+
+pub(crate) fn bill_key(payee: Account, reference: &Reference) -> Option<BillKey> {
+    (!reference.as_bytes().is_empty()).then(|| (payee, reference.appearance()))
+}
+
+pub(crate) fn covers(points: &RangeSet, range: Range) -> bool {
+    points.missing(range).next().is_none()
+}
+
+impl Line {
+    /// Every point below this is settled.
+    pub fn known(&self) -> Offset {
+        self.settled.ranges().first().filter(|first| first.start.0 == 0).map_or(Offset(0), |first| first.end)
+    }
+
+    /// How far `known` must reach before a run is signed.
+    pub fn goal(&self) -> Offset {
+        self.top.max(self.settled.end()).max(self.floor())
+    }
+
+    pub fn limit(&self) -> Offset {
+        self.allowance.map_or(Offset(0), |allowance| allowance.limit)
+    }
+
+    pub fn floor(&self) -> Offset {
+        self.allowance.map_or(Offset(0), |allowance| allowance.floor)
+    }
+
+    pub fn get(&self, id: PaymentId) -> Option<&OutgoingPayment> {
+        self.payments.get(&id).map(Box::as_ref)
+    }
+
+    pub fn payment(&self, id: PaymentId) -> &Payment {
+        &self.payments[&id].payment
+    }
+
+    pub fn payments(&self) -> impl Iterator<Item = &OutgoingPayment> {
+        self.payments.values().map(Box::as_ref)
+    }
+
+    pub fn open_cancels(&self) -> impl Iterator<Item = &OutgoingPayment> {
+        self.void.iter().map(|(_, id)| &*self.payments[id]).filter(|it| it.state.is_open())
+    }
+
+    /// The payments to `payee` that are not dead, and whose reference is this one or looks like it.
+    pub fn alive(&self, payee: Account, reference: &Reference) -> Vec<&OutgoingPayment> {
+        let ids = bill_key(payee, reference).and_then(|key| self.bills.get(&key));
+        ids.into_iter().flatten().map(|id| &*self.payments[id]).collect()
+    }
+
+    /// The pay-backs of a payment by `payer` that are not dead, in the order of their numbers.
+    pub fn pay_backs(&self, payer: Account, original: PaymentId) -> Vec<(u16, &OutgoingPayment)> {
+        let key = |number| (payer, PayBack { original, number }.reference().appearance());
+        let alive = self.bills.range(key(0)..=key(u16::MAX)).flat_map(|(_, ids)| ids);
+        let numbered = |id| {
+            let outgoing: &OutgoingPayment = &self.payments[id];
+            Some((PayBack::from_reference(&outgoing.payment.terms.reference)?.number, outgoing))
+        };
+        alive.filter_map(numbered).collect()
+    }
+
+    /// The unsettled points of these ranges, cut at the edges of the void payments. A validator takes a cancel only if all its
+    /// range is free. So for each piece it either votes yes, or has voted yes on all of it.
+    pub fn pieces(&self, within: &[Range]) -> Vec<Range> {
+        let ranges = self.void.iter().map(|&(_, id)| self.payment(id).terms.range());
+        let edges: BTreeSet<_> = ranges.flat_map(|range| [range.start, range.end]).collect();
+        let mut pieces = Vec::new();
+        for Range { mut start, end } in within.iter().flat_map(|&range| self.settled.missing(range)) {
+            for end in edges.range(Offset(start.0 + 1)..end).copied().chain([end]) {
+                pieces.push(Range { start: std::mem::replace(&mut start, end), end });
+            }
+        }
+        pieces
+    }
+
+    /// The part of a balance that does not rest on the bank's last word.
+    pub fn balance(&self) -> Balance {
+        let open = self.open.iter().map(|&(_, id)| self.payment(id).terms.range());
+        let used = RangeSet::from(open.chain(self.settled.ranges().iter().copied()).collect::<Vec<_>>());
+        let unused = |end| Amount(used.missing(Range::below(end)).map(|range| range.amount().0).sum());
+        Balance {
+            spendable: unused(self.limit()),
+            in_flight: Amount(used.amount().0 - self.settled.amount().0),
+            unclaimed: unused(self.goal().min(self.limit())),
+            ..Balance::default()
+        }
+    }
+
+    /// Whether `entry` can follow those so far.
+    pub fn fits(&self, network: &Network, account: Account, entry: &Entry) -> bool {
+        let open = |id| self.get(id).filter(|it| it.state.is_open());
+        match entry {
+            Entry::Behind(_) | Entry::Allowed(_) | Entry::Released(_) | Entry::Top(_) => true,
+            Entry::Signed(payment) | Entry::Adopted(payment) => {
+                let terms = &payment.terms;
+                let end = terms.offset.0.checked_add(terms.amount.0);
+                (terms.payer == account && end.is_some_and(|end| end <= terms.ceiling().0))
+                    && !covers(&self.settled, terms.range())
+                    && !self.payments.contains_key(&payment.id(network))
+            }
+            Entry::CalledOff(id) => open(*id).is_some_and(|it| !it.payment.terms.is_self_payment()),
+            Entry::Confirmed(id) | Entry::Dead(id) => open(*id).is_some(),
+        }
+    }
+
+    /// Returns the payments that the entry ends.
+    pub fn apply(&mut self, network: &Network, entry: &Entry) -> Vec<PaymentId> {
+        let mut ended = Vec::new();
+        match entry {
+            Entry::Behind(is_behind) => self.is_behind = *is_behind,
+            Entry::Allowed(allowance) => self.allowance = Some(**allowance),
+            Entry::Signed(payment) => self.add(payment.id(network), **payment, false),
+            Entry::Adopted(payment) => self.add(payment.id(network), **payment, true),
+            Entry::CalledOff(id) => _ = self.called_off.insert(*id),
+            Entry::Confirmed(id) => {
+                let terms = self.end(*id, PaymentState::Confirmed, &mut ended);
+                self.settle(&[terms.range()], terms.is_self_payment(), &mut ended);
+            }
+            Entry::Dead(id) => {
+                let terms = self.end(*id, PaymentState::Dead, &mut ended);
+                let key = bill_key(terms.payee, &terms.reference);
+                if let Some(alive) = key.and_then(|key| self.bills.get_mut(&key)) {
+                    alive.retain(|other| other != id);
+                }
+                if !covers(&self.settled, terms.range()) {
+                    self.void.insert((terms.range().end, *id));
+                }
+            }
+            Entry::Released(points) => self.settle(points.ranges(), true, &mut ended),
+            Entry::Top(top) => self.top = self.top.max(*top),
+        }
+        self.entries += 1;
+        ended
+    }
+
+    fn add(&mut self, id: PaymentId, payment @ Payment { terms, .. }: Payment, is_adopted: bool) {
+        let outgoing = OutgoingPayment { id, payment, state: PaymentState::Pending, proof: None, is_adopted };
+        self.payments.insert(id, Box::new(outgoing));
+        if terms.is_self_payment() {
+            // A bill on its range would race it.
+            self.top = self.top.max(terms.range().end);
+            self.void.insert((terms.range().end, id));
+        } else {
+            self.open.insert((terms.offset, id));
+            if let Some(key) = bill_key(terms.payee, &terms.reference) {
+                self.bills.entry(key).or_default().push(id);
+            }
+        }
+    }
+
+    fn end(&mut self, id: PaymentId, state: PaymentState, ended: &mut Vec<PaymentId>) -> Terms {
+        let outgoing = self.payments.get_mut(&id).expect("only known payments end");
+        assert!(outgoing.state.is_open(), "a payment ends once");
+        (outgoing.state, outgoing.proof) = (state, Some(self.entries));
+        self.open.remove(&(outgoing.payment.terms.offset, id));
+        self.called_off.remove(&id);
+        ended.push(id);
+        outgoing.payment.terms
+    }
+
+    /// A cancel needs no proof of its own, and ends once all its range is settled.
+    fn settle(&mut self, ranges: &[Range], is_released: bool, ended: &mut Vec<PaymentId>) {
+        if is_released {
+            ranges.iter().for_each(|&range| self.released.insert(range));
+            self.releases.push(self.entries);
+        }
+        for &range in ranges {
+            self.settled.insert(range);
+            let whole = self.settled.ranges()[self.settled.ranges().partition_point(|it| it.end < range.end)];
+            let near =
+                self.void.range((range.start, PaymentId([0; 32]))..=(whole.end, PaymentId([0xff; 32])));
+            let is_inside = |&&(_, id): &&(Offset, PaymentId)| self.payment(id).terms.offset >= whole.start;
+            for key @ (_, id) in near.filter(is_inside).copied().collect::<Vec<_>>() {
+                self.void.remove(&key);
+                if let Some(cancel) = self.payments.get_mut(&id).filter(|it| it.state.is_open()) {
+                    let has_won = covers(&self.released, cancel.payment.terms.range());
+                    cancel.state = if has_won { PaymentState::Released } else { PaymentState::Dead };
+                    ended.push(id);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! What gateways and archives tell a payer. Only verified proofs end a payment or settle a point.
+
+use std::time::Duration;
+
+use tallyline_protocol::{
+    BankRefusal, Confirmation, DeathProof, PROMISED, Payment, PaymentId, ProofFile, REVOKING_FROM, Receipt,
+    Round, Terms,
+};
+
+use super::Payer;
+use crate::line::covers;
+use crate::{Entry, Fate, ListQuestion, Listing, News, Now, OutgoingPayment, Settlement};
+
+impl Payer {
+    /// The key may have paid elsewhere, or the log may be an old copy. The next run waits for an archive's list.
+    pub fn handle_doubt(&mut self) {
+        if !self.line.is_behind {
+            self.record(Entry::Behind(true), None);
+        }
+        self.behind_until = self.list.next_serial();
+        self.list.hurry();
+        self.signer.open_run = None;
+    }
+
+    /// A payment's end.
+    pub fn handle_fate(&mut self, now: Now, fate: Fate) {
+        match fate {
+            Fate::Paid(paid) => {
+                let deaths = self.deaths_by(&paid.receipt);
+                self.handle_confirmation(paid.confirmation, Some(paid.receipt));
+                deaths.into_iter().for_each(|proof| self.handle_death(now, proof));
+            }
+            Fate::Dead(proof) => self.handle_death(now, proof),
+        }
+    }
+
+    /// A payment is final. A shell that keeps the proofs of many payments together gives no receipt.
+    pub fn handle_confirmation(&mut self, confirmation: Confirmation, receipt: Option<Receipt>) {
+        let Some(OutgoingPayment { id, is_adopted, .. }) = self.open(confirmation.id()) else { return };
+        self.record(Entry::Confirmed(id), receipt.map(ProofFile::Receipt));
+        if !is_adopted {
+            self.signer.tries = 0;
+            // A dead payment's yeses may lie ahead, and would send each later payment to round 1 as well.
+            if confirmation.round() > Round::FIRST {
+                self.handle_doubt();
+            }
+        }
+        for ticket in self.jobs.take_followers(id) {
+            self.answer(ticket, Ok(Some(id)));
+        }
+    }
+
+    /// A gateway says that it can get neither proof. That proves nothing, and only has the archives asked sooner.
+    pub fn handle_refusal(&mut self, now: Now, id: PaymentId) {
+        self.tracker.hurry(now.steady, id);
+    }
+
+    /// The answer to [`crate::Action::Inquire`].
+    pub fn handle_finding(&mut self, now: Now, id: PaymentId, fate: Option<Fate>) {
+        if let Some(fate) = fate {
+            self.handle_fate(now, fate);
+        }
+        let was_unheard = self.tracker.unheard.contains(&id);
+        let Some(age) = self.tracker.handle_answer(now.steady, id) else { return };
+        if age >= PROMISED {
+            self.news.want();
+        }
+        if was_unheard && self.tracker.unheard.is_empty() {
+            self.jobs.review_all();
+        }
+        // If it was adopted on a false word that it has a yes, nobody else will end it.
+        if self.is_resumed {
+            self.pursue(now, id, Duration::ZERO);
+        }
+    }
+
+    /// A proof from an archive's list of what is settled.
+    pub fn handle_settlement(&mut self, now: Now, settlement: Settlement) {
+        match settlement {
+            Settlement::Spent(paid) => {
+                self.adopt(now, paid.receipt.payment());
+                self.handle_fate(now, Fate::Paid(paid));
+            }
+            Settlement::Released(release, proof) => {
+                let points = release.points();
+                let is_known = points.ranges().iter().all(|&range| covers(&self.line.settled, range));
+                if release.account() == self.account && points.end() <= REVOKING_FROM && !is_known {
+                    self.signer.open_run = None;
+                    self.record(Entry::Released(points.clone()), Some(ProofFile::Release(proof)));
+                }
+            }
+        }
+    }
+
+    /// The answer to [`crate::Action::List`].
+    pub fn handle_listing(&mut self, now: Now, question: ListQuestion, listing: Listing) {
+        self.list.handle_answer(now.steady);
+        self.jobs.review_all();
+        let mut top = self.line.goal();
+        for listed in listing.payments {
+            if listed.has_a_yes && self.is_on_the_line(&listed.payment.terms) {
+                self.adopt(now, &listed.payment);
+                top = top.max(listed.payment.terms.range().end);
+            }
+        }
+        if top > self.line.goal() {
+            self.record(Entry::Top(top), None);
+        }
+        if self.line.is_behind && listing.is_whole && question.serial >= self.behind_until {
+            self.record(Entry::Behind(false), None);
+        }
+    }
+
+    /// The answer to [`crate::Action::AskNews`]. A payment that validators will not vote on would hold up every bill, so it is called off.
+    pub fn handle_news(&mut self, now: Now, News { network, time }: News) {
+        self.news.handle_answer(now.steady);
+        self.handle_amendments(network);
+        if let Some(time) = time {
+            self.clock.handle_archives(now, time);
+        }
+        let latest = self.latest_date(Now { wall: time.map_or(now.wall, |time| time.max(now.wall)), ..now });
+        let is_stuck = |&id: &PaymentId| {
+            let Terms { payer, payee, issued_at, .. } = self.line.payment(id).terms;
+            issued_at > latest || self.network.clears(payer.bank, payee.bank) == Err(BankRefusal::Suspended)
+        };
+        let sent = self.line.open.iter().map(|&(_, id)| id).filter(|id| self.tracker.sent.contains(id));
+        for id in sent.filter(is_stuck).collect::<Vec<_>>() {
+            self.call_off(now, id);
+        }
+    }
+
+    /// The same network, with every amendment that has been verified.
+    pub fn handle_amendments(&mut self, network: std::sync::Arc<tallyline_protocol::Network>) {
+        assert_eq!(network.id(), self.network.id(), "a payer stays on its network");
+        self.network = network;
+    }
+
+    /// Verified receipts show that the payee has paid the payment `id` back in full. Its bill may now be paid in another amount.
+    pub fn handle_returned(&mut self, id: PaymentId) {
+        self.returned.insert(id);
+    }
+
+    fn handle_death(&mut self, now: Now, proof: DeathProof) {
+        let Some(OutgoingPayment { id, is_adopted, .. }) = self.open(proof.payment.id(&self.network)) else {
+            return;
+        };
+        let terms = proof.payment.terms;
+        let mut is_surprised = false;
+        for rival in &proof.rivals {
+            is_surprised |= self.adopt(now, &rival.payment);
+        }
+        let noes = || proof.noes.iter().flat_map(|part| &part.votes);
+        let mut times: Vec<_> = noes().map(|vote| vote.timestamp).collect();
+        times.sort_unstable();
+        let shows_no_yes =
+            times.len() >= self.network.quorum().size() && noes().all(|it| it.round() == Round::FIRST);
+        // Any other reason for a no would meet the next payment on this range too.
+        let lapsed_at =
+            shows_no_yes.then(|| times[times.len() / 2]).filter(|&median| median > terms.deadline);
+        match lapsed_at {
+            Some(time) => self.clock.handle_signed(now, time),
+            None => is_surprised |= !is_adopted && !covers(&self.line.settled, terms.range()),
+        }
+        self.record(Entry::Dead(id), Some(ProofFile::Death(proof)));
+        if is_surprised {
+            self.handle_doubt();
+            // The allowance may be of a generation that is revoked, and a sweep needs the bank in any case.
+            self.bank.question.want();
+        }
+        if !is_adopted {
+            self.signer.handle_death(now.steady, id);
+        }
+        for ticket in self.jobs.take_followers(id) {
+            self.jobs.requeue(now.steady, ticket, self.list.next_serial());
+        }
+    }
+
+    /// A receipt is a proof of death for each of its rivals, so a cancel that wins needs no archive.
+    fn deaths_by(&self, receipt: &Receipt) -> Vec<DeathProof> {
+        let called_off = self.line.called_off.iter().map(|&id| self.line.payment(id));
+        let rivals = called_off.filter(|it| it.terms.is_rival(&receipt.payment().terms));
+        rivals.map(|&payment| DeathProof::new(payment, vec![receipt.0.clone()])).collect()
+    }
+
+    fn open(&self, id: PaymentId) -> Option<OutgoingPayment> {
+        self.line.get(id).filter(|it| it.state.is_open()).copied()
+    }
+
+    /// Has the archives asked about a payment that is said to have a yes. Returns whether it is new.
+    fn adopt(&mut self, now: Now, payment: &Payment) -> bool {
+        let id = payment.id(&self.network);
+        // One that has no unsettled point can never be confirmed, and is in nobody's way.
+        let is_new = self.line.get(id).is_none()
+            && !covers(&self.line.settled, payment.terms.range())
+            && self.is_on_the_line(&payment.terms);
+        if is_new {
+            self.allow(payment.terms.allowance);
+            self.record(Entry::Adopted(Box::new(*payment)), None);
+            self.signer.open_run = None;
+        }
+        if self.line.open.contains(&(payment.terms.offset, id)) {
+            self.tracker.watch(now.steady, id);
+            self.tracker.hurry(now.steady, id);
+        }
+        is_new
+    }
+
+    /// A valid payment's allowance has been checked only if its bank is a founder. Anyone could make up another's.
+    fn is_on_the_line(&self, terms: &Terms) -> bool {
+        let is_allowed =
+            || terms.allowance.signature_check(&self.network, &self.account).is_ok_and(|it| it.holds());
+        (terms.payer == self.account && terms.check_current().is_ok())
+            && !(terms.is_self_payment() && terms.offset >= REVOKING_FROM)
+            && (self.network.is_founder(self.account.bank) || is_allowed())
+    }
+}

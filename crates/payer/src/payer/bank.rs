@@ -1,0 +1,102 @@
+//! What the bank says, and what a payer does when that is too little.
+//!
+//! A bank learns of releases from the archives, and may have lost them, so one that falls short is handed the saved proofs.
+
+use tallyline_protocol::{Allowance, Amount, Timestamp};
+
+use super::{PATIENCE, POLL, Payer};
+use crate::question::Question;
+use crate::{Action, BankAnswer, Declined, Entry, Now, Ticket, Wait};
+
+/// How many proofs one short answer brings about.
+const AT_ONCE: usize = 32;
+
+/// The bank's last word. Nothing proves it, and it decides only whether to wait.
+#[derive(Clone, Debug)]
+pub(super) struct Bank {
+    pub question: Question,
+    pub horizon: Option<Timestamp>,
+    last: BankAnswer,
+    released: Option<u128>,
+    /// How many of the newest releases have been handed over since it fell short.
+    handed: usize,
+}
+
+impl Bank {
+    pub fn new() -> Self {
+        Self {
+            question: Question::new(POLL),
+            horizon: None,
+            last: BankAnswer::Silent,
+            released: None,
+            handed: 0,
+        }
+    }
+
+    /// Whether it has answered the question `serial`, or a later one, with an allowance.
+    pub fn has_shown_the_account(&self, serial: u64) -> bool {
+        self.question.has_answered(serial) && matches!(self.last, BankAnswer::Account { .. })
+    }
+
+    /// How much of a total that is released it has yet to give back.
+    pub fn owed(&self, released: Amount) -> Amount {
+        let given = self.released.and_then(|total| total.try_into().ok()).unwrap_or(u64::MAX);
+        Amount(released.0.saturating_sub(given))
+    }
+}
+
+impl Payer {
+    /// The answer to [`Action::AskBank`].
+    pub fn handle_bank(&mut self, now: Now, answer: BankAnswer) {
+        self.bank.question.handle_answer(now.steady);
+        self.handle_account(answer);
+    }
+
+    /// An answer from the bank that the payer did not ask for.
+    pub fn handle_account(&mut self, answer: BankAnswer) {
+        self.bank.last = answer;
+        self.jobs.review_all();
+        let BankAnswer::Account { allowance, released, horizon } = answer else { return };
+        (self.bank.released, self.bank.horizon) = (Some(released), horizon);
+        self.allow(allowance);
+        if self.bank.owed(self.line.released.amount()).0 == 0 {
+            self.bank.handed = 0;
+            return;
+        }
+        // It does not say which points it lacks. So the newest go first, then older ones, and after the oldest the newest again.
+        let entries: Vec<_> =
+            self.line.releases.iter().rev().skip(self.bank.handed).take(AT_ONCE).copied().collect();
+        self.bank.handed = (self.bank.handed + entries.len()) % self.line.releases.len();
+        self.act(Action::HandToBank(entries));
+    }
+
+    /// Takes a verified allowance, if it is for this key and newer than the last.
+    pub(super) fn allow(&mut self, allowance: Allowance) {
+        let rank = |it: Allowance| (it.term, it.generation, it.limit, it.floor);
+        if self.line.allowance.map(rank) < Some(rank(allowance))
+            && allowance.signer.unwrap_or(self.account.key) == self.signer.key.public()
+        {
+            self.record(Entry::Allowed(Box::new(allowance)), None);
+        }
+    }
+
+    /// A task needs the limit to be higher by `lacking`. It waits for what the bank owes, and briefly for a credit.
+    pub(super) fn await_money(&mut self, now: Now, ticket: Ticket, lacking: u64) {
+        self.bank.question.want();
+        let is_owed = lacking <= self.bank.owed(self.line.released.amount()).0;
+        let job = self.jobs.get_mut(ticket);
+        job.wait = Some(if is_owed && lacking > 0 { Wait::Release } else { Wait::Bank });
+        let (since, serial) = *job.short.get_or_insert((now.steady, self.bank.question.next_serial()));
+        let is_late = now.steady.since(since) >= PATIENCE;
+        let declined = match self.bank.last {
+            _ if !self.bank.question.has_answered(serial) => return,
+            BankAnswer::Refused => Declined::NoAllowance,
+            BankAnswer::Silent if is_late => Declined::NoAllowance,
+            BankAnswer::Account { .. } if is_late && !is_owed => {
+                Declined::Insufficient { spendable: self.line.balance().spendable }
+            }
+            _ => return,
+        };
+        self.answer(ticket, Err(declined));
+    }
+}

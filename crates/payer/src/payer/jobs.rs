@@ -1,0 +1,298 @@
+//! Callers' tasks, from their arrival to their answers. A task either follows a payment or waits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tallyline_protocol::{PaymentId, Terms, Timestamp};
+
+use super::signing::Draft;
+use super::{PATIENCE, Payer};
+use crate::judging::{Judge, Verdict};
+use crate::{Action, Bill, Declined, Now, Task, Ticket, Wait};
+
+/// How often waiting tasks are looked at for the passing of time alone.
+const REVIEW: Duration = Duration::from_millis(250);
+
+/// A task, and how far it has got. Times are steady.
+#[derive(Clone, Debug)]
+pub(super) struct Job {
+    pub task: Task,
+    /// When it arrived, or its last payment died.
+    pub since: Timestamp,
+    /// The first list that was asked for after that.
+    pub list_serial: u64,
+    /// The payment that it follows or, while it waits, the last that died.
+    pub payment: Option<PaymentId>,
+    /// When it first had a payment.
+    pub first_sent: Option<Timestamp>,
+    /// When [`Bill::within`] runs out. It is fixed with the first payment.
+    pub ends_at: Option<Timestamp>,
+    /// The owner has cancelled its payment.
+    pub is_cancelled: bool,
+    /// What it waits for, if that is not just its turn.
+    pub wait: Option<Wait>,
+    /// Since when it has needed the bank, and the first question after that.
+    pub short: Option<(Timestamp, u64)>,
+    pub recovery: super::recovery::Progress,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Jobs {
+    all: BTreeMap<Ticket, Job>,
+    tickets: u64,
+    followers: BTreeMap<PaymentId, Vec<Ticket>>,
+    waiting: BTreeSet<Ticket>,
+    /// Those that wait for every point to be settled.
+    pub in_line: BTreeSet<Ticket>,
+    /// Those that have not been considered since they began to wait.
+    fresh: Vec<Ticket>,
+    review_at: Timestamp,
+}
+
+/// What a waiting task does next.
+enum Step {
+    Done,
+    Follow(PaymentId),
+    /// It needs nothing to be signed or cancelled.
+    Aside(Wait),
+    /// It needs its turn, and then this payment, if that is known.
+    InLine(Option<Box<Draft>>),
+}
+
+impl Jobs {
+    pub fn get(&self, ticket: Ticket) -> &Job {
+        &self.all[&ticket]
+    }
+
+    pub fn get_mut(&mut self, ticket: Ticket) -> &mut Job {
+        self.all.get_mut(&ticket).expect("the task has not ended")
+    }
+
+    pub fn want_a_turn(&self) -> bool {
+        !self.in_line.is_empty()
+    }
+
+    /// The first task in line after `ticket`.
+    pub fn after(&self, ticket: Ticket) -> Option<Ticket> {
+        self.in_line.range(Ticket(ticket.0 + 1)..).next().copied()
+    }
+
+    pub fn review_all(&mut self) {
+        self.review_at = Timestamp::ZERO;
+    }
+
+    pub fn poll_review(&mut self, now: Timestamp) -> Vec<Ticket> {
+        let fresh = std::mem::take(&mut self.fresh);
+        if now < self.review_at {
+            return fresh;
+        }
+        self.review_at = now + REVIEW;
+        self.waiting.iter().copied().collect()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        (!self.waiting.is_empty()).then_some(self.review_at)
+    }
+
+    /// The payment `id` has ended. If it was nobody's, any waiting task may have depended on it.
+    pub fn take_followers(&mut self, id: PaymentId) -> Vec<Ticket> {
+        let followers = self.followers.remove(&id).unwrap_or_default();
+        if followers.is_empty() {
+            self.review_all();
+        }
+        followers
+    }
+
+    pub fn handle_cancelled(&mut self, id: PaymentId) {
+        for ticket in self.followers.get(&id).cloned().unwrap_or_default() {
+            self.get_mut(ticket).is_cancelled = true;
+        }
+    }
+
+    pub fn requeue(&mut self, now: Timestamp, ticket: Ticket, list_serial: u64) {
+        let job = self.get_mut(ticket);
+        (job.since, job.list_serial, job.short) = (now, list_serial, None);
+        self.waiting.insert(ticket);
+        self.fresh.push(ticket);
+    }
+
+    fn remove(&mut self, ticket: Ticket) {
+        self.waiting.remove(&ticket);
+        self.in_line.remove(&ticket);
+        if let Some(followers) =
+            self.all.remove(&ticket).and_then(|job| self.followers.get_mut(&job.payment?))
+        {
+            followers.retain(|&other| other != ticket);
+        }
+    }
+}
+
+impl Payer {
+    /// A caller wants something done. It gets one [`Action::Answered`], unless it is withdrawn first.
+    pub fn handle_task(&mut self, now: Now, task: Task) -> Ticket {
+        match task {
+            Task::Restore => self.handle_doubt(),
+            Task::Look => self.pursue_what_has_lapsed(now),
+            _ => {}
+        }
+        self.jobs.tickets += 1;
+        let (ticket, list_serial) = (Ticket(self.jobs.tickets), self.list.next_serial());
+        let job = Job {
+            task,
+            since: now.steady,
+            list_serial,
+            payment: None,
+            first_sent: None,
+            ends_at: None,
+            is_cancelled: false,
+            wait: None,
+            short: None,
+            recovery: Default::default(),
+        };
+        self.jobs.all.insert(ticket, job);
+        self.jobs.requeue(now.steady, ticket, list_serial);
+        ticket
+    }
+
+    /// Its caller has left, so nothing more is signed for it. A payment that it has goes on.
+    pub fn handle_withdrawn(&mut self, ticket: Ticket) {
+        self.jobs.remove(ticket);
+    }
+
+    /// The open payment that does what a task asks, if there is one.
+    pub fn following(&self, ticket: Ticket) -> Option<PaymentId> {
+        self.jobs.all.get(&ticket)?.payment.filter(|_| !self.jobs.waiting.contains(&ticket))
+    }
+
+    /// For how long a task has had no payment, if it has none and has not ended.
+    pub fn unsigned_for(&self, now: Now, ticket: Ticket) -> Option<Duration> {
+        self.jobs.waiting.contains(&ticket).then(|| now.steady.since(self.jobs.get(ticket).since))
+    }
+
+    /// What a task waits for, unless it has ended.
+    pub fn wait(&self, ticket: Ticket) -> Option<Wait> {
+        let own = self.following(ticket).map(Wait::Payment).or(self.jobs.all.get(&ticket)?.wait);
+        // With neither, it has not been considered yet.
+        Some(own.or(self.obstacle()).unwrap_or(Wait::Bank))
+    }
+
+    pub(super) fn answer(&mut self, ticket: Ticket, answer: Result<Option<PaymentId>, Declined>) {
+        self.jobs.remove(ticket);
+        self.act(Action::Answered(ticket, answer));
+    }
+
+    /// Takes a waiting task as far as it goes without signing, and returns the payment that it needs, if any.
+    pub(super) fn consider(&mut self, now: Now, ticket: Ticket) -> Option<Box<Draft>> {
+        if !self.jobs.waiting.contains(&ticket) {
+            return None;
+        }
+        match self.step(now, self.jobs.get(ticket)) {
+            Err(declined) => self.answer(ticket, Err(declined)),
+            Ok(Step::Done) => self.answer(ticket, Ok(None)),
+            Ok(Step::Follow(id)) => self.follow(now, ticket, id),
+            Ok(Step::Aside(wait)) => {
+                self.jobs.in_line.remove(&ticket);
+                self.jobs.get_mut(ticket).wait = Some(wait);
+                match wait {
+                    Wait::History => self.list.want(),
+                    Wait::Release => self.await_release(now, ticket),
+                    _ => {}
+                }
+            }
+            Ok(Step::InLine(draft)) => {
+                self.jobs.in_line.insert(ticket);
+                self.jobs.get_mut(ticket).wait = None;
+                return draft;
+            }
+        }
+        None
+    }
+
+    pub(super) fn follow(&mut self, now: Now, ticket: Ticket, id: PaymentId) {
+        self.act(Action::Signed(ticket, id));
+        if self.line.get(id).is_some_and(|it| it.state.is_settled()) {
+            return self.answer(ticket, Ok(Some(id)));
+        }
+        self.jobs.waiting.remove(&ticket);
+        self.jobs.in_line.remove(&ticket);
+        self.jobs.followers.entry(id).or_default().push(ticket);
+        let job = self.jobs.get_mut(ticket);
+        (job.ends_at, job.payment) = (job.end_of_time(now.steady), Some(id));
+        let age = now.steady.since(*job.first_sent.get_or_insert(now.steady));
+        self.pursue(now, id, age);
+    }
+
+    fn step(&self, now: Now, job: &Job) -> Result<Step, Declined> {
+        let judge = Judge {
+            network: &self.network,
+            account: self.account,
+            line: &self.line,
+            date: self.clock.date(now),
+        };
+        let has_looked = self.list.has_answered(job.list_serial);
+        let (payee, verdict) = match &job.task {
+            Task::Look if !has_looked => return Ok(Step::Aside(Wait::History)),
+            Task::Look => {
+                let unheard = self.tracker.unheard.iter().find(|id| !self.jobs.followers.contains_key(id));
+                let unheard = unheard.filter(|_| now.steady.since(job.since) < PATIENCE);
+                return Ok(unheard.map_or(Step::Done, |&id| Step::Aside(Wait::Payment(id))));
+            }
+            Task::Reclaim | Task::Restore if job.recovery.released.is_some() => {
+                return Ok(Step::Aside(Wait::Release));
+            }
+            Task::Reclaim | Task::Restore => return self.get_in_line(now, job, None),
+            Task::Pay(bill) => match self.equal_payment(bill) {
+                Some(id) => return Ok(Step::Follow(id)),
+                None => (bill.payee, judge.bill(bill, |id| self.returned.contains(&id))?),
+            },
+            Task::PayBack(pay_back) => match judge.pay_back(pay_back) {
+                Ok(Verdict::Follow(id)) => return Ok(Step::Follow(id)),
+                Err(Declined::NotRefundable) => return Err(Declined::NotRefundable),
+                // An old copy would quote a wrong remainder, or give it the number of a refund that it has lost.
+                _ if self.line.is_behind => return self.get_in_line(now, job, None),
+                _ if pay_back.refund.number.is_none() && !has_looked => {
+                    return Ok(Step::Aside(Wait::History));
+                }
+                verdict => (pay_back.original.payer, verdict?),
+            },
+        };
+        let (amount, reference) = match verdict {
+            Verdict::Follow(id) => return Ok(Step::Follow(id)),
+            Verdict::Undecided => return self.get_in_line(now, job, None),
+            Verdict::Sign(amount, reference) => (amount, reference),
+        };
+        self.network.clears(self.account.bank, payee.bank).map_err(Declined::Barred)?;
+        match (self.dates(now, job), job.payment) {
+            (Ok(dates), _) if !job.is_cancelled => {
+                self.get_in_line(now, job, Some(Box::new(Draft::new(payee, amount, reference, dates)?)))
+            }
+            // Another device may have paid it, and the caller should then hear that.
+            (_, Some(_)) if self.line.is_behind && !has_looked => Ok(Step::Aside(Wait::History)),
+            (_, Some(dead)) => Err(Declined::Dead(dead)),
+            (Err(Declined::Expired), None) if !has_looked => Ok(Step::Aside(Wait::History)),
+            (Err(Declined::Expired), None) if self.line.is_behind => self.get_in_line(now, job, None),
+            (dates, None) => Err(dates.expect_err("only a task that has had a payment is cancelled")),
+        }
+    }
+
+    fn get_in_line(&self, now: Now, job: &Job, draft: Option<Box<Draft>>) -> Result<Step, Declined> {
+        let has_tried = self.list.has_answered(job.list_serial.max(self.behind_until));
+        let in_vain_for = now.steady.since(job.since).min(self.list.age(now.steady));
+        if self.line.is_behind && has_tried && in_vain_for >= PATIENCE {
+            return Err(Declined::NoList);
+        }
+        Ok(Step::InLine(draft))
+    }
+
+    /// See [`Bill::finishes_equal`].
+    fn equal_payment(&self, bill: &Bill) -> Option<PaymentId> {
+        let is_equal = |id: &PaymentId| {
+            let Terms { payee, amount, reference, .. } = self.line.payment(*id).terms;
+            (payee, amount, reference) == (bill.payee, bill.amount, bill.reference)
+                && self.line.get(*id).is_some_and(|it| !it.is_adopted)
+                && self.jobs.followers.get(id).is_none_or(Vec::is_empty)
+        };
+        let may_be_a_retry = bill.finishes_equal && bill.reference.as_bytes().is_empty();
+        may_be_a_retry.then(|| self.line.open.iter().map(|&(_, id)| id).find(is_equal))?
+    }
+}

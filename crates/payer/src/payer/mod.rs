@@ -1,0 +1,265 @@
+//! The state machine, and its outputs. Each file beside this one is one part of its work.
+
+mod answers;
+mod bank;
+mod jobs;
+mod recovery;
+mod signing;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bank::Bank;
+use jobs::Jobs;
+pub use signing::LEAST_LIFETIME;
+use signing::Signer;
+use tallyline_protocol::{
+    Account, Allowance, Amount, Network, Offset, PROMISED, PaymentId, ProofFile, SecretKey, Terms, Timestamp,
+};
+
+use crate::clock::Clock;
+use crate::line::Line;
+use crate::question::Question;
+use crate::tracker::Tracker;
+use crate::{Action, Balance, Entry, Inquiry, InvalidEntry, ListQuestion, Now, OutgoingPayment, Record};
+
+/// The pause before a bank or an archive is asked again. People do not notice it.
+const POLL: Duration = Duration::from_millis(50);
+/// For how long a task waits for a server that does not answer, or for money that may be on its way.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// One account's spending, with no I/O.
+///
+/// After any `handle_*`, call [`Self::advance`]. Then save what [`Self::poll_unsaved`] gives, say so with [`Self::handle_saved`],
+/// carry out each [`Self::poll_action`], and come back at [`Self::poll_timeout`].
+#[derive(Clone, Debug)]
+pub struct Payer {
+    network: Arc<Network>,
+    account: Account,
+    line: Line,
+    signer: Signer,
+    clock: Clock,
+    jobs: Jobs,
+    tracker: Tracker,
+    bank: Bank,
+    list: Question,
+    /// Only the answer to this question, or to a later one, ends being behind.
+    behind_until: u64,
+    news: Question,
+    /// Whether it is working to end every open payment.
+    is_resumed: bool,
+    /// Whether it is working to end those that are called off.
+    is_cancelling: bool,
+    /// Confirmed payments that their payees have paid back in full.
+    returned: BTreeSet<PaymentId>,
+    unsaved: Vec<Record>,
+    saved: u64,
+    /// Each with the number of entries that must be saved first.
+    actions: VecDeque<(u64, Action)>,
+}
+
+impl Payer {
+    /// A payer whose key has never paid, unless entries are replayed. For any other, call [`Self::handle_doubt`].
+    pub fn new(network: Arc<Network>, account: Account, key: SecretKey) -> Self {
+        Self {
+            network,
+            account,
+            line: Line::default(),
+            signer: Signer::new(key),
+            clock: Clock::default(),
+            jobs: Jobs::default(),
+            tracker: Tracker::default(),
+            bank: Bank::new(),
+            list: Question::new(POLL),
+            behind_until: 0,
+            news: Question::new(PROMISED),
+            is_resumed: false,
+            is_cancelling: false,
+            returned: BTreeSet::new(),
+            unsaved: Vec::new(),
+            saved: 0,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Takes the next entry that was saved earlier. All of them come before any other input.
+    pub fn replay(&mut self, entry: &Entry) -> Result<(), InvalidEntry> {
+        if !self.line.fits(&self.network, self.account, entry) {
+            return Err(InvalidEntry);
+        }
+        self.line.apply(&self.network, entry);
+        self.saved = self.line.entries;
+        Ok(())
+    }
+
+    /// Does all that can be done now. Nothing else signs. `random` must be fresh, since salts are made from it.
+    pub fn advance(&mut self, now: Now, random: [u8; 32]) {
+        self.signer.stir(random);
+        self.signer.paused_until.take_if(|until| *until <= now.steady);
+        for ticket in self.jobs.poll_review(now.steady) {
+            self.consider(now, ticket);
+        }
+        if self.jobs.want_a_turn() {
+            self.handle_resume(now);
+            if self.obstacle().is_none() {
+                self.end_recoveries(now);
+            }
+            match self.obstacle() {
+                Some(obstacle) => self.work_on(now, obstacle),
+                None => self.sign_run(now),
+            }
+            self.extend_run(now);
+        }
+        self.cancel_what_is_called_off(now);
+        self.fill_holes(now);
+        self.ask(now.steady);
+    }
+
+    /// The records to save, in order.
+    pub fn poll_unsaved(&mut self) -> Vec<Record> {
+        std::mem::take(&mut self.unsaved)
+    }
+
+    /// So many entries are now durable, in all.
+    pub fn handle_saved(&mut self, entries: u64) {
+        assert!(entries <= self.line.entries, "only its own entries are saved");
+        self.saved = self.saved.max(entries);
+    }
+
+    /// The next thing to do. A payment is given out only once it is saved, so a crash forgets none that can have left.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front_if(|(entries, _)| *entries <= self.saved).map(|(_, action)| action)
+    }
+
+    /// The steady time at which to call [`Self::advance`], if nothing else happens.
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        let questions = [&self.bank.question, &self.list, &self.news].map(Question::poll_timeout);
+        let others = [self.tracker.poll_timeout(), self.jobs.poll_timeout(), self.signer.paused_until];
+        questions.into_iter().chain(others).flatten().min()
+    }
+
+    /// How many entries there are, saved or not.
+    pub fn entries(&self) -> u64 {
+        self.line.entries
+    }
+
+    /// The account.
+    pub fn account(&self) -> Account {
+        self.account
+    }
+
+    /// The newest allowance seen.
+    pub fn allowance(&self) -> Option<Allowance> {
+        self.line.allowance
+    }
+
+    /// It has verified a receipt or a release for every point below this.
+    pub fn known(&self) -> Offset {
+        self.line.known()
+    }
+
+    /// Whether it has had a sign that its key may have made payments which it does not know.
+    pub fn is_behind(&self) -> bool {
+        self.line.is_behind || self.line.known() < self.line.floor()
+    }
+
+    /// One payment.
+    pub fn outgoing(&self, id: PaymentId) -> Option<&OutgoingPayment> {
+        self.line.get(id)
+    }
+
+    /// Every payment, in the order of the line.
+    pub fn payments(&self) -> Vec<OutgoingPayment> {
+        let mut payments: Vec<_> = self.line.payments().collect();
+        payments.sort_by_key(|it| (it.payment.terms.offset, it.payment.terms.issued_at));
+        payments.into_iter().copied().collect()
+    }
+
+    /// The payments with just this payee and reference that are not dead. An empty reference has none.
+    pub fn payments_for(&self, payee: Account, reference: Reference) -> Vec<OutgoingPayment> {
+        let alive = self.line.alive(payee, &reference).into_iter();
+        alive.filter(|it| it.payment.terms.reference == reference).copied().collect()
+    }
+
+    /// The open cancels that overlap the payment `id`.
+    pub fn cancels_of(&self, id: PaymentId) -> Vec<PaymentId> {
+        let Some(outgoing) = self.line.get(id) else { return Vec::new() };
+        let racing = self.line.open_cancels().filter(|it| it.payment.terms.overlaps(&outgoing.payment.terms));
+        racing.map(|it| it.id).collect()
+    }
+
+    /// The sum of the confirmed pay-backs of a payment to this account.
+    pub fn paid_back(&self, original: &Terms) -> Amount {
+        let pay_backs = self.line.pay_backs(original.payer, original.id(&self.network));
+        let confirmed = pay_backs.iter().filter(|(_, it)| it.state.is_settled());
+        Amount(confirmed.map(|(_, it)| it.payment.terms.amount.0).sum())
+    }
+
+    /// Where the money is, by the newest allowance seen.
+    pub fn balance(&self) -> Balance {
+        let returning = self.bank.owed(self.line.released.amount());
+        Balance { returning, horizon: self.bank.horizon, ..self.line.balance() }
+    }
+
+    fn record(&mut self, entry: Entry, proof: Option<ProofFile>) {
+        debug_assert!(self.line.fits(&self.network, self.account, &entry), "the log would not replay");
+        let ended = self.line.apply(&self.network, &entry);
+        self.unsaved.push(Record { entry, proof });
+        for id in ended {
+            self.tracker.handle_ended(id);
+            self.stop_sending(id);
+            self.act(Action::Ended(id));
+        }
+    }
+
+    fn act(&mut self, action: Action) {
+        self.actions.push_back((self.line.entries, action));
+    }
+
+    /// Works for the end of an open payment.
+    fn pursue(&mut self, now: Now, id: PaymentId, age: Duration) {
+        let payment = *self.line.payment(id);
+        if !payment.terms.is_self_payment() {
+            self.tracker.watch(now.steady, id);
+        }
+        if self.line.called_off.contains(&id) {
+            self.is_cancelling = true;
+            self.tracker.hurry(now.steady, id);
+        } else if self.tracker.sent.insert(id) {
+            self.act(Action::Send { payment, age });
+        }
+    }
+
+    fn stop_sending(&mut self, id: PaymentId) {
+        if self.tracker.sent.remove(&id) {
+            self.act(Action::Withdraw(id));
+        }
+    }
+
+    fn ask(&mut self, now: Timestamp) {
+        while let Some(id) = self.tracker.poll_inquiry(now) {
+            let payment = *self.line.payment(id);
+            let has_lost = self.line.settled.overlaps(&payment.terms.range());
+            let payment = (has_lost || !self.line.called_off.contains(&id)).then_some(payment);
+            self.act(Action::Inquire(Inquiry { id, payment }));
+        }
+        // A cancel that shares its range with a dead payment's yeses gets no receipt, and only an archive has the release.
+        if self.line.open_cancels().any(|cancel| self.tracker.sent.contains(&cancel.id)) {
+            self.list.want();
+            if self.list.age(now) >= PROMISED {
+                self.news.want();
+            }
+        }
+        if let Some(serial) = self.list.poll(now) {
+            let is_repeat = self.list.age(now) >= PROMISED || self.signer.tries > 2;
+            self.act(Action::List(ListQuestion { from: self.line.known(), serial, is_repeat }));
+        }
+        if self.bank.question.poll(now).is_some() {
+            self.act(Action::AskBank);
+        }
+        if self.news.poll(now).is_some() {
+            self.act(Action::AskNews);
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Runs: the only place where a payer claims a range for a bill.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use sha2::{Digest, Sha256};
+use tallyline_protocol::{
+    Account, Amount, Invalid, MAX_LIFETIME, MAX_RUN_BILLS, Offset, PROMISED, Payment, PaymentId, Range,
+    Reference, RequestReference, Run, Salt, SecretKey, Terms, Timestamp,
+};
+
+use super::Payer;
+use super::jobs::Job;
+use crate::line::{BillKey, bill_key};
+use crate::{Bill, Declined, Entry, Now, Task, Ticket};
+
+/// Nothing is signed that has less than this left to live.
+pub const LEAST_LIFETIME: Duration = Duration::from_secs(5);
+/// No payment joins a run while so many are open.
+const MAX_OPEN: usize = 65_536;
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub(super) struct Signer {
+    pub key: SecretKey,
+    /// The random run that payments with no reference may still join.
+    pub open_run: Option<OpenRun>,
+    /// How often it has signed since its last receipt.
+    pub tries: u32,
+    /// The steady time before which it signs nothing.
+    pub paused_until: Option<Timestamp>,
+    /// For each route, when it may next name holes, and those that have yet to be filled.
+    pub holes: BTreeMap<usize, (Timestamp, Vec<Range>)>,
+    random: [u8; 32],
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct OpenRun {
+    run: Run,
+    next: Offset,
+    /// A steady time.
+    closes_at: Timestamp,
+}
+
+/// A payment that has yet to be given its range.
+pub(super) struct Draft {
+    payee: Account,
+    amount: Amount,
+    reference: Reference,
+    issued_at: Timestamp,
+    deadline: Timestamp,
+}
+
+/// The drafts that are signed together. Each was judged without the others, so none may bear on another.
+#[derive(Default)]
+struct Plan {
+    drafts: Vec<(Ticket, Draft, Range)>,
+    bills: BTreeSet<BillKey>,
+    /// The payments that some draft pays back.
+    returned: BTreeSet<PaymentId>,
+}
+
+impl Signer {
+    pub fn new(key: SecretKey) -> Self {
+        Self { key, open_run: None, tries: 0, paused_until: None, holes: BTreeMap::new(), random: [0; 32] }
+    }
+
+    pub fn stir(&mut self, fresh: [u8; 32]) {
+        self.random.iter_mut().zip(fresh).for_each(|(byte, fresh)| *byte = byte.wrapping_add(fresh));
+    }
+
+    /// Two devices whose payments keep killing each other must get out of step. An id is as good as random.
+    pub fn handle_death(&mut self, now: Timestamp, id: PaymentId) {
+        self.open_run = None;
+        if let Some(doublings) = self.tries.checked_sub(2) {
+            let pause = (FIRST_PAUSE * (1 << doublings.min(8))).min(LONGEST_PAUSE);
+            self.paused_until = Some(now + pause * (256 + u32::from(id.0[0])) / 512);
+        }
+    }
+
+    /// The bytes are shown to others, so they must say nothing of the next.
+    fn draw(&mut self) -> [u8; 16] {
+        let hash = |label: u8| {
+            <[u8; 32]>::from(Sha256::new().chain_update([label]).chain_update(self.random).finalize())
+        };
+        let drawn = hash(0);
+        self.random = hash(1);
+        drawn.as_chunks().0[0]
+    }
+}
+
+impl Draft {
+    pub fn new(
+        payee: Account,
+        amount: Amount,
+        reference: Reference,
+        (issued_at, deadline): (Timestamp, Timestamp),
+    ) -> Result<Self, Declined> {
+        if amount.0 == 0 {
+            return Err(Declined::Invalid(Invalid::ZeroAmount));
+        }
+        if payee.key.has_small_order() {
+            return Err(Declined::Invalid(Invalid::WeakKey));
+        }
+        Ok(Self { payee, amount, reference, issued_at, deadline })
+    }
+}
+
+impl Job {
+    /// The steady time at which [`Bill::within`] runs out. A bill that is signed promptly has all of it from then.
+    pub fn end_of_time(&self, now: Timestamp) -> Option<Timestamp> {
+        let Task::Pay(Bill { within, .. }) = self.task else { return None };
+        self.ends_at.or(Some(now.min(self.since + PROMISED) + within?))
+    }
+}
+
+impl Payer {
+    /// The date and the deadline of a payment that is signed for this task now.
+    pub(super) fn dates(&self, now: Now, job: &Job) -> Result<(Timestamp, Timestamp), Declined> {
+        let date = self.clock.date(now);
+        let Task::Pay(bill) = &job.task else { return Ok((date, date + MAX_LIFETIME)) };
+        // A request's reference may have been typed by hand. With any other dates, the till would pay it back.
+        let request = RequestReference::parse(&bill.reference).filter(|it| date < it.expires_at);
+        let issued_at = request.map_or(date, |it| date.max(it.opens_at()));
+        let last = job.payment.map(|id| &self.line.payment(id).terms);
+        let earlier =
+            RequestReference::parse(&bill.reference).filter(|it| last.is_some_and(|last| it.dates_fit(last)));
+        let expires_at = bill.expires_at.or(request.or(earlier).map(|it| it.expires_at));
+        let mut lifetime = MAX_LIFETIME;
+        for (left, declined) in [
+            (expires_at.map(|end| end.since(issued_at)), Declined::Expired),
+            (job.end_of_time(now.steady).map(|end| end.since(now.steady)), Declined::TooLate),
+        ] {
+            lifetime = lifetime.min(left.unwrap_or(lifetime));
+            if lifetime < LEAST_LIFETIME {
+                return Err(declined);
+            }
+        }
+        Ok((issued_at, issued_at + lifetime))
+    }
+
+    /// Signs the tasks in line as one run, from the first point that is not settled.
+    pub(super) fn sign_run(&mut self, now: Now) {
+        assert!(
+            self.line.open.is_empty() && self.line.known() == self.line.goal(),
+            "it is not the run's turn"
+        );
+        self.signer.open_run = None;
+        let plan = self.plan(now, self.line.known(), false);
+        let Some((.., last)) = plan.drafts.last() else { return };
+        let run = if plan.bills.is_empty() {
+            let run = Run(self.signer.draw());
+            self.signer.open_run =
+                Some(OpenRun { run, next: last.end, closes_at: now.steady + MAX_LIFETIME });
+            Some(run)
+        } else {
+            let bills = plan.drafts.iter().map(|(_, draft, range)| (draft.payee, draft.reference, *range));
+            (plan.drafts.len() > 1).then(|| Run::of_bills(bills))
+        };
+        self.signer.tries += 1;
+        self.sign_plan(now, plan, run);
+    }
+
+    /// Payments with no reference name no bill, so they need not wait for those before them in a random run.
+    pub(super) fn extend_run(&mut self, now: Now) {
+        while let Some(open) = self.signer.open_run.filter(|it| now.steady < it.closes_at)
+            && matches!(self.obstacle(), Some(crate::Wait::Payment(_)))
+            && self.line.open.len() < MAX_OPEN
+        {
+            let plan = self.plan(now, open.next, true);
+            let Some((.., last)) = plan.drafts.last() else { return };
+            self.signer.open_run = Some(OpenRun { next: last.end, ..open });
+            self.sign_plan(now, plan, Some(open.run));
+        }
+    }
+
+    /// A cancel, if the allowance permits one there.
+    pub(super) fn sign_cancel(&mut self, now: Now, range: Range) -> Option<Payment> {
+        let (date, allowance) = (self.clock.date(now), self.line.allowance?);
+        let terms = Terms {
+            known: self.line.known().min(range.start),
+            salt: Salt(self.signer.draw()),
+            ..Terms::new(&self.network, self.account, self.account, range, date, allowance)
+        };
+        terms.check(&self.network).is_ok().then(|| terms.sign(&self.network, &self.signer.key))
+    }
+
+    fn plan(&mut self, now: Now, mut start: Offset, is_joining: bool) -> Plan {
+        let (mut plan, mut ticket) = (Plan::default(), Ticket(0));
+        while let Some(next) = self.jobs.after(ticket).filter(|_| plan.drafts.len() < MAX_RUN_BILLS) {
+            ticket = next;
+            let Some(draft) = self.consider(now, ticket) else { continue };
+            let (bill, room) =
+                (bill_key(draft.payee, &draft.reference), self.line.limit().0.saturating_sub(start.0));
+            // If later payments kept joining, the run would never end, and this bill would wait for ever.
+            if is_joining && bill.is_some() {
+                break;
+            }
+            if bill.as_ref().is_some_and(|bill| plan.bills.contains(bill)) {
+                continue;
+            }
+            if draft.amount.0 > room {
+                self.await_money(now, ticket, draft.amount.0 - room);
+                continue;
+            }
+            if let Task::PayBack(pay_back) = &self.jobs.get(ticket).task
+                && (pay_back.while_kept.iter().any(|kept| plan.returned.contains(&kept.id(&self.network)))
+                    || !plan.returned.insert(pay_back.original.id(&self.network)))
+            {
+                continue;
+            }
+            let end = Offset(start.0 + draft.amount.0);
+            plan.bills.extend(bill);
+            plan.drafts.push((ticket, *draft, Range { start: std::mem::replace(&mut start, end), end }));
+        }
+        plan
+    }
+
+    fn sign_plan(&mut self, now: Now, plan: Plan, run: Option<Run>) {
+        let (known, allowance) = (self.line.known(), self.line.allowance.expect("a plan fits the limit"));
+        for (ticket, Draft { payee, reference, issued_at, deadline, .. }, range) in plan.drafts {
+            let plain = Terms::new(&self.network, self.account, payee, range, issued_at, allowance);
+            let terms = Terms { known, deadline, reference, run, salt: Salt(self.signer.draw()), ..plain };
+            debug_assert_eq!(terms.check(&self.network), Ok(()));
+            self.record(Entry::Signed(Box::new(terms.sign(&self.network, &self.signer.key))), None);
+            self.follow(now, ticket, terms.id(&self.network));
+        }
+    }
+}

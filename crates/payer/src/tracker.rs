@@ -1,0 +1,82 @@
+//! Which open payments are being sent, and when the archives are asked about each. Times are steady.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tallyline_protocol::{PROMISED, PaymentId, Timestamp};
+
+/// How many inquiries may be out at once.
+const MAX_INQUIRIES: usize = 16;
+const LEAST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Debug)]
+struct Watched {
+    since: Timestamp,
+    /// Absent while an inquiry is out.
+    due: Option<Timestamp>,
+    /// Whether a gateway is unlikely to bring its proof.
+    is_urgent: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Tracker {
+    /// The payments that the courier has.
+    pub sent: BTreeSet<PaymentId>,
+    /// The watched payments that no inquiry has come back for.
+    pub unheard: BTreeSet<PaymentId>,
+    watched: BTreeMap<PaymentId, Watched>,
+    timers: BTreeSet<(Timestamp, PaymentId)>,
+    inquiries: usize,
+}
+
+impl Tracker {
+    /// Has the archives asked about a payment, unless it ends as soon as promised.
+    pub fn watch(&mut self, now: Timestamp, id: PaymentId) {
+        self.watched.entry(id).or_insert_with(|| {
+            self.timers.insert((now + PROMISED, id));
+            self.unheard.insert(id);
+            Watched { since: now, due: Some(now + PROMISED), is_urgent: false }
+        });
+    }
+
+    /// Has them asked about a watched payment at once, and then often. Saying so again changes nothing.
+    pub fn hurry(&mut self, now: Timestamp, id: PaymentId) {
+        let Some(watched) = self.watched.get_mut(&id).filter(|it| !it.is_urgent) else { return };
+        watched.is_urgent = true;
+        if let Some(due) = &mut watched.due {
+            self.timers.remove(&(std::mem::replace(due, now), id));
+            self.timers.insert((now, id));
+        }
+    }
+
+    pub fn handle_ended(&mut self, id: PaymentId) {
+        self.unheard.remove(&id);
+        if let Some(due) = self.watched.remove(&id).and_then(|it| it.due) {
+            self.timers.remove(&(due, id));
+        }
+    }
+
+    /// Returns for how long the payment has been watched, unless it has ended.
+    pub fn handle_answer(&mut self, now: Timestamp, id: PaymentId) -> Option<Duration> {
+        self.inquiries = self.inquiries.saturating_sub(1);
+        self.unheard.remove(&id);
+        let watched = self.watched.get_mut(&id).filter(|it| it.due.is_none())?;
+        let age = now.since(watched.since);
+        let pause = if watched.is_urgent { age / 8 } else { age / 2 };
+        self.timers.insert((*watched.due.insert(now + pause.clamp(LEAST_PAUSE, LONGEST_PAUSE)), id));
+        Some(age)
+    }
+
+    pub fn poll_inquiry(&mut self, now: Timestamp) -> Option<PaymentId> {
+        self.poll_timeout().filter(|&due| due <= now)?;
+        let (_, id) = self.timers.pop_first()?;
+        self.watched.get_mut(&id).expect("only watched payments have timers").due = None;
+        self.inquiries += 1;
+        Some(id)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        self.timers.first().filter(|_| self.inquiries < MAX_INQUIRIES).map(|&(due, _)| due)
+    }
+}
