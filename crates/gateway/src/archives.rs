@@ -1,7 +1,7 @@
-//! Asking the archives about a payment whose range is taken.
+//! Asking the archives about a payment that round 0 cannot end, or no longer can.
 //!
 //! Validators forget old payments, and then refuse a retry just as they refuse a double spend. An archive can
-//! tell which it was. Archives may lie, so only a proof that holds, for this very payment, is passed on.
+//! tell which it was, and has the proofs of later rounds. Archives may lie, so only a proof that holds, for this very payment, is passed on.
 
 use std::sync::Arc;
 

@@ -15,8 +15,8 @@ use axum::{Json, Router};
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 use tallyline_protocol::wire::{self, Attempt, Failure};
-use tallyline_protocol::{Network, Payment, ProofFile, Retry};
-use tallyline_relay::{Origin, Relay};
+use tallyline_protocol::{DeathProof, Network, Payment, ProofFile, Retry};
+use tallyline_relay::{Ending, Origin, Relay};
 use tallyline_service::Problem;
 use tallyline_service::api::BINARY;
 use tallyline_service::api::gateway::{
@@ -60,7 +60,7 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) ->
         .merge(tallyline_service::http::openapi(Document::openapi()))
 }
 
-/// Submits a payment and waits for its receipt.
+/// Submits a payment and waits for its receipt, or for a proof that it will never have one.
 ///
 /// Sending the same payment again, here or to any other gateway, never pays twice. After any problem but
 /// `malformed_payment`, `invalid_payment` and `dead`, the payment may still be confirmed.
@@ -73,7 +73,7 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) ->
     responses(
         (status = 200, description = "The payment is final. With `Accept: application/octet-stream`, the bare proof file.",
             content((Confirmed = "application/json"), ("application/octet-stream"))),
-        (status = 409, description = "`dead`, with a `proof`; `overlaps`; or `too_many_holes`, with `holes`.",
+        (status = 409, description = "`dead`, with a `proof`; `split` or `overlaps`, after which an archive has the proof or soon will; or `too_many_holes`, with `holes`.",
             body = Problem, content_type = "application/problem+json"),
         (status = 422, description = "`invalid_payment`, with a `reason`; or `malformed`.",
             body = Problem, content_type = "application/problem+json"),
@@ -90,13 +90,19 @@ async fn submit(
     Posted { payment, accepts_binary }: Posted,
 ) -> Result<Response, Problem> {
     let receipt = match api.relay.confirm_from(api.origin(client.ip()), attempt, payment).await {
-        Ok(batch) => batch.receipt_file(&api.network, &batch.entries[0], payment),
-        Err(failure) if api.may_be_forgotten(&failure) => {
+        Ok(Ending::Confirmed(batch)) => batch.receipt_file(&api.network, &batch.entries[0], payment),
+        Ok(Ending::Dead(batch)) => {
+            return Err(api.dead(batch.proof(api.network.quorum(), &batch.0.entries[0], payment)));
+        }
+        Err(failure) if api.may_have_ended(&failure) => {
             api.receipt_from_archives(&payment, &failure).await?.encode(&api.network)
         }
         Err(Failure::Busy { retry_after_ms }) if attempt == Attempt::Backlog => {
             let retry_after_ms = retry_after_ms.max(api.refusals.lock().book(Instant::now()));
             return Err(problem(&Failure::Busy { retry_after_ms }));
+        }
+        Err(failure @ Failure::NoQuorum) if attempt == Attempt::Backlog => {
+            return Err(problem(&failure).with("retry_after_ms", api.refusals.lock().book(Instant::now())));
         }
         Err(failure) => return Err(problem(&failure)),
     };
@@ -146,9 +152,9 @@ impl Api {
         Origin(self.origins.hash_one(tallyline_link::source(address)) | 1 << 63)
     }
 
-    /// A few validators that have forgotten a payment, with a few that are down, leave it short of votes and yet are too few
-    /// to say that it overlaps. In an outage every payment is short of votes, and the archives are spared those.
-    fn may_be_forgotten(&self, failure: &Failure) -> bool {
+    /// Whether an archive may hold a proof that round 0 no longer gives. A few validators that have forgotten a payment, with a few
+    /// liars, only leave it short of votes. In an outage every payment is short of votes, and the archives are spared those.
+    fn may_have_ended(&self, failure: &Failure) -> bool {
         match failure {
             Failure::Overlaps | Failure::Split => true,
             Failure::NoQuorum => *self.relay.watch_answering().borrow() >= self.network.quorum().size(),
@@ -162,19 +168,19 @@ impl Api {
         payment: &Payment,
         failure: &Failure,
     ) -> Result<ProofFile, Problem> {
-        match self
-            .archives
-            .proof(payment)
-            .await
-            .map_err(|Busy| problem(&Failure::Busy { retry_after_ms: 1000 }))?
-        {
-            Some(death @ ProofFile::Death(_)) => {
-                let detail = "a rival took its range, so the payment can never be confirmed";
-                let problem = Problem::new(StatusCode::CONFLICT, "dead", Retry::No, detail);
-                Err(problem.with("proof", Base64(death.encode(&self.network))))
+        match self.archives.proof(payment).await {
+            Ok(Some(ProofFile::Death(proof))) => Err(self.dead(proof)),
+            Ok(Some(receipt)) => Ok(receipt),
+            Err(Busy) if *failure == Failure::NoQuorum => {
+                Err(problem(&Failure::Busy { retry_after_ms: 1000 }))
             }
-            Some(receipt) => Ok(receipt),
-            None => Err(problem(failure)),
+            Ok(None) | Err(Busy) => Err(problem(failure)),
         }
+    }
+
+    fn dead(&self, proof: DeathProof) -> Problem {
+        let detail = "a quorum voted against the payment, for its deadline or for a rival, so it can never be confirmed";
+        let problem = Problem::new(StatusCode::CONFLICT, "dead", Retry::No, detail);
+        problem.with("proof", Base64(ProofFile::Death(proof).encode(&self.network)))
     }
 }

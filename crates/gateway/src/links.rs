@@ -86,6 +86,7 @@ impl Wallet {
                 let repeats = repeats(&payments);
                 self.awaited.add(payments.len() - repeats);
                 self.handle_waste(repeats, 0);
+                self.reputation.lock().handle_submitted(attempt, payments.len() - repeats);
                 self.submit(&submitter, &rates, attempt, payments).await;
             }
         }
@@ -135,7 +136,12 @@ impl Wallet {
 
     fn judge(&self, reply: &FromGateway) {
         match reply {
-            FromGateway::Alive | FromGateway::Deaths(_) => return,
+            FromGateway::Alive => return,
+            FromGateway::Deaths(batch) => {
+                self.awaited.remove(batch.0.entries.len());
+                let waste = self.reputation.lock().handle_deaths(batch.0.entries.len());
+                self.handle_waste(waste, 0);
+            }
             FromGateway::Receipts(batch) => {
                 self.awaited.remove(batch.entries.len());
                 let new = self.alarm.lock().handle_receipts(Instant::now(), batch);

@@ -15,6 +15,7 @@ pub(crate) struct Metrics {
     bundle_payments: Histogram,
     joined: Counter,
     confirmed: Counter,
+    dead: Counter,
     invalid: Counter,
     shed: Counter,
     unconfirmed: Counter,
@@ -39,6 +40,7 @@ impl Metrics {
             bundle_payments: monitor.register("gateway_bundle_payments", "Payments in a bundle", sizes),
             joined: counter("joined_payments", "Submissions of a payment that was already in hand"),
             confirmed: counter("confirmed_payments", "Payments that got a receipt"),
+            dead: counter("dead_payments", "Payments that got a proof of death"),
             invalid: counter("invalid_payments", "Payments that were invalid"),
             shed: counter("shed_payments", "Payments that were told to retry because the gateway was busy"),
             unconfirmed: counter(
@@ -62,6 +64,7 @@ impl Metrics {
             Measure::Bundled(payments) => return self.bundle_payments.observe(payments as f64),
             Measure::Joined(count) => (&self.joined, count),
             Measure::Confirmed(count) => (&self.confirmed, count),
+            Measure::Dead(count) => (&self.dead, count),
             Measure::Invalid(count) => (&self.invalid, count),
             Measure::Shed(count) => (&self.shed, count),
             Measure::Unconfirmed(count) => (&self.unconfirmed, count),

@@ -151,5 +151,5 @@ async fn a_client_without_alpn_is_of_version_1() {
     let mut client =
         connector.connect(address.ip().into(), TcpStream::connect(address).await.unwrap()).await.unwrap();
     client.write_all(&[0, 0, 0, 1, 7]).await.unwrap();
-    assert_eq!(listener.accept().await.split().0.frame().await.unwrap(), [7][..]);
+    assert_names_both(&Receiver::new(client, 16).frame().await.unwrap_err(), 1, VERSION);
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::Error;
 
 /// The version of this program's links. Raise it with any change of a message that the last release could misread.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 pub(crate) const WITHOUT_ALPN: u32 = 1;
 pub(crate) const OTHER: &[u8] = b"tallyline/other";
 const PREFIX: &str = "tallyline/";

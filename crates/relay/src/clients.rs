@@ -10,9 +10,9 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
-use tallyline_protocol::{PaymentId, Timestamp};
+use tallyline_protocol::{Choice, DeathBatch, PaymentId, Timestamp};
 
-use crate::flight::{Flight, Key, Positions};
+use crate::flight::{Ended, Flight, Key, Positions};
 use crate::intake::{Origin, Waiting};
 use crate::output::{Measure, Output};
 
@@ -175,22 +175,34 @@ impl Clients {
         shed
     }
 
-    /// Sends receipts to all who await these payments.
-    pub fn confirm(&mut self, flight: &Flight, confirmed: Positions) {
+    /// Sends proofs to all who await these payments.
+    pub fn prove(&mut self, flight: &Flight, Ended { confirmed, dead }: Ended) {
+        if !confirmed.is_empty() {
+            self.send_proofs(flight, Choice::Yes, confirmed);
+            self.outputs.push_back(Output::Measure(Measure::Confirmed(confirmed.len())));
+        }
+        if !dead.is_empty() {
+            self.send_proofs(flight, Choice::No, dead);
+            self.outputs.push_back(Output::Measure(Measure::Dead(dead.len())));
+        }
+    }
+
+    fn send_proofs(&mut self, flight: &Flight, choice: Choice, ended: Positions) {
         let mut by_session: BTreeMap<u64, Vec<usize>> = BTreeMap::new();
-        for position in confirmed.iter() {
+        for position in ended.iter() {
             for session in self.finish(&flight.key(position)) {
                 by_session.entry(session).or_default().push(position);
             }
         }
-        let receipts = flight.receipts(confirmed);
+        let proofs = flight.proofs(choice, ended);
+        let reply = |batch| match choice {
+            Choice::Yes => FromGateway::Receipts(batch),
+            Choice::No => FromGateway::Deaths(DeathBatch(batch)),
+        };
         for (session, positions) in by_session {
-            let batches = receipts.of(&positions);
-            self.outputs.extend(
-                batches.into_iter().map(|batch| Output::Reply(session, FromGateway::Receipts(batch))),
-            );
+            self.outputs
+                .extend(proofs.of(&positions).into_iter().map(|batch| Output::Reply(session, reply(batch))));
         }
-        self.outputs.push_back(Output::Measure(Measure::Confirmed(confirmed.len())));
     }
 
     /// Tells all who await these payments that the relay has stopped working on them.

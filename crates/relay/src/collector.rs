@@ -17,7 +17,7 @@ use tallyline_protocol::{
 use crate::budget::{Budgets, Loan};
 use crate::fanout::FanOut;
 use crate::fetch::Fetches;
-use crate::flight::{Ballot, Flight, FlightId, Key, OWN, Positions, TIMEOUT, voters};
+use crate::flight::{Ended, Flight, FlightId, HeldVote, Key, OWN, TIMEOUT, voters};
 use crate::intake::Origin;
 use crate::job::{SourceId, Work};
 use crate::output::{Measure, Output, Stage};
@@ -196,12 +196,12 @@ impl Collector {
         &mut self,
         id: SourceId,
         root: BundleRoot,
-        good: Vec<Ballot>,
-    ) -> Option<(&Flight, Positions)> {
-        self.shelf.note_checked(&root, good.iter().map(|ballot| &ballot.vote));
+        good: Vec<HeldVote>,
+    ) -> Option<(&Flight, Ended)> {
+        self.shelf.note_checked(&root, good.iter().map(|held| &held.vote));
         let flight = self.flights.get_mut(&id.flight)?;
-        let confirmed = flight.end_check(id.source, good);
-        (!confirmed.is_empty()).then_some((flight, confirmed))
+        let ended = flight.end_check(id.source, good);
+        (!ended.all().is_empty()).then_some((flight, ended))
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, links: &FanOut) {
@@ -219,10 +219,12 @@ impl Collector {
         self.fetch_what_is_missing(now, links);
     }
 
-    /// Gives up on hopeless payments, and then ends the flight or queues the checks that could confirm something in it.
+    /// Gives up on hopeless payments, and then ends the flight or queues the checks that could end something in it.
     pub fn advance(&mut self, now: Timestamp, id: FlightId, links: &FanOut) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
-        let hopeless = flight.close_hopeless(|validator| links.is_away(now, validator));
+        let is_gone =
+            |it: ValidatorIndex| links.is_silent(now, it) || now < self.distrusted_until[it.as_usize()];
+        let hopeless = flight.close_hopeless(is_gone, |it| links.is_away(now, it.as_usize()));
         for source in flight.sources_to_check() {
             let queue = if source == OWN { &mut self.own_checks } else { &mut self.earlier_checks };
             queue.push_back(SourceId { flight: id, source });
@@ -290,9 +292,9 @@ impl Collector {
 
     fn check(&mut self, id: SourceId) -> Work {
         let flight = self.flights.get_mut(&id.flight).expect("only live flights are checked");
-        let (root, ballots) = flight.begin_check(id.source);
+        let (root, votes) = flight.begin_check(id.source);
         let (known_good, unknown): (Vec<_>, Vec<_>) =
-            ballots.into_iter().partition(|ballot| self.shelf.has_checked(&root, &ballot.vote));
+            votes.into_iter().partition(|held| self.shelf.has_checked(&root, &held.vote));
         self.measure(Measure::CheckedVotes(unknown.len()));
         Work::Check { id, root, known_good, unknown }
     }

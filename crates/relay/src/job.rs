@@ -12,7 +12,7 @@ use tallyline_protocol::{
     ValidatorIndex,
 };
 
-use crate::flight::{Ballot, FlightId, Key};
+use crate::flight::{FlightId, HeldVote, Key};
 use crate::intake::{Origin, Waiting};
 
 /// Work for another thread. Its [`Done`] must go back to [`crate::Dispatcher::handle_done`].
@@ -57,23 +57,23 @@ pub(crate) struct SourceId {
 
 #[derive(Debug)]
 pub(crate) enum Work {
-    Pack { batch: Vec<Waiting>, cut_at: Timestamp },
-    Check { id: SourceId, root: BundleRoot, known_good: Vec<Ballot>, unknown: Vec<Ballot> },
+    Pack { batch: Vec<Waiting>, cut_at: Timestamp, time_of_day: Timestamp },
+    Check { id: SourceId, root: BundleRoot, known_good: Vec<HeldVote>, unknown: Vec<HeldVote> },
     Decode { from: ValidatorIndex, root: BundleRoot, body: Body },
 }
 
 #[derive(Debug)]
 pub(crate) enum Outcome {
     Packed(Packed),
-    Checked { id: SourceId, root: BundleRoot, good: Vec<Ballot>, liars: Vec<ValidatorIndex> },
+    Checked { id: SourceId, root: BundleRoot, good: Vec<HeldVote>, liars: Vec<ValidatorIndex> },
     Decoded { from: ValidatorIndex, bundle: Option<Arc<Bundle>> },
 }
 
 #[derive(Debug)]
 pub(crate) struct Packed {
     /// The valid payments, each bundle with the frame that submits it and with its payments' origins. Those that validators should refuse
-    /// for their banks have a bundle to themselves. Anyone can sign such payments, and a bundle is kept whole and for ever if
-    /// a single payment of it is stamped.
+    /// for their banks have a bundle to themselves, and so have those that are past their deadline. Such payments cost their signer
+    /// nothing, and a bundle is kept whole and for ever if a single payment of it gets a yes.
     pub bundles: Vec<(Arc<Bundle>, Bytes, Vec<Origin>)>,
     pub failed: Vec<(Key, Failure)>,
     /// How many of each origin's payments were valid, and how many forged.
@@ -95,7 +95,9 @@ impl Job {
     /// Does the work.
     pub fn run(self, network: &Network) -> Done {
         let outcome = match self.work {
-            Work::Pack { batch, cut_at } => Outcome::Packed(pack(network, &batch, cut_at)),
+            Work::Pack { batch, cut_at, time_of_day } => {
+                Outcome::Packed(pack(network, &batch, cut_at, time_of_day))
+            }
             Work::Check { id, root, known_good: mut good, unknown } => {
                 let liars = check(network, &root, unknown, &mut good);
                 Outcome::Checked { id, root, good, liars }
@@ -108,16 +110,19 @@ impl Job {
     }
 }
 
-fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
+fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp, time_of_day: Timestamp) -> Packed {
     let payments: Vec<_> = batch.iter().map(|waiting| waiting.payment).collect();
     let oldest = batch.iter().map(|waiting| waiting.since).fold(cut_at, Timestamp::min);
     let mut packed =
         Packed { bundles: Vec::new(), failed: Vec::new(), conduct: BTreeMap::new(), oldest, cut_at };
     let mut seen = HashSet::with_capacity_and_hasher(batch.len(), Default::default());
-    let (mut cleared, mut doubtful) = (Vec::with_capacity(batch.len()), Vec::new());
+    let (mut cleared, mut doubtful, mut expired) = (Vec::with_capacity(batch.len()), Vec::new(), Vec::new());
     let mut is_doubtful = vec![false; batch.len()];
-    let mut verdicts: Vec<_> =
-        Payment::verify_each(network, &payments).into_iter().map(|it| it.map_err(Failure::Invalid)).collect();
+    let mut verdicts: Vec<_> = Payment::verify_each(network, &payments)
+        .into_iter()
+        .zip(&payments)
+        .map(|(verdict, it)| it.terms.check_current().and(verdict).map_err(Failure::Invalid))
+        .collect();
     // Other refusals are left to the validators, which may know a later amendment, or have voted already.
     for (position, refusal) in Payment::bank_refusals(network, &payments) {
         let failure = match refusal {
@@ -137,7 +142,13 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
         match verdict {
             Ok(id) if seen.insert(id) => {
                 conduct.0 += 1;
-                if is_doubtful { &mut doubtful } else { &mut cleared }.push(waiting);
+                if waiting.payment.terms.deadline < time_of_day {
+                    expired.push(waiting);
+                } else if is_doubtful {
+                    doubtful.push(waiting);
+                } else {
+                    cleared.push(waiting);
+                }
             }
             // Its payer has signed it in two ways, and a bundle holds an id once. The retry will find its votes.
             Ok(_) => packed.failed.push((key, Failure::Busy { retry_after_ms: 0 })),
@@ -150,7 +161,7 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
             }
         }
     }
-    for valid in [cleared, doubtful].into_iter().filter(|valid| !valid.is_empty()) {
+    for valid in [cleared, doubtful, expired].into_iter().filter(|valid| !valid.is_empty()) {
         let (payments, origins) = valid.iter().map(|waiting| (waiting.payment, waiting.origin)).unzip();
         let bundle = Bundle::new(network, payments);
         let frame = wire::encode(&ToValidator::Submit(bundle.root(), bundle.body().clone()));
@@ -163,19 +174,19 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
 fn check(
     network: &Network,
     root: &BundleRoot,
-    ballots: Vec<Ballot>,
-    good: &mut Vec<Ballot>,
+    votes: Vec<HeldVote>,
+    good: &mut Vec<HeldVote>,
 ) -> Vec<ValidatorIndex> {
-    let (mut checks, mut liars) = (Vec::with_capacity(ballots.len()), Vec::new());
-    for ballot in &ballots {
-        match ballot.vote.signature_check(network, root) {
-            Ok(check) => checks.push((check, ballot.vote.validator)),
-            Err(_) => liars.push(ballot.vote.validator),
+    let (mut checks, mut liars) = (Vec::with_capacity(votes.len()), Vec::new());
+    for held in &votes {
+        match held.vote.signature_check(network, root) {
+            Ok(check) => checks.push((check, held.vote.validator)),
+            Err(_) => liars.push(held.vote.validator),
         }
     }
     let (checks, voters): (Vec<_>, Vec<_>) = checks.into_iter().unzip();
     liars.extend(SignatureCheck::failures(&checks).into_iter().map(|failed| voters[failed]));
-    good.extend(ballots.into_iter().filter(|ballot| !liars.contains(&ballot.vote.validator)));
+    good.extend(votes.into_iter().filter(|held| !liars.contains(&held.vote.validator)));
     liars
 }
 
@@ -205,7 +216,7 @@ mod tests {
             Waiting { id: payment.id(&network), payment, origin: Origin(0), attempt, since: Sample::EPOCH }
         };
         let batch: Vec<_> = (0..).zip(cases).map(waiting).collect();
-        let packed = pack(&network, &batch, Sample::EPOCH);
+        let packed = pack(&network, &batch, Sample::EPOCH, Sample::EPOCH);
         let refused = (batch[0].id, batch[0].payment.signature);
         assert_eq!(packed.failed, [(refused, Failure::Bank(BankRefusal::Suspended))]);
         let bundles: Vec<_> = packed.bundles.iter().map(|(bundle, ..)| bundle.ids().to_vec()).collect();

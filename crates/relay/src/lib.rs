@@ -1,4 +1,4 @@
-//! Takes payments to every validator and brings back receipts. A gateway is this behind a listener, and a
+//! Takes payments to every validator and brings back receipts and proofs of death. A gateway is this behind a listener, and a
 //! wallet that trusts no gateway runs it for itself.
 //!
 //! The [`Dispatcher`] makes every decision and does no I/O. A payment passes through its parts like this:
@@ -9,7 +9,9 @@
 //! 3. `fanout`: the bundle goes to every validator, at once if that one's own `window` has room and otherwise later.
 //! 4. `collector`: the bundle's `flight` counts votes, and has them checked once they could make a quorum. If some are
 //!    on earlier bundles, `fetch` gets those bodies, which the `shelf` keeps, or only the payments' places in them.
-//! 5. `clients`: whoever awaits it gets the receipt.
+//! 5. `clients`: whoever awaits it gets the proof.
+//!
+//! A relay knows only round 0. If that can end a payment neither way, it says so, and the archives take it from there.
 //!
 //! [`Relay`] drives a dispatcher with real links, threads and time.
 //!
@@ -38,4 +40,4 @@ pub use flight::TIMEOUT;
 pub use intake::Origin;
 pub use job::{Done, Job};
 pub use output::{Measure, Output, Stage};
-pub use shell::{Relay, Replies, Submitter, URGENT_REDIAL};
+pub use shell::{Ending, Relay, Replies, Submitter, URGENT_REDIAL};

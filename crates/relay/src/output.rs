@@ -26,7 +26,7 @@ pub enum Stage {
     Pack,
     /// From sending it to having answers from a quorum.
     Answers,
-    /// From then to its first receipts.
+    /// From then to its first proofs.
     Check,
     /// From the arrival of its oldest payment to the end of its last.
     Whole,
@@ -43,6 +43,8 @@ pub enum Measure {
     Joined(usize),
     /// This many payments got a receipt.
     Confirmed(usize),
+    /// This many payments got a proof of death.
+    Dead(usize),
     /// This many payments were invalid.
     Invalid(usize),
     /// This many payments were answered `Busy`.

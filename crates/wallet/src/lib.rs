@@ -21,8 +21,8 @@ mod tracker;
 mod wallet;
 
 pub use courier::{
-    Confirmed, Counts, Courier, CourierOptions, Deliveries, Delivery, Dispatcher, Full, Outcome, Route,
-    Submission,
+    Confirmed, Counts, Courier, CourierOptions, Dead, Deliveries, Delivery, Dispatcher, Full, Outcome, Route,
+    Submission, VerifiedDeaths,
 };
 pub use error::Error;
 pub use holes::to_resend;

@@ -11,6 +11,7 @@
 //!
 //! A payment that is declared a retry is served after all first attempts, so it can do little harm, and costs little
 //! here. Otherwise the retries that follow an outage would be taken for a flood, and hold up new payments behind them.
+//! For the same reason a death is waste only if it may be a first attempt's.
 
 #[cfg(test)]
 mod tests;
@@ -35,6 +36,8 @@ pub(crate) const POINTS: usize = 32;
 const EARNED_BY_RECEIPT: usize = 8 * POINTS;
 const LOST_BY_INVALID: usize = 256 * POINTS;
 const MAX_POINTS: usize = POINTS << 16;
+/// More than the relay holds of one link at a time.
+const MAX_COPIES: usize = 1 << 16;
 
 /// Whether the gateway is being flooded.
 pub(crate) struct Alarm {
@@ -52,6 +55,8 @@ pub(crate) struct Reputation {
     /// Whether the link has brought waste, and nothing new since.
     blamed: bool,
     has_spent: bool,
+    /// How many deaths its retries and its backlog account for.
+    copies: usize,
 }
 
 impl Alarm {
@@ -115,6 +120,19 @@ fn vote_times<'a>(batch: &'a ReceiptBatch, entry: &'a BatchEntry) -> impl Iterat
 }
 
 impl Reputation {
+    pub(crate) fn handle_submitted(&mut self, attempt: Attempt, payments: usize) {
+        if attempt != Attempt::First {
+            self.copies = (self.copies + payments).min(MAX_COPIES);
+        }
+    }
+
+    /// Returns how many of the deaths are waste.
+    pub(crate) fn handle_deaths(&mut self, deaths: usize) -> usize {
+        let of_copies = deaths.min(self.copies);
+        self.copies -= of_copies;
+        deaths - of_copies
+    }
+
     pub(crate) fn handle_receipts(&mut self, new: usize) {
         self.points = (self.points + EARNED_BY_RECEIPT * new).min(MAX_POINTS);
         self.blamed = new == 0;

@@ -88,3 +88,11 @@ fn whatever_validators_refuse_is_waste_and_an_overload_is_not() {
     );
     assert!(![Failure::Busy { retry_after_ms: 0 }, Failure::NoQuorum].iter().any(is_waste));
 }
+
+#[test]
+fn the_deaths_of_a_backlog_are_no_waste_and_those_of_first_attempts_are() {
+    let mut reputation = Reputation::default();
+    reputation.handle_submitted(Attempt::Backlog, 1000);
+    reputation.handle_submitted(Attempt::First, 300);
+    assert_eq!([900, 400].map(|deaths| reputation.handle_deaths(deaths)), [0, 300]);
+}

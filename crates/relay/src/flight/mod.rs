@@ -1,14 +1,14 @@
-//! One bundle, from when it is sent until each of its payments has a receipt or is given up.
+//! One bundle, from when it is sent until each of its payments has a proof or is given up.
 //!
 //! There are two tallies. Votes enter `claimed` as they arrive, and are checked only once they could make a
 //! quorum there, so that one batch of about α signatures usually settles the bundle. They enter `checked` only
-//! after that, and receipts come from `checked` alone.
+//! after that, and proofs come from `checked` alone.
 //!
 //! A payment that a validator has stamped before has its vote on an earlier bundle. Such votes wait in `cited`
 //! until that bundle's body, or their validator's Merkle paths, say which of our payments they are for. Nothing else in the flight waits for them.
 
 mod positions;
-mod receipts;
+mod proofs;
 mod refusals;
 mod source;
 mod tally;
@@ -19,14 +19,16 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 pub(crate) use positions::Positions;
-use receipts::Receipts;
-use refusals::Refusals;
-pub(crate) use source::Ballot;
+use proofs::Proofs;
+use refusals::{Refusals, Turnout};
+pub(crate) use source::HeldVote;
 use source::Source;
+pub(crate) use tally::Ended;
 use tally::Tally;
 use tallyline_protocol::wire::{Answer, Failure, PlacesWanted};
 use tallyline_protocol::{
-    Bundle, BundleRoot, PaymentId, Place, Quorum, Sequence, Signature, Stamp, Timestamp, ValidatorIndex, Vote,
+    Bundle, BundleRoot, Choice, PaymentId, Place, Quorum, Round, Sequence, Signature, Stamp, Timestamp,
+    ValidatorIndex, Vote,
 };
 
 use crate::budget::{Budget, Budgets, Loan};
@@ -109,8 +111,8 @@ impl Flight {
             bundle,
             cited: BTreeMap::new(),
             positions: HashMap::default(),
-            claimed: Tally::new(validators, payments),
-            checked: Tally::new(validators, payments),
+            claimed: Tally::new(quorum, payments),
+            checked: Tally::new(quorum, payments),
             refusals: Refusals::default(),
             vote_loans: BTreeMap::new(),
             loans: Vec::new(),
@@ -153,9 +155,9 @@ impl Flight {
         self.vote_loans.get(&validator).map_or(0, Loan::amount)
     }
 
-    /// Whether a quorum has answered, and yet some payment could not be confirmed even if every vote held.
+    /// Whether a quorum has answered, and yet some payment would have no proof even if every vote held.
     pub fn is_short_of_votes(&self) -> bool {
-        self.answered_at.is_some() && self.claimed.reaching(self.quorum.size(), self.open) != self.open
+        self.answered_at.is_some() && self.claimed.ended(self.open).all() != self.open
     }
 
     /// The votes on bundles whose bodies are not known.
@@ -177,14 +179,13 @@ impl Flight {
         if self.answers == self.quorum.size() {
             self.answered_at = Some(now);
         }
-        self.refusals.add(answer.refusals, self.open);
         let budget = &budgets.votes[from.as_usize()];
         let earlier = answer.earlier.into_iter().take(if budget.has_room() { self.len() } else { 0 });
         self.vote_loans.extend((earlier.len() > 0).then(|| (from, budget.lend(earlier.len()))));
         let places = &budgets.lone_places[from.as_usize()];
         let votes = answer.vote.map(|vote| (answer.bundle, vote)).into_iter().chain(earlier);
         let mut real = Vec::new();
-        for (root, vote) in votes.filter(|(_, vote)| vote.validator == from) {
+        for (root, vote) in votes.filter(|(_, vote)| vote.validator == from && vote.round() == Round::FIRST) {
             let known = self.source_numbers.get(&root).copied();
             let shelved = || shelf.get(&root).filter(|_| places.has_room());
             if let Some(source) = known.or_else(|| shelved().map(|bundle| self.add_source(bundle, places))) {
@@ -198,6 +199,7 @@ impl Flight {
                 real.push(root);
             }
         }
+        self.refusals.add(answer.refusals, self.claimed.noes_of(from), self.open);
         real
     }
 
@@ -273,16 +275,15 @@ impl Flight {
 
     /// The sources whose unchecked votes could now complete a quorum. Each is named once for each check.
     pub fn sources_to_check(&mut self) -> Vec<usize> {
-        let in_reach = self.claimed.reaching(self.quorum.size(), self.open);
+        let in_reach = self.claimed.ended(self.open).all();
         if in_reach.is_empty() {
             return Vec::new();
         }
-        let helps = |covers: Positions| !(covers & in_reach).is_empty();
         let mut due = Vec::new();
         for (number, source) in self.sources.iter_mut().enumerate() {
             if !source.checking
-                && helps(source.holds)
-                && source.unchecked.iter().any(|ballot| helps(ballot.covers))
+                && !(source.holds & in_reach).is_empty()
+                && source.unchecked.iter().any(|held| held.concerns(in_reach))
             {
                 source.checking = true;
                 due.push(number);
@@ -291,37 +292,37 @@ impl Flight {
         due
     }
 
-    pub fn begin_check(&mut self, source: usize) -> (BundleRoot, Vec<Ballot>) {
+    pub fn begin_check(&mut self, source: usize) -> (BundleRoot, Vec<HeldVote>) {
         let source = &mut self.sources[source];
-        let mut ballots = std::mem::take(&mut source.unchecked);
-        ballots.retain(|ballot| !(ballot.covers & self.open).is_empty());
-        (source.root, ballots)
+        let mut votes = std::mem::take(&mut source.unchecked);
+        votes.retain(|held| held.concerns(self.open));
+        (source.root, votes)
     }
 
-    /// Whether these are the first of its payments to be confirmed.
-    pub fn are_first(&self, confirmed: Positions) -> bool {
-        self.checked.reaching(self.quorum.size(), Positions::all(self.len())) == confirmed
+    /// Whether these are the first of its payments to get a proof.
+    pub fn are_first(&self, ended: Ended) -> bool {
+        self.checked.ended(Positions::all(self.len())) == ended
     }
 
     /// Counts votes that hold, and closes and returns the payments that now have a quorum.
-    pub fn end_check(&mut self, source: usize, good: Vec<Ballot>) -> Positions {
-        for ballot in &good {
+    pub fn end_check(&mut self, source: usize, good: Vec<HeldVote>) -> Ended {
+        for held in &good {
             // Its validator may have been taken out of `claimed` while the check ran.
-            self.claimed.add(ballot.vote.validator, ballot.covers);
-            self.checked.add(ballot.vote.validator, ballot.covers);
+            self.claimed.add(held);
+            self.checked.add(held);
         }
         self.sources[source].checking = false;
         self.sources[source].good.extend(good);
-        let confirmed = self.checked.reaching(self.quorum.size(), self.open);
-        self.open = self.open - confirmed;
-        confirmed
+        let ended = self.checked.ended(self.open);
+        self.open = self.open - ended.all();
+        ended
     }
 
     /// Forgets a liar's unchecked votes, so that they spoil no more batches.
     pub fn disregard(&mut self, liar: ValidatorIndex) {
         self.claimed.remove(liar);
         for source in &mut self.sources {
-            source.unchecked.retain(|ballot| ballot.vote.validator != liar);
+            source.unchecked.retain(|held| held.vote.validator != liar);
         }
         self.forget_cited(liar);
     }
@@ -331,19 +332,15 @@ impl Flight {
         self.vote_loans.remove(&validator);
         self.forget_cited(validator);
         let (own, earlier) = self.sources.split_first_mut().expect("the first is its own");
-        for ballots in earlier.iter_mut().flat_map(|source| [&mut source.unchecked, &mut source.good]) {
-            ballots.retain(|ballot| ballot.vote.validator != validator);
-            ballots.shrink_to(2 * ballots.len());
+        for votes in earlier.iter_mut().flat_map(|source| [&mut source.unchecked, &mut source.good]) {
+            votes.retain(|held| held.vote.validator != validator);
+            votes.shrink_to(2 * votes.len());
         }
-        let is_its = |ballot: &&Ballot| ballot.vote.validator == validator;
+        let is_its = |held: &&HeldVote| held.vote.validator == validator;
         self.claimed.remove(validator);
         self.checked.remove(validator);
-        own.unchecked
-            .iter()
-            .chain(&own.good)
-            .filter(is_its)
-            .for_each(|it| self.claimed.add(validator, it.covers));
-        own.good.iter().filter(is_its).for_each(|it| self.checked.add(validator, it.covers));
+        own.unchecked.iter().chain(&own.good).filter(is_its).for_each(|it| self.claimed.add(it));
+        own.good.iter().filter(is_its).for_each(|it| self.checked.add(it));
     }
 
     fn forget_cited(&mut self, validator: ValidatorIndex) {
@@ -359,27 +356,35 @@ impl Flight {
         });
     }
 
-    /// Closes and returns the payments that too many validators refuse.
-    pub fn close_hopeless(&mut self, is_away: impl Fn(usize) -> bool) -> Vec<(Key, Failure)> {
-        if self.refusals.is_empty() {
+    /// Closes and returns the payments that can get no proof here, unless a validator that `is_gone` answers after all.
+    pub fn close_hopeless(
+        &mut self,
+        is_gone: impl Fn(ValidatorIndex) -> bool,
+        is_away: impl Fn(ValidatorIndex) -> bool,
+    ) -> Vec<(Key, Failure)> {
+        if !self.refusals.concern(self.open) {
             return Vec::new();
         }
-        let awaited = (0..self.has_answered.len()).filter(|&validator| !self.has_answered[validator]);
-        let away = awaited.filter(|&validator| is_away(validator)).count();
-        let hopeless = self.refusals.hopeless(self.quorum, self.answers, away, self.open);
+        let awaited =
+            (0..self.quorum.validators() as u16).map(ValidatorIndex).filter(|&it| !self.has_answer_of(it));
+        let turnout = Turnout {
+            answers: self.answers,
+            gone: awaited.clone().filter(|&it| is_gone(it)).count(),
+            away: awaited.filter(|&it| is_away(it)).count(),
+        };
+        let hopeless = self.refusals.hopeless(self.quorum, turnout, &self.claimed, self.open);
         self.open = self.open - hopeless.iter().map(|&(position, _)| position).collect();
         hopeless.into_iter().map(|(position, why)| (self.key(position), why)).collect()
     }
 
-    /// The receipts of the payments that [`Self::end_check`] has returned.
-    pub fn receipts(&self, confirmed: Positions) -> Receipts<'_> {
-        Receipts::new(self.quorum, self.bundle.ids(), &self.sources, confirmed)
+    /// The proofs of payments that [`Self::end_check`] has returned, all of which ended by `choice`.
+    pub fn proofs(&self, choice: Choice, ended: Positions) -> Proofs<'_> {
+        Proofs::new(self.quorum, self.bundle.ids(), &self.sources, choice, ended)
     }
 
     fn take_vote(&mut self, source: usize, vote: Vote) {
-        let validator = vote.validator;
-        if let Some(covers) = self.sources[source].take(vote, self.open) {
-            self.claimed.add(validator, covers);
+        if let Some(held) = self.sources[source].take(vote, self.open) {
+            self.claimed.add(held);
         }
     }
 

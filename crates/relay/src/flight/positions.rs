@@ -22,6 +22,13 @@ impl Positions {
         self.0.get(position / 64).is_some_and(|word| word >> (position % 64) & 1 == 1)
     }
 
+    /// Adds a position, and says whether it was new.
+    pub fn insert(&mut self, position: usize) -> bool {
+        let is_new = !self.contains(position);
+        self.0[position / 64] |= 1 << (position % 64);
+        is_new
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
@@ -48,7 +55,7 @@ impl Positions {
 impl FromIterator<usize> for Positions {
     fn from_iter<I: IntoIterator<Item = usize>>(positions: I) -> Self {
         let mut set = Self::default();
-        positions.into_iter().for_each(|position| set.0[position / 64] |= 1 << (position % 64));
+        positions.into_iter().for_each(|position| _ = set.insert(position));
         set
     }
 }

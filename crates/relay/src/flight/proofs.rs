@@ -1,10 +1,10 @@
-//! Turning checked votes into receipt batches that carry no vote in vain and fit in a frame.
+//! Turning checked votes into batches of receipts, or of proofs of death, that carry no vote in vain and fit in a frame.
 
 use std::collections::BTreeMap;
 
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
 use tallyline_protocol::{
-    BatchEntry, BatchPlace, BundleRoot, Certificate, PaymentId, Quorum, ReceiptBatch, Vote, VoteProof,
+    BatchEntry, BatchPlace, BundleRoot, Certificate, Choice, PaymentId, Quorum, ReceiptBatch, Vote, VoteProof,
 };
 
 use super::positions::Positions;
@@ -12,34 +12,36 @@ use super::source::Source;
 
 // Upper bounds on encoded sizes.
 const PLACE_BYTES: usize = 500;
-const SIGNED_VOTE_BYTES: usize = 220;
-const SEALED_VOTE_BYTES: usize = 800;
+const SIGNED_VOTE_BYTES: usize = 360;
+const SEALED_VOTE_BYTES: usize = 940;
 
-/// Makes the receipts of some payments of the first source, each of which has a quorum of good votes.
-pub(crate) struct Receipts<'a> {
+/// Makes the proofs of some payments of the first source, each of which has a quorum of good votes for one choice.
+pub(crate) struct Proofs<'a> {
     quorum: Quorum,
+    choice: Choice,
     ids: &'a [PaymentId],
     sources: &'a [Source],
     /// The usual case: one quorum of votes covers them all, and every client's receipts share it.
     common: Option<Certificate>,
 }
 
-impl<'a> Receipts<'a> {
+impl<'a> Proofs<'a> {
     pub(super) fn new(
         quorum: Quorum,
         ids: &'a [PaymentId],
         sources: &'a [Source],
-        confirmed: Positions,
+        choice: Choice,
+        ended: Positions,
     ) -> Self {
         let (own, mut voters) = (&sources[0], Voters::new(quorum));
-        let common = own.good.iter().filter(|ballot| (confirmed - ballot.covers).is_empty());
+        let common = own.good.iter().filter(|held| (ended - held.says(choice)).is_empty());
         let votes: Vec<_> =
-            common.map(|ballot| &ballot.vote).filter(|vote| voters.count(vote)).cloned().collect();
+            common.map(|held| &held.vote).filter(|vote| voters.count(vote)).cloned().collect();
         let common = (voters.needed == 0).then(|| Certificate { bundle: own.root, votes: votes.into() });
-        Self { quorum, ids, sources, common }
+        Self { quorum, choice, ids, sources, common }
     }
 
-    /// The receipts of those that one client awaits.
+    /// The proofs of those that one client awaits.
     pub fn of(&self, positions: &[usize]) -> Vec<ReceiptBatch> {
         if let Some(certificate) = &self.common {
             let own = &self.sources[0];
@@ -72,14 +74,14 @@ struct Draft {
 }
 
 impl Draft {
-    fn add(&mut self, &Receipts { quorum, ids, sources, .. }: &Receipts, position: usize) {
+    fn add(&mut self, &Proofs { quorum, choice, ids, sources, .. }: &Proofs, position: usize) {
         let mut voters = Voters::new(quorum);
         let mut places = Vec::new();
         for (number, source) in
             sources.iter().enumerate().filter(|(_, source)| source.holds.contains(position))
         {
             let useful: Vec<_> = (source.good.iter().enumerate())
-                .filter(|(_, ballot)| ballot.covers.contains(position) && voters.count(&ballot.vote))
+                .filter(|(_, held)| held.says(choice).contains(position) && voters.count(&held.vote))
                 .map(|(index, _)| index)
                 .collect();
             if !useful.is_empty() {
@@ -87,7 +89,7 @@ impl Draft {
                 places.push(BatchPlace { certificate, place: source.place(position) });
             }
         }
-        assert_eq!(voters.needed, 0, "only payments with a quorum get receipts");
+        assert_eq!(voters.needed, 0, "only payments with a quorum get proofs");
         self.bytes += PLACE_BYTES * places.len();
         self.entries.push(BatchEntry { id: ids[position], places });
     }

@@ -1,19 +1,29 @@
-//! Why validators leave payments out, and when that is reason enough to give up on one.
+//! Why validators give payments no yes, and when that is reason enough to give up on one.
 //!
-//! Refusals are unsigned hints, and liars may send any. So nothing is given up until more than n − α validators
-//! have refused it or are away, which leaves no quorum, and `Overlaps`, after which a wallet stops retrying, takes that many
-//! who all say so.
+//! Refusals are unsigned hints, and liars may send any, or say no to anything. So nothing is given up until more than n − α
+//! validators have done so or are away, which leaves no quorum of yeses, nor while it may yet get a quorum of noes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_protocol::wire::{Failure, Refusal};
-use tallyline_protocol::{BankRefusal, Quorum, Range};
+use tallyline_protocol::{BankRefusal, Choice, Quorum, Range};
 
 use super::positions::Positions;
+use super::tally::{Tally, fate};
 
 /// Each validator has holes of its own, so a wallet is told a few of each: the liars' cannot crowd out the rest.
 const HOLES_FROM_ONE_VALIDATOR: usize = 16;
 const MAX_HOLES: usize = 512;
+
+/// How far the validators have come with a bundle.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Turnout {
+    pub answers: usize,
+    /// How many of the others have no link, are silent, or are ignored.
+    pub gone: usize,
+    /// How many of the others have no link or are behind.
+    pub away: usize,
+}
 
 #[derive(Debug, Default)]
 struct Reasons {
@@ -24,20 +34,24 @@ struct Reasons {
     holes: BTreeSet<Range>,
 }
 
-/// By position.
 #[derive(Debug, Default)]
-pub(super) struct Refusals(BTreeMap<usize, Reasons>);
+pub(super) struct Refusals {
+    /// By position.
+    reasons: BTreeMap<usize, Reasons>,
+    /// The payments that have a refusal or a no.
+    opposed: Positions,
+}
 
 impl Refusals {
-    /// Adds all of one validator's refusals, as far as they concern `open` payments.
-    pub fn add(&mut self, mut refusals: Vec<(u16, Refusal)>, open: Positions) {
-        refusals.retain(|&(position, _)| open.contains(usize::from(position)));
-        refusals.sort_by_key(|&(position, _)| position);
-        refusals.dedup_by_key(|(position, _)| *position);
-        for (position, refusal) in refusals {
-            let reasons = self.0.entry(usize::from(position)).or_default();
+    /// Adds all of one validator's refusals and `noes`, as far as they concern `open` payments. It counts once against each.
+    pub fn add(&mut self, refusals: Vec<(u16, Refusal)>, noes: Positions, open: Positions) {
+        let mut opposed = noes;
+        for (position, refusal) in refusals.into_iter().map(|(position, it)| (usize::from(position), it)) {
+            if !open.contains(position) || !opposed.insert(position) {
+                continue;
+            }
+            let reasons = self.reasons.entry(position).or_default();
             match refusal {
-                Refusal::OutOfTurn | Refusal::OwnYesNeeded | Refusal::ProposalQuota => {}
                 Refusal::Overlaps | Refusal::BelowFloor => reasons.overlaps += 1,
                 Refusal::Early => reasons.early += 1,
                 Refusal::Bank(reason) => *reasons.banks.entry(reason).or_default() += 1,
@@ -46,49 +60,64 @@ impl Refusals {
                     let room = HOLES_FROM_ONE_VALIDATOR.min(MAX_HOLES - reasons.holes.len());
                     reasons.holes.extend(holes.into_iter().take(room));
                 }
+                // These answer proposals, which a relay never makes.
+                Refusal::OutOfTurn | Refusal::OwnYesNeeded | Refusal::ProposalQuota => {}
             }
         }
+        self.opposed = self.opposed | opposed;
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Whether anyone opposes any of these payments.
+    pub fn concern(&self, payments: Positions) -> bool {
+        !(self.opposed & payments).is_empty()
     }
 
-    /// The `open` payments that cannot get a quorum, now that this many validators have answered and this many of
-    /// the others are `away`.
+    /// The `open` payments that can get neither proof.
     pub fn hopeless(
         &self,
         quorum: Quorum,
-        answers: usize,
-        away: usize,
+        turnout: Turnout,
+        votes: &Tally,
         open: Positions,
     ) -> Vec<(usize, Failure)> {
-        let spare = quorum.validators() - quorum.size();
-        let verdict = |reasons: &Reasons| {
-            let refused = reasons.overlaps
-                + reasons.early
-                + reasons.too_many_holes
-                + reasons.banks.values().sum::<usize>();
-            if reasons.overlaps > spare {
-                Some(Failure::Overlaps)
-            } else if answers < quorum.size() {
-                // Mixed reasons wait for a quorum's answers, lest a few quick liars choose which is reported.
-                None
-            } else if reasons.too_many_holes > 0 && refused + away > spare {
-                // The wallet can mend holes now, and need not wait for anyone to come back.
-                Some(Failure::TooManyHoles(reasons.holes.iter().copied().collect()))
-            } else {
-                let commonest = reasons
-                    .banks
-                    .iter()
-                    .filter(|&(_, &count)| count > reasons.early)
-                    .max_by_key(|&(_, count)| count);
-                (refused > spare)
-                    .then(|| commonest.map_or(Failure::Early, |(&reason, _)| Failure::Bank(reason)))
-            }
+        let none = Reasons::default();
+        let failure = |position| {
+            let reasons = self.reasons.get(&position).unwrap_or(&none);
+            Some((position, reasons.failure(quorum, turnout, votes.count(Choice::No, position))?))
         };
-        (self.0.iter().filter(|&(&position, _)| open.contains(position)))
-            .filter_map(|(&position, reasons)| Some((position, verdict(reasons)?)))
-            .collect()
+        (self.opposed & open).iter().filter_map(failure).collect()
+    }
+}
+
+impl Reasons {
+    fn failure(
+        &self,
+        quorum: Quorum,
+        Turnout { answers, gone, away }: Turnout,
+        noes: usize,
+    ) -> Option<Failure> {
+        let spare = quorum.validators() - quorum.size();
+        if self.overlaps > spare {
+            return Some(Failure::Overlaps);
+        }
+        let may_die = fate(quorum, 0, noes + quorum.validators() - answers - gone).is_final();
+        // Mixed reasons wait for a quorum's answers, lest a few quick liars choose which is reported.
+        if answers < quorum.size() || may_die {
+            return None;
+        }
+        let for_good = noes + self.overlaps;
+        let opposed = for_good + self.early + self.too_many_holes + self.banks.values().sum::<usize>();
+        if for_good > spare {
+            Some(Failure::Split)
+        } else if self.too_many_holes > 0 && opposed + away > spare {
+            // The wallet can mend holes now, and need not wait for anyone to come back.
+            Some(Failure::TooManyHoles(self.holes.iter().copied().collect()))
+        } else if for_good + gone > spare {
+            Some(Failure::Split)
+        } else {
+            let commonest =
+                self.banks.iter().filter(|&(_, &count)| count > self.early).max_by_key(|&(_, count)| count);
+            (opposed > spare).then(|| commonest.map_or(Failure::Early, |(&reason, _)| Failure::Bank(reason)))
+        }
     }
 }

@@ -3,18 +3,33 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyline_protocol::{Bundle, BundleRoot, Place, Vote};
+use tallyline_protocol::{Bundle, BundleRoot, Choice, Place, Vote};
 
 use super::positions::Positions;
 
 /// An honest validator stamps a bundle again only for payments that it had refused, which is rare.
 const MAX_VOTES_OF_ONE_VALIDATOR: u8 = 8;
 
-/// A vote, and the payments of the flight's own bundle that it is for.
+/// A vote of round 0, and what it says of the payments of the flight's own bundle.
 #[derive(Debug)]
-pub(crate) struct Ballot {
+pub(crate) struct HeldVote {
     pub vote: Vote,
-    pub(super) covers: Positions,
+    yeses: Positions,
+    noes: Option<Box<Positions>>,
+}
+
+impl HeldVote {
+    pub(super) fn says(&self, choice: Choice) -> Positions {
+        match choice {
+            Choice::Yes => self.yeses,
+            Choice::No => self.noes.as_deref().copied().unwrap_or_default(),
+        }
+    }
+
+    /// Whether it says anything of any of these payments.
+    pub(super) fn concerns(&self, payments: Positions) -> bool {
+        !((self.yeses | self.says(Choice::No)) & payments).is_empty()
+    }
 }
 
 /// Where the flight's payments sit in a source.
@@ -32,10 +47,10 @@ pub(super) struct Source {
     pub holds: Positions,
     layout: Layout,
     votes_taken: Vec<u8>,
-    pub unchecked: Vec<Ballot>,
+    pub unchecked: Vec<HeldVote>,
     /// Whether a check is queued or running. One at a time is enough: the first nearly always ends the matter.
     pub checking: bool,
-    pub good: Vec<Ballot>,
+    pub good: Vec<HeldVote>,
 }
 
 impl Source {
@@ -68,9 +83,12 @@ impl Source {
         }
     }
 
-    /// Keeps a vote for checking if it covers any of `wanted`, and returns those.
-    pub fn take(&mut self, vote: Vote, wanted: Positions) -> Option<Positions> {
+    /// Keeps a vote for checking if it concerns any of `wanted`.
+    ///
+    /// Noes count only on the flight's own bundle. A validator repeats them whenever it is asked, so older ones add nothing.
+    pub fn take(&mut self, vote: Vote, wanted: Positions) -> Option<&HeldVote> {
         let left_out: Positions = match &self.layout {
+            _ if !vote.is_logged() => self.holds,
             _ if vote.ballot.exclusions().is_empty() => Positions::default(),
             Layout::Own(_) => vote.ballot.exclusions().iter().collect(),
             Layout::Placed(places) => places
@@ -79,14 +97,16 @@ impl Source {
                 .map(|(&ours, _)| ours)
                 .collect(),
         };
-        let covers = self.holds - left_out;
+        let has_noes = matches!(self.layout, Layout::Own(_)) && !vote.ballot.noes().is_empty();
+        let noes = has_noes.then(|| Box::new(self.holds & vote.ballot.noes().iter().collect()));
         let taken = &mut self.votes_taken[vote.validator.as_usize()];
-        if (covers & wanted).is_empty() || *taken == MAX_VOTES_OF_ONE_VALIDATOR {
+        let held = HeldVote { vote, yeses: self.holds - left_out, noes };
+        if !held.concerns(wanted) || *taken == MAX_VOTES_OF_ONE_VALIDATOR {
             return None;
         }
         *taken += 1;
-        self.unchecked.push(Ballot { vote, covers });
-        Some(covers)
+        self.unchecked.push(held);
+        self.unchecked.last()
     }
 
     /// Where one of the payments that it [holds](Self::holds) sits in this bundle.

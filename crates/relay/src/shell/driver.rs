@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use tallyline_link::Outbox;
@@ -23,7 +23,7 @@ const TURN: usize = 64;
 const START: Timestamp = Timestamp(1 << 32);
 /// A gateway sends a keepalive on each link that has been quiet for a whole interval.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// A validator that has said nothing for this many is silent. That changes only what the gateway reports of itself.
+/// A validator that has said nothing for this many is silent.
 const SILENT_AFTER_INTERVALS: u8 = 4;
 
 pub(super) struct Driver {
@@ -98,6 +98,7 @@ impl Driver {
                     if count == 0 {
                         return;
                     }
+                    self.dispatcher.handle_clock(self.now(), Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default());
                     for (client, attempt, payments) in submissions.drain(..) {
                         self.dispatcher.handle_submit(self.now(), client, attempt, payments);
                     }
@@ -116,7 +117,9 @@ impl Driver {
     }
 
     fn take(&mut self, validator: ValidatorIndex, event: Event) {
-        self.quiet_for[validator.as_usize()] = 0;
+        if std::mem::take(&mut self.quiet_for[validator.as_usize()]) > SILENT_AFTER_INTERVALS {
+            self.count_answering();
+        }
         match event {
             Event::Message(message) => return self.dispatcher.handle_message(self.now(), validator, message),
             Event::Up(outbox) => {
@@ -146,12 +149,11 @@ impl Driver {
         self.count_answering();
     }
 
-    fn count_answering(&self) {
-        let now = self.now();
-        let answers = |&(validator, &quiet_for): &(ValidatorIndex, &u8)| {
-            quiet_for <= SILENT_AFTER_INTERVALS && !self.dispatcher.is_silent(now, validator)
-        };
-        self.answering.send_replace((0..).map(ValidatorIndex).zip(&self.quiet_for).filter(answers).count());
+    fn count_answering(&mut self) {
+        let (now, validators) = (self.now(), (0..self.quiet_for.len() as u16).map(ValidatorIndex));
+        let unheard = validators.clone().filter(|it| self.quiet_for[it.as_usize()] > SILENT_AFTER_INTERVALS);
+        self.dispatcher.handle_unheard(unheard.collect());
+        self.answering.send_replace(validators.filter(|&it| !self.dispatcher.is_silent(now, it)).count());
     }
 
     fn carry_out(&mut self) {

@@ -13,7 +13,7 @@ use driver::Driver;
 use session::Submission;
 pub use session::{Replies, Submitter};
 use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
-use tallyline_protocol::{Network, Payment, Receipt, ReceiptBatch, SecretKey};
+use tallyline_protocol::{DeathBatch, Network, Payment, ProofFile, ReceiptBatch, SecretKey};
 use tokio::sync::{mpsc, watch};
 
 pub use validator_link::URGENT_REDIAL;
@@ -23,6 +23,15 @@ use crate::{Client, Dispatcher, Measure, Origin};
 
 /// Submissions are taken in microseconds, so this only has to cover a hiccup.
 const QUEUED_SUBMISSIONS: usize = 256;
+
+/// How one payment has ended, as a batch of one.
+#[derive(Clone, Debug)]
+pub enum Ending {
+    /// It is final.
+    Confirmed(ReceiptBatch),
+    /// It never will be.
+    Dead(DeathBatch),
+}
 
 /// A running relay. It stops when the last clone and the last [`Submitter`] are dropped.
 #[derive(Clone, Debug)]
@@ -63,27 +72,31 @@ impl Relay {
         self.session_from(None)
     }
 
-    /// Submits one payment and waits for its receipt, or for the reason why there is none yet. In an outage
+    /// Submits one payment and waits for its receipt or its proof of death, or for the reason why there is none yet. In an outage
     /// that is [`Failure::NoQuorum`] after a few seconds, though the relay goes on trying.
-    pub async fn confirm(&self, payment: Payment) -> Result<Receipt, Failure> {
-        let batch = self.confirm_from(Origin(0), Attempt::First, payment).await?;
-        Ok(batch.receipt(self.network.quorum(), &batch.entries[0], payment))
+    pub async fn confirm(&self, payment: Payment) -> Result<ProofFile, Failure> {
+        let quorum = self.network.quorum();
+        Ok(match self.confirm_from(Origin(0), Attempt::First, payment).await? {
+            Ending::Confirmed(batch) => ProofFile::Receipt(batch.receipt(quorum, &batch.entries[0], payment)),
+            Ending::Dead(batch) => ProofFile::Death(batch.proof(quorum, &batch.0.entries[0], payment)),
+        })
     }
 
-    /// [`Self::confirm`] on behalf of `origin`, with the receipt as a batch of one. Sessions count their own origins up
+    /// [`Self::confirm`] on behalf of `origin`, with the proof as a batch of one. Sessions count their own origins up
     /// from 1, so choose it above 2⁶³.
     pub async fn confirm_from(
         &self,
         origin: Origin,
         attempt: Attempt,
         payment: Payment,
-    ) -> Result<ReceiptBatch, Failure> {
+    ) -> Result<Ending, Failure> {
         let (submitter, mut replies) = self.session_from(Some(origin));
         submitter.submit(attempt, vec![payment]).await;
         match tokio::time::timeout(TIMEOUT, replies.next()).await.map_err(|_| Failure::NoQuorum)? {
-            Some(FromGateway::Receipts(batch)) => Ok(batch),
+            Some(FromGateway::Receipts(batch)) => Ok(Ending::Confirmed(batch)),
+            Some(FromGateway::Deaths(batch)) => Ok(Ending::Dead(batch)),
             Some(FromGateway::Failed(mut failed)) => Err(failed.swap_remove(0).1),
-            Some(FromGateway::Alive | FromGateway::Deaths(_)) | None => Err(Failure::NoQuorum),
+            Some(FromGateway::Alive) | None => Err(Failure::NoQuorum),
         }
     }
 

@@ -26,7 +26,7 @@ pub struct Submitter {
     pub(super) submissions: mpsc::Sender<Submission>,
 }
 
-/// The half of a session that yields a receipt or a failure for each payment.
+/// The half of a session that yields a proof or a failure for each payment.
 #[derive(Debug)]
 pub struct Replies {
     session: u64,

@@ -10,9 +10,10 @@
 //! | 400 | `malformed_payment` | no | The bytes are not a payment. |
 //! | 422 | `invalid_payment` | no | The member `reason` names the rule that it breaks. |
 //! | 409 | `dead` | no | The member `proof` is its proof of death. |
+//! | 409 | `split` | yes | Round 0 can end it neither way. The archives will: ask one, or ask again. |
 //! | 409 | `overlaps` | yes | Its range is taken, but nothing proves by what. It may be confirmed: ask again, or ask an archive. |
-//! | 409 | `too_many_holes` | yes | First re-send the payments in the member `holes`, each a [`Hole`]. |
-//! | 503 | `busy`, `no_quorum`, `early` | yes | Send the same bytes again. `busy` has the member `retry_after_ms`. |
+//! | 409 | `too_many_holes` | yes | First cancel the ranges in the member `holes`, each a [`Hole`]. |
+//! | 503 | `busy`, `no_quorum`, `early` | yes | Send the same bytes again. `busy` has the member `retry_after_ms`, and `no_quorum` may. |
 //! | 503 | `bank_refused` | yes | The member `reason` is `unknown_bank`, `suspended`, `forged_allowance` or `over_quota`. |
 
 use axum::http::StatusCode;
@@ -106,7 +107,8 @@ pub fn problem(failure: &Failure) -> Problem {
         Failure::Bank(reason) => {
             problem(StatusCode::SERVICE_UNAVAILABLE, "bank_refused").with("reason", reason)
         }
-        Failure::Overlaps | Failure::Split => problem(StatusCode::CONFLICT, "overlaps"),
+        Failure::Split => problem(StatusCode::CONFLICT, "split"),
+        Failure::Overlaps => problem(StatusCode::CONFLICT, "overlaps"),
         Failure::TooManyHoles(holes) => {
             let holes: Vec<_> =
                 holes.iter().map(|hole| Hole { start: hole.start.0, end: hole.end.0 }).collect();
@@ -123,6 +125,7 @@ pub fn failure(problem: &Problem) -> Option<Failure> {
         "no_quorum" => Failure::NoQuorum,
         "early" => Failure::Early,
         "bank_refused" => Failure::Bank(member(problem, "reason")?),
+        "split" => Failure::Split,
         "overlaps" => Failure::Overlaps,
         "too_many_holes" => {
             let range = |hole: Hole| Range { start: Offset(hole.start), end: Offset(hole.end) };
@@ -130,6 +133,11 @@ pub fn failure(problem: &Problem) -> Option<Failure> {
         }
         _ => return None,
     })
+}
+
+/// The proof file in a `dead` problem.
+pub fn proof_of_death(problem: &Problem) -> Option<Base64> {
+    member(problem, "proof").filter(|_| problem.code == "dead")
 }
 
 fn member<T: DeserializeOwned>(problem: &Problem, name: &str) -> Option<T> {

@@ -49,7 +49,7 @@ impl BacklogWindow {
     }
 
     /// In a round trip the window grows by a quarter, if it is in use, or shrinks by half.
-    pub fn handle_receipt(&mut self, now: Timestamp, id: PaymentId) {
+    pub fn handle_proof(&mut self, now: Timestamp, id: PaymentId) {
         let Some(sent) = self.open.remove(&id) else { return };
         if now.since(sent) > PROMPT {
             self.size = NARROWEST.max(self.size - 0.5);

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Confirmation, Invalid, Network, Payment, PaymentId, Range, Receipt, VerifiedBatch};
+use tallyline_protocol::{
+    Confirmation, Death, DeathBatch, DeathProof, Invalid, Network, Payment, PaymentId, ProofError, Range,
+    Receipt, VerifiedBatch,
+};
 
 /// How a courier behaves.
 #[derive(Clone, Debug)]
@@ -72,12 +75,16 @@ pub struct Delivery {
 pub enum Outcome {
     /// Its receipt has been verified.
     Confirmed(Confirmed),
+    /// Its proof of death has been verified.
+    Dead(Dead),
     /// It is invalid. The courier has checked that for itself.
     Invalid(Invalid),
-    /// Gateways say that its range is taken. That proves nothing, since a long-confirmed payment gets the
+    /// Gateways say that its range is taken, or that its vote is split. That proves nothing, since a long-confirmed payment gets the
     /// same answer: an archive can tell.
     Overlaps,
-    /// Validators want the payments in these ranges [sent again](super::Courier::resend) first. The courier goes on trying.
+    /// A gateway says the same, to a courier that does not [stop on that](CourierOptions::stop_on_overlaps). It is time to ask an archive.
+    Contested,
+    /// Validators want cancels of these ranges [sent](super::Courier::resend) first. The courier goes on trying.
     Holes {
         /// The route that says so.
         route: usize,
@@ -89,7 +96,7 @@ pub enum Outcome {
 impl Outcome {
     /// Whether the courier has finished with the payment.
     pub fn is_final(&self) -> bool {
-        !matches!(self, Self::Holes { .. })
+        !matches!(self, Self::Contested | Self::Holes { .. })
     }
 }
 
@@ -115,6 +122,57 @@ impl Confirmed {
     /// A receipt that stands alone. Making one copies a quorum of votes.
     pub fn receipt(&self, network: &Network) -> Receipt {
         self.batch.receipt(network.quorum(), &self.batch.entries[self.entry], *self.payment)
+    }
+}
+
+/// A batch in which every payment has a quorum of noes.
+#[derive(Debug)]
+pub struct VerifiedDeaths {
+    pub(super) batch: DeathBatch,
+    pub(super) deaths: Vec<Death>,
+}
+
+impl VerifiedDeaths {
+    /// Verifies the batch.
+    pub fn new(network: &Network, batch: DeathBatch) -> Result<Self, ProofError> {
+        Ok(Self { deaths: batch.verify(network)?, batch })
+    }
+}
+
+/// A payment's verified proof of death.
+#[derive(Clone, Debug)]
+pub struct Dead {
+    pub(super) payment: Arc<Payment>,
+    pub(super) death: Death,
+    pub(super) noes: Noes,
+}
+
+/// Where the votes against a dead payment are.
+#[derive(Clone, Debug)]
+pub(super) enum Noes {
+    InBatch { batch: Arc<VerifiedDeaths>, entry: usize },
+    Alone(Arc<DeathProof>),
+}
+
+impl Dead {
+    /// The payment.
+    pub fn payment(&self) -> &Payment {
+        &self.payment
+    }
+
+    /// The round and the time of its death.
+    pub fn death(&self) -> Death {
+        self.death
+    }
+
+    /// A proof that stands alone. Making one copies a quorum of votes.
+    pub fn proof(&self, network: &Network) -> DeathProof {
+        match &self.noes {
+            Noes::InBatch { batch, entry } => {
+                batch.batch.proof(network.quorum(), &batch.batch.0.entries[*entry], *self.payment)
+            }
+            Noes::Alone(proof) => DeathProof::clone(proof),
+        }
     }
 }
 

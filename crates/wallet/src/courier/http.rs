@@ -11,7 +11,7 @@ use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway, MAX_FRAME_BY
 use tallyline_protocol::{Payment, ProofFile, ReceiptBatch, ServiceInfo};
 use tallyline_service::api::BINARY;
 use tallyline_service::api::client::{self, CallError};
-use tallyline_service::api::gateway::{SubmitQuery, failure};
+use tallyline_service::api::gateway::{SubmitQuery, failure, proof_of_death};
 use tokio::time::sleep;
 
 use super::Shared;
@@ -58,37 +58,46 @@ async fn carry_until_failure(
         .try_for_each_concurrent(MAX_REQUESTS, |(attempt, payment)| async move {
             // HTTP has no sign of life before the answer, so the route must not be taken for silent meanwhile.
             shared.decide(|dispatcher, _| dispatcher.handle_alive(index));
-            let reply = post(client, gateway, attempt, &payment, shared).await?;
-            take_reply(reply, index, shared).map_err(malformed)
+            post(client, gateway, attempt, &payment, (index, shared)).await
         })
         .await
 }
 
-/// Submits one payment, and gives the answer as a link would have. It is not verified yet.
+/// Submits one payment, verifies the answer, and tells the dispatcher.
 async fn post(
     client: &Client,
     gateway: &ServiceInfo,
     attempt: Attempt,
     payment: &Payment,
-    shared: &Shared,
-) -> Result<FromGateway, CallError> {
-    let id = payment.id(&shared.network);
+    (index, shared): (usize, &Shared),
+) -> Result<(), CallError> {
+    let (network, id) = (&shared.network, payment.id(&shared.network));
     let request = client.post(format!("{}/v1/payments", gateway.http)).query(&SubmitQuery { attempt });
     let request = request.header(CONTENT_TYPE, BINARY).header(ACCEPT, BINARY).body(wire::encode(payment));
     let proof = match client::open(request.timeout(PATIENCE)).await {
-        Ok(answer) => client::body(answer, MAX_FRAME_BYTES).await?,
-        Err(CallError::Refused(problem)) => {
-            let failure = if problem.code == "dead" { Some(Failure::Overlaps) } else { failure(&problem) };
-            return Ok(FromGateway::Failed(vec![(id, failure.ok_or(CallError::Refused(problem))?)]));
-        }
+        Ok(answer) => client::body(answer, MAX_FRAME_BYTES).await?.into(),
+        Err(CallError::Refused(problem)) => match proof_of_death(&problem) {
+            Some(proof) => proof.0,
+            None => {
+                let failure = failure(&problem).ok_or(CallError::Refused(problem))?;
+                shared.decide(|dispatcher, now| dispatcher.handle_failures(now, index, vec![(id, failure)]));
+                return Ok(());
+            }
+        },
         Err(error) => return Err(error),
     };
-    let receipt = match ProofFile::decode(&shared.network, &proof).map_err(malformed)? {
+    let receipt = match ProofFile::decode(network, &proof).map_err(malformed)? {
         ProofFile::Receipt(receipt) => receipt,
-        ProofFile::Packed(packed) => packed.unpack(&shared.network).map_err(malformed)?,
-        _ => return Err(malformed("it is not a receipt")),
+        ProofFile::Packed(packed) => packed.unpack(network).map_err(malformed)?,
+        ProofFile::Death(proof) => {
+            let death = proof.verify(network).map_err(malformed)?;
+            shared.decide(|dispatcher, now| dispatcher.handle_death(now, index, death, proof));
+            return Ok(());
+        }
+        _ => return Err(malformed("it is neither a receipt nor a proof of death")),
     };
-    Ok(FromGateway::Receipts(ReceiptBatch::of_one(id, receipt.0.parts).map_err(malformed)?))
+    let batch = ReceiptBatch::of_one(id, receipt.0.parts).map_err(malformed)?;
+    take_reply(FromGateway::Receipts(batch), index, shared).map_err(malformed)
 }
 
 fn malformed(error: impl ToString) -> CallError {

@@ -1,4 +1,4 @@
-//! Delivery alone: signed payments go in, and verified receipts come out.
+//! Delivery alone: signed payments go in, and verified receipts and proofs of death come out.
 //!
 //! The [`Dispatcher`] decides. It sits behind one lock, which is never held while hashing, encoding or
 //! checking a receipt, so a submission reaches its link's queue on the caller's own thread, and each route
@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-pub use delivery::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submission};
+pub use delivery::{Confirmed, Counts, CourierOptions, Dead, Delivery, Outcome, Submission, VerifiedDeaths};
 pub use dispatcher::Dispatcher;
 use parking_lot::Mutex;
 pub use route::Route;
@@ -112,8 +112,7 @@ impl Courier {
         Ok(())
     }
 
-    /// Sends the payments in a validator's holes, by the route that told of them. They get no outcome of their own.
-    /// [`crate::to_resend`] chooses them.
+    /// Sends what closes a validator's holes, once, by the route that told of them. They get no outcome of their own.
     pub fn resend(&self, route: usize, payments: Vec<Payment>) {
         self.shared.decide(|dispatcher, _| dispatcher.handle_resend(route, payments));
     }

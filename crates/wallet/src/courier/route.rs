@@ -10,7 +10,7 @@ use tallyline_relay::{Relay, Replies};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::{Shared, http};
+use super::{Shared, VerifiedDeaths, http};
 
 /// Receipts that have already arrived are verified together, up to this many bundles.
 const MAX_POOLED_CERTIFICATES: usize = 8;
@@ -167,7 +167,7 @@ async fn receive(
         {
             match waiting? {
                 FromGateway::Receipts(more) => pool(batch, more),
-                failed => take_reply(failed, index, shared)?,
+                other => take_reply(other, index, shared)?,
             }
         }
         take_reply(reply, index, shared)?;
@@ -192,6 +192,10 @@ pub(super) fn take_reply(reply: FromGateway, index: usize, shared: &Shared) -> R
         FromGateway::Receipts(batch) if shared.dispatcher.lock().awaits(&batch) => {
             let batch = Arc::new(batch.verify(&shared.network)?);
             shared.decide(|dispatcher, now| dispatcher.handle_receipts(now, index, &batch));
+        }
+        FromGateway::Deaths(batch) if shared.dispatcher.lock().awaits(&batch.0) => {
+            let deaths = Arc::new(VerifiedDeaths::new(&shared.network, batch)?);
+            shared.decide(|dispatcher, now| dispatcher.handle_deaths(now, index, &deaths));
         }
         FromGateway::Receipts(_) | FromGateway::Alive | FromGateway::Deaths(_) => {
             shared.decide(|dispatcher, _| dispatcher.handle_alive(index))

@@ -67,7 +67,7 @@ impl Routes {
         self.links[route].detour = Some((now + LONGEST_BACKOFF, better));
     }
 
-    pub fn handle_receipt(&mut self, route: usize) {
+    pub fn handle_proof(&mut self, route: usize) {
         if let Some(link) = self.links.get_mut(route) {
             link.detour = None;
         }

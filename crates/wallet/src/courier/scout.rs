@@ -59,7 +59,7 @@ impl Scouting {
     }
 
     /// A payment has its receipt by `route`. Returns the route that this shows to be at fault, if any.
-    pub fn handle_receipt(&mut self, now: Timestamp, route: usize, id: PaymentId) -> Option<usize> {
+    pub fn handle_proof(&mut self, now: Timestamp, route: usize, id: PaymentId) -> Option<usize> {
         *self.kept.get_mut(route)? = None;
         let Scout { left_at, from, .. } = self.scout.take_if(|scout| scout.id == id)?;
         let has_none_still = self.kept[from].is_some_and(|kept| kept.since < left_at);
