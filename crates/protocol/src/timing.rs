@@ -19,3 +19,6 @@ pub const PROPOSE_AFTER: Duration = Duration::from_millis(300);
 
 /// How long each archive has round 1 to itself, before the next in turn may propose too. It doubles with each round.
 pub const TURN: Duration = Duration::from_secs(1);
+
+/// How often a client that relays payments lets each validator hear from it. One that hears from nobody declares a gap.
+pub const STILL_HERE: Duration = Duration::from_millis(500);

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::Client;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use tallyline_link::Backoff;
-use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway, MAX_FRAME_BYTES};
+use tallyline_protocol::wire::{self, Attempt, FromGateway, MAX_FRAME_BYTES};
 use tallyline_protocol::{Payment, ProofFile, ReceiptBatch, ServiceInfo};
 use tallyline_service::api::BINARY;
 use tallyline_service::api::client::{self, CallError};

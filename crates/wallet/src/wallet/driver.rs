@@ -154,7 +154,7 @@ impl Driver {
                 }
                 Outcome::Holes { route, holes } => self.resend(route, &holes),
                 // A wallet holds only valid payments, and its courier does not stop on "overlaps".
-                Outcome::Invalid(_) | Outcome::Overlaps => {}
+                Outcome::Invalid(_) | Outcome::Overlaps | Outcome::Dead(_) | Outcome::Contested => {}
             }
         }
     }
