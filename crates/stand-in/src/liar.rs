@@ -25,6 +25,8 @@ pub enum Conduct {
     Slanders,
     /// It refuses every payment at once.
     Refuses(Refusal),
+    /// It answers every payment with a properly signed no, in any round.
+    Denies,
     /// Its votes do not verify.
     FalseSignatures,
     /// It leaves out a third of each bundle, a different third from its neighbours.
@@ -70,6 +72,10 @@ impl Liar {
             (Conduct::Silent | Conduct::WithholdsBodies, ToValidator::GetBodies(_)) => {
                 return Some(Vec::new());
             }
+            (Conduct::Denies, ToValidator::Propose(proposal)) => {
+                let answer = self.deny(proposal.bundle, proposal.round, proposal.body.claimed_count(), now);
+                return Some(vec![FromValidator::Voted(proposal.round, answer)]);
+            }
             (Conduct::Silent, ToValidator::Propose(_)) => return Some(Vec::new()),
             (Conduct::Slanders | Conduct::Refuses(_), ToValidator::Propose(proposal)) => {
                 let reason = BundleError::Malformed.into();
@@ -80,6 +86,14 @@ impl Liar {
         let (vote, refused, refusal): (_, Vec<_>, _) = match conduct {
             Conduct::Silent => return Some(Vec::new()),
             Conduct::Slanders => return Some(vec![FromValidator::Rejected(bundle, BundleError::Malformed)]),
+            Conduct::Denies => {
+                return Some(vec![FromValidator::Answer(self.deny(
+                    bundle,
+                    Round::FIRST,
+                    positions.len(),
+                    now,
+                ))]);
+            }
             Conduct::Refuses(refusal) => (None, positions.collect(), refusal.clone()),
             Conduct::Excludes => {
                 let third: Vec<_> = positions
@@ -125,6 +139,16 @@ impl Liar {
             _ => {}
         }
         Some(reply)
+    }
+
+    fn deny(&self, bundle: BundleRoot, round: Round, payments: usize, now: Timestamp) -> Box<Answer> {
+        let (Signer { network, index, key }, mut ballot) = (&self.signer, Ballot::new(round));
+        (0..payments).for_each(|position| ballot.say_no(position));
+        let vote = match round {
+            Round::FIRST => Vote::sign_unlogged(network, key, *index, now, &Stamp { bundle, ballot }),
+            _ => self.vote((Sequence(0), now), 0, bundle, ballot),
+        };
+        Box::new(Answer { bundle, vote: Some(vote), earlier: Vec::new(), refusals: Vec::new() })
     }
 
     fn forge_seal(&mut self, record: &mut Record, shift_us: i64) {

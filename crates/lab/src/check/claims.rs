@@ -14,6 +14,7 @@ pub struct Claim {
     pub limit: u64,
     pub kind: Kind,
     pub due_us: u64,
+    pub deadline_us: Option<u64>,
 }
 
 /// Some payments, as their number and the wrapping sum of their ids.

@@ -15,6 +15,7 @@ pub enum Promise {
     P5,
     P6,
     P8,
+    E3,
 }
 
 /// The violations found so far.

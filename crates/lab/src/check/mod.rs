@@ -11,13 +11,15 @@
 //! | P5 | Evidence against a validator that was not made to lie, or its votes for both sides of a double spend. |
 //! | P6 | An outage that the validator's log does not declare. |
 //! | P8 | Overlapping confirmed ranges, a confirmed forgery or overdraft, or a confirmed payment that nobody sent. |
+//! | E3 | A payment confirmed on votes from after its deadline. |
 //!
 //! A sampled history holds only some accounts in full, and a [`census`] of the rest.
 //!
-//! Slowness is never a violation. Unanswered payments and readers that lag are counted apart.
+//! Slowness is never a violation. Unanswered payments, readers that lag, and payments that end late or never (E1) are counted apart.
 
 mod census;
 mod claims;
+mod endings;
 mod findings;
 mod id;
 mod money;
@@ -34,6 +36,7 @@ use serde::Serialize;
 
 use crate::history::Manifest;
 use crate::usage::Usage;
+pub use endings::{Endings, Waits};
 use findings::Findings;
 use observer::{Observer, Role};
 
@@ -50,6 +53,8 @@ pub struct Verdict {
     pub unconverged: u64,
     /// How many of those were double spends, whose receipts may hold a vote that a liar put in no log.
     pub unconverged_rivals: u64,
+    /// How payments ended.
+    pub endings: Endings,
     /// If the figures above are of a sample, what is known of all honest payments.
     pub census: Option<census::Totals>,
     /// The validators against which a reader found evidence.
@@ -105,6 +110,12 @@ fn check_files(
         honest_confirmed,
         unconverged: of_time.unconverged,
         unconverged_rivals: of_time.unconverged_rivals,
+        endings: endings::check(
+            &observers,
+            &sent,
+            manifest.is_some_and(|it| it.liars.is_empty()),
+            &mut findings,
+        ),
         census: census::check(&observers, others_paid, &mut findings),
         evidence: validators::accused(&observers),
         findings,

@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 use super::claims::{Census, Checksum, Claim};
 use super::findings::{Findings, Promise};
 use super::id::Id;
-use crate::history::Line;
+use crate::history::{LaterRound, Line};
 use crate::usage::Usage;
 use crate::workload::Kind;
 
@@ -41,7 +41,7 @@ pub struct Knowledge {
     pub timing: Option<Timing>,
     pub dead: bool,
     /// For a reader, the past-perfect time it had reported before it first listed the payment.
-    /// For the fleet, when it first held a receipt.
+    /// For the fleet, when it first held a proof.
     pub first_seen: u64,
     /// If a reader's first word of it was marked historical, the horizon that it had stated by then.
     pub historical_below: Option<u64>,
@@ -52,6 +52,11 @@ pub struct Observer {
     pub name: String,
     pub sent: Vec<(Id, Claim)>,
     pub payments: HashMap<Id, Knowledge>,
+    /// The fleet's proofs that are not of round 0.
+    pub later_rounds: HashMap<Id, LaterRound>,
+    /// The median time of the votes in each of the fleet's proofs of death.
+    pub died_at: HashMap<Id, u64>,
+    pub last_proof_at: u64,
     pub past_perfect: u64,
     /// A reader answers for the payments that are first stamped after this.
     pub start: u64,
@@ -107,6 +112,9 @@ impl Observer {
             name: path.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
             sent: Vec::new(),
             payments: HashMap::default(),
+            later_rounds: HashMap::default(),
+            died_at: HashMap::default(),
+            last_proof_at: 0,
             past_perfect: 0,
             start: 0,
             horizon: None,
@@ -144,7 +152,8 @@ impl Observer {
             (|| field(line.validator, "validator"), || field(line.timestamp, "timestamp"));
         match &*line.event {
             "sent" => self.sent.push((id()?, claim(line)?)),
-            "receipt" => self.handle_receipt(id()?, Timing::of(line)?, line.at_us.unwrap_or(u64::MAX)),
+            "receipt" => self.handle_receipt(id()?, Timing::of(line)?, line),
+            "death" => self.handle_death(id()?, timestamp()?, line),
             "pending" => self.handle_pending(id()?, line.historical),
             "confirmed" => self.handle_confirmed(id()?, Timing::of(line)?),
             "earlier" => self.handle_earlier(id()?, Timing::of(line)?),
@@ -180,9 +189,23 @@ impl Observer {
     }
 
     /// Two receipts may hold different votes, so the second need not be narrower. It must still agree.
-    fn handle_receipt(&mut self, id: Id, timing: Timing, at_us: u64) {
-        self.knew(id).first_seen = self.knew(id).first_seen.min(at_us);
+    fn handle_receipt(&mut self, id: Id, timing: Timing, line: &Line) {
+        self.handle_proof(id, line);
         self.note(id, timing);
+    }
+
+    fn handle_death(&mut self, id: Id, timestamp: u64, line: &Line) {
+        self.handle_proof(id, line);
+        self.knew(id).dead = true;
+        self.died_at.entry(id).or_insert(timestamp);
+    }
+
+    fn handle_proof(&mut self, id: Id, line: &Line) {
+        self.knew(id).first_seen = self.knew(id).first_seen.min(line.at_us.unwrap_or(u64::MAX));
+        self.last_proof_at = self.last_proof_at.max(line.at_us.unwrap_or(0));
+        if let Some(round @ 1..) = line.round {
+            self.later_rounds.insert(id, LaterRound { round, first_yes: line.first_yes.unwrap_or(0) });
+        }
     }
 
     fn handle_pending(&mut self, id: Id, historical: bool) {
@@ -250,6 +273,7 @@ fn claim(line: &Line) -> Result<Claim, String> {
         limit: line.limit.map_or(Ok(u64::MAX), integer)?,
         kind: kind.map_err(|error| error.to_string())?,
         due_us: field(line.due_us, "due_us")?,
+        deadline_us: line.deadline_us,
     })
 }
 

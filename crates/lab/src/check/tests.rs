@@ -219,8 +219,16 @@ fn the_writer_writes_the_published_format() {
             limit: 5,
             kind: Kind::DoubleSpend,
             due_us: timestamp,
+            deadline_us: Timestamp(8),
+            percent: None,
         },
-        Event::Receipt { id, timestamp, sway: Sway { min: Timestamp(6), max: None }, at_us: Timestamp(9) },
+        Event::Receipt {
+            id,
+            timestamp,
+            sway: Sway { min: Timestamp(6), max: None },
+            at_us: Timestamp(9),
+            later: None,
+        },
         Event::Head { validator, timestamp },
     ];
     let path = folder.path().join("fleet-0.jsonl");
@@ -228,7 +236,7 @@ fn the_writer_writes_the_published_format() {
     events.into_iter().for_each(|event| writer.record(event));
     writer.finish().unwrap();
     let expected = r#"{"event":"pending","id":"ID"}
-{"event":"sent","id":"ID","payer":1,"offset":2,"amount":3,"limit":5,"kind":"double_spend","due_us":7}
+{"event":"sent","id":"ID","payer":1,"offset":2,"amount":3,"limit":5,"kind":"double_spend","due_us":7,"deadline_us":8}
 {"event":"receipt","id":"ID","timestamp":7,"min":6,"max":null,"at_us":9}
 {"event":"head","validator":3,"timestamp":7}
 "#;
@@ -268,4 +276,41 @@ fn a_manifest_is_put_together_from_every_machines_part() {
     let outages = vec![Outage { validator: 2, from: 6_000_000, to: 8_500_000 }];
     Manifest { outages, ..Manifest::default() }.save_part(folder.path(), "b").unwrap();
     assert_eq!(broken(), [P5, P6]);
+}
+
+fn sent_with_deadline(kind: &str, deadline_us: u64) -> String {
+    let claim = r#""event":"sent","id":"e1","payer":9,"offset":0,"amount":1,"due_us":1000000"#;
+    format!("{{{claim},\"kind\":\"{kind}\",\"deadline_us\":{deadline_us}}}\n")
+}
+
+fn death(id: &str, round: u32, at_us: u64) -> String {
+    format!(r#"{{"event":"death","id":"{id}","round":{round},"timestamp":{at_us},"at_us":{at_us}}}"#)
+}
+
+#[test]
+fn e3_a_receipt_whose_votes_are_from_after_the_deadline() {
+    let judge = |deadline_us, later: &str| {
+        let receipt = receipt("e1", 1_000_600).replace('}', &format!("{later}}}"));
+        broken(&(sent_with_deadline("pay", deadline_us) + &receipt), READER)
+    };
+    assert_eq!([judge(1_000_600, ""), judge(1_000_599, "")], [vec![], vec![E3]]);
+    let later = r#","round":1,"first_yes":1000550"#;
+    assert_eq!([judge(1_000_550, later), judge(1_000_549, later)], [vec![], vec![E3]]);
+}
+
+#[test]
+fn p1_an_honest_payment_may_die_only_of_its_deadline() {
+    let judge = |at_us| broken(&(sent_with_deadline("pay", 2_000_000) + &death("e1", 0, at_us)), READER);
+    assert_eq!([judge(2_000_001), judge(1_900_000)], [vec![], vec![P1]]);
+}
+
+#[test]
+fn e1_payments_that_end_late_or_never_are_counted() {
+    let endings =
+        |kind, more: &str| verdict(&(sent_with_deadline(kind, 2_000_000) + more), READER).unwrap().endings;
+    assert_eq!(endings("double_spend", "").unended, 1);
+    assert_eq!([7_000_000, 7_000_001].map(|now| endings("pay", &death("cc", 0, now)).unended), [0, 1]);
+    assert_eq!([7_000_000, 7_000_001].map(|now| endings("pay", &death("e1", 0, now)).late), [0, 1]);
+    let split = endings("double_spend", &death("e1", 2, 6_500_000));
+    assert_eq!((split.unended, split.late, split.highest_round, split.splits.max_ms), (0, 1, 2, 5500.0));
 }

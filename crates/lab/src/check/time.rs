@@ -14,6 +14,8 @@ use crate::workload::Kind;
 
 /// How far a confirmed timestamp may stray from the time between sending and receipt, on one clock.
 const CLOCK_SLACK_US: u64 = 50_000;
+/// How far apart the clocks of honest validators may be.
+const SKEW_US: u64 = 4_000_000;
 
 /// Judges every payment that any observer knows.
 pub fn compare(observers: &[Observer], sent: &Sent, one_clock: bool) -> Judge {
@@ -51,11 +53,18 @@ impl Judge {
         let timings = || views.iter().filter_map(|(_, knew)| knew.and_then(|knew| knew.timing));
         let timing = timings().reduce(Timing::merged);
         let mourner = views.iter().find(|(_, knew)| knew.is_some_and(|knew| knew.dead));
-        if let Some((Observer { name, .. }, _)) = mourner {
+        if let Some((Observer { name, died_at, past_perfect, .. }, _)) = mourner {
+            // A reader's word has no time, and past-perfect time trails the votes that it has read.
+            let dead_by = died_at.get(id).copied().unwrap_or(past_perfect.saturating_add(SKEW_US));
+            let dead_by = dead_by.saturating_add(if one_clock { CLOCK_SLACK_US } else { SKEW_US });
+            let is_alive = |claim: &Claim| claim.deadline_us.is_none_or(|deadline| dead_by <= deadline);
             if timing.is_some() {
                 self.findings.add(Promise::P1, format_args!("{id} is confirmed, and {name} calls it dead"));
-            } else if claim.is_some_and(|claim| claim.kind.is_honest()) {
-                self.findings.add(Promise::P1, format_args!("{id} has no rival, and {name} calls it dead"));
+            } else if claim.is_some_and(|claim| claim.kind.is_honest() && is_alive(claim)) {
+                self.findings.add(
+                    Promise::P1,
+                    format_args!("{id} has time left and no rival, and {name} calls it dead"),
+                );
             }
         }
         let Some(timing) = timing else { return };

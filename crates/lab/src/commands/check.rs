@@ -20,5 +20,5 @@ pub struct Args {
 pub fn run(args: Args, json: bool) -> Result<bool> {
     let verdict = crate::check::check(&args.dir, args.others_paid)?;
     super::print(&verdict, json)?;
-    Ok(verdict.findings.violations == 0)
+    Ok(verdict.findings.violations == 0 && verdict.endings.unended == 0)
 }

@@ -62,7 +62,7 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     }
     let salt = args.start_at.map_or_else(tallyline_protocol::random::value, |start| load.salt(start));
     let keys = args.keys.clone().unwrap_or_else(|| config::resolve(&args.network, "keys"));
-    let signer = signer(&network, &keys, salt)?;
+    let signer = signer(&network, &keys, salt)?.within(load.within_s);
     let workload = load.workload(args.shard)?;
     let scratch = tempfile::tempdir()?;
     let history = load.history.as_deref().or((!load.no_check).then(|| scratch.path()));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::value_parser;
 use tallyline_devnet::{Plan, Role};
-use tallyline_protocol::{Network, Timestamp};
+use tallyline_protocol::{MAX_LIFETIME, Network, Timestamp};
 use tallyline_service::NodeKeys;
 
 use crate::clock::parse_seconds;
@@ -62,13 +62,19 @@ pub struct LoadOptions {
     /// Send the second payment of a double spend this long after the first, to try the validators' memory
     #[arg(long, default_value = "0", value_parser = parse_seconds)]
     rival_after_s: Duration,
+    /// Split the vote: send the first payment of each double spend straight to one of these shares of the validators, and its rival to the rest
+    #[arg(long, value_name = "PERCENT,…", value_delimiter = ',', value_parser = value_parser!(u8).range(0..=100), conflicts_with = "rival_after_s")]
+    split_percent: Vec<u8>,
+    /// Give each payment a deadline this long after it is due
+    #[arg(long, default_value = "3600", value_parser = lifetime)]
+    pub within_s: Duration,
     /// Decides who pays whom, how much and when
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// How long to wait for receipts after the last payment or fault
     #[arg(long, default_value = "30", value_parser = parse_seconds)]
     pub patience_s: Duration,
-    /// How many payments may be signed ahead, at some 400 bytes each
+    /// How many payments may be signed ahead, at some 600 bytes each
     #[arg(long, default_value_t = 4_000_000)]
     presign: u64,
     /// Keep the history in this folder
@@ -93,7 +99,7 @@ pub struct NetworkOptions {
     /// How many gateways [default: 2, and one more for each 30,000 payments a second]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     gateways: Option<u16>,
-    /// How many archives [default: 1]
+    /// How many archives [default: 3]
     #[arg(long)]
     archives: Option<u16>,
     /// How many banks run their service; the fleet's other banks have only a key [default: 0]
@@ -130,6 +136,7 @@ impl LoadOptions {
             standalone_share: self.standalone_percent / 100.0,
             uneven_gateways: self.uneven_gateways,
             rival_after: self.rival_after_s,
+            split_percents: self.split_percent.clone(),
             sample: self.sample,
         }
     }
@@ -157,7 +164,7 @@ impl NetworkOptions {
         Ok(Plan {
             validators: self.validators.into(),
             gateways: count(self.gateways, Role::Gateway, 2),
-            archives: count(self.archives, Role::Archive, 1),
+            archives: count(self.archives, Role::Archive, 3),
             banks,
             key_only_banks: BANKS.saturating_sub(banks),
             tuning,
@@ -187,6 +194,10 @@ pub fn signer(network: &Arc<Network>, keys: &Path, salt: u64) -> Result<Signer> 
 
 fn positive(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|number| *number > 0.0 && *number < 1e9).ok_or("it must be above zero")
+}
+
+fn lifetime(text: &str) -> Result<Duration, &'static str> {
+    parse_seconds(text).ok().filter(|span| *span <= MAX_LIFETIME).ok_or("it must be from 0 to 3600")
 }
 
 fn percent(text: &str) -> Result<f64, &'static str> {

@@ -34,11 +34,12 @@ const EXAMPLES: &str = r#"Examples:
   tallyline-lab run --validators 11 --rate 20000 --seconds 20 --json
   tallyline-lab run --validators 6 --rate 5000 --seconds 10 --shape hot-payer
   tallyline-lab run --validators 6 --rate 5000 --seconds 10 --flood forged-links
+  tallyline-lab run --validators 11 --rate 500 --seconds 10 --mischief-percent 5 --split-percent 30,50
   echo '[{"at_s": 2, "for_s": 3, "kind": "power_loss", "validators": [0]}]' > faults.json
   tallyline-lab run --validators 6 --rate 1000 --seconds 10 --faults faults.json --history seen
 
 Kinds of fault: pause, kill, reboot, power_loss, old_disk (snapshot_at_s), empty_disk, cut, slow (delay_ms),
-slow_disk (delay_ms), skew, backdate and postdate (offset_ms), equivocate, withhold, kill_entry_point (entry_points).
+slow_disk (delay_ms), skew, backdate and postdate (offset_ms), equivocate, deny, withhold, kill_entry_point (entry_points).
 Pause, kill, reboot, power_loss, old_disk and empty_disk also take "entry_points", "witnesses", "archives" and "banks"."#;
 
 #[derive(clap::Args)]
@@ -129,7 +130,7 @@ async fn experiment(
 
     let last_fault = faults.last_change(workload.duration + FAULTS_OUTLAST_LOAD_BY);
     let patience = workload.duration.max(last_fault) + load.patience_s;
-    let signer = signer(devnet.network(), &devnet.dir().join("keys"), load.seed)?;
+    let signer = signer(devnet.network(), &devnet.dir().join("keys"), load.seed)?.within(load.within_s);
     let forge = |kind| load.workload(Shard::WHOLE).map(|same| (kind, Forgeries::new(same, signer.clone())));
     let flood = args.flood.map(forge).transpose()?;
     let presigned = load.presign(workload, signer, None)?;

@@ -32,15 +32,20 @@ pub enum Kind {
     Backdate { offset_ms: f64 },
     /// It signs times that are too late.
     Postdate { offset_ms: f64 },
-    /// It shows each client a log of its own, and votes for whatever it is sent.
+    /// It shows each client a log of its own, and answers yes to whatever it is sent, in any round.
     Equivocate,
+    /// It answers no to whatever it is sent, in any round.
+    Deny,
     /// It shows its votes to half of its clients, and bodies to none.
     Withhold,
 }
 
 impl Kind {
     pub(super) fn is_lie(self) -> bool {
-        matches!(self, Self::Backdate { .. } | Self::Postdate { .. } | Self::Equivocate | Self::Withhold)
+        matches!(
+            self,
+            Self::Backdate { .. } | Self::Postdate { .. } | Self::Equivocate | Self::Deny | Self::Withhold
+        )
     }
 
     pub(super) fn is_on_the_wire(self) -> bool {

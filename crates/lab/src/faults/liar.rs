@@ -7,12 +7,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tallyline_devnet::{Devnet, NodeId, Role};
 use tallyline_link::{Link, Listener, Receiver, Sender, connect};
 use tallyline_protocol::wire::{self, FromValidator, Greeting, MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{PublicKey, SecretKey, ValidatorIndex};
 use tallyline_stand_in::{Conduct, Liar, Signer};
+use tokio::sync::mpsc;
 
 use super::schedule::{Conditions, Schedule};
 
@@ -60,16 +61,54 @@ impl Front {
         let identity = client.peer().and_then(|key| self.clients.get(&key));
         let inside = connect(&self.validator.to_string(), &self.link_key, identity, MAX_FRAME_BYTES).await?;
         let ((from_client, to_client), (from_inside, to_inside)) = (client.split(), inside.split());
+        let (invent, invented) = mpsc::channel(MAX_WITHHELD);
         tokio::select! {
-            ended = pass_requests(from_client, to_inside) => ended,
-            ended = self.tell(from_inside, to_client, number) => ended,
+            ended = self.pass_requests(from_client, to_inside, invent) => ended,
+            ended = self.tell(from_inside, invented, to_client, number) => ended,
         }
     }
 
-    async fn tell(&self, mut inside: Receiver, mut client: Sender, number: u64) -> Result<()> {
+    async fn pass_requests(
+        &self,
+        mut client: Receiver,
+        mut inside: Sender,
+        invent: mpsc::Sender<FromValidator>,
+    ) -> Result<()> {
+        let liar = Liar::new(self.signer.clone());
+        loop {
+            let request = match client.next().await? {
+                // Shown one of the lies that were signed in its name, the validator inside would stop for good.
+                ToValidator::Greeting(greeting) => ToValidator::Greeting(Box::new(Greeting {
+                    newest_seal: None,
+                    newest_vote: None,
+                    ..*greeting
+                })),
+                request => request,
+            };
+            let conduct = if self.schedule.now().denies { Conduct::Denies } else { Conduct::Honest };
+            match liar.intercept(&conduct, &request, crate::clock::now()) {
+                Some(lies) => lies
+                    .into_iter()
+                    .try_for_each(|lie| invent.try_send(lie).ok())
+                    .context("too much is held back")?,
+                None => inside.send(&request).await?,
+            }
+        }
+    }
+
+    async fn tell(
+        &self,
+        mut inside: Receiver,
+        mut invented: mpsc::Receiver<FromValidator>,
+        mut client: Sender,
+        number: u64,
+    ) -> Result<()> {
         let mut face = Face::new(self.signer.clone(), number);
         loop {
-            if let Ok(message) = tokio::time::timeout(POLL, inside.next()).await {
+            let next = async {
+                tokio::select! { message = inside.next() => message, Some(lie) = invented.recv() => Ok(lie) }
+            };
+            if let Ok(message) = tokio::time::timeout(POLL, next).await {
                 ensure!(face.handle(self.schedule.now(), message?), "too much is held back");
             }
             while let Some(message) = face.poll(self.schedule.now()) {
@@ -106,20 +145,5 @@ impl Face {
     /// The next message for the client.
     pub fn poll(&mut self, conditions: Conditions) -> Option<FromValidator> {
         self.unsent.pop_front_if(|_| !conditions.withholds || self.client.is_multiple_of(2))
-    }
-}
-
-async fn pass_requests(mut client: Receiver, mut inside: Sender) -> Result<()> {
-    loop {
-        let request = match client.next().await? {
-            // Shown one of the lies that were signed in its name, the validator inside would stop for good.
-            ToValidator::Greeting(greeting) => ToValidator::Greeting(Box::new(Greeting {
-                newest_seal: None,
-                newest_vote: None,
-                ..*greeting
-            })),
-            request => request,
-        };
-        inside.send(&request).await?;
     }
 }

@@ -29,6 +29,7 @@ pub struct Conditions {
     /// What it adds to the times that it signs.
     pub shift_us: i64,
     pub equivocates: bool,
+    pub denies: bool,
     pub withholds: bool,
 }
 
@@ -100,6 +101,7 @@ impl Schedule {
                 Kind::Backdate { offset_ms } => conditions.shift_us -= micros(offset_ms.abs()),
                 Kind::Postdate { offset_ms } => conditions.shift_us += micros(offset_ms.abs()),
                 Kind::Equivocate => conditions.equivocates = true,
+                Kind::Deny => conditions.denies = true,
                 Kind::Withhold => conditions.withholds = true,
                 _ => {}
             }

@@ -14,10 +14,12 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// Each answer is a receipt to verify alone, so without a bound an outage would starve the fleet's own machine.
 const AT_ONCE: usize = 8;
+/// An archive holds an inquiry about a split until it has ended that.
+const DISPUTES_AT_ONCE: usize = 256;
 
 /// Bounded by the payments of the last [`HEAD_START`] and those that have no receipt.
-#[derive(Default)]
 pub struct Inquiries {
+    at_once: usize,
     /// Every payment, with when its head start ends.
     silent: VecDeque<(Timestamp, PaymentId)>,
     /// Those that were refused. They go first, since nothing else will answer them.
@@ -32,6 +34,14 @@ pub fn pause(age: Duration) -> Duration {
 }
 
 impl Inquiries {
+    /// For honest payments, and for double spends.
+    pub fn of_each_kind() -> [Self; 2] {
+        [AT_ONCE, DISPUTES_AT_ONCE].map(|at_once| {
+            let (silent, refused, again, under_way) = Default::default();
+            Self { at_once, silent, refused, again, under_way }
+        })
+    }
+
     pub fn handle_sent(&mut self, now: Timestamp, id: PaymentId) {
         self.silent.push_back((now + HEAD_START, id));
     }
@@ -42,14 +52,15 @@ impl Inquiries {
 
     /// An inquiry is over, and is to be repeated at `again`, if ever.
     pub fn handle_answered(&mut self, id: PaymentId, again: Option<Timestamp>) {
-        self.under_way.remove(&id);
-        self.again.extend(again.map(|at| (at, id)));
+        if self.under_way.remove(&id) {
+            self.again.extend(again.map(|at| (at, id)));
+        }
     }
 
-    /// The next payment to ask about, of those that are still owed a receipt.
+    /// The next payment to ask about, of those that are still owed a proof.
     pub fn poll(&mut self, now: Timestamp, is_owed: impl Fn(&PaymentId) -> bool) -> Option<PaymentId> {
         while self.silent.pop_front_if(|(at, id)| *at <= now && !is_owed(id)).is_some() {}
-        while self.under_way.len() < AT_ONCE {
+        while self.under_way.len() < self.at_once {
             let id = self.next(now)?;
             if is_owed(&id) && self.under_way.insert(id) {
                 return Some(id);

@@ -4,7 +4,7 @@
 //! falls behind makes the figures worse, never better, and the report says by how much it did.
 //!
 //! Most payments go through the product's own [`Courier`], which checks a bundle's votes once for all its payments.
-//! The rest are [`standalone`] wallets. Both make [`inquiries`] of the archives when gateways bring no receipt.
+//! The rest are [`standalone`] wallets. Both make [`inquiries`] of the archives when gateways bring no proof.
 
 mod connections;
 mod holes;
@@ -12,6 +12,7 @@ mod inquiries;
 mod news;
 mod presign;
 mod sockets;
+mod splitter;
 mod standalone;
 #[cfg(test)]
 mod tests;
@@ -35,6 +36,7 @@ use crate::report::Paid;
 use crate::workload::Shard;
 use news::{Holes, News, Rivals, stamp_deliveries};
 pub use presign::Presigned;
+use splitter::Splitter;
 use standalone::Standalone;
 use tracker::{Tracker, Transport};
 
@@ -52,7 +54,7 @@ const SIGNING_TIME: Duration = Duration::from_millis(1500);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 /// How the wallets behave, and what is recorded of them.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct FleetOptions {
     /// The share of payments that go alone.
     pub standalone_share: f64,
@@ -60,6 +62,8 @@ pub struct FleetOptions {
     pub uneven_gateways: bool,
     /// How long after the first payment of a double spend its rival is sent.
     pub rival_after: Duration,
+    /// The shares in which the votes on double spends are split. With none, their payments race through two gateways.
+    pub split_percents: Vec<u8>,
     /// The history holds one account in this many.
     pub sample: NonZero<u64>,
 }
@@ -70,6 +74,7 @@ pub struct Fleet {
     courier: Courier,
     /// Cheats have links of their own, as they would in life. A gateway slows down a link that brings it forgeries.
     cheats: Courier,
+    splitter: Option<Splitter>,
     standalone: Standalone,
     /// Bounded by the submissions in flight, each of which has one outcome.
     news: Receiver<Vec<News>>,
@@ -105,8 +110,9 @@ impl Fleet {
             eprintln!("some gateways do not answer; going on without them");
         }
         let standalone = Standalone::start(network.clone(), fleet_options.standalone_share, sender)?;
+        let splitter = (!fleet_options.split_percents.is_empty()).then(|| Splitter::start(network));
         let tracker = Tracker::new(gateways, prefer, fleet_options);
-        Ok(Self { shard, courier, cheats, standalone, news, complaints, tracker, rivals })
+        Ok(Self { shard, courier, cheats, splitter, standalone, news, complaints, tracker, rivals })
     }
 
     /// Sends every payment when it is due, and waits for receipts until `patience` after the start.
@@ -169,11 +175,15 @@ impl Fleet {
                     honest.push(Submission { via: Some(via), age, ..payment.into() });
                 }
                 Transport::Cheat(via) => dishonest.push(Submission { via: Some(via), ..payment.into() }),
+                Transport::Straight(side) => self.splitter.iter().for_each(|it| it.send(payment, side)),
                 Transport::Standalone(gateway) => self.standalone.pay(payment, gateway),
                 Transport::Archives => self.standalone.inquire(payment),
             }
         }
-        self.tracker.poll_withdrawals().for_each(|id| self.courier.withdraw(id));
+        for id in self.tracker.poll_withdrawals() {
+            self.courier.withdraw(id);
+            self.cheats.withdraw(id);
+        }
         for (courier, submissions) in [(&self.courier, honest), (&self.cheats, dishonest)] {
             for slice in submissions.chunks(SLICE) {
                 // With millions already unanswered, these stay unanswered too, and count as infinitely slow.

@@ -1,12 +1,15 @@
 //! Outcomes on their way to the tracker. Each is timed where it is verified, so a wait for the tracker is no latency.
 
 use crate::clock;
+use crate::history::LaterRound;
 use crate::workload::Kind;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, SyncSender};
-use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, Range, Receipt, Sway, Timestamp};
-use tallyline_wallet::{Deliveries, Outcome};
+use tallyline_protocol::{
+    Confirmation, Death, Network, PaymentId, ProofFile, Range, Receipt, Sway, Timestamp,
+};
+use tallyline_wallet::{Deliveries, Fate, Outcome};
 
 /// Bounds the receipts of double spends that are kept.
 const MAX_KEPT_VOTES: usize = 500_000;
@@ -19,11 +22,21 @@ pub(super) type Holes = (PaymentId, usize, Vec<Range>);
 pub(super) struct Finality {
     pub timestamp: Timestamp,
     pub sway: Sway,
+    pub later: Option<LaterRound>,
 }
 
-impl From<Confirmation> for Finality {
-    fn from(confirmation: Confirmation) -> Self {
-        Self { timestamp: confirmation.timestamp(), sway: confirmation.sway() }
+impl Finality {
+    /// The receipt is needed only if it is of a later round.
+    pub fn of(confirmation: Confirmation, receipt: impl FnOnce() -> Receipt) -> Self {
+        let round = confirmation.round().0;
+        let later = (round > 0).then(|| {
+            let parts = receipt().0.parts;
+            let yeses = parts
+                .iter()
+                .flat_map(|part| part.votes.iter().map(|vote| vote.first_yes(part.place.index()).0));
+            LaterRound { round, first_yes: yeses.min().expect("a receipt has votes") }
+        });
+        Self { timestamp: confirmation.timestamp(), sway: confirmation.sway(), later }
     }
 }
 
@@ -33,6 +46,7 @@ pub(super) struct News {
     pub id: PaymentId,
     pub at: Timestamp,
     pub confirmation: Option<Finality>,
+    pub death: Option<Death>,
     /// When a stand-alone wallet made its first request that no gateway refused.
     pub admitted_at: Option<Timestamp>,
     /// The size of its stand-alone receipt, if that was measured.
@@ -44,7 +58,30 @@ pub(super) struct News {
 impl News {
     /// What a gateway said.
     pub fn new(id: PaymentId, at: Timestamp, confirmation: Option<Finality>) -> Self {
-        Self { id, at, confirmation, admitted_at: None, receipt_bytes: None, from_archives: false }
+        Self {
+            id,
+            at,
+            confirmation,
+            death: None,
+            admitted_at: None,
+            receipt_bytes: None,
+            from_archives: false,
+        }
+    }
+
+    /// A proof that has just been verified.
+    pub fn of(network: &Network, id: PaymentId, fate: Fate) -> Self {
+        let nothing = Self::new(id, clock::now(), None);
+        match fate {
+            Fate::Paid(paid) => {
+                Self { confirmation: Some(Finality::of(paid.confirmation, || paid.receipt)), ..nothing }
+            }
+            Fate::Dead(proof) => Self { death: proof.verify(network).ok(), ..nothing },
+        }
+    }
+
+    pub fn has_proof(&self) -> bool {
+        self.confirmation.is_some() || self.death.is_some()
     }
 }
 
@@ -66,8 +103,11 @@ pub(super) async fn stamp_deliveries(
             }
         }
         let news = batch.into_iter().filter(|delivery| delivery.outcome.is_final()).map(|delivery| {
-            let Outcome::Confirmed(confirmed) = delivery.outcome else {
-                return News::new(delivery.id, at, None);
+            let nothing = News::new(delivery.id, at, None);
+            let confirmed = match delivery.outcome {
+                Outcome::Confirmed(confirmed) => confirmed,
+                Outcome::Dead(dead) => return News { death: Some(dead.death()), ..nothing },
+                _ => return nothing,
             };
             if Kind::of(&confirmed.payment().terms.reference) == Some(Kind::DoubleSpend) {
                 let mut rivals = rivals.lock();
@@ -76,7 +116,8 @@ pub(super) async fn stamp_deliveries(
             }
             let size = || ProofFile::Receipt(confirmed.receipt(&network)).encode(&network).len();
             let receipt_bytes = (!std::mem::replace(&mut measured, true)).then(size);
-            News { receipt_bytes, ..News::new(delivery.id, at, Some(confirmed.confirmation().into())) }
+            let confirmation = Some(Finality::of(confirmed.confirmation(), || confirmed.receipt(&network)));
+            News { confirmation, receipt_bytes, ..nothing }
         });
         if sender.send(news.collect()).is_err() {
             return;

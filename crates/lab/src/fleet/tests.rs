@@ -1,5 +1,5 @@
-use tallyline_protocol::Bundle;
 use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Bundle, Round};
 
 use super::*;
 use crate::report::{Part, Report};
@@ -16,7 +16,8 @@ fn payment(payer: u64, kind: Kind, confirmed_ms: u64) -> (Signed, News) {
     let confirmation =
         sample.receipt(&Bundle::new(&sample.network, vec![payment]), 0).verify(&sample.network).ok();
     let id = payment.id(&sample.network);
-    let news = News::new(id, at(confirmed_ms), confirmation.map(Into::into));
+    let news =
+        News::new(id, at(confirmed_ms), confirmation.map(|it| news::Finality::of(it, || unreachable!())));
     (Signed { payment, id, payer, earlier: 5000, kind, rival: false, gateway: Some(4) }, news)
 }
 
@@ -25,6 +26,7 @@ fn fleet_options(standalone_share: f64) -> FleetOptions {
         standalone_share,
         uneven_gateways: false,
         rival_after: Duration::ZERO,
+        split_percents: Vec::new(),
         sample: NonZero::<u64>::MIN,
     }
 }
@@ -96,12 +98,22 @@ fn a_busy_payer_told_of_holes_sends_its_own_payments_again_but_not_often() {
 }
 
 #[test]
-fn rivals_race_by_different_gateways_and_nobody_waits_long_for_them() {
-    let mut tracker = Tracker::new(2, vec![0], fleet_options(0.0));
-    tracker.handle_due(at(0), &payment(1, Kind::DoubleSpend, 0).0);
-    tracker.handle_due(at(0), &Signed { rival: true, ..payment(2, Kind::DoubleSpend, 0).0 });
+fn rivals_race_by_different_gateways_and_each_is_pursued_until_it_has_a_proof() {
+    let (mut tracker, sample) = (Tracker::new(2, vec![0], fleet_options(0.0)), Sample::new(1, 1));
+    let [(first, receipt), (second, _)] = [1, 2].map(|payer| payment(payer, Kind::DoubleSpend, 0));
+    tracker.handle_due(at(0), &first);
+    tracker.handle_due(at(0), &Signed { rival: true, ..second });
     assert_eq!(ways(&mut tracker), [Transport::Cheat(0), Transport::Cheat(1)]);
-    assert!(!tracker.is_settled(at(100)) && tracker.is_settled(at(10_000)));
+    let refusal = News::new(second.id, at(10), None);
+    [receipt, refusal].into_iter().for_each(|news| tracker.handle_news(news));
+    tracker.handle_timeout(at(10));
+    assert_eq!(ways(&mut tracker), [Transport::Archives]);
+    assert!(!tracker.is_settled(at(10_000)));
+    let proof = sample.death(&Bundle::new(&sample.network, vec![second.payment]), 0, Round::FIRST);
+    tracker.handle_news(News { death: proof.verify(&sample.network).ok(), from_archives: true, ..refusal });
+    assert!(tracker.is_settled(at(20)));
+    let tally = report(tracker).tally;
+    assert_eq!((tally.double_spends_confirmed, tally.double_spends_dead), (1, 1));
 }
 
 #[test]
@@ -133,7 +145,7 @@ async fn shared_checks_accept_only_what_a_wallet_alone_would() {
     let bundle = Bundle::new(network, payments.to_vec());
     let receipts = [0, 1].map(|index| sample.receipt(&bundle, index));
     for (payment, receipt) in payments.iter().zip(&receipts) {
-        let alone = receipt.verify(network).unwrap().into();
+        let alone = news::Finality::of(receipt.verify(network).unwrap(), || receipt.clone());
         assert_eq!(checked.verify(network, payment, receipt).await.unwrap(), alone);
     }
     assert!(checked.verify(network, &payments[0], &receipts[1]).await.is_err());

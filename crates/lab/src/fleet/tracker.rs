@@ -12,6 +12,7 @@ use tallyline_protocol::{Payment, PaymentId, Range, Timestamp};
 use super::holes::HoleFiller;
 use super::inquiries::{self, Inquiries};
 use super::news::Finality;
+use super::splitter::Side;
 use super::{FleetOptions, News};
 use crate::clock;
 use crate::history::{Event, Sampler, Stage};
@@ -20,8 +21,11 @@ use crate::workload::{Kind, Signed};
 
 /// When a `resend` is sent again, and an honest payment that was turned away.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
-/// How long to wait for answers that nobody is owed, such as to a contested double spend.
+/// How long to wait for answers that nobody is owed, such as to a forgery.
 const GRACE: Duration = Duration::from_secs(3);
+
+/// The payments of a split go to gateways as well, once their own sides have had this long to vote.
+const SPLIT_HEAD_START: Duration = Duration::from_millis(100);
 
 /// With uneven gateways, each gets this share of what the one before gets. Of ten, the first gets 100 times the last.
 const NEXT_GATEWAYS_SHARE: f64 = 0.6;
@@ -35,9 +39,11 @@ pub enum Transport {
     Again(usize),
     /// On the links of those who cheat.
     Cheat(usize),
+    /// Straight to some of the validators.
+    Straight(Side),
     /// Alone over HTTP, by this gateway first.
     Standalone(usize),
-    /// Not at all: the archives are asked for its receipt.
+    /// Not at all: the archives are asked for its proof.
     Archives,
 }
 
@@ -51,7 +57,7 @@ struct Pending {
     signed: Signed,
     /// Copies sent or scheduled that have no outcome yet.
     copies: u8,
-    confirmed: bool,
+    has_proof: bool,
     standalone: bool,
 }
 
@@ -67,7 +73,12 @@ pub struct Tracker {
     later: VecDeque<(Timestamp, PaymentId, usize)>,
     /// The second payments of double spends that are held back. Nobody waits for them.
     rivals: VecDeque<Signed>,
-    inquiries: Inquiries,
+    /// The payments of splits that are still to go to their gateways, as in `later`.
+    splits: VecDeque<(Timestamp, PaymentId, usize)>,
+    /// How many valid payments have no proof yet.
+    open: u64,
+    /// About honest payments, and about double spends.
+    inquiries: [Inquiries; 2],
     hole_filler: HoleFiller,
     withdrawals: Vec<PaymentId>,
     sampler: Sampler,
@@ -83,12 +94,13 @@ impl Tracker {
             gateways,
             preferred,
             turn: 0,
-            fleet_options,
             standalone_owed: 0.0,
             pending: HashMap::default(),
             later: VecDeque::new(),
             rivals: VecDeque::new(),
-            inquiries: Inquiries::default(),
+            splits: VecDeque::new(),
+            open: 0,
+            inquiries: Inquiries::of_each_kind(),
             hole_filler: HoleFiller::default(),
             withdrawals: Vec::new(),
             sampler: Sampler::new(fleet_options.sample),
@@ -96,6 +108,7 @@ impl Tracker {
             sends: Vec::new(),
             events: Vec::new(),
             paid: Paid::default(),
+            fleet_options,
         }
     }
 
@@ -126,16 +139,23 @@ impl Tracker {
             Kind::DoubleSpend if signed.rival => Transport::Cheat(second),
             Kind::DoubleSpend | Kind::Overdraft | Kind::Forged => Transport::Cheat(first),
         };
-        self.sends.push((payment, transport));
+        match (transport, self.side(signed)) {
+            (Transport::Cheat(gateway), Some(side)) => {
+                self.sends.push((payment, Transport::Straight(side)));
+                self.splits.push_back((now + SPLIT_HEAD_START, id, gateway));
+            }
+            _ => self.sends.push((payment, transport)),
+        }
         match kind {
             Kind::Hedge => self.sends.push((payment, Transport::honest(standalone, second))),
             Kind::Resend => self.later.push_back((now + RESEND_AFTER, id, second)),
             _ => {}
         }
         let copies = 1 + u8::from(matches!(kind, Kind::Hedge | Kind::Resend));
-        self.pending.insert(id, Box::new(Pending { signed: *signed, copies, confirmed: false, standalone }));
-        if kind.is_honest() && !standalone {
-            self.inquiries.handle_sent(now, id);
+        self.pending.insert(id, Box::new(Pending { signed: *signed, copies, has_proof: false, standalone }));
+        self.open += u64::from(!kind.is_invalid());
+        if !kind.is_invalid() && !standalone {
+            self.inquiries[usize::from(!kind.is_honest())].handle_sent(now, id);
         }
         self.hole_filler.handle_sent(signed);
         self.count_due(signed, standalone);
@@ -151,24 +171,23 @@ impl Tracker {
         let Some(entry) = self.pending.get_mut(&id) else { return };
         let (signed, standalone) = (entry.signed, entry.standalone);
         let kind = signed.kind;
-        let is_first = news.confirmation.is_some() && !std::mem::replace(&mut entry.confirmed, true);
+        let is_first = news.has_proof() && !std::mem::replace(&mut entry.has_proof, true);
         entry.copies -= 1;
-        if entry.copies == 0 && (entry.confirmed || !kind.is_honest()) {
+        if entry.copies == 0 && (entry.has_proof || kind.is_invalid()) {
             self.pending.remove(&id);
         } else if entry.copies == 0 {
-            // A refusal proves nothing, and the network still owes this payment a receipt.
-            entry.copies = 1;
-            self.turn += 1;
-            self.inquiries.handle_refused(id);
-            self.later.push_back((at + RESEND_AFTER, id, self.turn % self.gateways));
+            // A refusal proves nothing, and the network still owes this payment a proof.
+            self.inquiries[usize::from(!kind.is_honest())].handle_refused(id);
+            if kind.is_honest() {
+                entry.copies = 1;
+                self.turn += 1;
+                self.later.push_back((at + RESEND_AFTER, id, self.turn % self.gateways));
+            }
         }
-        match news.confirmation {
-            Some(confirmation) => self.record_receipt(at, &signed, confirmation),
-            None => self.paid.tally.honest_refusals += u64::from(kind.is_honest()),
-        }
+        self.paid.tally.honest_refusals += u64::from(kind.is_honest() && !news.has_proof());
+        self.record_proof(&signed, &news);
         if is_first {
-            self.count_confirmed(at, &signed, standalone);
-            news.admitted_at.into_iter().for_each(|since| self.paid.admitted.record(at.since(since)));
+            self.count_ended(&signed, standalone, &news);
         }
     }
 
@@ -182,19 +201,19 @@ impl Tracker {
         payments
     }
 
-    /// The archives have answered. A receipt ends the payment, whatever copies of it are still on their way.
-    fn handle_finding(&mut self, News { id, at, confirmation, .. }: News) {
-        let owed = self.pending.get(&id).map(Box::as_ref).filter(|entry| !entry.confirmed);
-        let again = owed.map(|entry| at + inquiries::pause(at.since(entry.signed.due())));
-        self.inquiries.handle_answered(id, again.filter(|_| confirmation.is_none()));
-        let Some((&Pending { signed, standalone, .. }, confirmation)) = owed.zip(confirmation) else {
-            return;
-        };
+    /// The archives have answered. A proof ends the payment, whatever copies of it are still on their way.
+    fn handle_finding(&mut self, news @ News { id, at, .. }: News) {
+        let owed = self.pending.get(&id).map(Box::as_ref).filter(|entry| !entry.has_proof);
+        let again = owed
+            .filter(|_| !news.has_proof())
+            .map(|entry| at + inquiries::pause(at.since(entry.signed.due())));
+        self.inquiries.iter_mut().for_each(|inquiries| inquiries.handle_answered(id, again));
+        let Some(&Pending { signed, standalone, .. }) = owed.filter(|_| news.has_proof()) else { return };
         self.pending.remove(&id);
         self.withdrawals.push(id);
-        self.paid.tally.from_archives += 1;
-        self.record_receipt(at, &signed, confirmation);
-        self.count_confirmed(at, &signed, standalone);
+        self.paid.tally.from_archives += u64::from(signed.kind.is_honest());
+        self.record_proof(&signed, &news);
+        self.count_ended(&signed, standalone, &news);
     }
 
     /// Sends the copies and makes the inquiries whose time has come.
@@ -213,8 +232,12 @@ impl Tracker {
         {
             self.launch(now, &rival);
         }
-        let is_owed = |id: &PaymentId| self.pending.get(id).is_some_and(|entry| !entry.confirmed);
-        while let Some(id) = self.inquiries.poll(now, is_owed) {
+        while let Some((_, id, gateway)) = self.splits.pop_front_if(|(at, ..)| *at <= now) {
+            self.sends
+                .extend(self.pending.get(&id).map(|entry| (entry.signed.payment, Transport::Cheat(gateway))));
+        }
+        let is_owed = |id: &PaymentId| self.pending.get(id).is_some_and(|entry| !entry.has_proof);
+        while let Some(id) = self.inquiries.iter_mut().find_map(|inquiries| inquiries.poll(now, is_owed)) {
             self.sends.push((self.pending[&id].signed.payment, Transport::Archives));
         }
     }
@@ -241,17 +264,17 @@ impl Tracker {
 
     /// Whether nothing sent so far is worth waiting for.
     pub fn is_settled(&self, now: Timestamp) -> bool {
-        let owed = self.paid.tally.honest > self.paid.tally.honest_confirmed || !self.later.is_empty();
+        let owed = self.open > 0 || !self.later.is_empty();
         self.pending.is_empty() || !owed && now > self.last_sent + GRACE
     }
 
     pub fn progress(&self) -> String {
         let tally = &self.paid.tally;
-        format!("{} confirmed, {} waiting", tally.honest_confirmed, tally.honest - tally.honest_confirmed)
+        format!("{} confirmed, {} dead, {} waiting", tally.honest_confirmed, tally.honest_dead, self.open)
     }
 
     pub fn finish(mut self, start: Timestamp) -> Paid {
-        let unanswered_copy = |entry: &&Pending| entry.confirmed && entry.signed.kind.is_honest();
+        let unanswered_copy = |entry: &&Pending| entry.has_proof && entry.signed.kind.is_honest();
         self.paid.tally.copies_unanswered =
             self.pending.values().map(Box::as_ref).filter(unanswered_copy).count() as u64;
         Paid { start, end: self.paid.end.max(self.last_sent).max(start), ..self.paid }
@@ -265,11 +288,30 @@ impl Tracker {
         self.preferred[choice as usize % self.preferred.len()]
     }
 
+    fn side(&self, signed: &Signed) -> Option<Side> {
+        let percents = &self.fleet_options.split_percents;
+        let choice = (crate::workload::scatter(!signed.due().0) as usize).checked_rem(percents.len())?;
+        (signed.kind == Kind::DoubleSpend).then(|| Side { percent: percents[choice], is_rival: signed.rival })
+    }
+
     fn count_due(&mut self, signed: &Signed, standalone: bool) {
         let Signed { id, payer, kind, payment: Payment { terms, .. }, .. } = *signed;
         let (offset, amount, limit) = (terms.offset.0, terms.amount.0, terms.allowance.limit.0);
         if self.sampler.keeps(&terms) {
-            self.events.push(Event::Sent { id, payer, offset, amount, limit, kind, due_us: signed.due() });
+            let percent =
+                self.side(signed).map(|side| if side.is_rival { 100 - side.percent } else { side.percent });
+            let (due_us, deadline_us) = (signed.due(), terms.deadline);
+            self.events.push(Event::Sent {
+                id,
+                payer,
+                offset,
+                amount,
+                limit,
+                kind,
+                due_us,
+                deadline_us,
+                percent,
+            });
         }
         self.paid.tally.standalone += u64::from(standalone);
         self.paid.tally.double_spends += u64::from(signed.rival);
@@ -281,15 +323,27 @@ impl Tracker {
         }
     }
 
-    fn record_receipt(&mut self, at: Timestamp, signed: &Signed, Finality { timestamp, sway }: Finality) {
+    fn record_proof(&mut self, signed: &Signed, &News { id, at: at_us, confirmation, death, .. }: &News) {
         if self.sampler.keeps(&signed.payment.terms) {
-            self.events.push(Event::Receipt { id: signed.id, timestamp, sway, at_us: at });
+            let receipt =
+                |Finality { timestamp, sway, later }| Event::Receipt { id, timestamp, sway, at_us, later };
+            let death =
+                death.map(|it| Event::Death { id, round: it.round().0, timestamp: it.timestamp(), at_us });
+            self.events.extend(confirmation.map(receipt).or(death));
         }
     }
 
-    fn count_confirmed(&mut self, at: Timestamp, signed: &Signed, standalone: bool) {
-        let (kind, due) = (signed.kind, signed.due());
+    fn count_ended(&mut self, signed: &Signed, standalone: bool, news: &News) {
+        let (kind, due, at) = (signed.kind, signed.due(), news.at);
+        self.open -= u64::from(!kind.is_invalid());
         self.paid.end = self.paid.end.max(at);
+        if news.death.is_some() {
+            self.paid.tally.double_spends_dead += u64::from(kind == Kind::DoubleSpend);
+            self.paid.tally.honest_dead += u64::from(kind.is_honest());
+            *self.paid.died.entry(clock::second_of(at)).or_default() += u64::from(kind.is_honest());
+            return;
+        }
+        news.admitted_at.into_iter().for_each(|since| self.paid.admitted.record(at.since(since)));
         self.paid.tally.double_spends_confirmed += u64::from(kind == Kind::DoubleSpend);
         if kind.is_honest() {
             self.paid.tally.honest_confirmed += 1;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tallyline_protocol::{BundleRoot, Network, Payment, Receipt, Vote};
+use tallyline_protocol::{BundleRoot, Network, Payment, Receipt, Round, Vote};
 
 use super::news::Finality;
 
@@ -29,6 +29,9 @@ impl CheckedVotes {
     /// Gives the verdict of [`Receipt::verify`], for a receipt that should be of `payment`, which is known to be valid.
     pub async fn verify(&self, network: &Network, payment: &Payment, receipt: &Receipt) -> Result<Finality> {
         ensure!(receipt.payment() == payment, "the receipt is for another payment");
+        if receipt.0.votes().any(|vote| vote.round() != Round::FIRST) {
+            return Ok(Finality::of(receipt.verify(network)?, || receipt.clone()));
+        }
         let (id, quorum) = (payment.id(network), network.quorum());
         let mut timestamps = vec![None; quorum.validators()];
         for part in &receipt.0.parts {
@@ -50,7 +53,7 @@ impl CheckedVotes {
             }
         }
         let timestamp = quorum.confirmed(&timestamps).context("too few votes")?;
-        Ok(Finality { timestamp, sway: quorum.sway_of_votes_alone(&timestamps) })
+        Ok(Finality { timestamp, sway: quorum.sway_of_votes_alone(&timestamps), later: None })
     }
 
     fn of(&self, bundle: BundleRoot) -> Checked {

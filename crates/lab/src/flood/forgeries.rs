@@ -56,6 +56,7 @@ impl Forgeries {
             let mut payment = *self.stock.get(number.checked_rem(self.stock.len())?)?;
             let round = (number / self.stock.len()) as u64;
             payment.terms.issued_at = self.start + Duration::from_micros(payment.terms.issued_at.0 + round);
+            payment.terms.deadline = self.start + Duration::from_micros(payment.terms.deadline.0 + round);
             Some(payment)
         };
         (first..first + count).filter_map(forge).collect()

@@ -20,6 +20,10 @@ pub enum Event {
         limit: u64,
         kind: Kind,
         due_us: Timestamp,
+        deadline_us: Timestamp,
+        /// The share of the validators that it was sent to first, if its vote was split on purpose.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        percent: Option<u8>,
     },
     Receipt {
         id: PaymentId,
@@ -27,31 +31,30 @@ pub enum Event {
         #[serde(flatten)]
         sway: Sway,
         at_us: Timestamp,
+        #[serde(flatten)]
+        later: Option<LaterRound>,
     },
+    /// The fleet holds a proof of death, whose votes have this median time.
+    Death { id: PaymentId, round: u32, timestamp: Timestamp, at_us: Timestamp },
     /// A bank's marker, which a bank signs as it starts. No fleet sent it, and it moves no money.
-    Marker {
-        id: PaymentId,
-    },
+    Marker { id: PaymentId },
     /// How far a reader had followed a validator when it stopped.
-    Head {
-        validator: ValidatorIndex,
-        timestamp: Timestamp,
-    },
+    Head { validator: ValidatorIndex, timestamp: Timestamp },
     /// Whose votes a reader held for one payment of a double spend, a few seconds after the first of them.
-    Voters {
-        id: PaymentId,
-        validators: Vec<u16>,
-    },
+    Voters { id: PaymentId, validators: Vec<u16> },
     /// All the honest payments that were due in one second, where the history holds only a sample of them.
-    Census {
-        stage: Stage,
-        second: u64,
-        count: u64,
-        sum: u64,
-    },
+    Census { stage: Stage, second: u64, count: u64, sum: u64 },
     /// Whatever `tallyline follow` would print.
     #[serde(untagged)]
     Read(tallyline_reader::Line),
+}
+
+/// What a receipt of a later round says besides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct LaterRound {
+    pub round: u32,
+    /// The earliest time at which one of its voters says that it first voted yes.
+    pub first_yes: u64,
 }
 
 /// What had become of the payments that a line of the census counts.
@@ -81,6 +84,9 @@ pub struct Line<'a> {
     pub limit: Option<&'a RawValue>,
     pub kind: Option<&'a str>,
     pub due_us: Option<u64>,
+    pub deadline_us: Option<u64>,
+    pub round: Option<u32>,
+    pub first_yes: Option<u64>,
     pub at_us: Option<u64>,
     pub timestamp: Option<u64>,
     pub min: Option<u64>,

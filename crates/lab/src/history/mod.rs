@@ -5,7 +5,7 @@ mod manifest;
 mod sample;
 mod writer;
 
-pub use event::{Event, Line, Stage};
+pub use event::{Event, LaterRound, Line, Stage};
 pub use manifest::{Manifest, Outage};
 pub use sample::Sampler;
 pub use writer::{Writer, unused_file};

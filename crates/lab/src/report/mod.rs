@@ -77,6 +77,8 @@ pub struct Report {
     pub seconds: Vec<SecondSummary>,
     /// How many honest payments got their receipts in each second from the start, whenever they were due.
     pub completed: Vec<u64>,
+    /// The same for their proofs of death.
+    pub died: Vec<u64>,
 }
 
 /// A distribution in brief.
@@ -128,6 +130,10 @@ impl Report {
         let readers: Vec<_> =
             watchers.iter().map(|watched| Reader::of(watched, window, tally.honest)).collect();
 
+        let by_second = |counts: fn(&Paid) -> &BTreeMap<u64, u64>| {
+            let total = |second| fleets.iter().filter_map(|fleet| counts(fleet).get(&second)).sum();
+            (second_of(start)..=second_of(window.end)).map(total).collect()
+        };
         let costs = Costs::of(&hosts, &fleets, &watchers, window);
         Self {
             tally,
@@ -158,19 +164,20 @@ impl Report {
                 .map(|(waits, fleet)| waits.quantile_ms(0.99, fleet.tally.honest))
                 .collect(),
             seconds,
-            completed: (second_of(start)..=second_of(window.end))
-                .map(|second| fleets.iter().filter_map(|fleet| fleet.completed.get(&second)).sum())
-                .collect(),
+            completed: by_second(|fleet| &fleet.completed),
+            died: by_second(|fleet| &fleet.died),
         }
     }
 
-    /// Whether no promise was broken, every honest payment was confirmed for everyone, and no node crashed.
+    /// Whether no promise was broken, every payment ended, every honest one that did not expire was confirmed for everyone, and no node crashed.
     pub fn is_success(&self) -> bool {
-        self.violations.unwrap_or(0) == 0
-            && self.tally.honest_confirmed == self.tally.honest
-            && self.readers.iter().all(|reader| reader.confirmed >= self.tally.honest)
-            && self.archives.iter().all(|archive| archive.confirmed >= self.tally.honest + archive.rivals_due)
-            && self.check.as_ref().is_none_or(Verdict::has_converged)
+        let Tally { honest, honest_confirmed, honest_dead, .. } = self.tally;
+        // Only a checked history shows that the dead had expired.
+        self.violations.unwrap_or(honest_dead) == 0
+            && honest_confirmed + honest_dead == honest
+            && self.readers.iter().all(|reader| reader.confirmed >= honest_confirmed)
+            && self.archives.iter().all(|archive| archive.confirmed >= honest_confirmed + archive.rivals_due)
+            && self.check.as_ref().is_none_or(|check| check.has_converged() && check.endings.unended == 0)
             && self.crashed.is_empty()
     }
 }

@@ -41,6 +41,9 @@ pub struct Paid {
     pub seconds: BTreeMap<u64, Second>,
     /// How many honest payments got their receipts in each Unix second.
     pub completed: BTreeMap<u64, u64>,
+    /// The same for their proofs of death.
+    #[serde(default)]
+    pub died: BTreeMap<u64, u64>,
     /// The waits of stand-alone wallets, which are in `seconds` too.
     pub standalone: Latencies,
     /// The part of each of those waits that followed the first request which no gateway refused.
@@ -73,9 +76,12 @@ pub struct Tally {
     pub honest: u64,
     /// Those that have one.
     pub honest_confirmed: u64,
+    /// Those that have a proof of death instead, as after an outage that outlasts their deadline.
+    #[serde(default)]
+    pub honest_dead: u64,
     /// Those that went over HTTP.
     pub standalone: u64,
-    /// Those whose receipt came from an archive.
+    /// Those whose proof came from an archive.
     pub from_archives: u64,
     /// Payments sent again to fill holes.
     #[serde(default)]
@@ -88,6 +94,9 @@ pub struct Tally {
     pub double_spends: u64,
     /// Rivals that have a receipt.
     pub double_spends_confirmed: u64,
+    /// Rivals that have a proof of death.
+    #[serde(default)]
+    pub double_spends_dead: u64,
     /// Forgeries and overdrafts.
     pub invalid: u64,
     /// Copies that were sent because the first went unanswered.
@@ -187,6 +196,7 @@ impl std::ops::Add for Tally {
         Self {
             honest: self.honest + other.honest,
             honest_confirmed: self.honest_confirmed + other.honest_confirmed,
+            honest_dead: self.honest_dead + other.honest_dead,
             standalone: self.standalone + other.standalone,
             from_archives: self.from_archives + other.from_archives,
             hole_fills: self.hole_fills + other.hole_fills,
@@ -194,6 +204,7 @@ impl std::ops::Add for Tally {
             copies_unanswered: self.copies_unanswered + other.copies_unanswered,
             double_spends: self.double_spends + other.double_spends,
             double_spends_confirmed: self.double_spends_confirmed + other.double_spends_confirmed,
+            double_spends_dead: self.double_spends_dead + other.double_spends_dead,
             invalid: self.invalid + other.invalid,
             hedges: self.hedges + other.hedges,
             retries: self.retries + other.retries,

@@ -3,7 +3,7 @@
 use std::fmt::{Display, Formatter, Result};
 
 use super::{Archived, ByRole, Quantiles, Reader, Report};
-use crate::check::Verdict;
+use crate::check::{Endings, Verdict, Waits};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
@@ -24,7 +24,7 @@ impl Display for Report {
             writeln!(f, "hole fills    {} payments", tally.hole_fills)?;
         }
         if tally.from_archives > 0 {
-            writeln!(f, "from archives {} receipts", tally.from_archives)?;
+            writeln!(f, "from archives {} proofs", tally.from_archives)?;
         }
         if let Some(flood) = &self.flood {
             writeln!(f, "flood         {:?}, {} a second", flood.kind, flood.per_second)?;
@@ -69,8 +69,27 @@ impl Display for Verdict {
         writeln!(f, "history       {honest_confirmed} of {honest} honest payments have a receipt")?;
         writeln!(f, "              {readers} readers lack {unconverged} confirmations between them")?;
         writeln!(f, "              evidence against {evidence:?}")?;
+        self.endings.fmt(f)?;
         write!(f, "violations    {}", findings.violations)?;
         findings.examples.iter().try_for_each(|(promise, what)| write!(f, "\n  {promise:?}: {what}"))
+    }
+}
+
+impl Display for Endings {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let Self { unended, late, expired, double_spends, splits, highest_round } = self;
+        for (name, waits) in [("expired", expired), ("double spends", double_spends), ("splits", splits)] {
+            if let Waits { count: count @ 1.., p50_ms, p99_ms, max_ms } = waits {
+                writeln!(
+                    f,
+                    "{name:13} {count} ended: p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms, max {max_ms:.0} ms"
+                )?;
+            }
+        }
+        writeln!(
+            f,
+            "endings       {unended} never ended, {late} took over 5 s; the highest round was {highest_round}"
+        )
     }
 }
 

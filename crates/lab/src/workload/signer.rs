@@ -1,12 +1,14 @@
 //! Turning orders into signed payments. A wallet is only a number until it pays: its key follows from the number.
+//!
+//! All of an account's payments are signed before any has a receipt, so they are one run, and validators take them in any order.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, Network, Offset, Payment, PaymentId, SecretKey, Terms, Timestamp,
-    sample,
+    Account, Allowance, Amount, BankIndex, MAX_LIFETIME, Network, Offset, Payment, PaymentId, Range, Run,
+    Salt, SecretKey, Terms, Timestamp, sample,
 };
 
 use super::{Kind, Order, scatter};
@@ -46,13 +48,19 @@ pub struct Signer {
     network: Arc<Network>,
     banks: Arc<[(BankIndex, SecretKey)]>,
     salt: u64,
+    lifetime: Duration,
     payees: HashMap<u64, Account>,
 }
 
 impl Signer {
     /// Opens accounts at `banks`, of which there must be one at least. Another `salt` gives other accounts.
     pub fn new(network: Arc<Network>, banks: Vec<(BankIndex, SecretKey)>, salt: u64) -> Self {
-        Self { network, banks: banks.into(), salt, payees: HashMap::default() }
+        Self { network, banks: banks.into(), salt, lifetime: MAX_LIFETIME, payees: HashMap::default() }
+    }
+
+    /// Gives each payment a deadline this long after it is due.
+    pub fn within(self, lifetime: Duration) -> Self {
+        Self { lifetime, ..self }
     }
 
     /// Appends the one or two payments of `order`, for a load that begins at `start`.
@@ -69,20 +77,23 @@ impl Signer {
         };
         let allowance = Allowance::issue(&self.network, bank_key, &payer, Offset(order.limit));
         for &rival in if row.kind == Kind::DoubleSpend { &[false, true][..] } else { &[false] } {
+            let payee = if rival { self.wallet(!row.payee).0 } else { payee };
+            let (offset, issued_at) = (Offset(order.offset), start + Duration::from_micros(row.at_us));
             let terms = Terms {
-                network: self.network.tag(),
-                payer,
-                payee: if rival { self.wallet(!row.payee).0 } else { payee },
-                offset: Offset(order.offset),
                 amount: Amount(row.amount),
-                format: tallyline_protocol::Format::Two,
                 known: Offset(0),
-                run: Some(tallyline_protocol::Run([0; 16])),
-                salt: tallyline_protocol::Salt::ZERO,
-                deadline: start + Duration::from_micros(row.at_us) + tallyline_protocol::MAX_LIFETIME,
-                issued_at: start + Duration::from_micros(row.at_us),
+                run: Some(Run(self.unique(!row.payer))),
+                salt: Salt(self.unique(number)),
+                deadline: issued_at + self.lifetime,
                 reference: row.kind.reference(number, rival),
-                allowance,
+                ..Terms::new(
+                    &self.network,
+                    payer,
+                    payee,
+                    Range { start: offset, end: offset },
+                    issued_at,
+                    allowance,
+                )
             };
             let (payment, id) = (terms.sign(&self.network, payer_key), terms.id(&self.network));
             signed.push(Signed {
@@ -95,6 +106,11 @@ impl Signer {
                 gateway: row.gateway,
             });
         }
+    }
+
+    /// Sixteen bytes that look random, and are the same whenever a load is signed again.
+    fn unique(&self, number: u64) -> [u8; 16] {
+        (u128::from(scatter(number)) << 64 | u128::from(scatter(number ^ self.salt))).to_le_bytes()
     }
 
     fn payee(&mut self, number: u64) -> Account {

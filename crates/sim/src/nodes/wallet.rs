@@ -85,11 +85,13 @@ impl Wallet {
                 context.judge().require(kind == Kind::Invalid, Promise::Liveness, detail);
             }
             // It is only a hint, and the archive knows better.
-            Outcome::Overlaps if kind.must_confirm() && !context.judge().is_settled(&id) => {
+            Outcome::Overlaps | Outcome::Dead(_) | Outcome::Contested
+                if kind.must_confirm() && !context.judge().is_settled(&id) =>
+            {
                 self.due.retain(|&(_, index)| index != tag as usize);
                 self.due.insert((context.now + ms(500), tag as usize));
             }
-            Outcome::Overlaps => {}
+            Outcome::Overlaps | Outcome::Dead(_) | Outcome::Contested => {}
             Outcome::Holes { route, holes } => self.fill_holes(context, route, &holes),
         }
     }
