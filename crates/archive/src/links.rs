@@ -88,6 +88,7 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -
             let cursor = cursor.parse().unwrap_or_default();
             frontend.read_votes(Pool::Bulk, |context| context.imported(cursor)).await?
         }
+        ToArchive::Deaths(_) => FromArchive::Deaths(Default::default(), Vec::new()),
         ToArchive::FirstHeld(from) => FromArchive::FirstHeld(
             frontend
                 .read(Pool::Bulk, |held| {

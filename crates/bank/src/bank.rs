@@ -218,7 +218,7 @@ impl Bank {
     pub fn state(&self, key: PublicKey, horizon: Option<Timestamp>) -> Result<Option<AccountState>, Error> {
         let (account, totals) = (Account { bank: self.index, key }, self.database.totals(&key)?);
         Ok(totals.open.then(|| {
-            let Allowance { limit, signature } =
+            let Allowance { limit, floor, signer, generation, term, signature } =
                 Allowance::issue(&self.network, &self.key, &account, totals.limit());
             let Totals { deposited, received, held, released, paid_back_until, .. } = totals;
             AccountState {
@@ -228,6 +228,10 @@ impl Bank {
                 held,
                 released,
                 limit: limit.0,
+                floor: floor.0,
+                signer,
+                generation: generation.0,
+                term,
                 signature,
                 horizon,
                 paid_back_until,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, FromValidator, Refusal, ToValidator};
 use tallyline_protocol::{
-    Body, BundleError, BundleRoot, Exclusions, Record, SealHash, Sequence, Stamp, Timestamp, Vote,
+    Ballot, Body, BundleError, BundleRoot, Record, Round, SealHash, Sequence, Stamp, Timestamp, Vote,
 };
 
 use crate::Signer;
@@ -38,7 +38,7 @@ pub enum Conduct {
     /// It adds so many microseconds to the times of its seals and votes. They are properly signed and chained, so a
     /// client has to beat them by the protocol's own means. The true log, when it comes back, does not link to them.
     Shifts(i64),
-    /// The same, and it votes for whatever it is sent. Two clients that are shown different shifts hold a fork.
+    /// The same, and it votes yes for whatever it is sent, in any round. Two clients that are shown different shifts hold a fork.
     Equivocates(i64),
 }
 
@@ -70,6 +70,11 @@ impl Liar {
             (Conduct::Silent | Conduct::WithholdsBodies, ToValidator::GetBodies(_)) => {
                 return Some(Vec::new());
             }
+            (Conduct::Silent, ToValidator::Propose(_)) => return Some(Vec::new()),
+            (Conduct::Slanders | Conduct::Refuses(_), ToValidator::Propose(proposal)) => {
+                let reason = BundleError::Malformed.into();
+                return Some(vec![FromValidator::Declined(proposal.bundle, proposal.round, reason)]);
+            }
             _ => return None,
         };
         let (vote, refused, refusal): (_, Vec<_>, _) = match conduct {
@@ -92,17 +97,18 @@ impl Liar {
     /// What the client is told in place of the validator's reply.
     pub fn tell(&mut self, conduct: &Conduct, mut reply: FromValidator) -> Option<FromValidator> {
         let shift_us = if let Conduct::Shifts(us) | Conduct::Equivocates(us) = *conduct { us } else { 0 };
+        let votes_for_all = matches!(conduct, Conduct::Equivocates(_));
         match (conduct, &mut reply) {
-            (Conduct::Withholds, FromValidator::Answer(_)) => return None,
+            (Conduct::Withholds, FromValidator::Answer(_) | FromValidator::Voted(..)) => return None,
             (Conduct::WithholdsBodies, FromValidator::Body(..) | FromValidator::Places(..)) => return None,
             (Conduct::FalseBodies, FromValidator::Body(_, body)) => *body = Some(Body(vec![1, 2, 3].into())),
             (Conduct::FalseBodies, FromValidator::Places(_, places)) => {
                 places.iter_mut().for_each(|(_, place)| place.path.index ^= 1);
             }
-            (Conduct::FalseSignatures, FromValidator::Answer(answer)) => {
+            (Conduct::FalseSignatures, FromValidator::Answer(answer) | FromValidator::Voted(_, answer)) => {
                 answer.vote.iter_mut().for_each(|vote| vote.timestamp.0 += 1);
             }
-            (Conduct::Invents, FromValidator::Answer(answer)) => {
+            (Conduct::Invents, FromValidator::Answer(answer) | FromValidator::Voted(_, answer)) => {
                 if let Answer { bundle, vote: Some(vote), earlier, .. } = &mut **answer {
                     let invented = |number| BundleRoot(bundle.0.map(|byte| byte ^ number));
                     *earlier = (1..=200).map(|number| (invented(number), vote.clone())).collect();
@@ -110,7 +116,10 @@ impl Liar {
                 }
             }
             (_, FromValidator::Answer(answer)) => {
-                self.forge_votes(answer, shift_us, matches!(conduct, Conduct::Equivocates(_)));
+                self.forge_votes(answer, Round::FIRST, shift_us, votes_for_all);
+            }
+            (_, FromValidator::Voted(round, answer)) => {
+                self.forge_votes(answer, *round, shift_us, votes_for_all)
             }
             (_, FromValidator::Record(record)) => self.forge_seal(record, shift_us),
             _ => {}
@@ -131,30 +140,30 @@ impl Liar {
         }
     }
 
-    fn forge_votes(&mut self, answer: &mut Answer, shift_us: i64, votes_for_all: bool) {
+    fn forge_votes(&mut self, answer: &mut Answer, round: Round, shift_us: i64, votes_for_all: bool) {
         let seal_of = |vote: &Vote| (vote.sequence, vote.timestamp);
-        self.latest = answer.vote.as_ref().map(seal_of).or(self.latest);
+        self.latest = answer.vote.as_ref().filter(|vote| vote.is_logged()).map(seal_of).or(self.latest);
         if let Some(seal) = self.latest.filter(|_| votes_for_all) {
-            let vote = Some(self.vote(seal, shift_us, answer.bundle, Exclusions::default()));
+            let vote = Some(self.vote(seal, shift_us, answer.bundle, Ballot::new(round)));
             *answer = Answer { bundle: answer.bundle, vote, earlier: Vec::new(), refusals: Vec::new() };
         } else if shift_us != 0 {
             let Answer { bundle, vote, earlier, .. } = answer;
             let earlier = earlier.iter_mut().map(|(bundle, vote)| (*bundle, vote));
             for (bundle, vote) in vote.iter_mut().map(|vote| (*bundle, vote)).chain(earlier) {
-                *vote = self.vote(seal_of(vote), shift_us, bundle, vote.exclusions.clone());
+                let (Signer { network, index, key }, ballot) = (&self.signer, vote.ballot.clone());
+                *vote = if vote.is_logged() {
+                    self.vote(seal_of(vote), shift_us, bundle, ballot)
+                } else {
+                    let timestamp = Timestamp(vote.timestamp.0.saturating_add_signed(shift_us));
+                    Vote::sign_unlogged(network, key, *index, timestamp, &Stamp { bundle, ballot })
+                };
             }
         }
     }
 
-    fn vote(
-        &self,
-        seal: (Sequence, Timestamp),
-        shift_us: i64,
-        bundle: BundleRoot,
-        exclusions: Exclusions,
-    ) -> Vote {
+    fn vote(&self, seal: (Sequence, Timestamp), shift_us: i64, bundle: BundleRoot, ballot: Ballot) -> Vote {
         let (Signer { network, index, key }, (sequence, timestamp)) = (&self.signer, seal);
         let seal = (*index, sequence, Timestamp(timestamp.0.saturating_add_signed(shift_us)));
-        Vote::sign(network, key, seal, &Stamp { bundle, exclusions })
+        Vote::sign(network, key, seal, &Stamp { bundle, ballot })
     }
 }

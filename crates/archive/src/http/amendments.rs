@@ -64,7 +64,7 @@ pub(super) async fn publish(
     // Anyone can post forgeries, so each waits for its turn unparsed, and is found out in a pool of their own.
     let _turn = turns.take(client, Kind::Amendment).await?;
     let Json(signed) = Json::<SignedAmendment>::from_request(request, &()).await?;
-    let bank = signed.amendment.bank;
+    let bank = signed.amendment.bank();
     let checked =
         frontend.read(Pool::Amendments, |_| Ok(amendments.network().is_superseded_by(&signed))).await?;
     let taken = match checked {
@@ -78,5 +78,6 @@ pub(super) async fn publish(
         }
         NotTaken::Unsaved(_) => Problem::unavailable("unsaved", error),
     })?;
+    let bank = bank.expect("it took effect");
     Ok(Json(Amended { bank, version: amendments.network().version_of(bank) }))
 }

@@ -87,7 +87,10 @@ fn casts(Record { seal, stamps }: Record) -> impl Iterator<Item = (BundleRoot, C
     let (validator, sequence, timestamp) =
         (seal.header.validator, seal.header.sequence, seal.header.timestamp);
     (0..).zip(stamps).map(move |(position, stamp)| {
-        (stamp.bundle, Cast { validator, sequence, position, timestamp, exclusions: stamp.exclusions })
+        (
+            stamp.bundle,
+            Cast { validator, sequence, position, timestamp, exclusions: stamp.ballot.exclusions().clone() },
+        )
     })
 }
 

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, Endorsement, Network, Offset, Payment, PaymentId, ProofFile,
+    Account, Amount, BankIndex, Endorsement, Grant, Network, Offset, Payment, PaymentId, ProofFile, Range,
     Reference, SecretKey, Terms, Timestamp,
 };
 
@@ -86,16 +86,13 @@ impl AnchorKey {
     pub fn sign(&self, network: &Network, marker: &Marker) -> Payment {
         let (anchor, Marker { offset, purpose, subject, issued_at }) = (self.account(), *marker);
         let reference = Reference::new(&[&[TAG, purpose as u8][..], &subject].concat());
+        let floor =
+            Offset(offset.0.saturating_sub(if purpose == Purpose::Skip { 0 } else { FLOOR_DISTANCE }));
+        let allowance = Grant { floor, ..Grant::up_to(marker.end()) }.sign(network, &self.bank_key, &anchor);
+        let range = Range { start: offset, end: marker.end() };
         let terms = Terms {
-            network: network.tag(),
-            payer: anchor,
-            payee: anchor,
-            offset,
-            amount: Amount(1),
-            floor: Offset(offset.0.saturating_sub(if purpose == Purpose::Skip { 0 } else { FLOOR_DISTANCE })),
-            issued_at,
             reference: reference.expect("34 bytes fit in a reference"),
-            allowance: Allowance::issue(network, &self.bank_key, &anchor, marker.end()),
+            ..Terms::new(network, anchor, anchor, range, issued_at, allowance)
         };
         terms.sign(network, &self.key)
     }

@@ -72,7 +72,14 @@ mod tests {
         let (honest, liar) = (ValidatorIndex(0), ValidatorIndex(1));
         for (validator, sequence) in [(honest, 9)].into_iter().chain((0..8).rev().map(|it| (liar, it))) {
             let (sequence, ids) = (Sequence(sequence), vec![PaymentId([2; 32]); MAX_IDS / 2]);
-            let lost = LostBody { validator, sequence, timestamp: now, bundle, ids };
+            let lost = LostBody {
+                validator,
+                term: tallyline_protocol::Term::FIRST,
+                sequence,
+                timestamp: now,
+                bundle,
+                ids,
+            };
             losses.insert(LossNotice { lost, signature: Signature([0; 64]) }, now);
         }
         let held = [honest, liar].map(|validator| {

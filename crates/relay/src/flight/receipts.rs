@@ -100,7 +100,7 @@ impl Draft {
         for &index in useful.iter().filter(|&&index| !std::mem::replace(&mut included[index], true)) {
             let vote = &source.good[index].vote;
             self.bytes += match vote.proof {
-                VoteProof::Signed(_) => SIGNED_VOTE_BYTES,
+                VoteProof::Signed(_) | VoteProof::Unlogged(_) => SIGNED_VOTE_BYTES,
                 VoteProof::Sealed { .. } => SEALED_VOTE_BYTES,
             };
             self.votes[*certificate].1.push(vote.clone());

@@ -15,7 +15,9 @@
 //! take effect later.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Allowance, Invalid, Network, Offset, Signature, Timestamp};
+use tallyline_protocol::{
+    Account, Allowance, Generation, Invalid, Network, Offset, PublicKey, Signature, Term, Timestamp,
+};
 use utoipa::{IntoParams, ToSchema};
 
 use super::text;
@@ -55,6 +57,21 @@ pub struct AccountState {
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub limit: u64,
+    /// Validators may forget the points below this.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub floor: u64,
+    /// The key that must sign the account's payments. It is absent while that is the account's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub signer: Option<PublicKey>,
+    /// A higher generation revokes the allowances of lower ones.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub generation: u64,
+    /// Which of the bank's keys signed.
+    #[schema(value_type = u16)]
+    pub term: Term,
     /// The allowance's signature, in hex.
     #[schema(value_type = String)]
     pub signature: Signature,
@@ -131,7 +148,14 @@ pub struct Recovery {
 impl AccountState {
     /// The allowance, if `account`'s bank signed it for `account`.
     pub fn allowance(&self, network: &Network, account: &Account) -> Result<Allowance, Invalid> {
-        let allowance = Allowance { limit: Offset(self.limit), signature: self.signature };
+        let allowance = Allowance {
+            limit: Offset(self.limit),
+            floor: Offset(self.floor),
+            signer: self.signer,
+            generation: Generation(self.generation),
+            term: self.term,
+            signature: self.signature,
+        };
         allowance
             .signature_check(network, account)?
             .holds()

@@ -260,6 +260,7 @@ impl Validator {
                     context.send_payments(link, frame.clone(), frame.len());
                 }
             }
+            ToValidator::Propose(_) => {}
             ToValidator::GetPlaces(wanted) => {
                 let mut found = PlacesFound::new(&wanted);
                 for (sequence, stamp) in &wanted.stamps {

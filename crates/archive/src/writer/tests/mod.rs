@@ -211,7 +211,7 @@ fn a_bundle_that_is_crowded_off_the_review_queue_is_still_re_sent_and_its_death_
         [1, 2].map(|amount| Arc::new(Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, amount)])));
     let mut last: Vec<Option<Record>> = vec![None; 6];
     let mut seal = |writer: &mut Writer, validator: u16, second, bundle: Option<&Arc<Bundle>>| {
-        let stamps = bundle.map(|it| Stamp { bundle: it.root(), exclusions: Default::default() });
+        let stamps = bundle.map(|it| Stamp { bundle: it.root(), ballot: Default::default() });
         let (last, now) = (&mut last[usize::from(validator)], Duration::from_secs(second));
         let record =
             sample.record(validator, last.as_ref(), Sample::EPOCH + now, stamps.into_iter().collect());
@@ -249,8 +249,7 @@ fn stamp_after(
     (validator, last): (u16, Option<&Record>),
     bundles: &[&Arc<Bundle>],
 ) -> Record {
-    let stamps =
-        bundles.iter().map(|it| Stamp { bundle: it.root(), exclusions: Default::default() }).collect();
+    let stamps = bundles.iter().map(|it| Stamp { bundle: it.root(), ballot: Default::default() }).collect();
     let signed = sample.record(validator, last, Sample::EPOCH, stamps);
     let record = signed.clone().verify(&sample.network).unwrap();
     let bundles = bundles.iter().map(|&bundle| Followed::Bundle(bundle.clone()));

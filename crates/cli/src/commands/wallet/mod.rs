@@ -204,7 +204,13 @@ async fn release_proof(wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
             Fate::Dead(death) => payments.extend(death.rivals),
         }
     }
-    let proof = ReleaseProof::new(network, payments);
+    let proof = ReleaseProof {
+        voids: payments
+            .into_iter()
+            .filter(|it| it.payment.terms.is_self_payment())
+            .map(tallyline_protocol::VoidVotes::of_cancel)
+            .collect(),
+    };
     proof.verify(network).context("nothing can be shown to be due back")?;
     Ok(ProofFile::Release(proof))
 }
