@@ -36,7 +36,7 @@ pub struct Config {
     pub witness: WitnessAddress,
     /// Where `/metrics` and `/ready` are served.
     pub http: HttpConfig,
-    /// Speed against cost. An operator sets at most `verify_threads`, `ranges_a_bank`, `stranger_payments_per_s` and
+    /// Speed against cost. An operator sets at most `verify_threads`, `ranges_a_bank`, `later_votes`, `stranger_payments_per_s` and
     /// `reserve_mib`. The others are for tests, which lower them to reach a limit quickly.
     #[serde(default)]
     pub tuning: Tuning,
@@ -65,8 +65,12 @@ pub struct Tuning {
     pub recent_payments: usize,
     /// How many holes one account may have, from 32 up to the default.
     pub most_holes: usize,
-    /// How many accounts and holes one bank may have together. Each takes about 22 bytes of memory.
+    /// How many accounts and holes one bank may have together. Each takes about 35 bytes of memory.
     pub ranges_a_bank: usize,
+    /// How many votes of later rounds are kept for one archive's proposals, at up to 300 bytes of memory each. One bank may have a quarter.
+    pub later_votes: usize,
+    /// How much log one archive may save up for bundles with only noes, and again for proposals.
+    pub archive_log_kib: u64,
     /// The payments a second that all clients without a listed link key may submit together. Whatever this says, they add at
     /// most 224 KiB a second to the log, which is about 900 payments.
     pub stranger_payments_per_s: u32,
@@ -91,6 +95,8 @@ impl Default for Tuning {
             recent_payments: pace.recent_payments,
             most_holes: pace.most_holes,
             ranges_a_bank: pace.ranges_a_bank,
+            later_votes: pace.later_votes,
+            archive_log_kib: pace.archive_log_bytes >> 10,
             stranger_payments_per_s: quotas.stranger_payments_per_s,
             reserve_mib: 256,
             segment_kib: Options::default().segment_bytes >> 10,
@@ -108,6 +114,8 @@ impl Tuning {
             replay_threads: self.verify_threads,
             most_holes: self.most_holes.min(MOST_HOLES),
             ranges_a_bank: self.ranges_a_bank,
+            later_votes: self.later_votes,
+            archive_log_bytes: self.archive_log_kib << 10,
             ..Pace::default()
         }
     }

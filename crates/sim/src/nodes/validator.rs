@@ -7,11 +7,11 @@ use bytes::Bytes;
 use tallyline_chain::{Chain, Entry, FromWitness, ToWitness, WitnessStatus};
 use tallyline_protocol::wire::{self, FromValidator, Greeting, PlacesFound, Start, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleError, BundleRoot, KnownValid, SealOrVote, Sequence, ValidBundle, ValidatorIndex,
+    Body, Bundle, BundleRoot, KnownValid, ProposalError, SealOrVote, Sequence, ValidatorIndex,
 };
 use tallyline_validator::rules::{
-    Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Retention, Sender, Stamper, Step,
-    Submission, check_batch, check_shown, loss_notice,
+    Checked, Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Retention, Sender, Stamper,
+    Step, Submission, check_batch, check_shown, loss_notice,
 };
 
 use super::dialer::{Dialer, News};
@@ -47,7 +47,7 @@ pub(super) struct Validator {
 struct Checking {
     done_at: Duration,
     batch: Vec<Submission>,
-    verdicts: Vec<Result<ValidBundle, BundleError>>,
+    verdicts: Vec<Result<Checked, ProposalError>>,
 }
 
 struct Connection {
@@ -233,7 +233,14 @@ impl Validator {
                 context.judge_of_logs().into_iter().for_each(|judge| judge.submitted(root, &body));
                 let (client, sender) = (Client(link.0), sender_of(context, link));
                 let address = u128::from(client.0).to_be_bytes().into();
-                self.intake.handle_submission(Submission { client, sender, address, root, body });
+                self.intake.handle_submission(Submission {
+                    client,
+                    sender,
+                    address,
+                    root,
+                    body,
+                    proposal: None,
+                });
             }
             ToValidator::Follow(start) => {
                 let from = self.find(start)?;
@@ -324,7 +331,7 @@ impl Validator {
                 release.answers.iter().for_each(|(_, answer)| judge.answered(answer));
             }
             for (client, answer) in release.answers {
-                self.intake.handle_answer(client, answer.bundle, answer.vote.is_some());
+                self.intake.handle_answer(client, answer.bundle, answer.vote.as_ref());
                 context.send(LinkId(client.0), &FromValidator::Answer(Box::new(answer)));
             }
             let sequence = release.entry.sequence();
@@ -381,13 +388,17 @@ impl Validator {
     fn check(&mut self, context: &mut Context, batch: Vec<Submission>) {
         let now = context.now;
         if !context.is_under_load() {
-            let verdicts = check_batch(context.amended(), &self.known, &batch);
+            let verdicts = check_batch(context.amended(), self.identity.index, &self.known, &batch);
             return self.checking.push_back(Checking { done_at: now, batch, verdicts });
         }
         for sent in batch {
             let (bundle, cost) = context.meter().check(self.identity.index, sent.root, &sent.body, now);
             let done_at = context.compute(cost);
-            self.checking.push_back(Checking { done_at, batch: vec![sent], verdicts: vec![Ok(bundle)] });
+            self.checking.push_back(Checking {
+                done_at,
+                batch: vec![sent],
+                verdicts: vec![Ok(bundle.into())],
+            });
         }
     }
 
@@ -403,8 +414,8 @@ impl Validator {
                 Ok(bundle) => self.stamper().handle_bundle(sent.client, bundle),
                 Err(error) => {
                     self.intake.handle_bad_bundle(sent.sender, &batch, uptime(context));
-                    self.intake.handle_answer(sent.client, sent.root, false);
-                    let refusal = FromValidator::Rejected(sent.root, error);
+                    self.intake.handle_answer(sent.client, sent.root, None);
+                    let refusal = sent.rejection(error);
                     context.send(LinkId(sent.client.0), &refusal);
                 }
             }

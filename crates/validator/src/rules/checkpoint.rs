@@ -8,11 +8,11 @@ use tallyline_protocol::Sequence;
 
 use super::ranges::{Ranges, Slice};
 
-/// After a slice, this many bytes of claims are logged for each account in it before the next. That is twice the size of an
+/// After a slice, this many bytes of votes are logged for each account in it before the next. That is a third more than the size of an
 /// account with no holes. Lower means faster restarts and less disk held, but more written.
 const SPACING_AN_ACCOUNT: usize = 44;
 
-/// Holes make slices larger, and then they come no less often, until they are as large as the claims.
+/// Holes make slices larger, and then they come no less often, until they are as large as the votes.
 const LEAST_SPACING_A_BYTE: usize = 1;
 
 /// What an entry counts for at the least, so that a long idle time does not make a long replay.
@@ -41,9 +41,9 @@ impl Checkpoint {
         self.written_at[self.cursor]
     }
 
-    /// The slices that are due in the entry `sequence`, whose claims take `claim_bytes` and are in `ranges` already.
-    pub(super) fn slices_due(&mut self, ranges: &Ranges, sequence: Sequence, claim_bytes: usize) -> Vec<u8> {
-        self.owed_bytes += (claim_bytes as u64).max(ENTRY_WEIGHT) as i64;
+    /// The slices that are due in the entry `sequence`, whose votes take `vote_bytes` and are in `ranges` already.
+    pub(super) fn slices_due(&mut self, ranges: &Ranges, sequence: Sequence, vote_bytes: usize) -> Vec<u8> {
+        self.owed_bytes += (vote_bytes as u64).max(ENTRY_WEIGHT) as i64;
         let (mut slices, mut bytes) = (Vec::new(), 0);
         while self.owed_bytes > 0 && bytes < MAX_SLICE_BYTES && slices.len() < self.written_at.len() {
             let slice = ranges.save_shard(self.cursor);

@@ -10,20 +10,19 @@
 //!
 //! A stranger can give each validator bundles of its own, and readers fetch only [`LONE_BYTES_PER_S`] of those for each log.
 //! So strangers have a second budget, a little below that, for the bytes that they add to the log. A bundle is charged before
-//! it is checked, and refunded if it gets no stamp.
+//! it is checked, and refunded if it is not logged. So noes that are logged beside a yes are paid for.
+//!
+//! Archives' proposals have a queue of their own. While it and the others are both busy, each gets half of the work, so neither a
+//! flood of payments keeps a split vote from ending, nor a lying archive new payments from being checked.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{
-    Body, Bundle, BundleError, BundleRoot, KnownValid, LONE_BYTES_PER_S, MAX_PAYMENT_BYTES, Network,
-    ValidBundle,
-};
+use tallyline_protocol::{BundleRoot, LONE_BYTES_PER_S, MAX_PAYMENT_BYTES, Vote};
 
 use super::fair_queue::FairQueue;
-use super::{Client, Pace};
+use super::{Client, Pace, Sender, Submission};
 
 /// A batch of this many payments does not wait. It is what gathers for one seal at the peak.
 const FULL_BATCH: usize = 600;
@@ -57,30 +56,6 @@ const LOG_BYTES_PER_S: u32 = (LONE_BYTES_PER_S / 8 * 7) as u32;
 /// How much of that they may save up. With the batch that overdraws it, that is less than readers save up.
 const LOG_BURST: Duration = Duration::from_secs(4);
 
-/// Who is answerable for a bundle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Sender {
-    /// A gateway or archive of the network file, by any number that tells them apart.
-    Listed(usize),
-    /// Anyone else.
-    Stranger(Client),
-}
-
-/// A bundle that has not been looked at.
-#[derive(Clone, Debug)]
-pub struct Submission {
-    /// Where the answer goes.
-    pub client: Client,
-    /// Whose share it counts against.
-    pub sender: Sender,
-    /// Where it came from, which tells a forger's other links from an honest stranger's.
-    pub address: IpAddr,
-    /// The root that it is said to have.
-    pub root: BundleRoot,
-    /// Its payments.
-    pub body: Body,
-}
-
 /// How much is checked, and how soon.
 #[derive(Clone, Copy, Debug)]
 pub struct Quotas {
@@ -109,6 +84,9 @@ pub struct Intake {
     quotas: Quotas,
     listed: FairQueue<Sender, Submission>,
     strangers: FairQueue<Sender, Submission>,
+    proposals: FairQueue<Sender, Submission>,
+    /// How much other work goes ahead of the next proposal, to match those before. It is negative while proposals are owed some.
+    ahead_of_proposals: isize,
     /// The senders of bad bundles: until when, and what they have sent meanwhile.
     suspended: BTreeMap<Sender, (Duration, Vec<Submission>)>,
     /// Until when each address counts as a forger's. Each entry has cost a check, so the budget bounds their number.
@@ -124,21 +102,6 @@ pub struct Intake {
     strangers_next: bool,
 }
 
-/// Decodes a batch and checks all its signatures. This is the slow step, for a worker thread.
-pub fn check_batch(
-    network: &Network,
-    known: &KnownValid,
-    batch: &[Submission],
-) -> Vec<Result<ValidBundle, BundleError>> {
-    let decode = |sent: &Submission| Bundle::decode_as(network, sent.root, sent.body.clone()).map(Arc::new);
-    let decoded: Vec<_> = batch.iter().map(decode).collect();
-    let mut verdicts = known.verify_each(network, decoded.iter().flatten().cloned().collect()).into_iter();
-    decoded
-        .into_iter()
-        .map(|bundle| bundle.and_then(|_| verdicts.next().expect("one for each bundle")))
-        .collect()
-}
-
 /// How long the strangers' share of the log takes to pay for this many bytes.
 fn log_time(bytes: usize) -> Duration {
     Duration::from_secs(bytes as u64) / LOG_BYTES_PER_S
@@ -151,6 +114,8 @@ impl Intake {
             quotas,
             listed: FairQueue::new(),
             strangers: FairQueue::new(),
+            proposals: FairQueue::new(),
+            ahead_of_proposals: 0,
             suspended: BTreeMap::new(),
             forgers: BTreeMap::new(),
             spent_until: Duration::ZERO,
@@ -169,7 +134,7 @@ impl Intake {
 
     /// The cost of what is waiting to be checked.
     pub fn waiting(&self) -> usize {
-        self.listed.cost() + self.strangers.cost()
+        self.listed.cost() + self.strangers.cost() + self.proposals.cost()
     }
 
     /// Queues a bundle. The caller keeps each link within its credit.
@@ -177,14 +142,19 @@ impl Intake {
         match self.suspended.get_mut(&submission.sender) {
             Some((_, held)) => held.push(submission),
             None => {
-                self.queue_of(submission.sender).push(submission.sender, submission.body.cost(), submission)
+                let queue = match submission.sender {
+                    Sender::Archive(_) if submission.proposal.is_some() => &mut self.proposals,
+                    Sender::Archive(_) | Sender::Listed(_) => &mut self.listed,
+                    Sender::Stranger(_) => &mut self.strangers,
+                };
+                queue.push(submission.sender, submission.cost(), submission)
             }
         }
     }
 
     /// A client's link has ended. A relay sends again, on its next link, whatever it still needs.
     pub fn handle_left(&mut self, client: Client, sender: Sender) {
-        self.queue_of(sender).remove(sender, |sent| sent.client == client);
+        self.remove(sender, |sent| sent.client == client);
         self.suspended.entry(sender).and_modify(|(_, held)| held.retain(|sent| sent.client != client));
     }
 
@@ -193,7 +163,7 @@ impl Intake {
         if self.suspended.contains_key(&sender) {
             return;
         }
-        let held = self.queue_of(sender).remove(sender, |_| true);
+        let held = self.remove(sender, |_| true);
         self.suspended.insert(sender, (uptime + PENALTY, held));
         if let Sender::Stranger(_) = sender {
             for sent in batch.iter().filter(|sent| sent.sender == sender) {
@@ -203,11 +173,11 @@ impl Intake {
         }
     }
 
-    /// A bundle has been answered or rejected, and its body is in the log only if it `is_stamped`.
-    pub fn handle_answer(&mut self, client: Client, root: BundleRoot, is_stamped: bool) {
+    /// A bundle has been answered or rejected, with this new vote if any.
+    pub fn handle_answer(&mut self, client: Client, root: BundleRoot, vote: Option<&Vote>) {
         let Some(sizes) = self.unanswered.get_mut(&(client, root)) else { return };
         // A client can send several bodies under one root, and must gain nothing by it.
-        if is_stamped {
+        if vote.is_some_and(Vote::is_logged) {
             sizes.pop();
         } else {
             self.logged_until = self.logged_until.saturating_sub(log_time(sizes.remove(0)));
@@ -220,7 +190,8 @@ impl Intake {
     /// The uptime at which to call [`Self::poll_batch`] next.
     pub fn deadline(&self) -> Option<Duration> {
         let resumptions = self.suspended.values().map(|&(until, _)| until);
-        resumptions.chain(self.listed_due()).chain(self.strangers_due()).min()
+        let proposals = (self.proposals.cost() > 0).then_some(Duration::ZERO);
+        resumptions.chain(proposals).chain(self.listed_due()).chain(self.strangers_due()).min()
     }
 
     /// The next batch, if one is due. Call it only when a worker is free.
@@ -231,6 +202,24 @@ impl Intake {
 
         let [listed, strangers] =
             [self.listed_due(), self.strangers_due()].map(|due| due.is_some_and(|due| due <= uptime));
+        let cost = |batch: &[Submission]| batch.iter().map(Submission::cost).sum::<usize>() as isize;
+        if self.proposals.cost() > 0 && (self.ahead_of_proposals <= 0 || !(listed || strangers)) {
+            let batch = self.proposals.take_batch(FULL_BATCH);
+            self.ahead_of_proposals = self.ahead_of_proposals.min(0) + cost(&batch);
+            return Some(batch);
+        }
+        let batch = self.take_for_first_round(listed, strangers, uptime)?;
+        self.ahead_of_proposals = self.ahead_of_proposals.max(0) - cost(&batch);
+        Some(batch)
+    }
+
+    /// A batch of the listed senders or of the strangers, in turn if both are due.
+    fn take_for_first_round(
+        &mut self,
+        listed: bool,
+        strangers: bool,
+        uptime: Duration,
+    ) -> Option<Vec<Submission>> {
         if strangers && (self.strangers_next || !listed) {
             self.strangers_next = false;
             let batch = self.take_from_strangers(uptime);
@@ -244,8 +233,9 @@ impl Intake {
         })
     }
 
-    fn queue_of(&mut self, sender: Sender) -> &mut FairQueue<Sender, Submission> {
-        if let Sender::Listed(_) = sender { &mut self.listed } else { &mut self.strangers }
+    fn remove(&mut self, sender: Sender, unwanted: impl Fn(&Submission) -> bool) -> Vec<Submission> {
+        let queues = [&mut self.listed, &mut self.strangers, &mut self.proposals];
+        queues.into_iter().flat_map(|queue| queue.remove(sender, &unwanted)).collect()
     }
 
     fn listed_due(&self) -> Option<Duration> {

@@ -1,4 +1,4 @@
-//! All that a validator knows of its own past, and the rule for stamping that rests on it.
+//! All that a validator knows of its own past, and the ballots on whole bundles that rest on it.
 //!
 //! It is a function of the log alone. Whatever was decided for an entry that never reached a disk is
 //! forgotten with the process, which is safe because nobody was told.
@@ -8,13 +8,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tallyline_chain::{Error, Head, History};
 use tallyline_protocol::wire::Refusal;
-use tallyline_protocol::{Exclusions, MAX_ISSUED_AHEAD, SealHeader, Sequence, Stamp, Timestamp, ValidBundle};
+use tallyline_protocol::{
+    Ballot, Choice, Positions, Round, SealHeader, Sequence, Stamp, Timestamp, ValidBundle,
+};
 
 use super::ahead::in_order;
+use super::checking::{Asked, Checked, Purpose};
 use super::checkpoint::Checkpoint;
-use super::claims::{Claim, Payload};
-use super::ranges::{Ranges, Rebuilding, Salt, Slice};
-use super::recent::{Logged, Recent, STAMP_WEIGHT};
+use super::log_budget::LogBudget;
+use super::payload::{Cast, Payload};
+use super::ranges::{AccountKey, Kept, Ranges, Rebuilding, Salt, Search, Slice};
+use super::recent::{self, Logged, Recent};
+use super::voting::Case;
 use super::{Identity, Pace};
 
 /// However quiet the network was, a restart looks no further back than this for recent payments.
@@ -31,10 +36,13 @@ pub struct Memory {
 }
 
 /// What became of one bundle's payments.
+#[derive(Default)]
 pub(super) struct Outcome {
     pub(super) stamp: Option<Arc<Logged>>,
-    /// The payments that the stamp votes for.
-    pub(super) claims: Vec<Claim>,
+    /// What that stamp adds to the table.
+    pub(super) casts: Vec<Cast>,
+    /// In place of a stamp for the log, one with only noes.
+    pub(super) unlogged: Option<Stamp>,
     pub(super) earlier: Vec<Arc<Logged>>,
     pub(super) refusals: Vec<(u16, Refusal)>,
 }
@@ -42,7 +50,7 @@ pub(super) struct Outcome {
 /// An entry that has been read and decoded, which is the part of replaying that needs no state.
 struct Decoded {
     head: Head,
-    claims: Vec<Vec<Claim>>,
+    casts: Vec<Vec<Cast>>,
     slices: Vec<Slice>,
 }
 
@@ -52,7 +60,7 @@ impl Memory {
         let newest = history.newest()?.expect("a reconciled log is never empty");
         let (shards, table) = (1 << pace.shard_bits, Ranges::new(pace.shard_bits, pace.most_holes));
         let mut ranges = Rebuilding::new(
-            table.with_quota(pace.ranges_a_bank),
+            table.with_quotas(pace.ranges_a_bank, pace.later_votes),
             newest.replay_from > Sequence(0),
             pace.replay_threads,
         );
@@ -65,14 +73,12 @@ impl Memory {
             entry => entry.map(Some),
         };
         let take = |entry| {
-            let Some(Decoded { head: Head { header, stamps, .. }, claims, slices }) = entry else { return };
-            for (stamp, claims) in stamps.into_iter().zip(claims) {
+            let Some(Decoded { head: Head { header, stamps, .. }, casts, slices }) = entry else { return };
+            for (stamp, casts) in stamps.into_iter().zip(casts) {
                 if header.sequence >= recent_from {
-                    recent.insert(&Logged::new(stamp, header.sequence, header.timestamp), &claims);
+                    recent.insert(&Logged::new(stamp, header.sequence, header.timestamp), &casts);
                 }
-                claims
-                    .iter()
-                    .for_each(|claim| ranges.handle_claim(claim.account, claim.floor, claim.range()));
+                casts.into_iter().for_each(|cast| ranges.handle_vote(cast.account, cast.vote));
             }
             for slice in slices {
                 checkpoint.mark(slice.number, header.sequence);
@@ -99,55 +105,166 @@ impl Memory {
         self.ranges.busy_holes()
     }
 
-    /// Stamps each payment of the bundle whose money is still free.
-    pub(super) fn stamp(
+    /// How many votes of later rounds are kept.
+    pub fn later_votes(&self) -> usize {
+        self.ranges.later_votes()
+    }
+
+    /// How much is used of the fullest quota for those, in hundredths.
+    pub fn later_quota_used_percent(&self) -> usize {
+        self.ranges.later_quota_used_percent()
+    }
+
+    /// Votes on a bundle in the entry `sequence`, and decides whether that goes into the log.
+    pub(super) fn vote(
+        &mut self,
+        Checked { bundle, purpose }: &Checked,
+        budget: &mut LogBudget,
+        sequence: Sequence,
+        now: Timestamp,
+    ) -> Outcome {
+        let (archive, (ballot, mut outcome)) = match *purpose {
+            Purpose::FirstRound { archive, ref by_bank } => (archive, self.first_round(bundle, by_bank, now)),
+            Purpose::LaterRound { archive, round, ref asked } if budget.has_room(archive, round) => {
+                (Some(archive), self.later_round(bundle, round, archive, asked, now))
+            }
+            Purpose::LaterRound { ref asked, .. } => {
+                let refuse =
+                    |(index, asked): (u16, &Option<Asked>)| asked.map(|_| (index, Refusal::ProposalQuota));
+                return Outcome {
+                    refusals: (0..).zip(asked).filter_map(refuse).collect(),
+                    ..Outcome::default()
+                };
+            }
+        };
+        if (0..bundle.ids().len()).all(|index| ballot.choice(index).is_none()) {
+            return outcome;
+        }
+        let (round, bytes) = (ballot.round(), bundle.body().0.len() + ballot.bytes());
+        let stamp = Stamp { bundle: bundle.root(), ballot };
+        match archive {
+            _ if round == Round::FIRST && !outcome.casts.is_empty() => budget.handle_yeses(bytes),
+            Some(_) if outcome.casts.is_empty() && self.cite(&stamp, &mut outcome) => return outcome,
+            Some(archive) if budget.has_room(archive, round) => budget.charge(archive, round, bytes),
+            _ => return Outcome { unlogged: Some(stamp), ..outcome },
+        }
+        let logged = Logged::new(stamp, sequence, now);
+        self.recent.insert(&logged, &outcome.casts);
+        Outcome { stamp: Some(logged), ..outcome }
+    }
+
+    /// Answers with an earlier stamp that says all that `stamp` does, if the log has one.
+    fn cite(&self, stamp: &Stamp, outcome: &mut Outcome) -> bool {
+        let has_the_noes = |logged: &Arc<Logged>| {
+            logged.stamp.bundle == stamp.bundle
+                && stamp
+                    .ballot
+                    .noes()
+                    .iter()
+                    .all(|index| logged.stamp.ballot.choice(index) == Some(Choice::No))
+        };
+        outcome.earlier.iter().any(has_the_noes)
+            || self.recent.find_stamp(stamp).inspect(|&logged| outcome.earlier.push(logged.clone())).is_some()
+    }
+
+    fn first_round(
         &mut self,
         bundle: &ValidBundle,
-        sequence: Sequence,
-        timestamp: Timestamp,
-    ) -> Outcome {
-        let claims = Vec::with_capacity(bundle.ids().len());
-        let mut outcome = Outcome { stamp: None, claims, earlier: Vec::new(), refusals: Vec::new() };
-        let mut exclusions = Exclusions::default();
+        by_bank: &Positions,
+        now: Timestamp,
+    ) -> (Ballot, Outcome) {
+        let casts = Vec::with_capacity(bundle.ids().len());
+        let (mut ballot, mut outcome) = (Ballot::default(), Outcome { casts, ..Outcome::default() });
+        for (index, key) in self.keys(bundle).into_iter().enumerate() {
+            let (id, case) = (bundle.ids()[index], self.case(bundle, index, key, now));
+            match case.first_round(bundle.bank_refusal(index), by_bank.contains(index)) {
+                Ok(Some(yes)) => self.keep(Cast { id, account: key, vote: Kept::Yes(yes) }, &mut outcome),
+                Ok(None) => ballot.say_no(index),
+                Err(refusal) => {
+                    ballot.abstain(index);
+                    match self.recent.find(&id, bundle.root()) {
+                        Some(stamp)
+                            if outcome.earlier.iter().rev().any(|known| Arc::ptr_eq(known, stamp)) => {}
+                        Some(stamp) => outcome.earlier.push(stamp.clone()),
+                        None => outcome.refusals.push((index as u16, refusal)),
+                    }
+                }
+            }
+        }
+        (ballot, outcome)
+    }
+
+    /// A vote that was cast in this round before is repeated, whatever is asked now.
+    fn later_round(
+        &mut self,
+        bundle: &ValidBundle,
+        round: Round,
+        archive: u16,
+        asked: &[Option<Asked>],
+        now: Timestamp,
+    ) -> (Ballot, Outcome) {
+        let (mut ballot, mut outcome, mut search) =
+            (Ballot::new(round), Outcome::default(), Search::default());
+        for (index, (key, asked)) in self.keys(bundle).into_iter().zip(asked).enumerate() {
+            let Some(asked) = asked else {
+                ballot.abstain(index);
+                continue;
+            };
+            let case = self.case(bundle, index, key, now);
+            let vote = match case.vote_in(round) {
+                Some(first_yes) => Ok(first_yes),
+                None => case.later_round(round, archive, asked, &mut search).map(|vote| {
+                    self.keep(
+                        Cast { id: vote.id, account: key, vote: Kept::Later(Box::new(vote)) },
+                        &mut outcome,
+                    );
+                    vote.yes.map(|(_, first_yes)| first_yes)
+                }),
+            };
+            match vote {
+                Ok(Some(first_yes)) => ballot.date_yes(index, first_yes),
+                Ok(None) => ballot.say_no(index),
+                Err(refusal) => {
+                    ballot.abstain(index);
+                    outcome.refusals.push((index as u16, refusal));
+                }
+            }
+        }
+        (ballot, outcome)
+    }
+
+    fn keys(&self, bundle: &ValidBundle) -> Vec<AccountKey> {
         let keys: Vec<_> =
             bundle.payments().iter().map(|payment| self.salt.key(&payment.terms.payer)).collect();
         self.ranges.warm(keys.iter().copied());
-        for (index, (payment, id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
-            let terms = &payment.terms;
-            let claimed = if let Some(refusal) = bundle.bank_refusal(index) {
-                Err(Refusal::Bank(refusal))
-            } else if terms.issued_at > timestamp + MAX_ISSUED_AHEAD {
-                Err(Refusal::Early)
-            } else {
-                self.ranges.claim(keys[index], terms)
-            };
-            let Err(refusal) = claimed else {
-                outcome.claims.push(Claim::new(*id, keys[index], terms));
-                continue;
-            };
-            exclusions.insert(index);
-            match self.recent.find(id, bundle.root()) {
-                Some(original) if outcome.earlier.iter().rev().any(|known| Arc::ptr_eq(known, original)) => {}
-                Some(original) => outcome.earlier.push(original.clone()),
-                None => outcome.refusals.push((index as u16, refusal)),
-            }
+        keys
+    }
+
+    fn case<'a>(
+        &'a self,
+        bundle: &'a ValidBundle,
+        index: usize,
+        key: AccountKey,
+        now: Timestamp,
+    ) -> Case<'a> {
+        Case {
+            ranges: &self.ranges,
+            key,
+            id: bundle.ids()[index],
+            terms: &bundle.payments()[index].terms,
+            now,
         }
-        if !outcome.claims.is_empty() {
-            let logged = Logged::new(
-                Stamp { bundle: bundle.root(), ballot: tallyline_protocol::Positions::into(exclusions) },
-                sequence,
-                timestamp,
-            );
-            self.recent.insert(&logged, &outcome.claims);
-            outcome.stamp = Some(logged);
-        }
-        outcome
+    }
+
+    fn keep(&mut self, cast: Cast, outcome: &mut Outcome) {
+        self.ranges.keep(cast.account, &cast.vote);
+        outcome.casts.push(cast);
     }
 
     /// The payload of the entry `sequence`, with the checkpoint's share, and where a replay would then start.
-    pub(super) fn payload(&mut self, sequence: Sequence, claims: &[Vec<Claim>]) -> (Bytes, Sequence) {
+    pub(super) fn payload(&mut self, sequence: Sequence, casts: &[Vec<Cast>]) -> (Bytes, Sequence) {
         let payload =
-            Payload::encode(claims, |bytes| self.checkpoint.slices_due(&self.ranges, sequence, bytes));
+            Payload::encode(casts, |bytes| self.checkpoint.slices_due(&self.ranges, sequence, bytes));
         (payload, self.checkpoint.replay_from())
     }
 }
@@ -160,14 +277,15 @@ fn recent_from(history: &History, payments: usize) -> Result<Sequence, Error> {
     while from.0 > oldest && weight < payments {
         from = Sequence(from.0 - 1);
         let head = history.head_if_whole(from)?;
-        weight += head.map_or(0, |head| head.payments as usize + STAMP_WEIGHT * head.stamps.len());
+        weight += head
+            .map_or(0, |head| head.payments as usize + head.stamps.iter().map(recent::weight).sum::<usize>());
     }
     Ok(from)
 }
 
 fn decode(history: &History, sequence: Sequence, shards: usize) -> Result<Decoded, Error> {
     let entry = history.entry(sequence)?;
-    let Payload { claims, slices } = Payload::decode(&entry)?;
+    let Payload { casts, slices } = Payload::decode(&entry)?;
     let slices = Slice::decode_all(slices, shards).ok_or(Error::Foreign(sequence))?;
-    Ok(Decoded { head: entry.head, claims, slices })
+    Ok(Decoded { head: entry.head, casts, slices })
 }

@@ -9,11 +9,13 @@
 //! Throughout, [`check_shown`] compares what clients hold with what the validator remembers having signed.
 
 mod ahead;
+mod checking;
 mod checkpoint;
-mod claims;
 mod fair_queue;
 mod intake;
+mod log_budget;
 mod memory;
+mod payload;
 mod ranges;
 mod recent;
 mod reconcile;
@@ -22,13 +24,15 @@ mod rival;
 mod shown;
 mod stamper;
 mod timekeeper;
+mod voting;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use claims::loss_notice;
-pub use intake::{Intake, Quotas, Sender, Submission, check_batch};
+pub use checking::{Checked, Sender, Submission, check_batch};
+pub use intake::{Intake, Quotas};
 pub use memory::Memory;
+pub use payload::loss_notice;
 pub use ranges::{MOST_HOLES, RANGES_A_BANK};
 pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
 pub use retention::{Retention, archived};
@@ -86,6 +90,10 @@ pub struct Pace {
     pub most_holes: usize,
     /// A bank whose accounts have this many ranges between them is refused another.
     pub ranges_a_bank: usize,
+    /// How many votes of later rounds are kept for one archive's proposals.
+    pub later_votes: usize,
+    /// How many bytes of log one archive may save up for its noes, and again for its proposals.
+    pub archive_log_bytes: u64,
 }
 
 impl Default for Pace {
@@ -100,6 +108,8 @@ impl Default for Pace {
             replay_threads: 0,
             most_holes: MOST_HOLES,
             ranges_a_bank: RANGES_A_BANK,
+            later_votes: ranges::LATER_VOTES,
+            archive_log_bytes: log_budget::ARCHIVE_LOG_BYTES,
         }
     }
 }

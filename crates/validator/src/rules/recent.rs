@@ -4,6 +4,8 @@
 //! mixing up two whose ids start alike, costs the payer a visit to an archive.
 //!
 //! A vote on another bundle is of no use without that bundle's body. So once that is pruned, the payer is sent to an archive too.
+//!
+//! A stamp with no round-0 yes is found by its own hash, so that it is not logged again for each archive that asks.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -12,13 +14,16 @@ use foldhash::HashMap;
 use tallyline_protocol::{BundleRoot, PaymentId, Sequence, Stamp, Timestamp, Vote};
 
 use super::Identity;
-use super::claims::Claim;
+use super::payload::Cast;
+use super::ranges::Kept;
 
-/// The oldest generation is dropped whole, which costs nothing for each payment.
-const GENERATIONS: usize = 4;
+/// The oldest table is dropped whole, which costs nothing for each payment.
+const TABLES: usize = 4;
 
 /// A stamp takes about as much memory as this many payments.
-pub(super) const STAMP_WEIGHT: usize = 8;
+pub(super) fn weight(stamp: &Stamp) -> usize {
+    8 + stamp.ballot.bytes() / 16
+}
 
 /// A stamp and its place in the log.
 #[derive(Debug)]
@@ -29,14 +34,15 @@ pub(super) struct Logged {
     vote: OnceLock<Vote>,
 }
 
-struct Generation {
+struct Table {
     stamps: Vec<Arc<Logged>>,
-    by_payment: HashMap<[u8; 8], u32>,
+    by_hash: HashMap<[u8; 8], u32>,
+    weight: usize,
 }
 
 pub(super) struct Recent {
-    generations: VecDeque<Generation>,
-    generation_size: usize,
+    tables: VecDeque<Table>,
+    table_size: usize,
     /// The oldest entry that has not been pruned.
     pub(super) first: Sequence,
 }
@@ -53,41 +59,55 @@ impl Logged {
     }
 }
 
-fn fingerprint(id: &PaymentId) -> [u8; 8] {
-    *id.0.first_chunk().expect("32 bytes hold 8")
+fn fingerprint(hash: &[u8; 32]) -> [u8; 8] {
+    *hash.first_chunk().expect("32 bytes hold 8")
 }
 
 impl Recent {
     pub(super) fn new(payments: usize, first: Sequence) -> Self {
-        Self { generations: VecDeque::new(), generation_size: payments / GENERATIONS, first }
+        Self { tables: VecDeque::new(), table_size: payments / TABLES, first }
     }
 
     /// The stamp of a payment that has come again, in `bundle`.
     pub(super) fn find(&self, id: &PaymentId, bundle: BundleRoot) -> Option<&Arc<Logged>> {
-        let mut newest_first = self.generations.iter().rev();
+        self.get(&id.0).filter(|logged| logged.sequence >= self.first || logged.stamp.bundle == bundle)
+    }
+
+    /// This very stamp, if it has no round-0 yes and is still in the log.
+    pub(super) fn find_stamp(&self, stamp: &Stamp) -> Option<&Arc<Logged>> {
+        self.get(&stamp.leaf().0).filter(|logged| logged.sequence >= self.first && logged.stamp == *stamp)
+    }
+
+    fn get(&self, hash: &[u8; 32]) -> Option<&Arc<Logged>> {
+        let mut newest_first = self.tables.iter().rev();
         newest_first
-            .find_map(|held| held.by_payment.get(&fingerprint(id)).map(|&at| &held.stamps[at as usize]))
-            .filter(|logged| logged.sequence >= self.first || logged.stamp.bundle == bundle)
+            .find_map(|held| held.by_hash.get(&fingerprint(hash)).map(|&at| &held.stamps[at as usize]))
     }
 
     /// Remembers a stamp.
-    pub(super) fn insert(&mut self, logged: &Arc<Logged>, claims: &[Claim]) {
-        let generation = self.generation_with_room(claims.len());
-        let at = generation.stamps.len() as u32;
-        generation.by_payment.extend(claims.iter().map(|claim| (fingerprint(&claim.id), at)));
-        generation.stamps.push(logged.clone());
+    pub(super) fn insert(&mut self, logged: &Arc<Logged>, casts: &[Cast]) {
+        let has_yeses = matches!(casts.first(), Some(Cast { vote: Kept::Yes(_), .. }));
+        let weight = weight(&logged.stamp) + if has_yeses { casts.len() } else { 0 };
+        let table = self.table_with_room(weight);
+        let at = table.stamps.len() as u32;
+        if has_yeses {
+            table.by_hash.extend(casts.iter().map(|cast| (fingerprint(&cast.id.0), at)));
+        } else {
+            table.by_hash.insert(fingerprint(&logged.stamp.leaf().0), at);
+        }
+        table.stamps.push(logged.clone());
+        table.weight += weight;
     }
 
-    fn generation_with_room(&mut self, payments: usize) -> &mut Generation {
-        let weight = |held: &Generation| held.by_payment.len() + STAMP_WEIGHT * held.stamps.len();
-        if self.generations.back().is_none_or(|newest| weight(newest) + payments > self.generation_size) {
-            if self.generations.len() == GENERATIONS {
-                self.generations.pop_front();
+    fn table_with_room(&mut self, weight: usize) -> &mut Table {
+        if self.tables.back().is_none_or(|newest| newest.weight + weight > self.table_size) {
+            if self.tables.len() == TABLES {
+                self.tables.pop_front();
             }
             // Sized at once, because growing a table this large would hold up a seal.
-            let by_payment = HashMap::with_capacity_and_hasher(self.generation_size, Default::default());
-            self.generations.push_back(Generation { stamps: Vec::new(), by_payment });
+            let by_hash = HashMap::with_capacity_and_hasher(self.table_size, Default::default());
+            self.tables.push_back(Table { stamps: Vec::new(), by_hash, weight: 0 });
         }
-        self.generations.back_mut().expect("one was just ensured")
+        self.tables.back_mut().expect("one was just ensured")
     }
 }

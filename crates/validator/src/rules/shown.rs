@@ -45,6 +45,8 @@ pub fn check_shown(
         SealOrVote::Seal(seal) => {
             (seal.header.validator, seal.header.sequence, seal.verify(&identity.network).is_ok())
         }
+        // Anyone can get one of these, and no log has it.
+        SealOrVote::Vote(_, vote) if !vote.is_logged() => return Ok(None),
         SealOrVote::Vote(bundle, vote) => {
             (vote.validator, vote.sequence, vote.verify(&identity.network, bundle).is_ok())
         }

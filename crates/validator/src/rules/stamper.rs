@@ -2,7 +2,8 @@
 //!
 //! [`Stamper::poll_release`] is the only place where a new seal or vote is signed, and it waits for both the
 //! local disk and the witness. So whatever anyone has seen signed survives the loss of either, a restarted
-//! validator continues after it, and the ranges that it took are still taken.
+//! validator continues after it, and the ranges that it took are still taken. Noes that go into no log wait for an entry
+//! too: their reasons are its time and the yeses up to it, which must outlast a lost disk as well.
 //!
 //! The witness gets the whole entry, bodies and all, once the local disk has it. So a vote can be proved from either disk.
 
@@ -12,10 +13,13 @@ use std::time::Duration;
 use tallyline_chain::{Entry, Head, MAX_UNSIGNED, WitnessStatus};
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
-    BundleRoot, Gap, MAX_SEAL_STAMPS, Record, STILL_HERE, SealHeader, Sequence, Timestamp, ValidBundle,
+    BundleRoot, Gap, MAX_SEAL_STAMPS, Record, Round, STILL_HERE, SealHeader, Sequence, Term, Timestamp, Vote,
 };
 
+use super::checking::{Checked, Purpose};
+use super::log_budget::LogBudget;
 use super::memory::{Memory, Outcome};
+use super::ranges::Kept;
 use super::timekeeper::Timekeeper;
 use super::{Client, HEARTBEAT, Identity, Moment, Pace};
 
@@ -35,13 +39,15 @@ pub struct Release {
     pub entry: Entry,
     /// Its seal and stamps, for readers.
     pub record: Record,
-    /// One for each bundle that was decided with it.
+    /// One for each bundle that was decided with it in round 0.
     pub answers: Vec<(Client, Answer)>,
+    /// One for each proposal.
+    pub voted: Vec<(Client, Round, Answer)>,
 }
 
 struct Unsigned {
     entry: Entry,
-    outcomes: Vec<(Client, BundleRoot, Outcome)>,
+    outcomes: Vec<(Client, BundleRoot, Round, Outcome)>,
 }
 
 /// A running validator's state machine.
@@ -50,7 +56,8 @@ pub struct Stamper {
     pace: Pace,
     memory: Memory,
     timekeeper: Timekeeper,
-    waiting: VecDeque<(Client, ValidBundle)>,
+    budget: LogBudget,
+    waiting: VecDeque<(Client, Checked)>,
     waiting_payments: usize,
     unsigned: VecDeque<Unsigned>,
     /// The sequence numbers after the newest entry that each copy has synced.
@@ -68,7 +75,7 @@ pub struct Stamper {
     /// Whether the validator has been away at some time that no seal has declared yet.
     was_away: bool,
     heard_at: Duration,
-    /// The time of the last seal before a client was heard, or of a later one with stamps or a gap.
+    /// The time of the last seal before a client was heard, or of a later one with votes or a gap.
     quiet_from: Timestamp,
 }
 
@@ -85,6 +92,7 @@ impl Stamper {
         Self {
             timekeeper: Timekeeper::new(memory.tip.timestamp, witness.clock, uptime),
             pace: Pace { seals_in_flight: pace.seals_in_flight.clamp(1, MAX_UNSIGNED as usize), ..pace },
+            budget: LogBudget::new(pace.archive_log_bytes),
             heard_at: uptime,
             quiet_from: memory.tip.timestamp,
             identity,
@@ -105,9 +113,10 @@ impl Stamper {
     }
 
     /// Queues a bundle for the next entry. The caller bounds the queue by [`Self::waiting_payments`].
-    pub fn handle_bundle(&mut self, client: Client, bundle: ValidBundle) {
-        self.waiting_payments += bundle.ids().len();
-        self.waiting.push_back((client, bundle));
+    pub fn handle_bundle(&mut self, client: Client, checked: impl Into<Checked>) {
+        let checked = checked.into();
+        self.waiting_payments += checked.bundle.ids().len();
+        self.waiting.push_back((client, checked));
     }
 
     /// Says whether payments can reach the validator: some client that submits is connected, and there is room
@@ -168,31 +177,34 @@ impl Stamper {
         }
         let tip = self.memory.tip;
         let (sequence, timestamp) = (tip.sequence.next(), self.timekeeper.read(now).max(tip.timestamp));
-        let (mut stamps, mut claims, mut bodies, mut outcomes) =
+        let (mut stamps, mut casts, mut bodies, mut outcomes) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for (client, bundle) in self.take_bundles() {
-            let mut outcome = self.memory.stamp(&bundle, sequence, timestamp);
+        self.budget.handle_uptime(now.uptime);
+        for (client, checked) in self.take_bundles() {
+            let mut outcome = self.memory.vote(&checked, &mut self.budget, sequence, timestamp);
             if let Some(logged) = &outcome.stamp {
                 stamps.push(logged.stamp.clone());
-                claims.push(std::mem::take(&mut outcome.claims));
-                bodies.push(bundle.body().clone());
+                casts.push(std::mem::take(&mut outcome.casts));
+                bodies.push(checked.bundle.body().clone());
             }
-            outcomes.push((client, bundle.root(), outcome));
+            let round =
+                if let Purpose::LaterRound { round, .. } = checked.purpose { round } else { Round::FIRST };
+            outcomes.push((client, checked.bundle.root(), round, outcome));
         }
         let header = SealHeader {
             validator: self.identity.index,
-            term: tallyline_protocol::Term::FIRST,
+            term: Term::FIRST,
             sequence,
             timestamp,
             previous: tip.hash(&self.identity.network),
             stamps: SealHeader::stamps_root(&stamps),
             gap: self.take_gap(timestamp, now.uptime),
         };
-        if header.gap.is_some() || !stamps.is_empty() {
+        if header.gap.is_some() || !outcomes.is_empty() {
             self.quiet_from = timestamp;
         }
-        let (payload, replay_from) = self.memory.payload(sequence, &claims);
-        let payments = claims.iter().map(Vec::len).sum::<usize>() as u32;
+        let (payload, replay_from) = self.memory.payload(sequence, &casts);
+        let payments = casts.iter().flatten().filter(|cast| matches!(cast.vote, Kept::Yes(_))).count() as u32;
         let entry = Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies };
         self.memory.tip = header;
         self.last_entry_at = Some(now.uptime);
@@ -216,14 +228,23 @@ impl Stamper {
         let Unsigned { entry, outcomes } =
             self.unsigned.pop_front_if(|oldest| oldest.entry.sequence() < durable)?;
         // Earlier stamps are in this entry or before it, so they are durable too.
-        let answer = |(client, bundle, outcome): (Client, BundleRoot, Outcome)| {
-            let vote = outcome.stamp.map(|logged| logged.vote(&self.identity));
+        let Identity { network, index, key } = &self.identity;
+        let (mut answers, mut voted) = (Vec::new(), Vec::new());
+        for (client, bundle, round, outcome) in outcomes {
+            let sign_noes =
+                |stamp| Vote::sign_unlogged(network, key, *index, entry.head.header.timestamp, &stamp);
+            let vote =
+                outcome.stamp.map(|logged| logged.vote(&self.identity)).or(outcome.unlogged.map(sign_noes));
             let earlier =
                 outcome.earlier.iter().map(|logged| (logged.stamp.bundle, logged.vote(&self.identity)));
-            (client, Answer { bundle, vote, earlier: earlier.collect(), refusals: outcome.refusals })
-        };
-        let answers = outcomes.into_iter().map(answer).collect();
-        Some(Release { record: entry.head.sign(&self.identity.network, &self.identity.key), entry, answers })
+            let answer = Answer { bundle, vote, earlier: earlier.collect(), refusals: outcome.refusals };
+            if round == Round::FIRST {
+                answers.push((client, answer))
+            } else {
+                voted.push((client, round, answer))
+            }
+        }
+        Some(Release { record: entry.head.sign(network, key), entry, answers, voted })
     }
 
     /// The sequence number after the newest seal that may be signed and served.
@@ -246,9 +267,9 @@ impl Stamper {
         &self.memory
     }
 
-    fn take_bundles(&mut self) -> Vec<(Client, ValidBundle)> {
+    fn take_bundles(&mut self) -> Vec<(Client, Checked)> {
         let mut payments = 0;
-        let fits = |(_, bundle): &&(Client, ValidBundle)| {
+        let fits = |(_, Checked { bundle, .. }): &&(Client, Checked)| {
             let before = payments;
             payments += bundle.ids().len();
             before < MAX_ENTRY_PAYMENTS
@@ -256,7 +277,7 @@ impl Stamper {
         let count = self.waiting.iter().take(MAX_SEAL_STAMPS).take_while(fits).count();
         self.waiting
             .drain(..count)
-            .inspect(|(_, bundle)| self.waiting_payments -= bundle.ids().len())
+            .inspect(|(_, Checked { bundle, .. })| self.waiting_payments -= bundle.ids().len())
             .collect()
     }
 

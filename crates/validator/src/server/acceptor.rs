@@ -78,7 +78,9 @@ async fn accept(listener: Listener, strangers: Handle, shared: Shared) {
         let (link, shared) = (listener.accept().await, shared.clone());
         while connections.try_join_next().is_some() {}
         if let Some(number) = listed.iter().position(|&key| link.peer() == Some(key)) {
-            connections.spawn(serve(shared, client, Sender::Listed(number), rates[number].clone(), link));
+            let gateways = shared.feed.identity.network.file().gateways.len();
+            let sender = number.checked_sub(gateways).map_or(Sender::Listed(number), Sender::Archive);
+            connections.spawn(serve(shared, client, sender, rates[number].clone(), link));
         } else {
             let serving = serve(shared, client, Sender::Stranger(client), strangers_rate.clone(), link);
             connections.spawn_on(serving, &strangers);

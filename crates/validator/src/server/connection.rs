@@ -8,7 +8,9 @@ use tallyline_protocol::wire::{
     self, FromValidator, LISTED_CREDIT, MAX_BODY_REQUESTS, PlacesFound, PlacesWanted, STRANGER_CREDIT, Start,
     ToValidator,
 };
-use tallyline_protocol::{BundleRoot, PublicKey, SealOrVote, Sequence, SignedAmendment};
+use tallyline_protocol::{
+    Body, BundleRoot, Proposal, ProposalError, PublicKey, SealOrVote, Sequence, SignedAmendment,
+};
 use tokio::sync::{mpsc, watch};
 
 use super::amendments::Witnessed;
@@ -65,7 +67,7 @@ pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, rate: 
     let (peer, address, evicted) = (link.peer(), link.peer_address(), link.evicted());
     let (awaited, (mut receiver, mut writer)) = (link.awaited(), link.split());
     let (outbox, drain) =
-        outbox(if let Sender::Listed(_) = sender { OUTBOX_BYTES } else { STRANGER_OUTBOX_BYTES });
+        outbox(if let Sender::Stranger(_) = sender { STRANGER_OUTBOX_BYTES } else { OUTBOX_BYTES });
     let connection =
         Connection { shared, client, sender, address: source(address.ip()), peer, outbox, awaited };
     let mut joined = false;
@@ -106,7 +108,7 @@ enum Hangup {
 impl Connection {
     async fn run(&self, receiver: &mut Receiver, answers: Answered, rate: SharedRate) -> Result<(), Hangup> {
         let credit =
-            Credit::new(if let Sender::Listed(_) = self.sender { LISTED_CREDIT } else { STRANGER_CREDIT });
+            Credit::new(if let Sender::Stranger(_) = self.sender { STRANGER_CREDIT } else { LISTED_CREDIT });
         let (follow, starts) = watch::channel(None);
         let (ask, requests) = mpsc::channel(BODY_REQUESTS);
         let listen = async {
@@ -114,12 +116,19 @@ impl Connection {
             loop {
                 let frame = receiver.frame().await?;
                 match wire::decode(&frame).map_err(Hangup::malformed)? {
-                    ToValidator::Submit(root, body) => {
-                        credit.spend(root, body.cost()).await;
-                        self.awaited.add(1);
-                        let Self { client, sender, address, .. } = *self;
-                        self.tell(Event::Submitted(Submission { client, sender, address, root, body }))
+                    ToValidator::Submit(root, body) => self.submit(&credit, root, body, None).await?,
+                    ToValidator::Propose(proposal) => {
+                        let (root, body) = (proposal.bundle, proposal.body.clone());
+                        if let Sender::Archive(_) = self.sender {
+                            self.submit(&credit, root, body, Some(proposal.into())).await?;
+                        } else {
+                            self.send(&FromValidator::Declined(
+                                root,
+                                proposal.round,
+                                ProposalError::NotAnArchive,
+                            ))
                             .await?;
+                        }
                     }
                     ToValidator::Follow(start) => {
                         self.awaited.add(1);
@@ -133,7 +142,6 @@ impl Connection {
                         drop(ask.send(Request::Bodies(wanted)).await)
                     }
                     ToValidator::GetPlaces(wanted) => drop(ask.send(Request::Places(wanted)).await),
-                    ToValidator::Propose(_) => {}
                     ToValidator::Archived(next) => {
                         self.shared.pruning.handle_archived(self.peer, next, &open)
                     }
@@ -155,6 +163,20 @@ impl Connection {
             outcome = self.follow(starts) => outcome,
             outcome = self.serve_requests(requests) => outcome,
         }
+    }
+
+    async fn submit(
+        &self,
+        credit: &Credit,
+        root: BundleRoot,
+        body: Body,
+        proposal: Option<Arc<Proposal>>,
+    ) -> Result<(), Hangup> {
+        let Self { client, sender, address, .. } = *self;
+        let submission = Submission { client, sender, address, root, body, proposal };
+        credit.spend(root, submission.cost()).await;
+        self.awaited.add(1);
+        self.tell(Event::Submitted(submission)).await
     }
 
     async fn greet(&self, receiver: &mut Receiver, rate: &SharedRate) -> Result<Answered, Hangup> {
@@ -194,8 +216,10 @@ impl Connection {
             self.awaited.remove(1);
             self.send(&answer).await?;
             match answer {
-                FromValidator::Answer(answer) => credit.restore(answer.bundle),
-                FromValidator::Rejected(root, _) => credit.restore(root),
+                FromValidator::Answer(answer) | FromValidator::Voted(_, answer) => {
+                    credit.restore(answer.bundle)
+                }
+                FromValidator::Rejected(root, _) | FromValidator::Declined(root, ..) => credit.restore(root),
                 _ => {}
             }
         }
@@ -286,7 +310,7 @@ impl Connection {
     }
 
     fn kind(&self) -> ClientKind {
-        if let Sender::Listed(_) = self.sender { ClientKind::Listed } else { ClientKind::Stranger }
+        if let Sender::Stranger(_) = self.sender { ClientKind::Stranger } else { ClientKind::Listed }
     }
 
     async fn send(&self, message: &FromValidator) -> Result<(), Hangup> {

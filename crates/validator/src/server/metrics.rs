@@ -8,6 +8,10 @@ use crate::rules::Stamper;
 pub(super) struct Metrics {
     pub(super) monitor: Monitor,
     pub(super) payments: Counter,
+    pub(super) noes: Counter,
+    pub(super) proposals: Counter,
+    pub(super) later_votes: Gauge,
+    pub(super) later_quota_used_percent: Gauge,
     pub(super) stamps: Counter,
     pub(super) seals: Counter,
     pub(super) gaps: Counter,
@@ -33,7 +37,15 @@ impl Metrics {
     pub(super) fn new(monitor: &Monitor) -> Self {
         Self {
             monitor: monitor.clone(),
-            payments: monitor.counter("validator_payments", "Payments stamped"),
+            payments: monitor.counter("validator_payments", "Payments that got a yes in round 0"),
+            noes: monitor.counter("validator_noes", "Noes signed in round 0, logged or not"),
+            proposals: monitor.counter("validator_proposals", "Proposals answered"),
+            later_votes: monitor
+                .gauge("validator_later_votes", "Votes of later rounds that no floor has passed"),
+            later_quota_used_percent: monitor.gauge(
+                "validator_later_quota_used_percent",
+                "How much of its part of `later_votes` the fullest archive or bank has",
+            ),
             stamps: monitor.counter("validator_stamps", "Bundles stamped"),
             seals: monitor.counter("validator_seals", "Seals released, heartbeats included"),
             gaps: monitor.counter("validator_gaps", "Seals that declared a gap"),
@@ -75,6 +87,8 @@ impl Metrics {
         }
         self.next_sequence.set(stamper.released().0 as i64);
         self.accounts.set(stamper.memory().accounts() as i64);
+        self.later_votes.set(stamper.memory().later_votes() as i64);
+        self.later_quota_used_percent.set(stamper.memory().later_quota_used_percent() as i64);
         self.busy_holes.set(stamper.memory().busy_holes() as i64);
         self.quota_used_percent.set(stamper.memory().quota_used_percent() as i64);
     }

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyline_chain::{Entry, FromWitness, ToWitness};
 use tallyline_protocol::wire::FromValidator;
-use tallyline_protocol::{BundleError, KnownValid, Sequence, ValidBundle};
+use tallyline_protocol::{KnownValid, ProposalError, Sequence};
 use tallyline_service::amendments::Amendments;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -24,14 +24,16 @@ use super::pruning::{Pruned, Pruning};
 use super::repairing::repair;
 use super::witness::{WitnessDialer, WitnessLink};
 use super::{Clocks, Error};
-use crate::rules::{Client, Intake, Phase, ReconcileError, Release, Stamper, Submission, check_batch};
+use crate::rules::{
+    Checked, Client, Intake, Phase, ReconcileError, Release, Stamper, Submission, check_batch,
+};
 
 /// How often the log is pruned and scrubbed, and the gauges are set.
 const HOUSEKEEPING: Duration = Duration::from_millis(500);
 
 /// What the loop's own background work comes back with.
 enum Finished {
-    Checked(Vec<Submission>, Vec<Result<ValidBundle, BundleError>>),
+    Checked(Vec<Submission>, Vec<Result<Checked, ProposalError>>),
     Reconciled(Result<Box<WitnessLink>, ReconcileError>),
     Pruned(Result<Pruned, Error>),
     Repaired(Result<bool, tallyline_chain::Error>),
@@ -155,17 +157,17 @@ impl Node {
 
     fn check(&mut self, batch: Vec<Submission>) {
         let (network, seconds) = (self.parts.amendments.network(), self.parts.metrics.verify_seconds.clone());
-        let known = self.known.clone();
+        let (known, me) = (self.known.clone(), self.parts.feed.identity.index);
         self.checking += 1;
         self.work.spawn_blocking(move || {
             let started = Instant::now();
-            let verdicts = check_batch(&network, &known, &batch);
+            let verdicts = check_batch(&network, me, &known, &batch);
             seconds.observe(started.elapsed().as_secs_f64());
             Finished::Checked(batch, verdicts)
         });
     }
 
-    fn release(&mut self, Release { entry, record, answers }: Release) {
+    fn release(&mut self, Release { entry, record, answers, voted }: Release) {
         let metrics = &self.parts.metrics;
         metrics.payments.inc_by(entry.head.payments.into());
         metrics.stamps.inc_by(record.stamps.len() as u64);
@@ -175,8 +177,16 @@ impl Node {
         self.parts.feed.publish(entry, record);
         for (client, answer) in answers {
             metrics.refusals.inc_by(answer.refusals.len() as u64);
-            self.parts.intake.handle_answer(client, answer.bundle, answer.vote.is_some());
+            metrics
+                .noes
+                .inc_by(answer.vote.as_ref().map_or(0, |vote| vote.ballot.noes().iter().count() as u64));
+            self.parts.intake.handle_answer(client, answer.bundle, answer.vote.as_ref());
             self.send(client, FromValidator::Answer(Box::new(answer)));
+        }
+        for (client, round, answer) in voted {
+            metrics.proposals.inc();
+            metrics.refusals.inc_by(answer.refusals.len() as u64);
+            self.send(client, FromValidator::Voted(round, Box::new(answer)));
         }
     }
 
@@ -258,7 +268,7 @@ impl Node {
         Ok(())
     }
 
-    fn handle_verdicts(&mut self, batch: &[Submission], verdicts: Vec<Result<ValidBundle, BundleError>>) {
+    fn handle_verdicts(&mut self, batch: &[Submission], verdicts: Vec<Result<Checked, ProposalError>>) {
         self.checking -= 1;
         for (sent, verdict) in batch.iter().zip(verdicts) {
             match verdict {
@@ -267,8 +277,8 @@ impl Node {
                     tracing::debug!(sender = ?sent.sender, %error, "refused a bundle");
                     self.parts.metrics.bad_bundles.inc();
                     self.parts.intake.handle_bad_bundle(sent.sender, batch, self.parts.clocks.uptime());
-                    self.parts.intake.handle_answer(sent.client, sent.root, false);
-                    self.send(sent.client, FromValidator::Rejected(sent.root, error));
+                    self.parts.intake.handle_answer(sent.client, sent.root, None);
+                    self.send(sent.client, sent.rejection(error));
                 }
             }
         }

@@ -1,13 +1,13 @@
 //! The limit on holes, which in the rig is 80, and the quota of each bank.
 
 use tallyline_protocol::wire::Refusal;
-use tallyline_protocol::{BankRefusal, Offset, Range, Terms};
+use tallyline_protocol::{BankRefusal, Offset, Range};
 
 use crate::rig::{Running, Site};
 
-/// Offers a payment of one at `offset`.
+/// Offers a cancel of one at `offset`, which only its range and its floor decide.
 fn offer(site: &mut Site, running: &mut Running, payer: u64, offset: u64, floor: u64) -> Option<Refusal> {
-    let terms = Terms { floor: Offset(floor), ..site.sample.terms(payer, 0, offset, 1) };
+    let terms = site.with_floor(site.sample.terms(payer, payer, offset, 1), floor);
     let payment = terms.sign(&site.sample.network, &site.sample.wallet(payer));
     site.submit(running, &[payment]).refusals.pop().map(|(_, refusal)| refusal)
 }
@@ -30,7 +30,7 @@ fn the_highest_holes_are_named_and_what_makes_no_more_is_stamped() {
     for (offset, floor) in [(801, 0), (799, 0), (0, 0), (5, 5), (810, 10)] {
         assert_eq!(offer(offset, floor), None, "{offset}");
     }
-    assert_eq!(offer(7, 0), Some(Refusal::Overlaps));
+    assert_eq!(offer(7, 0), Some(Refusal::BelowFloor));
     assert!(offer(820, 10).is_some());
     (781..790).for_each(|offset| assert_eq!(offer(offset, 0), None));
     assert_eq!(offer(820, 10), None);

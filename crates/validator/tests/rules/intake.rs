@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, BundleError, Invalid, KnownValid, LONE_BYTES_PER_S};
+use tallyline_protocol::{
+    Bundle, BundleError, Invalid, KnownValid, LONE_BYTES_PER_S, Proposal, ProposalError, Round, Stamp,
+    ValidatorIndex, Vote,
+};
 use tallyline_validator::rules::{Client, Intake, Pace, Quotas, Sender, Submission, check_batch};
 
 const MS: Duration = Duration::from_millis(1);
@@ -16,12 +19,48 @@ fn submission(sample: &Sample, sender: Sender, payments: Vec<tallyline_protocol:
         address: [0; 4].into(),
         root: bundle.root(),
         body: bundle.body().clone(),
+        proposal: None,
     }
 }
 
 fn of_size(sender: Sender, payments: usize) -> Submission {
     let sample = Sample::new(1, 1);
     submission(&sample, sender, vec![sample.payment(1, 2, 0, 1); payments])
+}
+
+fn vote(is_logged: bool) -> Vote {
+    static VOTES: std::sync::LazyLock<[Vote; 2]> = std::sync::LazyLock::new(|| {
+        let (sample, stamp) = (Sample::new(1, 1), Stamp::all(tallyline_protocol::BundleRoot([0; 32])));
+        let unlogged = Vote::sign_unlogged(
+            &sample.network,
+            &sample.validators[0],
+            ValidatorIndex(0),
+            Sample::EPOCH,
+            &stamp,
+        );
+        [unlogged, sample.vote(0, 1, Sample::EPOCH, &stamp)]
+    });
+    VOTES[usize::from(is_logged)].clone()
+}
+
+#[test]
+fn proposals_and_payments_each_get_half_of_the_work_however_many_flood() {
+    let (mut intake, sample) = (Intake::new(Quotas::default()), Sample::new(1, 1));
+    let sent = of_size(Sender::Archive(0), 200);
+    let proposal = Proposal::new(Round(1), &Bundle::decode(&sample.network, sent.body.clone()).unwrap());
+    for number in 0..1000 {
+        intake.handle_submission(Submission { sender: Sender::Listed(number % 50), ..sent.clone() });
+        intake.handle_submission(Submission { proposal: Some(proposal.clone().into()), ..sent.clone() });
+    }
+    intake.handle_submission(Submission {
+        sender: Sender::Archive(1),
+        proposal: Some(proposal.into()),
+        ..sent
+    });
+    let served: Vec<_> = (0..100).flat_map(|_| intake.poll_batch(MS).unwrap()).collect();
+    let proposals = served.iter().filter(|sent| sent.proposal.is_some()).count();
+    assert!((45..=55).contains(&(100 * proposals / served.len())), "{proposals} of {}", served.len());
+    assert!(served[..3].iter().any(|sent| sent.sender == Sender::Archive(1)));
 }
 
 #[test]
@@ -33,12 +72,14 @@ fn a_bad_bundle_is_refused_whole_and_its_neighbours_pass() {
     let mut batch =
         vec![send(vec![good]), send(vec![good, forged]), send(vec![good, good]), send(vec![good])];
     batch.push(Submission { root: batch[1].root, ..batch[0].clone() });
-    let verdicts: Vec<_> =
-        check_batch(&sample.network, &KnownValid::default(), &batch).into_iter().map(Result::err).collect();
+    let verdicts: Vec<_> = check_batch(&sample.network, ValidatorIndex(0), &KnownValid::default(), &batch)
+        .into_iter()
+        .map(Result::err)
+        .collect();
     let invalid = BundleError::Invalid { index: 1, reason: Invalid::ForgedPayment };
     let expected =
         [None, Some(invalid), Some(BundleError::Repeated { index: 1 }), None, Some(BundleError::WrongRoot)];
-    assert_eq!(verdicts, expected);
+    assert_eq!(verdicts, expected.map(|error| error.map(ProposalError::Bundle)));
 }
 
 #[test]
@@ -126,7 +167,7 @@ fn beside_forgers(size: usize, wallets_address: [u8; 4]) -> (u128, usize) {
                 forgeries += size;
                 intake.handle_bad_bundle(sent.sender, &batch, now);
             }
-            intake.handle_answer(sent.client, sent.root, sent.sender == wallet);
+            intake.handle_answer(sent.client, sent.root, Some(&vote(sent.sender == wallet)));
         }
         longest = sent_at.map_or(0, |at| (now - at).as_millis()).max(longest);
     }
@@ -161,7 +202,7 @@ fn beside_a_flood(links: u64, size: usize, is_stamped: bool) -> (u128, u64, u64)
         }
         for sent in intake.poll_batch(now).unwrap_or_default() {
             bytes += sent.body.0.len() as u64;
-            intake.handle_answer(sent.client, sent.root, is_stamped);
+            intake.handle_answer(sent.client, sent.root, Some(&vote(is_stamped)));
             if sent.client.0 == links { sent_at = None } else { intake.handle_submission(sent) }
         }
         longest = sent_at.map_or(0, |at| (now - at).as_millis()).max(longest);

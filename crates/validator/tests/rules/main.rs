@@ -2,9 +2,13 @@
 
 mod clocks;
 mod damage;
+mod filling;
+mod first_round;
 mod holes;
 mod intake;
+mod later_rounds;
 mod pruning;
 mod restarts;
 mod rig;
 mod stamping;
+mod voter;

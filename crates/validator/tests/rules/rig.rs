@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallyline_chain::{Chain, Entry, FromWitness, ToWitness};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, Answer};
-use tallyline_protocol::{Bundle, Payment, Record, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Bundle, Grant, Offset, Payment, Record, Terms, Timestamp, ValidatorIndex};
 use tallyline_store::{FaultyDisk, Options};
 use tallyline_validator::rules::{
     Client, Identity, Memory, Moment, Pace, Phase, ReconcileError, Reconciler, Release, Stamper, Step,
@@ -23,6 +23,8 @@ pub const PACE: Pace = Pace {
     replay_threads: 3,
     most_holes: 80,
     ranges_a_bank: usize::MAX,
+    later_votes: 1 << 22,
+    archive_log_bytes: 1 << 30,
 };
 
 /// What outlives a validator's process.
@@ -58,7 +60,7 @@ fn over_link(request: &ToWitness) -> ToWitness {
 
 impl Site {
     pub fn new() -> Self {
-        let sample = Sample::new(1, 6);
+        let sample = Sample::new(1, 6).with_archives(3);
         let network = Arc::new(sample.network.clone());
         let identity = Identity { network, index: ValidatorIndex(2), key: sample.validators[2].clone() };
         let (disk, witness_disk) = (FaultyDisk::new(), FaultyDisk::new());
@@ -173,12 +175,20 @@ impl Site {
         self.commit(running, &[]).record
     }
 
-    /// Whether a payment of wallet `payer` for this range gets a new vote. Each call makes a different payment.
+    pub fn with_floor(&self, terms: Terms, floor: u64) -> Terms {
+        let (grant, bank) = (
+            Grant { floor: Offset(floor), ..terms.allowance.grant() },
+            self.sample.bank_key(terms.payer.bank),
+        );
+        Terms { allowance: grant.sign(&self.sample.network, &bank, &terms.payer), ..terms }
+    }
+
+    /// Whether a payment of wallet `payer` for this range gets a new yes. Each call makes a different payment.
     pub fn stamps(&mut self, running: &mut Running, payer: u64, offset: u64, amount: u64) -> bool {
-        let mut terms = self.sample.terms(payer, 0, offset, amount);
+        let mut terms = self.sample.run_payment(payer, 0, offset, amount).terms;
         terms.reference =
             tallyline_protocol::Reference::new(&self.now.uptime.as_micros().to_le_bytes()).unwrap();
         let payment = terms.sign(&self.sample.network, &self.sample.wallet(payer));
-        self.submit(running, &[payment]).vote.is_some()
+        self.submit(running, &[payment]).vote.is_some_and(|vote| vote.covers(0))
     }
 }

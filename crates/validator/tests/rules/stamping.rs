@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proptest::prelude::*;
-use tallyline_protocol::Offset;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::Refusal;
 
@@ -46,13 +45,13 @@ fn a_batch_that_comes_early_is_sealed_at_once_but_seals_keep_to_their_rate() {
 }
 
 #[test]
-fn a_rival_is_left_out_and_the_rest_of_its_bundle_is_stamped() {
+fn a_rival_gets_a_no_and_the_rest_of_its_bundle_is_stamped() {
     let mut site = Site::new();
     let mut running = site.start().unwrap();
     let pay = |payee, offset| site.sample.payment(1, payee, offset, 10);
     let answer = site.submit(&mut running, &[pay(2, 0), pay(3, 9), pay(3, 10)]);
-    assert_eq!(answer.vote.unwrap().ballot.exclusions().iter().collect::<Vec<_>>(), [1]);
-    assert_eq!(answer.refusals, [(1, Refusal::Overlaps)]);
+    assert_eq!(answer.vote.unwrap().ballot.noes().iter().collect::<Vec<_>>(), [1]);
+    assert_eq!(answer.refusals, []);
 }
 
 #[test]
@@ -109,12 +108,13 @@ proptest! {
         let mut running = site.start().unwrap();
         let mut taken = BTreeSet::new();
         for (number, (payer, offset, amount, floor, action)) in (100..).zip(steps) {
-            let mut terms = site.sample.terms(payer, number, offset, amount);
-            terms.floor = Offset(if action == 1 { floor.min(offset) } else { 0 });
+            let mut terms = site.sample.terms(payer, payer, offset, amount);
+            terms.salt.0[0] = number as u8;
+            let terms = site.with_floor(terms, if action == 1 { floor.min(offset) } else { 0 });
             let payment = terms.sign(&site.sample.network, &site.sample.wallet(payer));
             let free = (offset..offset + amount).all(|point| !taken.contains(&(payer, point)));
             let release = site.commit(&mut running, &[payment]);
-            prop_assert_eq!(release.answers[0].1.vote.is_some(), free);
+            prop_assert_eq!(release.answers[0].1.vote.as_ref().is_some_and(|vote| vote.covers(0)), free);
             if free {
                 taken.extend((0..terms.allowance.floor.0).chain(offset..offset + amount).map(|point| (payer, point)));
             }

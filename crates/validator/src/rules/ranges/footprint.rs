@@ -7,8 +7,6 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Amount, Offset};
 
 use super::*;
 
@@ -43,17 +41,17 @@ fn payments(accounts: u64) -> impl Iterator<Item = (usize, u64)> {
 fn of_missed_payments() {
     let (scale, missed_percent) = (setting("SCALE", 1), setting("MISSED_PERCENT", 33));
     let (accounts, per_s) = (14_000_000 / scale, 120_000 / scale as usize);
-    let (sample, mut random) = (Sample::new(1, 1), Xoshiro256PlusPlus::seed_from_u64(2));
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(2);
     let keys: Vec<_> = (0..accounts).map(|_| AccountKey(random.random())).collect();
     // Each account's next offset and its floor. All have spent something before.
     let mut lines = vec![(SPENT, SPENT); accounts as usize];
-    let (mut now, mut lagging, template) = (payments(accounts), payments(accounts), sample.terms(0, 1, 0, 1));
+    let (mut now, mut lagging) = (payments(accounts), payments(accounts));
 
     let (empty_mib, mut refused, mut each) = (resident_mib(), 0, Duration::ZERO);
     let mut ranges = Ranges::new(11 - scale.ilog2() as u8, MOST_HOLES);
     for bundle in keys.chunks(BUNDLE) {
         ranges.warm(bundle.iter().copied());
-        bundle.iter().for_each(|&key| ranges.add(key, &[Range::below(Offset(SPENT))]));
+        bundle.iter().for_each(|&key| assert!(ranges.take(key, SPENT - 1, SPENT - 1, 1)));
     }
     for second in 0..=setting("LOAD_S", 4800) {
         if second % 600 == 0 || second == 10 {
@@ -74,13 +72,7 @@ fn of_missed_payments() {
         for bundle in seen.chunks(BUNDLE) {
             ranges.warm(bundle.iter().map(|&(key, ..)| key));
             for &(key, offset, floor, amount) in bundle {
-                let terms = Terms {
-                    offset: Offset(offset),
-                    floor: Offset(floor),
-                    amount: Amount(amount),
-                    ..template
-                };
-                refused += u64::from(ranges.claim(key, &terms).is_err());
+                refused += u64::from(!ranges.take(key, floor, offset, amount));
             }
         }
         each = began.elapsed() / seen.len() as u32;

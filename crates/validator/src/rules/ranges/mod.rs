@@ -1,13 +1,15 @@
-//! Which points of each account's line this validator has stamped. This is all the state that safety needs.
+//! What this validator has voted for on each account's line: the points taken in round 0, the marks that those yeses have left,
+//! and the votes of later rounds. This is all the state that safety needs.
 //!
-//! Points are only ever added, so applying the same stamp or checkpoint slice twice, or in another order,
-//! gives the same table. The table is sharded so that neither growing a shard nor copying one into the log
-//! holds up a seal for long.
+//! The table is sharded so that neither growing a shard nor copying one into the log holds up a seal for long.
 
 mod buckets;
 #[cfg(test)]
 mod footprint;
 mod holes;
+mod later;
+mod later_quota;
+mod line;
 mod packing;
 mod pages;
 mod quota;
@@ -20,9 +22,13 @@ mod tests;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::wire::{self, Refusal};
-use tallyline_protocol::{Account, BankIndex, BankRefusal, Domain, Range, SecretKey, Terms};
+use tallyline_protocol::{Account, BankIndex, BankRefusal, Domain, Range, SecretKey};
 
 pub use holes::MOST_HOLES;
+pub(super) use later::{Later, LaterVote, Search};
+pub use later_quota::LATER_VOTES;
+use later_quota::LaterQuota;
+pub(super) use line::{Line, Yes};
 use quota::Quota;
 pub use quota::RANGES_A_BANK;
 pub(super) use rebuilding::Rebuilding;
@@ -36,7 +42,7 @@ const TWO_TO_THE_32: f64 = (1u64 << 32) as f64;
 const BANK_AT: usize = 4;
 
 /// A salted hash of an account, with its bank in it. Half the size of the account, and nobody else can aim it at one shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct AccountKey([u8; 16]);
 
 /// Makes [`AccountKey`]s.
@@ -47,6 +53,22 @@ pub(super) struct Ranges {
     shards: Vec<Shard>,
     most_holes: usize,
     quota: Quota,
+    later_quota: LaterQuota,
+}
+
+/// How much of a range has had a round-0 yes, or lies below the floor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Taken {
+    Nothing,
+    Part,
+    All,
+}
+
+/// A vote that the table has to keep. A round-0 no is not one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Kept {
+    Yes(Yes),
+    Later(Box<LaterVote>),
 }
 
 impl AccountKey {
@@ -75,17 +97,25 @@ fn first_half(digest: [u8; 32]) -> [u8; 16] {
 impl Ranges {
     pub(super) fn new(shard_bits: u8, most_holes: usize) -> Self {
         let shards = (0..1usize << shard_bits).map(|_| Shard::default()).collect();
-        Self { shards, most_holes, quota: Quota::default() }
+        Self { shards, most_holes, quota: Quota::default(), later_quota: LaterQuota::default() }
     }
 
-    /// Limits what each bank's accounts may claim from here on.
-    pub(super) fn with_quota(mut self, ranges_a_bank: usize) -> Self {
-        self.quota.most = ranges_a_bank;
+    /// Limits what each bank's accounts, and each archive's proposals, may add from here on.
+    pub(super) fn with_quotas(mut self, ranges_a_bank: usize, later_votes: usize) -> Self {
+        (self.quota.most, self.later_quota.most) = (ranges_a_bank, later_votes);
         self
     }
 
     pub(super) fn quota_used_percent(&self) -> usize {
         100 * self.quota.fullest() / self.quota.most.max(1)
+    }
+
+    pub(super) fn later_quota_used_percent(&self) -> usize {
+        self.later_quota.fullest_percent()
+    }
+
+    pub(super) fn later_votes(&self) -> usize {
+        self.shards.iter().map(|shard| shard.later.len()).sum()
     }
 
     pub(super) fn shards(&self) -> usize {
@@ -110,20 +140,30 @@ impl Ranges {
         touch(keys.map(|key| self.shards[self.index(key)].searched(key)));
     }
 
-    /// Takes the payment's range and floor, unless a rule forbids it. A refusal changes nothing.
-    pub(super) fn claim(&mut self, key: AccountKey, terms: &Terms) -> Result<(), Refusal> {
+    /// An account's line, and how much of `range` is taken.
+    pub(super) fn look(&self, key: AccountKey, range: Range) -> (Line, Taken) {
+        self.shards[self.index(key)].look(key, range)
+    }
+
+    /// The later votes of the account's shard.
+    pub(super) fn later(&self, key: AccountKey) -> &Later {
+        &self.shards[self.index(key)].later
+    }
+
+    /// Whether the quotas leave room for a yes for a free range.
+    pub(super) fn check_room(&self, key: AccountKey, yes: &Yes, by_bank: bool) -> Result<(), Refusal> {
         let (shard, bank) = (&self.shards[self.index(key)], key.bank());
-        shard.check(
-            key,
-            terms.allowance.floor,
-            terms.range(),
-            self.quota.holes_allowed(bank, self.most_holes),
-        )?;
-        if self.quota.is_spent(bank) && shard.would_grow(key, terms.allowance.floor, terms.range()) {
+        shard.check_holes(key, yes, (!by_bank).then(|| self.quota.holes_allowed(bank, self.most_holes)))?;
+        if self.quota.is_spent(bank, by_bank) && shard.would_grow(key, yes) {
             return Err(Refusal::Bank(BankRefusal::OverQuota));
         }
-        self.add(key, &[Range::below(terms.allowance.floor), terms.range()]);
         Ok(())
+    }
+
+    /// Whether an archive's quota leaves room for one more later vote of this account.
+    pub(super) fn has_later_room(&self, key: AccountKey, archive: u16) -> bool {
+        let later = self.later(key);
+        self.later_quota.has_room(archive, key.bank(), later.count(key, archive), later.len())
     }
 
     /// One shard's slice of a checkpoint.
@@ -131,10 +171,23 @@ impl Ranges {
         wire::encode(&(shard, self.shards.len(), self.shards[shard].save()))
     }
 
-    /// Takes points, whatever the rules say.
-    pub(super) fn add(&mut self, key: AccountKey, ranges: &[Range]) {
-        let index = self.index(key);
-        self.quota.count(key.bank(), self.shards[index].add(key, ranges));
+    /// Records a vote, whatever the rules say.
+    pub(super) fn keep(&mut self, key: AccountKey, vote: &Kept) {
+        let (index, bank) = (self.index(key), key.bank());
+        match vote {
+            Kept::Yes(yes) => {
+                let (ranges, forgotten) = self.shards[index].add(key, yes);
+                self.quota.count(bank, ranges);
+                forgotten.into_iter().for_each(|archive| self.later_quota.count(archive, bank, -1));
+            }
+            Kept::Later(vote) => {
+                assert!(
+                    self.shards[index].later.insert(key, vote),
+                    "a round has one vote, and no yeses for rivals"
+                );
+                self.later_quota.count(vote.archive, bank, 1);
+            }
+        }
     }
 
     fn index(&self, key: AccountKey) -> usize {

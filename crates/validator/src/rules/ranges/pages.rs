@@ -1,6 +1,6 @@
 //! The ranges of an account that has very many, packed a page at a time, so that a payment touches only a few.
 
-use tallyline_protocol::{Offset, Range, RangeSet};
+use tallyline_protocol::{Offset, REVOKING_FROM, Range, RangeSet};
 
 use super::packing::{MAX_PACKED, pack, unpack};
 
@@ -8,6 +8,8 @@ use super::packing::{MAX_PACKED, pack, unpack};
 pub(super) struct Pages {
     pages: Vec<Page>,
     len: usize,
+    /// How many of the ranges are those of revoking cancels.
+    revoking: usize,
 }
 
 struct Page {
@@ -17,7 +19,7 @@ struct Page {
 
 impl Pages {
     pub(super) fn new(set: &RangeSet) -> Self {
-        Self { pages: paginate(set).collect(), len: set.ranges().len() }
+        Self { pages: paginate(set).collect(), len: set.ranges().len(), revoking: count_revoking(set) }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -33,15 +35,24 @@ impl Pages {
         ranges(&self.pages)
     }
 
-    /// The ranges of the last two pages.
+    /// The holes that the account's holder can close.
+    pub(super) fn holders_holes(&self) -> usize {
+        self.holes() - self.revoking
+    }
+
+    /// Two pages' worth of the highest ranges below those of revoking cancels.
     pub(super) fn highest(&self) -> Vec<Range> {
-        ranges(&self.pages[self.pages.len().saturating_sub(2)..]).collect()
+        let below = self.starting_below(REVOKING_FROM);
+        ranges(&below[below.len().saturating_sub(2)..]).filter(|held| held.start < REVOKING_FROM).collect()
     }
 
     /// If any range overlaps it, so does the last that starts below its end.
-    pub(super) fn overlaps(&self, range: &Range) -> bool {
-        let below = &self.pages[..self.pages.partition_point(|page| page.start < range.end)];
-        below.last().is_some_and(|page| unpack(&page.packed).any(|held| held.overlaps(range)))
+    pub(super) fn overlapping(&self, range: &Range) -> Option<Range> {
+        unpack(&self.starting_below(range.end).last()?.packed).find(|held| held.overlaps(range))
+    }
+
+    fn starting_below(&self, point: Offset) -> &[Page] {
+        &self.pages[..self.pages.partition_point(|page| page.start < point)]
     }
 
     pub(super) fn insert(&mut self, range: Range) {
@@ -53,13 +64,19 @@ impl Pages {
         let after = self.pages.partition_point(|page| page.start <= range.end).max(1);
         let mut touched = RangeSet::from(ranges(&self.pages[first..after]).collect::<Vec<_>>());
         self.len -= touched.ranges().len();
+        self.revoking -= count_revoking(&touched);
         touched.insert(range);
+        self.revoking += count_revoking(&touched);
         self.len += touched.ranges().len();
         self.pages.splice(first..after, paginate(&touched));
         if self.pages.capacity() > 4 * self.pages.len() {
             self.pages.shrink_to_fit();
         }
     }
+}
+
+fn count_revoking(set: &RangeSet) -> usize {
+    set.ranges().iter().rev().take_while(|held| held.start >= REVOKING_FROM).count()
 }
 
 fn ranges(pages: &[Page]) -> impl Iterator<Item = Range> {

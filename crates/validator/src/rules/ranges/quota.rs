@@ -8,7 +8,7 @@ use tallyline_protocol::BankIndex;
 
 use super::packing::MAX_PACKED;
 
-/// About 1.5 GB of memory, if each is an account.
+/// About 2.4 GB of memory, if each is an account.
 pub const RANGES_A_BANK: usize = 1 << 26;
 
 pub(super) struct Quota {
@@ -34,8 +34,9 @@ impl Quota {
         self.held.values().copied().max().unwrap_or(0)
     }
 
-    pub(super) fn is_spent(&self, bank: BankIndex) -> bool {
-        self.held(bank) >= self.most
+    /// The bank as signer has a sixteenth more, so that it can freeze accounts whatever its customers have used.
+    pub(super) fn is_spent(&self, bank: BankIndex, by_bank: bool) -> bool {
+        self.held(bank) >= self.most.saturating_add(if by_bank { self.most.div_ceil(16) } else { 0 })
     }
 
     /// The second half is not for accounts with many holes, or a few customers could use up their bank's quota.

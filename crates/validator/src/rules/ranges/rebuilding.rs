@@ -1,24 +1,23 @@
-//! Rebuilding the table from the claims and slices of a log, given in the log's order.
+//! Rebuilding the table from the votes and slices of a log, given in the log's order.
 //!
-//! Adding a claim costs a few waits for memory, and half of those in a replay need not be added at all: a slice was
-//! copied from a table that had every claim before it. The rest wait beside their shard, and are added to several shards
+//! Adding a vote costs a few waits for memory, and half of those in a replay need not be added at all: a slice was
+//! copied from a table that had every vote before it. The rest wait beside their shard, and are added to several shards
 //! at once.
 
 use parking_lot::Mutex;
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Offset, Range};
+use tallyline_protocol::MAX_BUNDLE_PAYMENTS;
 
 use super::shard::Shard;
-use super::{AccountKey, Ranges, Slice, touch};
+use super::{AccountKey, Kept, Ranges, Slice, touch};
 
-/// No more claims wait, at 40 bytes each.
+/// No more votes wait, at 80 bytes each.
 const MAX_WAITING: usize = 1 << 20;
 
-/// A stamped payment's account, floor and range.
-type Waiting = (AccountKey, Offset, Range);
+type Waiting = (AccountKey, Kept);
 
 pub(in crate::rules) struct Rebuilding {
     ranges: Ranges,
-    /// For each shard, the claims that it lacks, or `None` while its slice is still to come.
+    /// For each shard, the votes that it lacks, or `None` while its slice is still to come.
     waiting: Vec<Option<Vec<Waiting>>>,
     count: usize,
     threads: usize,
@@ -30,9 +29,9 @@ impl Rebuilding {
         Self { waiting: vec![(!from_checkpoint).then(Vec::new); ranges.shards()], ranges, count: 0, threads }
     }
 
-    pub(in crate::rules) fn handle_claim(&mut self, account: AccountKey, floor: Offset, range: Range) {
+    pub(in crate::rules) fn handle_vote(&mut self, account: AccountKey, vote: Kept) {
         let Some(waiting) = &mut self.waiting[self.ranges.index(account)] else { return };
-        waiting.push((account, floor, range));
+        waiting.push((account, vote));
         self.count += 1;
         if self.count == MAX_WAITING {
             self.add_waiting();
@@ -47,11 +46,14 @@ impl Rebuilding {
     /// `None` if a slice that was to come has not.
     pub(in crate::rules) fn finish(mut self) -> Option<Ranges> {
         self.add_waiting();
-        let Ranges { shards, quota, .. } = &mut self.ranges;
+        let Ranges { shards, quota, later_quota, .. } = &mut self.ranges;
         shards
             .iter()
             .flat_map(Shard::sizes)
             .for_each(|(key, ranges)| quota.count(key.bank(), ranges as isize));
+        for (key, vote) in shards.iter().flat_map(|shard| shard.later.iter()) {
+            later_quota.count(vote.archive, key.bank(), 1);
+        }
         self.waiting.iter().all(Option::is_some).then_some(self.ranges)
     }
 
@@ -70,9 +72,14 @@ impl Rebuilding {
     }
 }
 
-fn add(shard: &mut Shard, claims: &[Waiting]) {
-    for claims in claims.chunks(MAX_BUNDLE_PAYMENTS) {
-        touch(claims.iter().map(|&(key, ..)| shard.searched(key)));
-        claims.iter().for_each(|&(key, floor, range)| _ = shard.add(key, &[Range::below(floor), range]));
+fn add(shard: &mut Shard, votes: &[Waiting]) {
+    for votes in votes.chunks(MAX_BUNDLE_PAYMENTS) {
+        touch(votes.iter().map(|&(key, ..)| shard.searched(key)));
+        for (key, vote) in votes {
+            match vote {
+                Kept::Yes(yes) => _ = shard.add(*key, yes),
+                Kept::Later(vote) => _ = shard.later.insert(*key, vote),
+            }
+        }
     }
 }

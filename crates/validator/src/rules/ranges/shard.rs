@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tallyline_protocol::wire::Refusal;
-use tallyline_protocol::{Offset, Range, RangeSet};
+use tallyline_protocol::{Range, RangeSet};
 
-use super::AccountKey;
 use super::buckets::Buckets;
-use super::holes::{allowed, check_room, opens_a_hole};
+use super::holes::{check_room, opens_a_hole};
 use super::packing::{MAX_PACKED, count_packed, pack, unpack};
 use super::pages::Pages;
+use super::{AccountKey, Later, Line, Taken, Yes};
 
 /// The keys are salted already, and a fixed order makes the log's bytes a function of its inputs.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
@@ -17,8 +17,10 @@ type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>
 /// An account is in `many` if it has more ranges than are packed together, and otherwise in `few`.
 #[derive(Default)]
 pub(super) struct Shard {
+    /// Each value is the account's line, and then its ranges.
     few: Buckets,
-    many: HashMap<AccountKey, Pages>,
+    many: HashMap<AccountKey, (Line, Pages)>,
+    pub(super) later: Later,
     /// The holes of the accounts in `many`.
     busy_holes: usize,
 }
@@ -30,6 +32,7 @@ pub(super) struct Saved<'a> {
     pub(super) buckets: Vec<Raw<'a>>,
     /// The accounts with too many ranges for a bucket, each packed in one piece.
     pub(super) paged: Vec<(AccountKey, Bytes)>,
+    pub(super) later: Vec<(AccountKey, super::LaterVote)>,
 }
 
 /// Bytes that are written and read whole, and not one at a time.
@@ -42,31 +45,45 @@ impl Serialize for Raw<'_> {
     }
 }
 
+fn join(line: &Line, ranges: impl Iterator<Item = Range>) -> Vec<u8> {
+    let mut value = postcard::to_extend(line, Vec::with_capacity(64)).expect("a vector has room");
+    pack(ranges, &mut value);
+    value
+}
+
+/// The line and the packed ranges that [`join`] was given.
+fn split(value: &[u8]) -> Option<(Line, &[u8])> {
+    postcard::take_from_bytes(value).ok()
+}
+
 impl Shard {
     /// `None` unless [`Self::save`] could have made this.
     pub(super) fn load(saved: &Saved) -> Option<Self> {
-        let is_few = |packed: &[u8]| count_packed(packed).is_some_and(|count| count <= MAX_PACKED);
+        let is_few = |value: &[u8]| {
+            split(value).and_then(|(_, packed)| count_packed(packed)).is_some_and(|count| count <= MAX_PACKED)
+        };
         let few = Buckets::load(saved.buckets.iter().map(|bucket| bucket.0), is_few)?;
         let mut shard = Self { few, ..Self::default() };
-        for (key, packed) in &saved.paged {
+        for (key, value) in &saved.paged {
+            let (line, packed) = split(value)?;
             if count_packed(packed)? <= MAX_PACKED
                 || shard.few.get(*key).is_some()
                 || shard.many.contains_key(key)
             {
                 return None;
             }
-            shard.put(*key, &unpack(packed).collect::<Vec<_>>().into());
+            shard.put(*key, line, &unpack(packed).collect::<Vec<_>>().into());
         }
-        Some(shard)
+        saved.later.iter().all(|(key, vote)| shard.later.insert(*key, vote)).then_some(shard)
     }
 
     pub(super) fn save(&self) -> Saved<'_> {
-        let paged = self.many.iter().map(|(&key, pages)| {
-            let mut packed = Vec::new();
-            pack(pages.ranges(), &mut packed);
-            (key, packed.into())
-        });
-        Saved { buckets: self.few.save().map(Raw).collect(), paged: paged.collect() }
+        let paged = self.many.iter().map(|(&key, (line, pages))| (key, join(line, pages.ranges()).into()));
+        Saved {
+            buckets: self.few.save().map(Raw).collect(),
+            paged: paged.collect(),
+            later: self.later.iter().collect(),
+        }
     }
 
     pub(super) fn accounts(&self) -> usize {
@@ -82,95 +99,106 @@ impl Shard {
     }
 
     pub(super) fn keys(&self) -> impl Iterator<Item = AccountKey> {
-        self.few.iter().map(|(key, _)| key).chain(self.many.keys().copied())
+        let later = self.later.iter().map(|(key, _)| key);
+        self.few.iter().map(|(key, _)| key).chain(self.many.keys().copied()).chain(later)
     }
 
     #[cfg(test)]
     pub(super) fn for_each(&self, mut take: impl FnMut(AccountKey, &[Range])) {
-        let mut ranges = Vec::new();
-        for (key, packed) in self.few.iter() {
-            ranges.clear();
-            ranges.extend(unpack(packed));
-            take(key, &ranges);
-        }
-        self.many.iter().for_each(|(&key, pages)| take(key, &pages.ranges().collect::<Vec<_>>()));
+        self.few.iter().for_each(|(key, _)| take(key, &self.one_of_few(key).1.collect::<Vec<_>>()));
+        self.many.iter().for_each(|(&key, (_, pages))| take(key, &pages.ranges().collect::<Vec<_>>()));
     }
 
-    /// Whether a payment with this range and floor may be stamped.
-    pub(super) fn check(
+    /// An account's line, and how much of `range` is taken.
+    pub(super) fn look(&self, key: AccountKey, range: Range) -> (Line, Taken) {
+        let (line, overlapping) = match self.many.get(&key) {
+            Some((line, pages)) => (*line, pages.overlapping(&range)),
+            None => {
+                let (line, mut ranges) = self.one_of_few(key);
+                (line, ranges.find(|held| held.overlaps(&range)))
+            }
+        };
+        // Ranges that touch are joined, so no two cover a third between them.
+        let taken = match overlapping {
+            None => Taken::Nothing,
+            Some(held) if held.start <= range.start && range.end <= held.end => Taken::All,
+            Some(_) => Taken::Part,
+        };
+        (line, taken)
+    }
+
+    /// Whether a free range may be taken by a signer who may leave `most_holes`, or by the bank if that is `None`.
+    pub(super) fn check_holes(
         &self,
         key: AccountKey,
-        floor: Offset,
-        range: Range,
-        most_holes: usize,
+        yes: &Yes,
+        most_holes: Option<usize>,
     ) -> Result<(), Refusal> {
-        match self.many.get(&key) {
-            Some(pages) if pages.overlaps(&range) => Err(Refusal::Overlaps),
-            Some(pages) => check_room(pages, allowed(most_holes, self.busy_holes), floor, range),
-            None if self.few_ranges(key).any(|held| held.overlaps(&range)) => Err(Refusal::Overlaps),
-            None => Ok(()),
-        }
+        self.many.get(&key).map_or(Ok(()), |(_, pages)| check_room(pages, yes, most_holes, self.busy_holes))
     }
 
-    /// Whether a payment that passes [`Self::check`] would leave its account with more to keep.
-    pub(super) fn would_grow(&self, key: AccountKey, floor: Offset, range: Range) -> bool {
-        let Some(pages) = self.many.get(&key) else {
-            let joined: Vec<_> = self.few_ranges(key).chain([Range::below(floor), range]).collect();
-            return RangeSet::from(joined).ranges().len() > self.few_ranges(key).count();
+    /// Whether taking a free range would leave its account with more to keep.
+    pub(super) fn would_grow(&self, key: AccountKey, yes: &Yes) -> bool {
+        let Some((_, pages)) = self.many.get(&key) else {
+            let joined: Vec<_> = self.one_of_few(key).1.chain(yes.points()).collect();
+            return RangeSet::from(joined).ranges().len() > self.one_of_few(key).1.count();
         };
-        opens_a_hole(pages, floor, range)
+        opens_a_hole(pages, yes)
     }
 
     /// Each account, with the number of its ranges.
     pub(super) fn sizes(&self) -> impl Iterator<Item = (AccountKey, usize)> {
-        let few = self.few.iter().map(|(key, packed)| (key, unpack(packed).count()));
-        few.chain(self.many.iter().map(|(&key, pages)| (key, pages.len())))
+        let few =
+            self.few.iter().map(|(key, value)| (key, unpack(split(value).unwrap_or_default().1).count()));
+        few.chain(self.many.iter().map(|(&key, (_, pages))| (key, pages.len())))
     }
 
-    /// Adds points to an account, whether or not it has some of them. Returns how many more ranges it now has.
-    pub(super) fn add(&mut self, key: AccountKey, added: &[Range]) -> isize {
-        let Some(pages) = self.many.get_mut(&key) else {
-            let mut ranges = Vec::with_capacity(MAX_PACKED + added.len());
-            ranges.extend(self.few_ranges(key));
+    /// Records a yes, whatever the rules say. Returns how many more ranges the account now has, and the archive of each later
+    /// vote that its floor has passed.
+    pub(super) fn add(&mut self, key: AccountKey, yes: &Yes) -> (isize, Vec<u16>) {
+        let (line, before, after) = if let Some((held, pages)) = self.many.get_mut(&key) {
+            let (line, before) = (std::mem::replace(held, held.after_yes(yes)), pages.len());
+            self.busy_holes -= pages.holes();
+            yes.points().into_iter().for_each(|range| pages.insert(range));
+            let after = pages.len();
+            if after > MAX_PACKED {
+                self.busy_holes += pages.holes();
+            } else {
+                let ranges: Vec<_> = pages.ranges().collect();
+                self.many.remove(&key);
+                self.put(key, line.after_yes(yes), &ranges.into());
+            }
+            (line, before, after)
+        } else {
+            let ((line, held), mut ranges) = (self.one_of_few(key), Vec::with_capacity(MAX_PACKED + 2));
+            ranges.extend(held);
             let before = ranges.len();
-            ranges.extend_from_slice(added);
+            ranges.extend(yes.points());
             let set = RangeSet::from(ranges);
-            self.put(key, &set);
-            return set.ranges().len() as isize - before as isize;
+            self.put(key, line.after_yes(yes), &set);
+            (line, before, set.ranges().len())
         };
-        let before = pages.len();
-        self.busy_holes -= pages.holes();
-        if added.len() <= MAX_PACKED {
-            added.iter().for_each(|&range| pages.insert(range));
-        } else {
-            *pages = Pages::new(&pages.ranges().chain(added.iter().copied()).collect::<Vec<_>>().into());
-        }
-        let after = pages.len();
-        if after > MAX_PACKED {
-            self.busy_holes += pages.holes();
-        } else {
-            let ranges: Vec<_> = pages.ranges().collect();
-            self.many.remove(&key);
-            self.put(key, &ranges.into());
-        }
-        after as isize - before as isize
+        let forgotten = if yes.floor > line.floor { self.later.forget(key, yes.floor) } else { Vec::new() };
+        (after as isize - before as isize, forgotten)
     }
 
-    fn few_ranges(&self, key: AccountKey) -> impl Iterator<Item = Range> {
-        unpack(self.few.get(key).unwrap_or_default())
+    /// The line and ranges of an account that is not in `many`.
+    fn one_of_few(&self, key: AccountKey) -> (Line, impl Iterator<Item = Range>) {
+        let held =
+            self.few.get(key).map(|value| split(value).expect("values are checked as they are loaded"));
+        let (line, packed) = held.unwrap_or_default();
+        (line, unpack(packed))
     }
 
-    /// Sets the ranges of an account that is not in `many`.
-    fn put(&mut self, key: AccountKey, set: &RangeSet) {
+    /// Sets them.
+    fn put(&mut self, key: AccountKey, line: Line, set: &RangeSet) {
         if set.ranges().len() <= MAX_PACKED {
-            let mut packed = Vec::with_capacity(8 * set.ranges().len());
-            pack(set.ranges().iter().copied(), &mut packed);
-            self.few.insert(key, &packed);
+            self.few.insert(key, &join(&line, set.ranges().iter().copied()));
         } else {
             let pages = Pages::new(set);
             self.busy_holes += pages.holes();
             self.few.remove(key);
-            self.many.insert(key, pages);
+            self.many.insert(key, (line, pages));
         }
     }
 }

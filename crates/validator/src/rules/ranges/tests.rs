@@ -1,6 +1,5 @@
 use proptest::prelude::*;
-use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Amount, Offset, RangeSet};
+use tallyline_protocol::{Claim, Generation, Kind, Offset, RangeSet};
 
 use super::*;
 
@@ -10,6 +9,26 @@ fn key(number: u32) -> AccountKey {
 
 fn range(start: u64, end: u64) -> Range {
     Range { start: Offset(start), end: Offset(end) }
+}
+
+fn cancel(floor: u64, range: Range) -> Yes {
+    let claim = Claim { range, known: range.start, run: None, kind: Kind::Cancel };
+    Yes { claim, floor: Offset(floor), generation: Generation(0) }
+}
+
+impl Ranges {
+    pub(super) fn add(&mut self, key: AccountKey, ranges: &[Range]) {
+        ranges.iter().for_each(|&range| self.keep(key, &Kept::Yes(cancel(0, range))));
+    }
+
+    /// Takes a transfer's range if it is free and there is room.
+    pub(super) fn take(&mut self, key: AccountKey, floor: u64, offset: u64, amount: u64) -> bool {
+        let mut yes = cancel(floor, range(offset, offset + amount));
+        yes.claim.kind = Kind::Transfer;
+        let may =
+            self.look(key, yes.claim.range).1 == Taken::Nothing && self.check_room(key, &yes, false).is_ok();
+        may.then(|| self.keep(key, &Kept::Yes(yes))).is_some()
+    }
 }
 
 fn contents(ranges: &Ranges) -> std::collections::BTreeMap<[u8; 16], RangeSet> {
@@ -36,10 +55,9 @@ fn restore(bytes: &[u8]) -> Option<Ranges> {
 #[test]
 fn a_busy_payer_is_never_refused_and_its_floor_gives_the_holes_back() {
     const HOLES_AN_HOUR: u64 = 40 * 3600;
-    let (mut ranges, template) = (Ranges::new(0, MOST_HOLES), Sample::new(1, 1).terms(0, 1, 0, 1));
+    let mut ranges = Ranges::new(0, MOST_HOLES);
     let mut claim = |bundle: u64, floor: u64| {
-        let (offset, floor) = (Offset(100 * bundle + 50), Offset(100 * floor));
-        assert_eq!(ranges.claim(key(0), &Terms { offset, floor, amount: Amount(50), ..template }), Ok(()));
+        assert!(ranges.take(key(0), 100 * floor, 100 * bundle + 50, 50));
         ranges.busy_holes()
     };
     for bundle in 0..HOLES_AN_HOUR + 7200 {
@@ -48,13 +66,16 @@ fn a_busy_payer_is_never_refused_and_its_floor_gives_the_holes_back() {
     assert_eq!(claim(2 * HOLES_AN_HOUR, 2 * HOLES_AN_HOUR), 0);
 }
 
-/// An entry's bytes for one slice of these buckets and paged accounts. Each account's key is one byte repeated.
+/// An entry's bytes for one slice of these buckets and paged accounts. Each account's key is one byte repeated, and its line is blank.
 fn slice(buckets: &[&[(u8, &[u8])]], paged: &[(u8, &[u8])]) -> Vec<u8> {
-    let record = |&(key, packed): &(u8, &[u8])| [&[key; 16][..], &[packed.len() as u8, 0], packed].concat();
+    let value = |packed: &[u8]| [&[0; 4], packed].concat();
+    let record = |&(key, packed): &(u8, &[u8])| {
+        [&[key; 16][..], &[4 + packed.len() as u8, 0], &value(packed)].concat()
+    };
     let buckets: Vec<Vec<u8>> =
         buckets.iter().map(|bucket| bucket.iter().flat_map(record).collect()).collect();
-    let paged: Vec<_> = paged.iter().map(|&(key, packed)| ([key; 16], packed)).collect();
-    wire::encode(&([1u8, 0, 1], buckets, paged)).to_vec()
+    let paged: Vec<_> = paged.iter().map(|&(key, packed)| ([key; 16], value(packed))).collect();
+    wire::encode(&([1u8, 0, 1], buckets, paged, 0u8)).to_vec()
 }
 
 #[test]
@@ -99,10 +120,10 @@ fn a_slice_that_would_mislead_the_table_is_refused() {
         ("ranges that touch", only(&[1, 1, 0, 1])),
         ("a distance too long", only(&[&[0][..], &[0x80; 10], &[1]].concat())),
         ("a point too high", only(&[&highest, few].concat())),
-        ("half a record", vec![1, 0, 1, 1, 3, 7, 7, 7, 0]),
-        ("a record beyond its bucket", [&[1, 0, 1, 1, 18][..], &[1; 16], &[2, 0], &[0]].concat()),
-        ("a shard that does not exist", vec![1, 1, 1, 1, 0, 0]),
-        ("a table of another size", vec![1, 0, 2, 1, 0, 0]),
+        ("half a record", vec![1, 0, 1, 1, 3, 7, 7, 7, 0, 0]),
+        ("a record beyond its bucket", [&[1, 0, 1, 1, 18][..], &[1; 16], &[2, 0], &[0, 0]].concat()),
+        ("a shard that does not exist", vec![1, 1, 1, 1, 0, 0, 0]),
+        ("a table of another size", vec![1, 0, 2, 1, 0, 0, 0]),
     ] {
         assert!(Slice::decode_all(&bytes, 1).is_none(), "{flaw}");
     }
@@ -135,8 +156,8 @@ proptest! {
         damage.into_iter().for_each(|(at, byte)| bytes[at % len] = byte);
         if let Some(again) = restore(&bytes) {
             for (key, set) in contents(&again) {
-                let probe = |&held: &Range| again.shards[0].check(AccountKey(key), Offset(0), held, MOST_HOLES);
-                prop_assert!(set.ranges().iter().all(|held| probe(held) == Err(Refusal::Overlaps)));
+                let probe = |&held: &Range| again.look(AccountKey(key), held).1;
+                prop_assert!(set.ranges().iter().all(|held| probe(held) == Taken::All));
             }
         }
     }
@@ -145,24 +166,26 @@ proptest! {
     #[test]
     fn the_table_matches_plain_sets(
         steps in prop::collection::vec((0..3u32, 0..2000u64, 1..6u64, 0..200u8), 1..2500),
-        stride in prop::sample::select(vec![1, 1 << 52]),
+        stride in prop::sample::select(vec![1u64, 1 << 52]),
     ) {
-        let (mut ranges, template) = (Ranges::new(0, usize::MAX), Sample::new(1, 1).terms(0, 1, 0, 1));
+        let mut ranges = Ranges::new(0, usize::MAX);
         let mut sets = <[RangeSet; 3]>::default();
         let mut replayed = Rebuilding::new(Ranges::new(0, usize::MAX), false, 2);
         for (payer, offset, amount, action) in steps {
-            let amount = Amount(stride * if action < 10 { 40 * amount } else { amount });
-            let floor = Offset(if action == 10 { stride * (offset * 9 / 10) } else { 0 });
-            let (terms, set) = (Terms { offset: Offset(stride * offset), amount, floor, ..template }, &mut sets[payer as usize]);
-            let is_free = !set.overlaps(&terms.range());
-            prop_assert_eq!(ranges.claim(key(payer), &terms).is_ok(), is_free);
-            if action == 0 {
-                ranges.add(key(payer), &[Range::below(floor), terms.range()]);
-            }
-            if is_free || action == 0 {
-                set.insert(Range::below(floor));
-                set.insert(terms.range());
-                replayed.handle_claim(key(payer), floor, terms.range());
+            let amount = stride * if action < 10 { 40 * amount } else { amount };
+            let floor = if action == 10 { stride * (offset * 9 / 10) } else { 0 };
+            let (range, set) = (range(stride * offset, stride * offset + amount), &mut sets[payer as usize]);
+            let taken = match set.missing(range).next() {
+                None => Taken::All,
+                Some(free) if free == range => Taken::Nothing,
+                Some(_) => Taken::Part,
+            };
+            prop_assert_eq!(ranges.look(key(payer), range).1, taken);
+            if taken == Taken::Nothing || action == 0 {
+                set.insert(Range::below(Offset(floor)));
+                set.insert(range);
+                ranges.keep(key(payer), &Kept::Yes(cancel(floor, range)));
+                replayed.handle_vote(key(payer), Kept::Yes(cancel(floor, range)));
             }
             if action == 11 {
                 replayed.handle_slice(Slice::decode_all(&save(&ranges), 1).unwrap().remove(0));
@@ -181,14 +204,24 @@ proptest! {
 
 #[test]
 fn accounts_that_fill_one_shard_with_holes_leave_it_small_enough_for_the_witness() {
-    let (mut ranges, template) = (Ranges::new(0, MOST_HOLES), Sample::new(1, 1).terms(0, 1, 0, 1));
+    let mut ranges = Ranges::new(0, MOST_HOLES);
     let mut holes_made = |account, tries: usize| {
-        let terms = |number| Terms { offset: Offset(number << 43), amount: Amount(1 << 42), ..template };
-        (1..=tries as u64).take_while(|&number| ranges.claim(key(account), &terms(number)).is_ok()).count()
+        (1..=tries as u64).take_while(|&number| ranges.take(key(account), 0, number << 43, 1 << 42)).count()
     };
     for account in 0..8 {
         holes_made(account, MOST_HOLES);
     }
     assert_eq!(holes_made(8, 1000), 1000, "an ordinary payer in that shard was refused");
+    let mut made_by_the_bank = |account| {
+        let hole = |number: u64| cancel(0, range(number << 43, (number << 43) + (1 << 42)));
+        let take = |yes: &Yes| {
+            ranges
+                .check_room(key(account), yes, true)
+                .map(|()| ranges.keep(key(account), &Kept::Yes(*yes)))
+                .is_ok()
+        };
+        (MOST_HOLES as u64 + 1..2 * MOST_HOLES as u64).map(hole).take_while(take).count()
+    };
+    assert!((0..8).all(|account| made_by_the_bank(account) >= 1000), "a holder has shut its bank out");
     assert!(save(&ranges).len() < tallyline_chain::MAX_FRAME_BYTES / 2);
 }

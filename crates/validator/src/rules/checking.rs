@@ -1,0 +1,146 @@
+//! The part of judging a bundle or a proposal that needs no state. It is the slow part, and runs on worker threads.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use tallyline_protocol::wire::FromValidator;
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, Choice, KnownValid, MAX_PAYMENT_BYTES, Network, OwnYes, Positions, Proposal,
+    ProposalError, Round, Timestamp, ValidBundle, ValidatorIndex,
+};
+
+use super::Client;
+
+/// Who is answerable for a bundle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sender {
+    /// A gateway of the network file, by any number that tells them apart.
+    Listed(usize),
+    /// An archive, by its place in the network file.
+    Archive(usize),
+    /// Anyone else.
+    Stranger(Client),
+}
+
+/// A bundle that has not been looked at.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// Where the answer goes.
+    pub client: Client,
+    /// Whose share it counts against.
+    pub sender: Sender,
+    /// Where it came from, which tells a forger's other links from an honest stranger's.
+    pub address: IpAddr,
+    /// The root that it is said to have.
+    pub root: BundleRoot,
+    /// Its payments.
+    pub body: Body,
+    /// What is asked for it in a later round. Without this it is for round 0.
+    pub proposal: Option<Arc<Proposal>>,
+}
+
+/// A valid bundle, and what its sender may ask for it.
+#[derive(Clone, Debug)]
+pub struct Checked {
+    pub(super) bundle: ValidBundle,
+    pub(super) purpose: Purpose,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Purpose {
+    /// `by_bank` are the payments whose signer is the payer's bank.
+    FirstRound {
+        archive: Option<u16>,
+        by_bank: Positions,
+    },
+    LaterRound {
+        archive: u16,
+        round: Round,
+        asked: Vec<Option<Asked>>,
+    },
+}
+
+/// What a proposal asks for one payment, with support that holds.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Asked {
+    pub choice: Choice,
+    pub own_yes: OwnYes,
+    /// When the archives before this one have had their turns.
+    pub not_before: Timestamp,
+}
+
+impl Submission {
+    /// What it costs to hold and to check, in payments.
+    pub fn cost(&self) -> usize {
+        let Some(proposal) = &self.proposal else { return self.body.cost() };
+        let votes = proposal.certificates.iter().flat_map(|certificate| certificate.votes.iter());
+        let paths = proposal.places.iter().map(|(_, shown)| size_of_val(&shown.place.path.siblings[..]));
+        let sizes = votes.map(|vote| vote.ballot.bytes()).chain(paths);
+        let items = sizes.map(|bytes| 1 + bytes / MAX_PAYMENT_BYTES).sum::<usize>();
+        self.body.cost() + proposal.certificates.len() + proposal.others.len() + items
+    }
+
+    /// The answer if it is bad.
+    pub fn rejection(&self, error: ProposalError) -> FromValidator {
+        match (&self.proposal, error) {
+            (Some(proposal), error) => FromValidator::Declined(self.root, proposal.round, error),
+            (None, ProposalError::Bundle(error)) => FromValidator::Rejected(self.root, error),
+            (None, _) => unreachable!("only a proposal has a proposal's faults"),
+        }
+    }
+
+    fn archive(&self) -> Option<u16> {
+        let Sender::Archive(index) = self.sender else { return None };
+        u16::try_from(index).ok()
+    }
+
+    fn purpose(
+        &self,
+        network: &Network,
+        me: ValidatorIndex,
+        bundle: &Bundle,
+    ) -> Result<Purpose, ProposalError> {
+        let terms = bundle.payments().iter().map(|payment| &payment.terms);
+        let Some(proposal) = &self.proposal else {
+            let mut by_bank = Positions::default();
+            for (index, terms) in terms.enumerate() {
+                if network.bank(terms.payer.bank).is_some_and(|bank| bank.key == terms.signer()) {
+                    by_bank.insert(index);
+                }
+            }
+            return Ok(Purpose::FirstRound { archive: self.archive(), by_bank });
+        };
+        let (archive, round) = (self.archive().ok_or(ProposalError::NotAnArchive)?, proposal.round);
+        let asked = proposal.verify(network, bundle, me)?.into_iter().zip(terms).map(|(motion, terms)| {
+            let (motion, wait) = (motion?, network.wait_for_turn(archive.into(), &terms.payer, round));
+            let not_before = if wait.is_zero() { Timestamp::ZERO } else { motion.supported_at() + wait };
+            Some(Asked { choice: motion.choice(), own_yes: motion.own_yes(), not_before })
+        });
+        Ok(Purpose::LaterRound { archive, round, asked: asked.collect() })
+    }
+}
+
+/// A gateway's bundle, with no payment that a bank has signed.
+impl From<ValidBundle> for Checked {
+    fn from(bundle: ValidBundle) -> Self {
+        Self { bundle, purpose: Purpose::FirstRound { archive: None, by_bank: Positions::default() } }
+    }
+}
+
+/// Decodes a batch and checks all its signatures, for the validator `me`.
+pub fn check_batch(
+    network: &Network,
+    me: ValidatorIndex,
+    known: &KnownValid,
+    batch: &[Submission],
+) -> Vec<Result<Checked, ProposalError>> {
+    let decode = |sent: &Submission| Bundle::decode_as(network, sent.root, sent.body.clone()).map(Arc::new);
+    let decoded: Vec<_> = batch.iter().map(decode).collect();
+    let mut verdicts = known.verify_each(network, decoded.iter().flatten().cloned().collect()).into_iter();
+    let check = |(sent, bundle): (&Submission, Result<_, _>)| {
+        let bundle = bundle.and_then(|_| verdicts.next().expect("one for each bundle"));
+        let bundle = bundle.map_err(ProposalError::Bundle)?;
+        Ok(Checked { purpose: sent.purpose(network, me, &bundle)?, bundle })
+    };
+    batch.iter().zip(decoded).map(check).collect()
+}

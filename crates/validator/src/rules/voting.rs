@@ -1,0 +1,112 @@
+//! How the validator votes on one payment, in round 0 and later. Nothing here changes any state.
+//!
+//! In each round an honest validator gives a payment at most one of yes and no, and gives no two rivals a yes.
+//!
+//! - In round 0 a yes takes the range, so a range that is partly free has had none, and only that gets a no. A no is not
+//!   remembered. It need not be, since each reason for it lasts: points stay taken, and seals' times, fences and generations only
+//!   rise. A later yes is forgotten only below the floor, where nothing gets a vote.
+//! - In later rounds every vote is remembered until the floor passes it. A forgotten yes could be the rival only of a payment that
+//!   starts below the floor or whose `known` is below it, and those get no yes.
+
+use tallyline_protocol::wire::Refusal;
+use tallyline_protocol::{
+    BankRefusal, Choice, Kind, MAX_ISSUED_AHEAD, OwnYes, PaymentId, Round, Terms, Timestamp,
+};
+
+use super::checking::Asked;
+use super::ranges::{AccountKey, LaterVote, Ranges, Search, Taken, Yes};
+
+/// A valid payment, and all that a vote on it in a seal of the time `now` rests on.
+pub(super) struct Case<'a> {
+    pub ranges: &'a Ranges,
+    pub key: AccountKey,
+    pub id: PaymentId,
+    pub terms: &'a Terms,
+    pub now: Timestamp,
+}
+
+impl Case<'_> {
+    /// A yes, `None` for a no, or why there is no vote.
+    pub fn first_round(
+        &self,
+        bank_refusal: Option<BankRefusal>,
+        by_bank: bool,
+    ) -> Result<Option<Yes>, Refusal> {
+        let &Self { ranges, key, id, terms, now } = self;
+        let (claim, allowance) = (terms.claim(), &terms.allowance);
+        let (line, taken) = ranges.look(key, claim.range);
+        if claim.range.start < line.floor {
+            return Err(Refusal::BelowFloor);
+        }
+        if taken == Taken::All {
+            return Err(Refusal::Overlaps);
+        }
+        let passes = taken == Taken::Nothing
+            && now <= terms.deadline
+            && allowance.generation >= line.generation
+            && line.is_known_to(&claim)
+            // A later yes has dated the payment, and this seal would date it again.
+            && ranges.later(key).first_yes(key, id, claim.range.end).is_none();
+        if !passes {
+            return Ok(None);
+        }
+        bank_refusal.map_or(Ok(()), |refusal| Err(Refusal::Bank(refusal)))?;
+        self.check_date()?;
+        if claim.kind != Kind::Cancel && claim.known < line.floor {
+            return Err(Refusal::BelowFloor);
+        }
+        let yes = Yes { claim, floor: allowance.floor, generation: allowance.generation };
+        ranges.check_room(key, &yes, by_bank)?;
+        Ok(Some(yes))
+    }
+
+    /// The vote that the payment already has in a later round: its `first_yes`, or `None` for a no.
+    pub fn vote_in(&self, round: Round) -> Option<Option<Timestamp>> {
+        let mut votes = self.ranges.later(self.key).votes_on(self.key, self.id, self.terms.range().end);
+        votes.find_map(|(held, first_yes)| (held == round).then_some(first_yes))
+    }
+
+    /// The answer to an archive's proposal, for a payment that has no vote in that round.
+    pub fn later_round(
+        &self,
+        round: Round,
+        archive: u16,
+        asked: &Asked,
+        search: &mut Search,
+    ) -> Result<LaterVote, Refusal> {
+        let &Self { ranges, key, id, terms, now } = self;
+        let (claim, later) = (terms.claim(), ranges.later(key));
+        let (line, taken) = ranges.look(key, claim.range);
+        if terms.offset < line.floor {
+            return Err(Refusal::BelowFloor);
+        }
+        self.check_date()?;
+        if now < asked.not_before {
+            return Err(Refusal::OutOfTurn);
+        }
+        if !ranges.has_later_room(key, archive) {
+            return Err(Refusal::ProposalQuota);
+        }
+        let no = LaterVote { id, end: claim.range.end, round, archive, yes: None };
+        if asked.choice == Choice::No
+            || later.has_rival(key, round, &claim, search).ok_or(Refusal::ProposalQuota)?
+        {
+            return Ok(no);
+        }
+        // A no that nobody has proposed, and that stands for no rival's yes, could kill a payment that has a receipt.
+        if terms.known < line.floor {
+            return Err(Refusal::BelowFloor);
+        }
+        let first_yes = match asked.own_yes {
+            OwnYes::ForThis(time) => time,
+            // The table does not say who took the range, so this payment may have been dated already.
+            OwnYes::NotShown if taken == Taken::All => return Err(Refusal::OwnYesNeeded),
+            OwnYes::NotShown | OwnYes::ForOverlapping => later.first_yes(key, id, no.end).unwrap_or(now),
+        };
+        Ok(LaterVote { yes: Some((claim, first_yes)), ..no })
+    }
+
+    fn check_date(&self) -> Result<(), Refusal> {
+        if self.terms.issued_at > self.now + MAX_ISSUED_AHEAD { Err(Refusal::Early) } else { Ok(()) }
+    }
+}
