@@ -215,6 +215,8 @@ impl Setting {
             loss_percent: if mild { 0 } else { dice.pick(&[0, 0, 1, 5]) },
             sync_time: dice.pick(&[ms(1), ms(10), ms(40)]),
             pace: Pace {
+                later_votes: 1 << 22,
+                archive_log_bytes: 384 << 20,
                 seal_interval: dice.pick(&[ms(1), ms(5), ms(20)]),
                 heartbeat: dice.pick(&[ms(100), ms(200), ms(400)]),
                 seals_in_flight: dice.pick(&[1, 2, 2, Pace::default().seals_in_flight]),

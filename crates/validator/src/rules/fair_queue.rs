@@ -1,7 +1,7 @@
 //! The waiting bundles of one class of senders, served so that each busy sender gets an equal number of payments.
 //!
 //! This is self-clocked fair queueing. A bundle is tagged with how much its sender will have been served once it is
-//! done, and the lowest tag goes next. So a sender that asks for little waits for little.
+//! done, and the lowest tag goes next. So a sender that asks for little waits for little. Equal tags go in order of arrival.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -11,17 +11,19 @@ pub(super) struct FairQueue<S, T> {
     cost: usize,
     /// The tag of the last item served.
     served: u64,
+    arrivals: u64,
 }
 
 struct Tagged<T> {
     tag: u64,
+    arrival: u64,
     cost: usize,
     item: T,
 }
 
 impl<S: Copy + Ord, T> FairQueue<S, T> {
     pub fn new() -> Self {
-        Self { queues: BTreeMap::new(), cost: 0, served: 0 }
+        Self { queues: BTreeMap::new(), cost: 0, served: 0, arrivals: 0 }
     }
 
     /// Of all that waits.
@@ -30,21 +32,22 @@ impl<S: Copy + Ord, T> FairQueue<S, T> {
     }
 
     /// Each sender with its next item, and that item's place in the order of service.
-    pub fn fronts(&self) -> impl Iterator<Item = (u64, S, &T)> {
-        self.queues.iter().map(|(&sender, queue)| (queue[0].tag, sender, &queue[0].item))
+    pub fn fronts(&self) -> impl Iterator<Item = ((u64, u64), S, &T)> {
+        self.queues.iter().map(|(&sender, queue)| ((queue[0].tag, queue[0].arrival), sender, &queue[0].item))
     }
 
     pub fn push(&mut self, sender: S, cost: usize, item: T) {
         let queue = self.queues.entry(sender).or_default();
         let tag = queue.back().map_or(self.served, |last| last.tag.max(self.served)) + cost as u64;
-        queue.push_back(Tagged { tag, cost, item });
+        self.arrivals += 1;
+        queue.push_back(Tagged { tag, arrival: self.arrivals, cost, item });
         self.cost += cost;
     }
 
     /// Takes a sender's next item.
     pub fn pop(&mut self, sender: S) -> Option<T> {
         let queue = self.queues.get_mut(&sender)?;
-        let Tagged { tag, cost, item } = queue.pop_front()?;
+        let Tagged { tag, cost, item, .. } = queue.pop_front()?;
         if queue.is_empty() {
             self.queues.remove(&sender);
         }
