@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::Result;
 use tallyline_protocol::{Amount, PayBack, PaymentId};
 use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Error, Refund, Requests, WalletOptions};
+use tallyline_wallet::{Refund, Requests, WalletOptions};
 
 use super::pay::{Paying, explain};
 

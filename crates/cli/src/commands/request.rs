@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use qrcode::QrCode;
 use qrcode::render::{svg, unicode};
 use serde_json::json;
-use tallyline_protocol::{Amount, Network, PaymentRequest};
+use tallyline_protocol::{Amount, Network, PaymentRequest, Timestamp};
 use tallyline_service::{Clock, SystemClock, write_atomic};
 use tallyline_wallet::{Error, Inquirer, Mark, RequestState, Requests, Till};
 
