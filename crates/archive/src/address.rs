@@ -1,10 +1,10 @@
 //! Where things are in the journal.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Exclusions, MAX_BUNDLE_PAYMENTS};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Positions};
 
 /// A set of positions in a bundle.
-pub(crate) type Bitmap = Exclusions;
+pub(crate) type Bitmap = Positions;
 
 pub(crate) fn without(positions: &Bitmap, others: &Bitmap) -> Bitmap {
     positions.iter().filter(|&index| !others.contains(index)).collect()

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tallyline_protocol::ServiceInfo;
 use tallyline_service::{Problem, Shutdown};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use crate::address::Address;
@@ -33,6 +33,8 @@ pub(crate) enum Pool {
     Status,
     /// Receipts, streams and histories.
     Proofs,
+    /// The proofs of accounts' lines.
+    Lines,
     /// Banks' feeds.
     Feeds,
     /// Logs and bodies.
@@ -58,7 +60,7 @@ pub(crate) struct Frontend {
     pub stalls: Arc<[Stall]>,
     /// Triggered when a read finds a block of the index that fails its checksum.
     pub index_damaged: Shutdown,
-    pools: Arc<[Semaphore; 8]>,
+    pools: Arc<[Semaphore; 9]>,
 }
 
 impl Frontend {
@@ -129,6 +131,16 @@ impl Frontend {
             Some(answer) => Ok(answer),
             None => self.read_votes(Pool::Searches, ask).await,
         }
+    }
+
+    /// Has the writer journal something, if it has room.
+    pub async fn write(
+        &self,
+        input: impl FnOnce(oneshot::Sender<()>) -> Input,
+    ) -> std::result::Result<(), Problem> {
+        let (reply, written) = oneshot::channel();
+        self.writer.try_send(input(reply)).map_err(|_| Self::busy())?;
+        written.await.map_err(|_| Self::busy())
     }
 
     /// Guards every answer that says what the archive has *not* seen.

@@ -1,28 +1,29 @@
 //! A payment that the archive knows: every bundle in which it has a vote, and what the votes in all of them come to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    CastVote, Fate, FirstVotes, Opposition, Payment, PaymentId, Quorum, Timestamp, ValidatorIndex,
-    ValidatorSet,
+    CastVote, Choice, Fate, FirstVotes, Payment, PaymentId, Quorum, Round, Standing, Tally, Timestamp,
+    ValidatorIndex, ValidatorSet,
 };
 
 use crate::address::Location;
-use crate::tally::{Ballot, Tally};
+use crate::tally::{BundleTally, HeldBallot};
 
 /// One copy of a payment.
 #[derive(Clone)]
 pub(crate) struct PaymentCopy {
     pub location: Location,
-    pub tally: Arc<Tally>,
+    pub tally: Arc<BundleTally>,
 }
 
-/// A validator's vote for a payment, and the copy that it voted on.
+/// A validator's vote on a payment, and the copy that it voted on.
 #[derive(Clone, Copy)]
 pub(crate) struct StoredVote<'a> {
     pub location: Location,
-    pub ballot: &'a Ballot,
+    pub ballot: &'a HeldBallot,
+    pub choice: Choice,
 }
 
 impl StoredVote<'_> {
@@ -43,13 +44,13 @@ impl CastVote for StoredVote<'_> {
     }
 
     fn timestamp(&self) -> Timestamp {
-        self.ballot.timestamp
+        self.ballot.date(self.location.index())
     }
 
     /// A receipt is journalled whenever it comes, so only its time says where in the log its vote belongs.
     fn displaces(&self, held: &Self) -> bool {
         if self.is_imported() || held.is_imported() {
-            (self.timestamp(), self.is_imported()) < (held.timestamp(), held.is_imported())
+            (self.ballot.timestamp, self.is_imported()) < (held.ballot.timestamp, held.is_imported())
         } else {
             self.position() < held.position()
         }
@@ -61,47 +62,77 @@ pub(crate) struct KnownPayment {
     pub id: PaymentId,
     pub payment: Payment,
     pub copies: Vec<PaymentCopy>,
+    /// Its own votes, in all of those.
+    pub tally: Tally,
 }
 
 impl KnownPayment {
-    /// Every vote. A liar may have several, and an imported receipt repeats the logs'.
+    pub fn new(id: PaymentId, payment: Payment, copies: Vec<PaymentCopy>) -> Self {
+        Self { id, payment, tally: tally_of(copies.iter(), ValidatorSet::default()), copies }
+    }
+
+    /// Every vote. A validator may repeat one, and an imported receipt repeats the logs'.
     pub fn votes(&self) -> impl Iterator<Item = StoredVote<'_>> {
         self.copies.iter().flat_map(|&PaymentCopy { location, ref tally }| {
-            tally.votes(location.index()).map(move |ballot| StoredVote { location, ballot })
+            tally.votes(location.index()).map(move |(ballot, choice)| StoredVote { location, ballot, choice })
         })
     }
 
-    pub fn first_votes(&self, quorum: Quorum) -> FirstVotes<StoredVote<'_>> {
-        let mut first = FirstVotes::new(quorum);
-        self.votes().for_each(|stored| _ = first.add(stored));
-        first
+    pub fn votes_in(&self, round: Round, choice: Choice) -> impl Iterator<Item = StoredVote<'_>> {
+        self.votes().filter(move |stored| (stored.ballot.round(), stored.choice) == (round, choice))
     }
 
-    /// The first votes, by validator.
-    pub fn counted(&self, quorum: Quorum) -> Vec<StoredVote<'_>> {
-        self.first_votes(quorum).by_validator().iter().flatten().copied().collect()
+    /// Each validator's first yes, of any round.
+    pub fn first_yeses(&self, quorum: Quorum) -> FirstVotes<StoredVote<'_>> {
+        first_of(quorum, self.votes().filter(|stored| stored.choice == Choice::Yes))
     }
 
-    /// Takes out the copies that have neither a receipt nor any validator's first vote in its log. Only liars voted in those.
-    pub fn take_repeats(&mut self, quorum: Quorum) -> Vec<PaymentCopy> {
-        let (mut first, mut needed) = (FirstVotes::new(quorum), BTreeSet::new());
-        for stored in self.votes() {
-            if stored.is_imported() {
-                needed.insert(stored.location);
-            } else {
-                first.add(stored);
+    /// Each validator's first vote for `choice` in `round`.
+    pub fn first_votes(&self, quorum: Quorum, round: Round, choice: Choice) -> FirstVotes<StoredVote<'_>> {
+        first_of(quorum, self.votes_in(round, choice))
+    }
+
+    /// The same, as a list.
+    pub fn counted(&self, quorum: Quorum, round: Round, choice: Choice) -> Vec<StoredVote<'_>> {
+        self.first_votes(quorum, round, choice).by_validator().iter().flatten().copied().collect()
+    }
+
+    /// The yeses of the round that confirms it.
+    pub fn confirming(&self, quorum: Quorum) -> Vec<StoredVote<'_>> {
+        self.counted(quorum, self.standing(quorum).round, Choice::Yes)
+    }
+
+    /// The votes that logs show, but for those of some validators.
+    pub fn logged(&self, except: ValidatorSet) -> Tally {
+        if except.is_empty() && !self.copies.iter().any(PaymentCopy::is_imported) {
+            return self.tally.clone();
+        }
+        tally_of(self.copies.iter().filter(|copy| !copy.is_imported()), except)
+    }
+
+    /// Takes out the copies whose votes only repeat what their validators had logged before.
+    pub fn take_repeats(&mut self) -> Vec<PaymentCopy> {
+        if self.copies.len() < 2 {
+            return Vec::new();
+        }
+        let mut logged: Vec<_> = self.votes().filter(|stored| !stored.is_imported()).collect();
+        logged.sort_by_key(|stored| stored.ballot.source);
+        let (mut cast, mut needed) = (BTreeMap::<_, ValidatorSet>::new(), BTreeSet::new());
+        for StoredVote { location, ballot, choice } in logged {
+            if cast.entry((ballot.round(), choice)).or_default().insert(ballot.validator) {
+                needed.insert(location);
             }
         }
-        needed.extend(first.by_validator().iter().flatten().map(|stored| stored.location));
-        self.copies.extract_if(.., |copy| !needed.contains(&copy.location)).collect()
+        self.copies.extract_if(.., |copy| !copy.is_imported() && !needed.contains(&copy.location)).collect()
     }
 
-    pub fn voters(&self) -> ValidatorSet {
-        self.votes().map(|stored| stored.ballot.validator).collect()
+    /// Where it stands by its own votes. Its rivals' can only make it dead, or contested.
+    pub fn standing(&self, quorum: Quorum) -> Standing {
+        self.tally.standing(quorum, self.payment.terms.kind())
     }
 
     pub fn is_confirmed(&self, quorum: Quorum) -> bool {
-        Fate::of(quorum, self.voters(), &Opposition::default()) == Fate::Confirmed
+        self.standing(quorum).fate == Fate::Confirmed
     }
 
     /// Whether an outcome has said that it is confirmed.
@@ -114,4 +145,20 @@ impl PaymentCopy {
     pub fn is_announced(&self) -> bool {
         self.tally.verdicts.confirmed.contains(self.location.index())
     }
+
+    fn is_imported(&self) -> bool {
+        self.tally.ballots().first().is_some_and(|ballot| ballot.source == self.location.address())
+    }
+}
+
+fn tally_of<'a>(copies: impl Iterator<Item = &'a PaymentCopy>, except: ValidatorSet) -> Tally {
+    let mut tally = Tally::default();
+    copies.for_each(|copy| copy.tally.count_into(&mut tally, copy.location.index(), except));
+    tally
+}
+
+fn first_of<'a>(quorum: Quorum, votes: impl Iterator<Item = StoredVote<'a>>) -> FirstVotes<StoredVote<'a>> {
+    let mut first = FirstVotes::new(quorum);
+    votes.for_each(|stored| _ = first.add(stored));
+    first
 }

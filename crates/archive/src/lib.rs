@@ -6,7 +6,7 @@
 //! 2. `writer` appends them to the journal in `disk`, and counts each stamp in its bundle's `tally`.
 //! 3. When a tally has a quorum, the writer journals an outcome. A bundle that lingers stays in the `review_queue`. A
 //!    review gathers each payment's votes from every bundle (`known_payment`) and its rivals', and asks
-//!    [`tallyline_protocol::Fate`]. What is still pending goes to the reader's [`tallyline_reader::Resender`].
+//!    [`tallyline_protocol::Standing`]. What is still open goes to [`endings`], which has the validators vote until it ends.
 //! 4. `query` reads statuses, proofs, histories and feeds back, and `http` and `links` serve them through the `frontend`.
 //!
 //! Any start may be from an old or empty disk. `recall` finds out what the archive may have forgotten, and asks each `peer`.

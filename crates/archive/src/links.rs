@@ -88,7 +88,13 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -
             let cursor = cursor.parse().unwrap_or_default();
             frontend.read_votes(Pool::Bulk, |context| context.imported(cursor)).await?
         }
-        ToArchive::Deaths(_) => FromArchive::Deaths(Default::default(), Vec::new()),
+        ToArchive::Deaths(ids) => {
+            let ids = &ids[..ids.len().min(wire::MAX_RECEIPT_REQUESTS)];
+            FromArchive::Deaths(
+                Default::default(),
+                frontend.query(Pool::Bulk, |context| context.deaths(ids)).await?,
+            )
+        }
         ToArchive::FirstHeld(from) => FromArchive::FirstHeld(
             frontend
                 .read(Pool::Bulk, |held| {

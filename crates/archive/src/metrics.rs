@@ -8,7 +8,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
-use tallyline_protocol::{Network, Timestamp};
+use tallyline_protocol::{Network, Timestamp, ValidatorSet};
 use tallyline_service::api::archive::{Gap, Status, ValidatorStatus};
 use tallyline_service::{Clock, Monitor, SystemClock};
 
@@ -29,10 +29,14 @@ pub(crate) struct Contact {
 pub(crate) struct Metrics {
     pub monitor: Monitor,
     pub contacts: Mutex<Vec<Contact>>,
+    /// The validators whose logs are arriving, and up to date.
+    pub live: Mutex<ValidatorSet>,
     /// When a sync of the journal was last seen to have finished.
     pub synced_at: Mutex<Instant>,
     pub reviews: Counter,
     pub resent: Counter,
+    pub proposed: Counter,
+    pub stranded: Counter,
     pub open_bundles: Gauge,
     pub long_searches: Gauge,
     pub bundles_in_doubt: Gauge,
@@ -64,6 +68,9 @@ impl Metrics {
             synced_at: Mutex::new(Instant::now()),
             reviews: counter("reviews", "Looks at bundles that did not simply get their quorum"),
             resent: counter("resent_payments", "Pending payments offered to validators again"),
+            proposed: counter("proposed_payments", "Payments for which a later round was proposed"),
+            stranded: counter("stranded_payments", "Open payments found to lie below a floor that their bank has set"),
+            live: Mutex::default(),
             open_bundles: gauge("open_bundles", "Bundles with a payment whose fate is open"),
             long_searches: gauge("long_searches", "Payments that wait for a long search for their rivals"),
             bundles_in_doubt: gauge(

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::address::Address;
 use crate::disk::Index;
+use crate::endings::Proposer;
 use crate::error::{Error, Result};
 use crate::folder::SalvagePlan;
 use crate::follow::{Following, Leave};
@@ -30,7 +31,8 @@ pub const THREADS: usize = 2;
 
 /// A batch is a few milliseconds of the logs, or tens of megabytes while catching up.
 const QUEUED_BATCHES: usize = 4;
-const QUEUED_RESENDS: usize = 4;
+/// More than the proposer leaves unanswered.
+const QUEUED_TRANSMITS: usize = 1024;
 const LAST_READ_POLL: Duration = Duration::from_millis(2);
 
 /// Runs an archive until `shutdown`, after which the process must exit. The runtime must be of the multi-threaded kind.
@@ -100,10 +102,12 @@ impl Node {
         ended
     }
 
-    async fn work(&self, writer: Writer, stalls: Vec<Stall>, server: Server) -> Result<()> {
+    async fn work(&self, mut writer: Writer, stalls: Vec<Stall>, server: Server) -> Result<()> {
+        writer.proposer =
+            Proposer::new(self.network.clone(), self.network.archive_index(&self.identity.public()));
         let (stop, metrics) = (self.shutdown.child(), Arc::new(Metrics::new(&self.network)));
-        let ((inputs, inbox), (resends, resent)) =
-            (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_RESENDS));
+        let ((inputs, inbox), (transmits, outbox)) =
+            (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_TRANSMITS));
         scrubber::show_alarm(&writer.store, &metrics);
         let others = peer::others(&self.network, &self.identity).into_iter().cloned().collect();
         let frontend =
@@ -114,7 +118,7 @@ impl Node {
             let leave = |gone: &[_]| Leave { gone: gone.iter().copied().collect(), plan: self.plan.clone() };
             let (identity, leave) = (self.identity.clone(), self.config.skip_lost_history.gone().map(leave));
             let follow = async move {
-                Following::start(store, metrics, &identity, leave, stalls, (inputs, resent)).run().await
+                Following::start(store, metrics, &identity, leave, stalls, (inputs, outbox)).run().await
             };
             move || block_on(follow, &stop)
         });
@@ -129,10 +133,11 @@ impl Node {
         });
         let writing = on_thread("write", {
             let (metrics, stop) = (metrics.clone(), stop.clone());
-            move || writer.run(&inbox, &resends, &metrics, &stop)
+            move || writer.run(&inbox, &transmits, &metrics, &stop)
         });
         let serving = async {
-            Ok(server.serve(http::routes(frontend.clone(), self.amendments.clone()), stop.clone()).await?)
+            let routes = http::routes(frontend.clone(), self.amendments.clone(), self.identity.clone());
+            Ok(server.serve(routes, stop.clone()).await?)
         };
         let watching = async {
             stop.until(frontend.index_damaged.wait()).await.map_or(Ok(()), |()| Err(Error::DamagedIndex))

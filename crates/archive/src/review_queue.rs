@@ -3,16 +3,15 @@
 //! Nearly every bundle gets its quorum and leaves before it is due. One that stays has votes in other bundles, or
 //! rivals, or is stuck. A new stamp always brings its bundle back and makes it due soon, so no vote goes
 //! uncounted. Between stamps a bundle waits as long as it has been open, since rivals' votes can kill it meanwhile, or
-//! until its pending payments are due to be sent again.
+//! until the proposer wants to see it again.
 //!
-//! Contested payments stay open for ever, so the review queue is bounded. What does not fit is *parked* on disk, and
-//! reviewed in rounds.
+//! An outage can leave any number open, so the review queue is bounded. What does not fit is *parked* on disk, and
+//! reviewed in passes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallyline_protocol::Timestamp;
-use tallyline_reader::Backoff;
+use tallyline_protocol::PROMISED;
 
 use crate::address::Address;
 
@@ -20,18 +19,20 @@ use crate::address::Address;
 const ROOM: usize = 1 << 16;
 /// Longer than a healthy bundle takes to gather its stamps.
 const SHORTEST_WAIT: Duration = Duration::from_millis(200);
-/// Between two reviews of a bundle, and between two rounds of the parked.
+/// Between two reviews of a bundle, and between two passes over the parked.
 const LONGEST_WAIT: Duration = Duration::from_secs(50);
-/// The time allowed for each parked bundle of a round, and how many may be made up for at once.
-const ROUND_STEP: Duration = Duration::from_millis(1);
-const ROUND_BURST: u32 = 50;
+/// The time allowed for each parked bundle of a pass, and how many may be made up for at once.
+const PASS_STEP: Duration = Duration::from_millis(1);
+const PASS_BURST: u32 = 50;
 
 /// Times are on any steady clock.
 pub(crate) struct ReviewQueue {
     /// How many bundles make it crowded.
     pub room: usize,
-    /// When the round of the parked bundles goes on, and from where.
-    round: (Duration, Address),
+    /// When the pass over the parked bundles goes on, and from where.
+    pass: (Duration, Address),
+    /// The bundles that were open when a quorum came back, and have not been looked at since, the oldest last.
+    sweep: Vec<Address>,
     schedules: BTreeMap<Address, Schedule>,
     queue: BTreeSet<(Duration, Address)>,
 }
@@ -39,12 +40,18 @@ pub(crate) struct ReviewQueue {
 #[derive(Clone, Copy)]
 struct Schedule {
     due: Duration,
-    backoff: Backoff,
+    since: Duration,
 }
 
 impl ReviewQueue {
     pub fn new() -> Self {
-        Self { room: ROOM, round: Default::default(), schedules: BTreeMap::new(), queue: BTreeSet::new() }
+        Self {
+            room: ROOM,
+            pass: Default::default(),
+            sweep: Vec::new(),
+            schedules: BTreeMap::new(),
+            queue: BTreeSet::new(),
+        }
     }
 
     pub fn holds(&self, bundle: Address) -> bool {
@@ -71,20 +78,33 @@ impl ReviewQueue {
 
     /// A bundle with open payments got a stamp.
     pub fn handle_stamp(&mut self, bundle: Address, now: Duration) {
-        let schedule = self.schedules.get(&bundle).copied();
-        if schedule.is_none_or(|schedule| schedule.due > now + SHORTEST_WAIT) {
-            self.close(bundle);
-            let backoff = schedule.map_or(Backoff::new(Timestamp::ZERO + now), |schedule| schedule.backoff);
-            self.schedule(bundle, Schedule { due: now + SHORTEST_WAIT, backoff });
+        if self.holds(bundle) {
+            self.bring_forward(bundle, now + SHORTEST_WAIT);
+        } else {
+            self.schedule(bundle, Schedule { due: now + SHORTEST_WAIT, since: now });
         }
     }
 
-    /// A bundle has payments that more validators could vote for.
-    pub fn handle_pending(&mut self, bundle: Address) {
-        if let Some(&Schedule { due, backoff }) = self.schedules.get(&bundle) {
+    /// Has a bundle come up by `due`, if it is held.
+    pub fn bring_forward(&mut self, bundle: Address, due: Duration) {
+        if let Some(&schedule) = self.schedules.get(&bundle).filter(|schedule| schedule.due > due) {
             self.close(bundle);
-            self.schedule(bundle, Schedule { due: due.min(backoff.due().since(Timestamp::ZERO)), backoff });
+            self.schedule(bundle, Schedule { due, ..schedule });
         }
+    }
+
+    /// Since when a bundle has been open. One that is not held is old.
+    pub fn since(&self, bundle: Address) -> Duration {
+        self.schedules.get(&bundle).map_or(Duration::ZERO, |schedule| schedule.since)
+    }
+
+    /// Has every bundle come up once more, through [`Self::poll_sweep`] or as a parked one.
+    pub fn begin_sweep(&mut self) {
+        (self.sweep, self.pass) = (self.schedules.keys().rev().copied().collect(), Default::default());
+    }
+
+    pub fn poll_sweep(&mut self) -> Option<Address> {
+        std::iter::from_fn(|| self.sweep.pop()).find(|bundle| self.schedules.contains_key(bundle))
     }
 
     /// A bundle has no open payments left.
@@ -94,35 +114,29 @@ impl ReviewQueue {
         }
     }
 
-    /// The next bundle to review, and whether its pending payments are due to be sent again. It comes up again unless
-    /// it is closed; if it is no longer held, park it. None is parked before it has been due to be sent.
-    pub fn poll_due(&mut self, now: Duration) -> Option<(Address, bool)> {
+    /// The next bundle to review. It comes up again unless it is closed; if it is no longer held, park it. None is parked
+    /// before its payments are due to be sent again.
+    pub fn poll_due(&mut self, now: Duration) -> Option<Address> {
         let &(_, bundle) = self.queue.first().filter(|&&(due, _)| due <= now)?;
-        let (mut backoff, time) = (self.schedules[&bundle].backoff, Timestamp::ZERO + now);
-        let resend = backoff.due() <= time;
-        if resend {
-            backoff.handle_sent(time);
-        }
+        let since = self.since(bundle);
+        let age = now.saturating_sub(since);
         self.close(bundle);
-        if self.len() < self.room || !resend {
-            self.schedule(
-                bundle,
-                Schedule { due: now + backoff.age(time).clamp(SHORTEST_WAIT, LONGEST_WAIT), backoff },
-            );
+        if self.len() < self.room || age < PROMISED {
+            self.schedule(bundle, Schedule { due: now + age.clamp(SHORTEST_WAIT, LONGEST_WAIT), since });
         }
-        Some((bundle, resend))
+        Some(bundle)
     }
 
     /// Where to look for the next parked bundle, if that is due.
-    pub fn poll_round(&self, now: Duration) -> Option<Address> {
-        let (due, from) = self.round;
+    pub fn poll_parked(&self, now: Duration) -> Option<Address> {
+        let (due, from) = self.pass;
         (due <= now).then_some(from)
     }
 
-    /// The parked bundle that was found there. Without one, the round is over.
+    /// The parked bundle that was found there. Without one, the pass is over.
     pub fn handle_parked(&mut self, bundle: Option<Address>, now: Duration) {
-        let due = self.round.0.max(now.saturating_sub(ROUND_STEP * ROUND_BURST)) + ROUND_STEP;
-        self.round = bundle.map_or((now + LONGEST_WAIT, Address(0)), |bundle| (due, Address(bundle.0 + 1)));
+        let due = self.pass.0.max(now.saturating_sub(PASS_STEP * PASS_BURST)) + PASS_STEP;
+        self.pass = bundle.map_or((now + LONGEST_WAIT, Address(0)), |bundle| (due, Address(bundle.0 + 1)));
     }
 
     fn schedule(&mut self, bundle: Address, schedule: Schedule) {

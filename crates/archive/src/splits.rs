@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use tallyline_protocol::{PaymentId, Quorum, ValidatorSet};
 
 use crate::address::{Address, Bitmap, Location};
-use crate::tally::Ballot;
+use crate::tally::{HeldBallot, confirms};
 
 /// Two of these are one to two seconds at peak, which outlasts a hedge's delay.
 const GENERATION_PAYMENTS: usize = 110_000;
@@ -43,7 +43,8 @@ pub(crate) struct Split {
     pub copies: Vec<Location>,
     voters: Bitmap,
     votes: usize,
-    has_double_vote: bool,
+    /// Whether it has a double vote, a no or a later round. Then only a lookup will do.
+    is_irregular: bool,
 }
 
 impl Splits {
@@ -73,14 +74,14 @@ impl Splits {
     }
 
     /// Counts what is new among all the `ballots` of a bundle.
-    pub fn handle_ballots(&mut self, bundle: Address, ballots: &[Ballot], quorum: Quorum) {
+    pub fn handle_ballots(&mut self, bundle: Address, ballots: &[HeldBallot], quorum: Quorum) {
         let from = self.copies.range_mut(bundle.location(0)..);
         for (&location, share) in from.take_while(|(location, _)| location.address() == bundle) {
             let Some(split) = self.splits.get_mut(&share.split) else { continue };
             let (before, new) = (split.votes, ballots.iter().skip(share.counted));
-            new.filter(|ballot| ballot.covers(location.index())).for_each(|ballot| split.count(ballot));
+            new.for_each(|ballot| split.count(ballot, location.index()));
             share.counted = ballots.len();
-            if before < quorum.size() && split.votes >= quorum.size() {
+            if !confirms(quorum, before) && confirms(quorum, split.votes) {
                 self.complete.insert(location);
             }
         }
@@ -98,9 +99,9 @@ impl Splits {
         Some((bundle, positions))
     }
 
-    /// What is known of the payment at `location`, unless it has a double vote, for which evidence must be gathered.
-    pub fn without_double_vote(&self, location: Location) -> Option<&Split> {
-        self.splits.get(&self.copies.get(&location)?.split).filter(|split| !split.has_double_vote)
+    /// What is known of the payment at `location`, if all its votes are single yeses of round 0.
+    pub fn plain(&self, location: Location) -> Option<&Split> {
+        self.splits.get(&self.copies.get(&location)?.split).filter(|split| !split.is_irregular)
     }
 
     fn join(&mut self, earlier: Location, location: Location) {
@@ -125,19 +126,21 @@ impl Split {
     /// A quorum in other bundles would leave these at most n − α + β voters. A receipt that was imported before
     /// both may have had β more in each, and n − α + 3β is still below α. For three bundles that does not hold.
     pub fn is_quorum_of_two(&self, quorum: Quorum) -> bool {
-        self.votes >= quorum.size()
+        confirms(quorum, self.votes)
             && matches!(self.copies[..], [one, other] if one.address() != other.address())
     }
 
     /// Whether the logs have a quorum without the `forkers`.
     pub fn is_logged(&self, quorum: Quorum, forkers: ValidatorSet) -> bool {
         let forked = forkers.iter().filter(|forker| self.voters.contains(forker.as_usize()));
-        self.votes - forked.count() >= quorum.size()
+        confirms(quorum, self.votes - forked.count())
     }
 
-    fn count(&mut self, ballot: &Ballot) {
-        if self.voters.contains(ballot.validator.as_usize()) {
-            self.has_double_vote = true;
+    fn count(&mut self, ballot: &HeldBallot, index: usize) {
+        if !ballot.is_first_round_yes(index) {
+            self.is_irregular |= ballot.choice(index).is_some();
+        } else if self.voters.contains(ballot.validator.as_usize()) {
+            self.is_irregular = true;
         } else {
             self.voters.insert(ballot.validator.as_usize());
             self.votes += 1;

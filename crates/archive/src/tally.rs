@@ -2,39 +2,41 @@
 //!
 //! Votes are kept for each bundle and not for each payment, which is what makes 18 million a second affordable.
 
-use std::collections::BTreeMap;
+use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    MAX_BUNDLE_PAYMENTS, Quorum, Record, Stamp, Timestamp, ValidatorIndex, ValidatorSet,
+    Ballot, Choice, Count, Fate, Kind, MAX_BUNDLE_PAYMENTS, Quorum, Record, Round, Stamp, Standing, Tally,
+    Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use crate::address::{Address, Bitmap, without};
 
+/// Turns double, so honest validators reach no higher round for days, and an honest archive ends a payment long before.
+const MAX_ROUND: Round = Round(32);
+
 /// One stamp.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Ballot {
+pub(crate) struct HeldBallot {
     pub validator: ValidatorIndex,
     /// The record or the imported receipt that proves it.
     pub source: Address,
     pub timestamp: Timestamp,
-    /// Its record's stamps fill about so many times [`Ballot::WEIGHT_BYTES`], rounded down. Nearly always that is none.
+    /// Its record's stamps fill about so many times [`HeldBallot::WEIGHT_BYTES`], rounded down. Nearly always that is none.
     pub weight: u8,
-    /// What the stamp leaves out, and what this validator had already voted for in this bundle.
-    pub exclusions: Bitmap,
+    /// What the stamp says, less what this validator had already said in this bundle.
+    pub said: Ballot,
 }
 
-/// No two of its ballots have a vote of one validator for one payment.
+/// No two of its ballots have the same vote of one validator on one payment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "Packed", into = "Packed")]
-pub(crate) struct Tally {
+pub(crate) struct BundleTally {
     size: usize,
-    ballots: Vec<Ballot>,
+    ballots: Vec<HeldBallot>,
     /// The validators that have a ballot.
     voters: Bitmap,
-    /// For each validator that has stamped the bundle again, the payments that it has not voted for. Only in memory.
-    left: BTreeMap<ValidatorIndex, Bitmap>,
-    /// Payments that no ballot covers, and those that are [set aside](Self::set_aside). They decide nothing, so however many there are, they cost no work.
+    /// Payments with no vote, and those that are [set aside](Self::set_aside). They decide nothing, so however many there are, they cost no work.
     unvoted: Bitmap,
     validity: Validity,
     pub verdicts: Verdicts,
@@ -45,14 +47,15 @@ pub(crate) struct Tally {
 pub(crate) struct Verdicts {
     /// Through this bundle or another.
     pub confirmed: Bitmap,
-    pub dead: Bitmap,
     /// Forgeries that have gained no vote here since they were reviewed.
     pub invalid: Bitmap,
-    /// For each void payment, how many of its votes here have been reported to its bank.
-    pub reported: BTreeMap<usize, usize>,
+    /// Void payments that have gained no yes of round 0 here since they were reported to their bank.
+    pub reported: Bitmap,
+    /// Payments on which a validator has contradicted itself in this bundle, until the evidence is taken.
+    pub suspect: Bitmap,
     /// Payments that are confirmed, but perhaps not in a cut: by an imported receipt, or with the vote of a forker.
     pub awaits_logs: Bitmap,
-    /// Payments that were found dead or contested, and have gained no vote here since.
+    /// Payments that were found to be dead, contested or without a yes, and have gained no vote here since.
     pub ruled_out: Bitmap,
 }
 
@@ -89,71 +92,122 @@ pub(crate) struct News {
     pub listed: Bitmap,
     /// Those of the listed that have no vote.
     pub unvoted: Bitmap,
-    /// The payments that a search by reference must now meet: see [`Tally::unsearchable`].
+    /// The payments that a search by reference must now meet: see [`BundleTally::unsearchable`].
     pub searchable: Bitmap,
     /// The copies that have gained a vote and are forged, or may be. They list no payment, but their votes count for one.
     pub doubtful: Bitmap,
 }
 
-impl Ballot {
+impl HeldBallot {
     pub const WEIGHT_BYTES: usize = 2048;
 
     pub fn weight_of(record: &Record) -> u8 {
-        let bytes = |stamp: &Stamp| {
-            34 + if stamp.ballot.exclusions().is_empty() { 0 } else { MAX_BUNDLE_PAYMENTS / 8 }
-        };
+        let bytes = |Stamp { ballot, .. }: &Stamp| 34 + ballot.bytes();
         (record.stamps.iter().map(bytes).sum::<usize>() / Self::WEIGHT_BYTES).try_into().unwrap_or(u8::MAX)
     }
 
-    pub fn covers(&self, index: usize) -> bool {
-        !self.exclusions.contains(index)
+    /// Whether it is a yes of round 0 for the payment.
+    pub fn is_first_round_yes(&self, index: usize) -> bool {
+        self.round() == Round::FIRST && !self.exclusions().contains(index)
+    }
+
+    /// When its validator first voted yes for the payment, if this is a yes.
+    pub fn date(&self, index: usize) -> Timestamp {
+        self.first_yes(index, self.timestamp)
+    }
+
+    /// Drops the votes that are not wanted, and all that lies beyond a bundle of `size` payments.
+    fn retain(&mut self, size: usize, is_wanted: impl Fn(usize, Choice) -> bool) {
+        let mut kept = Ballot::new(self.round());
+        for index in 0..size {
+            match self.choice(index).filter(|&choice| is_wanted(index, choice)) {
+                None => kept.abstain(index),
+                Some(Choice::No) => kept.say_no(index),
+                Some(Choice::Yes) if self.round() == Round::FIRST => {}
+                Some(Choice::Yes) => kept.date_yes(index, self.date(index)),
+            }
+        }
+        self.said = kept;
     }
 }
 
-impl Tally {
+impl Deref for HeldBallot {
+    type Target = Ballot;
+    fn deref(&self) -> &Ballot {
+        &self.said
+    }
+}
+
+impl BundleTally {
     /// For a bundle of `size` payments, with room for a stamp from every validator.
     pub fn new(size: usize, quorum: Quorum) -> Self {
         Self {
             size,
             ballots: Vec::with_capacity(quorum.validators()),
             voters: Bitmap::default(),
-            left: BTreeMap::new(),
             unvoted: (0..size).collect(),
             validity: Validity::Unstamped,
             verdicts: Verdicts::default(),
         }
     }
 
-    /// Counts the votes of a stamp that are the validator's first in this bundle. A repeat changes nothing.
-    pub fn add(&mut self, mut ballot: Ballot) {
+    /// Counts the votes of a stamp that its validator has not cast in this bundle before.
+    pub fn add(&mut self, mut ballot: HeldBallot) {
+        if ballot.round() > MAX_ROUND {
+            return;
+        }
         if self.voters.contains(ballot.validator.as_usize()) {
-            let left = self.left.entry(ballot.validator).or_insert_with(|| {
-                let mut left: Bitmap = (0..self.size).collect();
-                let earlier = self.ballots.iter().filter(|earlier| earlier.validator == ballot.validator);
-                earlier.for_each(|earlier| left.intersect(&earlier.exclusions));
-                left
-            });
-            let before = left.clone();
-            left.intersect(&ballot.exclusions);
-            if *left == before {
-                return;
-            }
-            ballot.exclusions.unite(&(0..self.size).filter(|&index| !before.contains(index)).collect());
+            self.drop_repeats(&mut ballot);
+        } else if !ballot.is_plain() {
+            ballot.retain(self.size, |_, _| true);
         }
-        if (0..self.size).any(|index| ballot.covers(index)) {
-            self.unvoted.intersect(&ballot.exclusions);
-            self.verdicts.ruled_out.intersect(&ballot.exclusions);
-            self.verdicts.invalid.intersect(&ballot.exclusions);
-            self.voters.insert(ballot.validator.as_usize());
-            self.ballots.push(ballot);
+        if (0..self.size).all(|index| ballot.choice(index).is_none()) {
+            return;
         }
+        let but_noes = (!ballot.noes().is_empty()).then(|| without(ballot.exclusions(), ballot.noes()));
+        let abstentions = but_noes.as_ref().unwrap_or(ballot.exclusions());
+        self.unvoted.intersect(abstentions);
+        self.verdicts.ruled_out.intersect(abstentions);
+        self.verdicts.invalid.intersect(abstentions);
+        if ballot.round() == Round::FIRST {
+            self.verdicts.reported.intersect(ballot.exclusions());
+        }
+        self.voters.insert(ballot.validator.as_usize());
+        self.ballots.push(ballot);
+    }
+
+    /// Also notes where the validator contradicts itself.
+    fn drop_repeats(&mut self, ballot: &mut HeldBallot) {
+        let earlier: Vec<_> = self.ballots.iter().filter(|it| it.validator == ballot.validator).collect();
+        let (mut without_yes, mut noes): (Bitmap, _) = ((0..self.size).collect(), Bitmap::default());
+        for same_round in earlier.iter().filter(|it| it.round() == ballot.round()) {
+            without_yes.intersect(same_round.exclusions());
+            noes.unite(same_round.noes());
+        }
+        // Two stamps for each payment and each round are more than any honest validator can be made to cast.
+        let has_room = earlier.len() < 2 * (self.size + MAX_ROUND.0 as usize);
+        ballot.retain(self.size, |index, choice| {
+            has_room
+                && if choice == Choice::Yes { without_yes.contains(index) } else { !noes.contains(index) }
+        });
+        let is_redated = |index| {
+            earlier.first().is_some_and(|first| {
+                first.choice(index) == Some(Choice::Yes) && first.date(index) != ballot.date(index)
+            })
+        };
+        let contradicts = |&index: &usize| match ballot.choice(index) {
+            Some(Choice::Yes) => noes.contains(index) || is_redated(index),
+            Some(Choice::No) => !without_yes.contains(index),
+            None => false,
+        };
+        self.verdicts.suspect.unite(&(0..self.size).filter(contradicts).collect());
     }
 
     /// Adds ballots, and says what they mean for the index.
-    pub fn add_all(&mut self, ballots: Vec<Ballot>, trust: Trust) -> News {
+    pub fn add_all(&mut self, ballots: Vec<HeldBallot>, trust: Trust) -> News {
         let before = self.ballots.len();
         let news = self.noting_searchable(|tally| tally.count(ballots, trust));
-        let has_gained = |&index: &usize| self.ballots[before..].iter().any(|ballot| ballot.covers(index));
+        let has_gained = |&index: &usize| self.ballots[before..].iter().any(|it| it.choice(index).is_some());
         let doubtful = self.forged().cloned().unwrap_or_else(|| self.unlisted());
         News { doubtful: doubtful.iter().filter(has_gained).collect(), ..news }
     }
@@ -179,11 +233,11 @@ impl Tally {
         all
     }
 
-    fn count(&mut self, ballots: Vec<Ballot>, trust: Trust) -> News {
+    fn count(&mut self, ballots: Vec<HeldBallot>, trust: Trust) -> News {
         let (unvoted, mut left) = (self.unvoted.clone(), self.unlisted());
         for ballot in ballots {
             if !trust.forgers.contains(ballot.validator) {
-                left.intersect(&ballot.exclusions);
+                left.intersect(ballot.exclusions());
             }
             self.add(ballot);
         }
@@ -243,22 +297,34 @@ impl Tally {
             && self.ballots.iter().all(|ballot| ballot.validator.as_usize() < quorum.validators())
     }
 
-    pub fn ballots(&self) -> &[Ballot] {
+    pub fn ballots(&self) -> &[HeldBallot] {
         &self.ballots
     }
 
-    /// The votes for one payment, from different validators.
-    pub fn votes(&self, index: usize) -> impl Iterator<Item = &Ballot> {
-        self.ballots.iter().filter(move |ballot| ballot.covers(index))
+    /// The votes on one payment.
+    pub fn votes(&self, index: usize) -> impl Iterator<Item = (&HeldBallot, Choice)> {
+        self.ballots.iter().filter_map(move |ballot| Some((ballot, ballot.choice(index)?)))
     }
 
-    pub fn voters(&self, index: usize) -> ValidatorSet {
-        self.votes(index).map(|ballot| ballot.validator).collect()
+    /// Adds them to its tally, but for those of some validators.
+    pub fn count_into(&self, tally: &mut Tally, index: usize, except: ValidatorSet) {
+        for of_a_round in self.ballots.chunk_by(|one, other| one.round() == other.round()) {
+            let (mut yeses, mut noes) = (ValidatorSet::default(), ValidatorSet::default());
+            for ballot in of_a_round {
+                match ballot.choice(index) {
+                    Some(Choice::Yes) => _ = yeses.insert(ballot.validator),
+                    Some(Choice::No) => _ = noes.insert(ballot.validator),
+                    None => {}
+                }
+            }
+            tally.add(of_a_round[0].round(), Choice::Yes, yeses - except);
+            tally.add(of_a_round[0].round(), Choice::No, noes - except);
+        }
     }
 
-    /// Whether the payment has votes here that its bank has not been told of.
-    pub fn has_unreported_votes(&self, index: usize) -> bool {
-        self.votes(index).count() > self.verdicts.reported.get(&index).copied().unwrap_or(0)
+    /// Whether the payment has a yes of round 0 here that its bank has not been told of.
+    pub fn has_unreported_yes(&self, index: usize) -> bool {
+        !self.verdicts.reported.contains(index) && self.ballots.iter().any(|it| it.is_first_round_yes(index))
     }
 
     /// Whether an honest validator has stamped the bundle, so that all its payments are valid.
@@ -266,68 +332,83 @@ impl Tally {
         self.voters.iter().count() > quorum.byzantine()
     }
 
-    /// The payments with votes here that are not accounted for: undecided ones, and dead ones that have gained a vote.
+    /// The payments with votes here that are not accounted for: pending ones, and any that has gained a vote since it was ruled out.
     pub fn open(&self) -> impl Iterator<Item = usize> {
         (0..self.size).filter(|&index| self.is_open(index))
     }
 
     pub fn needs_review(&self) -> bool {
-        self.needs_check() || !self.verdicts.awaits_logs.is_empty() || self.open().next().is_some()
+        self.needs_check()
+            || !self.verdicts.suspect.is_empty()
+            || !self.verdicts.awaits_logs.is_empty()
+            || self.open().next().is_some()
     }
 
     pub fn is_open(&self, index: usize) -> bool {
-        let Verdicts { confirmed, dead, invalid, .. } = &self.verdicts;
-        !(confirmed.contains(index) || invalid.contains(index) || self.unvoted.contains(index))
-            && (!dead.contains(index) || self.has_unreported_votes(index))
+        let Verdicts { confirmed, ruled_out, invalid, .. } = &self.verdicts;
+        ![confirmed, ruled_out, invalid, &self.unvoted].iter().any(|closed| closed.contains(index))
     }
 
     /// Stops awaiting the logs for the payments that have a quorum in this logged bundle without the `forkers`.
     pub fn note_logged(&mut self, quorum: Quorum, forkers: ValidatorSet) {
-        let is_short = |&index: &usize| (self.voters(index) - forkers).len() < quorum.size();
+        let is_short = |&index: &usize| {
+            let sound = self
+                .ballots
+                .iter()
+                .filter(|it| it.is_first_round_yes(index) && !forkers.contains(it.validator));
+            !confirms(quorum, sound.count())
+        };
         self.verdicts.awaits_logs = self.verdicts.awaits_logs.iter().filter(is_short).collect();
     }
 
-    /// The open payments that have a quorum in this bundle alone.
+    /// The open payments that round 0 confirms in this bundle alone.
     pub fn newly_confirmed(&self, quorum: Quorum) -> Bitmap {
-        let Some(spare) = self.ballots.len().checked_sub(quorum.size()) else { return Bitmap::default() };
         let mut open = self.open().peekable();
-        if open.peek().is_none() {
+        if !confirms(quorum, self.ballots.len()) || open.peek().is_none() {
             return Bitmap::default();
         }
-        let choosy: Vec<_> = self.ballots.iter().filter(|ballot| !ballot.exclusions.is_empty()).collect();
-        open.filter(|&index| choosy.iter().filter(|ballot| !ballot.covers(index)).count() <= spare).collect()
+        let choosy: Vec<_> =
+            self.ballots.iter().filter(|it| !it.is_plain() || !it.exclusions().is_empty()).collect();
+        let yeses =
+            |index| self.ballots.len() - choosy.iter().filter(|it| !it.is_first_round_yes(index)).count();
+        open.filter(|&index| confirms(quorum, yeses(index))).collect()
     }
+}
+
+/// Whether so many yeses of round 0 confirm a payment, which depends neither on its kind nor on its noes.
+pub(crate) fn confirms(quorum: Quorum, yes: usize) -> bool {
+    Standing::of(quorum, Kind::Transfer, [Count { round: Round::FIRST, yes, no: 0 }]).fate == Fate::Confirmed
 }
 
 /// On disk, each ballot's address and time are the difference from the last's, which halves a tally's size.
 #[derive(Serialize, Deserialize)]
 struct Packed {
     size: usize,
-    ballots: Vec<(ValidatorIndex, i64, i64, u8, Bitmap)>,
+    ballots: Vec<(ValidatorIndex, i64, i64, u8, Ballot)>,
     unvoted: Bitmap,
     validity: Validity,
     verdicts: Verdicts,
 }
 
-impl From<Tally> for Packed {
-    fn from(Tally { size, ballots, unvoted, validity, verdicts, .. }: Tally) -> Self {
+impl From<BundleTally> for Packed {
+    fn from(BundleTally { size, ballots, unvoted, validity, verdicts, .. }: BundleTally) -> Self {
         let step =
             |last: &mut u64, value: u64| value.wrapping_sub(std::mem::replace(last, value)).cast_signed();
         let (mut source, mut time) = (0, 0);
-        let pack = |ballot: Ballot| {
+        let pack = |ballot: HeldBallot| {
             (
                 ballot.validator,
                 step(&mut source, ballot.source.0),
                 step(&mut time, ballot.timestamp.0),
                 ballot.weight,
-                ballot.exclusions,
+                ballot.said,
             )
         };
         Self { size, ballots: ballots.into_iter().map(pack).collect(), unvoted, validity, verdicts }
     }
 }
 
-impl TryFrom<Packed> for Tally {
+impl TryFrom<Packed> for BundleTally {
     type Error = &'static str;
     fn try_from(Packed { size, ballots, unvoted, validity, verdicts }: Packed) -> Result<Self, Self::Error> {
         if size > MAX_BUNDLE_PAYMENTS
@@ -336,12 +417,12 @@ impl TryFrom<Packed> for Tally {
             return Err("a position or a validator does not fit in a bitmap");
         }
         let (mut source, mut time) = (0u64, 0u64);
-        let unpack = |(validator, source_step, time_step, weight, exclusions)| {
+        let unpack = |(validator, source_step, time_step, weight, said)| {
             (source, time) = (source.wrapping_add_signed(source_step), time.wrapping_add_signed(time_step));
-            Ballot { validator, source: Address(source), timestamp: Timestamp(time), weight, exclusions }
+            HeldBallot { validator, source: Address(source), timestamp: Timestamp(time), weight, said }
         };
         let ballots: Vec<_> = ballots.into_iter().map(unpack).collect();
         let voters = ballots.iter().map(|ballot| ballot.validator.as_usize()).collect();
-        Ok(Self { size, ballots, voters, left: BTreeMap::new(), unvoted, validity, verdicts })
+        Ok(Self { size, ballots, voters, unvoted, validity, verdicts })
     }
 }

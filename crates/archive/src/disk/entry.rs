@@ -4,13 +4,15 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Body, Endorsement, Evidence, LossNotice, MAX_BANKS, NetworkId, Payment, PaymentId, Receipt, Record,
+    Body, Endorsement, Evidence, LossNotice, MAX_BANKS, NetworkId, Payment, PaymentId, Range, Receipt,
+    Record, ReleaseProof,
 };
 
 use crate::address::{Address, Bitmap, Location};
 
 /// One thing that the archive learnt. It was checked before it was written.
 #[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "entries are not kept in memory")]
 pub(crate) enum Entry<'a> {
     /// The archive started, and drew this number to tell its cursors from those of any other run.
     Opened {
@@ -27,7 +29,7 @@ pub(crate) enum Entry<'a> {
     Evidence(Box<Evidence>),
     Void(VoidReport),
     /// Votes from a receipt that lie beyond the heads of their logs, kept to be compared with those later. No validator
-    /// has two for one payment.
+    /// has two for one payment and round.
     Awaited(Box<Endorsement>),
     /// It comes before its record, in place of a bundle. If that comes after all, the stamp is counted then.
     Lost(Cow<'a, LossNotice>),
@@ -39,19 +41,19 @@ pub(crate) enum Entry<'a> {
     /// These confirmed payments of a bundle or a receipt have a quorum in logs that never forked, or nobody is left to vote
     /// for them.
     Logged(Address, Bitmap),
-    /// These payments of a bundle are dead or contested. No search by reference meets them again, unless they gain a vote.
+    /// These payments of a bundle are dead, contested or without a yes. No review and no search by reference meets them again, unless they gain a vote.
     RuledOut(Address, Bitmap),
     /// A random number, written before a checkpoint, by which an index knows its own journal from any other.
     Tag(u64),
+    /// A release that the logs had not shown, and the points that it releases.
+    Release(Cow<'a, ReleaseProof>, Vec<Range>),
 }
 
 /// A dead payment, or a cancel without a quorum, has votes that its bank should add up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct VoidReport {
     pub copy: Location,
-    /// How many votes it has in that copy.
-    pub votes: usize,
-    /// If it is dead, at most n rivals that prove it. Whoever asks later gets these, with no search.
+    /// If it is dead, the rivals that its proof needs. Whoever asks later gets these, with no search.
     pub rivals: Vec<PaymentId>,
     /// Whether this is the first news of its death.
     pub is_first: bool,
@@ -71,6 +73,8 @@ pub(crate) struct Outcome {
     pub copies: Vec<Location>,
     /// Copies, in any bundle, that have only votes which their validators had already cast in others. They are set aside.
     pub repeats: Vec<(PaymentId, Vec<Location>)>,
+    /// The suspect payments whose evidence has been taken.
+    pub examined: Bitmap,
 }
 
 impl Outcome {

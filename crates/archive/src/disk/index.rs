@@ -9,9 +9,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Quorum, Record, SealHeader,
-    Sequence, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorSet, Vote, wire,
+    Account, Amount, BankIndex, BundleRoot, Claim, Domain, Kind, Offset, Payment, PaymentId, Quorum, Record,
+    Run, SealHeader, Sequence, Stamp, Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet, Vote, wire,
 };
 use tallyline_store::{Disk, RealDisk};
 
@@ -20,12 +21,12 @@ use super::table::{Layered, Table};
 use super::{Checkpoint, Direction, Outcome, Search, VoidReport};
 use crate::address::{Address, Bitmap, Location, without};
 use crate::error::{Error, Result};
-use crate::tally::{Ballot, News, Tally, Trust};
+use crate::tally::{BundleTally, HeldBallot, News, Trust};
 
-pub(crate) const TABLES: u8 = 21;
+pub(crate) const TABLES: u8 = 22;
 /// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
 /// checkpoint, or the rule for which rows exist changes.
-const LAYOUT: &[u8] = b"archive index 3\n";
+const LAYOUT: &[u8] = b"archive index 4\n";
 
 #[cfg(test)]
 thread_local! {
@@ -37,11 +38,10 @@ pub(crate) struct Index {
     /// Root → the bundle.
     roots: Table<4, Address>,
     /// Bundle → its stamps so far.
-    tallies: Table<1, Tally>,
+    tallies: Table<1, BundleTally>,
     /// Validator, sequence number → the record.
     logs: Table<2, Address>,
-    /// Id, location in a bundle where it has a vote. An honest validator votes once, so a payer can make only n of these.
-    /// A review removes those that only repeat a liar's vote.
+    /// Id, location in a bundle where it has a vote. A review removes those that only repeat votes.
     voted: Table<2, ()>,
     /// Id, location in a bundle where it was listed before it had a vote. A payer can make any number of these.
     unvoted: Table<2, ()>,
@@ -53,16 +53,18 @@ pub(crate) struct Index {
     awaited_for: Table<2, ()>,
     /// Bank, location in an outcome or a report.
     pub exceptions: Table<2, ()>,
-    /// Payer, end of the range, id → the range's length, the payment's floor, and any location that holds it. Anyone can make
+    /// Payer, end of the range, id → what the payment claims, and any location that holds it. Anyone can make
     /// copies of a payment, so they share a row. A payer who finds two ids with one tag hides only a payment of its own.
-    /// A payment that may be forged waits for its check: see [`Tally::add_all`].
-    pub outgoing: Table<3, (Amount, Offset, Location)>,
+    /// A payment that may be forged waits for its check: see [`BundleTally::add_all`].
+    pub outgoing: Table<3, Listed>,
+    /// Payer, end of a range, an entry that was handed in and releases it → the range's start.
+    pub releases: Table<3, Offset>,
     /// Payee, location in the outcome that confirms the payment.
     pub incoming: Table<2, ()>,
     /// [`Search`], `issued_at`, id → any location that holds the payment. It is listed from its first vote, so a search
     /// also meets what is pending, and unlisted while it is [ruled out](Self::rule_out). A payment with no reference has no row.
     pub references: Table<3, Location>,
-    /// Id → the copy whose review last ruled the payment out, if any has.
+    /// Id → a valid copy of the payment, if it has ever been ruled out.
     once_ruled_out: Table<1, Location>,
     /// Outcome → the banks whose feeds show it.
     pub outcomes: Table<1, Vec<BankIndex>>,
@@ -75,7 +77,27 @@ pub(crate) struct Index {
     named: Table<5, ()>,
 }
 
-/// A bundle that has got stamps, with what [`Tally::add_all`] said.
+/// A payment in its payer's list. Its numbers are kept as differences, which are short.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Listed {
+    amount: Amount,
+    /// From its `known` to its offset.
+    unknown: Amount,
+    run: Option<Run>,
+    kind: Kind,
+    pub location: Location,
+}
+
+impl Listed {
+    /// What it claims, if its range has this end.
+    pub fn claim(&self, end: u64) -> Claim {
+        let start = end.saturating_sub(self.amount.0);
+        let range = tallyline_protocol::Range { start: Offset(start), end: Offset(end) };
+        Claim { range, known: Offset(start.saturating_sub(self.unknown.0)), run: self.run, kind: self.kind }
+    }
+}
+
+/// A bundle that has got stamps, with what [`BundleTally::add_all`] said.
 pub(crate) type Stamped = (Address, News);
 
 /// What another archive can be asked for.
@@ -150,6 +172,7 @@ impl Index {
             awaited_for: Table::new(&disk, 19),
             exceptions: Table::new(&disk, 8),
             outgoing: Table::new(&disk, 9),
+            releases: Table::new(&disk, 21),
             incoming: Table::new(&disk, 10),
             outcomes: Table::new(&disk, 11),
             parked: Table::new(&disk, 12),
@@ -179,12 +202,15 @@ impl Index {
         bundles.chain(self.logs.walk([0; 2]..=[u64::MAX; 2]).map(move |row| row.map(record)))
     }
 
-    pub fn tally<T>(&self, bundle: Address, look: impl FnOnce(&Tally) -> T) -> Result<T> {
+    pub fn tally<T>(&self, bundle: Address, look: impl FnOnce(&BundleTally) -> T) -> Result<T> {
         self.tallies.inspect([bundle.0], look)?.ok_or(Error::DamagedIndex)
     }
 
     /// The tallies of the bundles and receipts at these addresses.
-    pub fn tallies_in(&self, addresses: Range<Address>) -> impl Iterator<Item = Result<(Address, Tally)>> {
+    pub fn tallies_in(
+        &self,
+        addresses: Range<Address>,
+    ) -> impl Iterator<Item = Result<(Address, BundleTally)>> {
         let rows = self.tallies.walk([addresses.start.0]..=[addresses.end.0 - 1]);
         rows.map(|row| row.map(|([address], tally)| (Address(address), tally)))
     }
@@ -194,12 +220,16 @@ impl Index {
         locations(&self.voted, tag)
     }
 
-    /// Those who voted there.
-    pub fn voters(&self, tag: u64) -> Result<ValidatorSet> {
-        self.voted(tag).try_fold(ValidatorSet::default(), |voters, location| {
-            let location = location?;
-            Ok(voters | self.tally(location.address(), |tally| tally.voters(location.index()))?)
-        })
+    /// The votes there.
+    pub fn votes(&self, tag: u64) -> Result<Tally> {
+        let mut votes = Tally::default();
+        for copy in self.voted(tag) {
+            let copy = copy?;
+            self.tally(copy.address(), |tally| {
+                tally.count_into(&mut votes, copy.index(), ValidatorSet::default())
+            })?;
+        }
+        Ok(votes)
     }
 
     /// The other locations that may hold it.
@@ -279,20 +309,28 @@ impl Index {
         }));
     }
 
+    /// Notes a release that was handed in. Its bank gets it among the exceptions.
+    pub fn add_release(&self, release: Address, payer: &Account, points: &[tallyline_protocol::Range]) {
+        self.imported.insert([([release.0], ())]);
+        self.exceptions.insert([([payer.bank.0.into(), release.location(0).0], ())]);
+        self.releases
+            .insert(points.iter().map(|range| ([account_tag(payer), range.end.0, release.0], range.start)));
+    }
+
     pub fn await_logs(&self, bundle: Address, payments: &Bitmap) -> Result<()> {
         self.tallies.update([bundle.0], |tally| tally.verdicts.awaits_logs.unite(payments))
     }
 
     pub fn mark_logged(&self, bundle: Address, logged: &Bitmap) -> Result<()> {
-        self.tallies.update([bundle.0], |Tally { verdicts, .. }| {
+        self.tallies.update([bundle.0], |BundleTally { verdicts, .. }| {
             verdicts.awaits_logs = without(&verdicts.awaits_logs, logged);
         })
     }
 
-    /// See [`Tally::note_logged`]. A receipt's votes are in no log.
+    /// See [`BundleTally::note_logged`]. A receipt's votes are in no log.
     pub fn note_logged(&self, bundle: Address, quorum: Quorum, forkers: ValidatorSet) -> Result<()> {
         let is_receipt =
-            |tally: &Tally| tally.ballots().first().is_some_and(|ballot| ballot.source == bundle);
+            |tally: &BundleTally| tally.ballots().first().is_some_and(|ballot| ballot.source == bundle);
         if self.tally(bundle, |tally| tally.verdicts.awaits_logs.is_empty() || is_receipt(tally))? {
             return Ok(());
         }
@@ -304,14 +342,20 @@ impl Index {
         let [a, b, c, d] = words(&root.0);
         for row in self.named.walk([a, b, c, d, 0]..=[a, b, c, d, u64::MAX]) {
             let named = Location(row?.0[4]);
-            if self.tally(named.address(), |receipt| receipt.verdicts.confirmed.contains(0))? {
-                self.tallies.update([bundle.0], |tally| tally.verdicts.confirmed.insert(named.index()))?;
-            }
+            self.mark_like(named.address(), bundle.location(named.index()))?;
         }
         Ok(())
     }
 
-    pub fn add_tally(&self, bundle: Address, tally: Tally) {
+    /// Marks a copy as announced, if this imported receipt of its payment is.
+    pub fn mark_like(&self, receipt: Address, copy: Location) -> Result<()> {
+        if self.tally(receipt, |receipt| receipt.verdicts.confirmed.contains(0))? {
+            self.tallies.update([copy.address().0], |tally| tally.verdicts.confirmed.insert(copy.index()))?;
+        }
+        Ok(())
+    }
+
+    pub fn add_tally(&self, bundle: Address, tally: BundleTally) {
         self.tallies.insert([([bundle.0], tally)]);
     }
 
@@ -329,7 +373,11 @@ impl Index {
         }
         let row = |index: usize| {
             let terms = &payments[index].terms;
-            (outgoing_key(terms, &id(index)), (terms.amount, terms.allowance.floor, bundle.location(index)))
+            let (unknown, location) =
+                (Amount(terms.offset.0.saturating_sub(terms.known.0)), bundle.location(index));
+            let listed =
+                Listed { amount: terms.amount, unknown, run: terms.run, kind: terms.kind(), location };
+            (outgoing_key(terms, &id(index)), listed)
         };
         self.outgoing.scatter(news.listed.iter().map(row).collect::<Vec<_>>());
         let rows = |index: usize| {
@@ -342,21 +390,21 @@ impl Index {
         Ok((bundle, self.tallies.update([bundle.0], |tally| tally.mark_checked(forged))?))
     }
 
-    /// Whether a search by reference meets the payment.
-    pub fn is_searchable(&self, terms: &Terms, id: &PaymentId) -> Result<bool> {
-        let Some(key) = reference_keys(terms, id).next() else { return Ok(false) };
-        Ok(!self.references.scan(key..=key, Direction::Ascending, 1)?.is_empty())
-    }
-
-    /// Takes a dead or contested payment out of searches. Only a new vote for it could make it pending or confirmed, and any
-    /// new vote, in any copy, lists it again: by that copy's tally, or else by [`Self::list_again`].
-    pub fn rule_out(&self, reviewed: Location, terms: &Terms, id: &PaymentId) -> Result<()> {
-        self.once_ruled_out.insert([([id_tag(id)], reviewed)]);
-        for copy in self.voted(id_tag(id)) {
-            let copy = copy?;
-            self.tallies.update([copy.address().0], |tally| tally.verdicts.ruled_out.insert(copy.index()))?;
+    /// Takes a payment out of reviews and searches, and returns the bundles that have it. Only a new vote on it can change
+    /// what they would find, and any new vote, in any copy, lists it again: by that copy's tally, or else by [`Self::list_again`].
+    pub fn rule_out(&self, reviewed: Location, terms: &Terms, id: &PaymentId) -> Result<Vec<Address>> {
+        let copies = self.voted(id_tag(id)).collect::<Result<Vec<_>>>()?;
+        let mut valid = None;
+        for copy in &copies {
+            let is_valid = self.tallies.update([copy.address().0], |tally| {
+                tally.verdicts.ruled_out.insert(copy.index());
+                *copy == reviewed || tally.forged().is_some_and(|forged| !forged.contains(copy.index()))
+            })?;
+            valid = valid.or(is_valid.then_some(*copy));
         }
-        reference_keys(terms, id).try_for_each(|key| self.references.remove(key))
+        self.once_ruled_out.insert([([id_tag(id)], valid.unwrap_or(reviewed))]);
+        reference_keys(terms, id).try_for_each(|key| self.references.remove(key))?;
+        Ok(copies.into_iter().map(Location::address).collect())
     }
 
     /// Takes a vote in a [doubtful](News::doubtful) copy. If the payment was ever ruled out, it is valid, and is listed again.
@@ -364,6 +412,9 @@ impl Index {
     pub fn list_again(&self, copy: Location, terms: &Terms, id: &PaymentId) -> Result<Option<Address>> {
         let Some(reviewed) = self.once_ruled_out.get([id_tag(id)])? else { return Ok(None) };
         self.references.scatter(reference_keys(terms, id).map(|key| (key, copy)).collect::<Vec<_>>());
+        self.tallies.update([reviewed.address().0], |BundleTally { verdicts, .. }| {
+            verdicts.ruled_out = without(&verdicts.ruled_out, &Bitmap::from_iter([reviewed.index()]));
+        })?;
         Ok(Some(reviewed.address()))
     }
 
@@ -389,7 +440,7 @@ impl Index {
             #[cfg(test)]
             COPIES_WALKED.set(COPIES_WALKED.get() + 1);
             let other = other?;
-            let is_forged = |tally: &Tally| tally.forged().is_some_and(|it| it.contains(other.index()));
+            let is_forged = |tally: &BundleTally| tally.forged().is_some_and(|it| it.contains(other.index()));
             if !self.tally(other.address(), is_forged)? {
                 return Ok(false);
             }
@@ -412,27 +463,26 @@ impl Index {
         id: &PaymentId,
         terms: &Terms,
     ) -> Result<()> {
-        let index = report.copy.index();
         self.deaths.scatter(report.is_first.then(|| ([id_tag(id), address.location(0).0], ())));
-        self.exceptions.insert([([terms.payer.bank.0.into(), address.location(0).0], ())]);
-        self.tallies.update([report.copy.address().0], |Tally { verdicts, .. }| {
-            let reported = verdicts.reported.entry(index).or_default();
-            *reported = report.votes.max(*reported);
-            if !report.rivals.is_empty() {
-                verdicts.dead.insert(index);
-            }
-        })
+        // The line of format 1 is closed, and has no releases.
+        if terms.kind() != Kind::Old {
+            self.exceptions.insert([([terms.payer.bank.0.into(), address.location(0).0], ())]);
+        }
+        for copy in self.voted(id_tag(id)) {
+            let copy = copy?;
+            self.tallies.update([copy.address().0], |tally| tally.verdicts.reported.insert(copy.index()))?;
+        }
+        Ok(())
     }
 
     /// A bundle gets many stamps at a time, so they are gathered by bundle first. Returns those bundles.
     pub fn add_records(&self, records: &[(Address, &Record)], trust: Trust) -> Result<Vec<Stamped>> {
-        let mut gathered = HashMap::<&BundleRoot, Vec<Ballot>>::default();
+        let mut gathered = HashMap::<&BundleRoot, Vec<HeldBallot>>::default();
         for &(source, record @ Record { seal, stamps }) in records {
-            let weight = Ballot::weight_of(record);
+            let weight = HeldBallot::weight_of(record);
             let SealHeader { validator, timestamp, .. } = seal.header;
             for Stamp { bundle, ballot } in stamps {
-                let exclusions = ballot.exclusions();
-                let ballot = Ballot { validator, source, timestamp, weight, exclusions: exclusions.clone() };
+                let ballot = HeldBallot { validator, source, timestamp, weight, said: ballot.clone() };
                 gathered
                     .entry(bundle)
                     .or_insert_with(|| Vec::with_capacity(records.len().min(32)))
@@ -468,14 +518,9 @@ impl Index {
         trust: Trust,
     ) -> Result<Stamped> {
         let SealHeader { validator, timestamp, .. } = record.seal.header;
-        let weight = Ballot::weight_of(record);
-        let ballot = |stamp: &Stamp| Ballot {
-            validator,
-            source,
-            timestamp,
-            weight,
-            exclusions: stamp.ballot.exclusions().clone(),
-        };
+        let weight = HeldBallot::weight_of(record);
+        let ballot =
+            |stamp: &Stamp| HeldBallot { validator, source, timestamp, weight, said: stamp.ballot.clone() };
         self.add_ballots(
             bundle,
             record.stamps.iter().filter(|stamp| stamp.bundle == *root).map(ballot).collect(),
@@ -483,7 +528,7 @@ impl Index {
         )
     }
 
-    fn add_ballots(&self, bundle: Address, ballots: Vec<Ballot>, trust: Trust) -> Result<Stamped> {
+    fn add_ballots(&self, bundle: Address, ballots: Vec<HeldBallot>, trust: Trust) -> Result<Stamped> {
         Ok((bundle, self.tallies.update([bundle.0], |tally| tally.add_all(ballots, trust))?))
     }
 
@@ -544,6 +589,7 @@ impl Index {
             &self.awaited[1],
             &self.awaited_for,
             &self.outgoing,
+            &self.releases,
             &self.incoming,
             &self.references,
             &self.once_ruled_out,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tallyline_protocol::{BundleRoot, LostBody, PaymentId, Sequence, Timestamp, ValidatorIndex};
 
+use super::Direction;
 use super::table::{Layered, Table};
 use crate::address::Address;
 use crate::error::Result;
@@ -48,6 +49,21 @@ impl Losses {
         root: &BundleRoot,
     ) -> Result<Option<Address>> {
         self.notices.get([validator.0.into(), sequence.0, tag(&root.0)])
+    }
+
+    pub fn is_empty(&self) -> Result<bool> {
+        Ok(self.notices.scan([0; 3]..=[u64::MAX; 3], Direction::Ascending, 1)?.is_empty())
+    }
+
+    /// A validator's last notices, the newest first.
+    pub fn newest(&self, validator: ValidatorIndex, limit: usize) -> Result<Vec<Address>> {
+        let all = [validator.0.into(), 0, 0]..=[validator.0.into(), u64::MAX, u64::MAX];
+        Ok(self
+            .notices
+            .scan(all, Direction::Descending, limit)?
+            .into_iter()
+            .map(|(_, notice)| notice)
+            .collect())
     }
 
     /// The seals that may have lost this bundle.

@@ -136,6 +136,20 @@ impl<K: Copy + Ord> Proposer<K> {
         }
     }
 
+    /// Whether it is worth considering more of what an outage has left.
+    pub fn has_room_for_backlog(&self) -> bool {
+        self.lanes.has_room(Lane::Overdue)
+    }
+
+    /// Whether it is worth looking up a case's confirmed payments. If not, [`Self::poll_waiting`] will say when.
+    pub fn admit_confirmed(&mut self, case: K) -> bool {
+        let has_room = self.lanes.has_room(Lane::Confirmed);
+        if !has_room {
+            self.lanes.wait_for_room(Lane::Confirmed, case);
+        }
+        has_room
+    }
+
     /// A case that found no room, and is to be considered again now.
     pub fn poll_waiting(&mut self, now: Duration) -> Option<K> {
         self.lanes.poll_waiting(now)

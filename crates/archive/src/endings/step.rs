@@ -29,7 +29,7 @@ pub(super) struct Step {
 
 impl Open {
     /// Those that have voted for or against it in `round`.
-    pub(super) fn voted(&self, round: Round) -> ValidatorSet {
+    pub fn voted(&self, round: Round) -> ValidatorSet {
         self.tally.voters(round, Choice::Yes) | self.tally.voters(round, Choice::No)
     }
 

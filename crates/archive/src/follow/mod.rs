@@ -20,7 +20,7 @@ use tallyline_protocol::wire::ToValidator;
 use tallyline_protocol::{
     Evidence, MAX_ISSUED_AHEAD, Seal, SealOrVote, SecretKey, Sequence, Timestamp, ValidatorSet,
 };
-use tallyline_reader::{Begin, Followed, Follower, Links, Options, Progress, Resend};
+use tallyline_reader::{Begin, Followed, Follower, Links, Options, Progress};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -28,19 +28,22 @@ use tokio::task::JoinHandle;
 pub(crate) use self::skipping::Leave;
 use self::skipping::Skipping;
 use self::stalls::Stalls;
+use crate::endings::Transmit;
 use crate::error::{Error, Result};
 use crate::metrics::{Contact, Metrics};
 use crate::store::Store;
 use crate::writer::{Input, Stall};
 
 const UPKEEP: Duration = Duration::from_millis(50);
+/// A log that has brought no record for this long has stopped.
+const SILENCE: Duration = Duration::from_secs(2);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Following {
     store: Arc<Store>,
     metrics: Arc<Metrics>,
     writer: SyncSender<Input>,
-    resends: mpsc::Receiver<Resend>,
+    transmits: mpsc::Receiver<Transmit>,
     links: Links,
     follower: Follower,
     stalls: Stalls,
@@ -64,7 +67,7 @@ impl Following {
         identity: &SecretKey,
         leave: Option<Leave>,
         stalls: Vec<Stall>,
-        (writer, resends): (SyncSender<Input>, mpsc::Receiver<Resend>),
+        (writer, transmits): (SyncSender<Input>, mpsc::Receiver<Transmit>),
     ) -> Self {
         let network = store.network.clone();
         let links = Links::start(&network, Some(identity));
@@ -82,7 +85,7 @@ impl Following {
             store,
             metrics,
             writer,
-            resends,
+            transmits,
             links,
         }
     }
@@ -94,10 +97,10 @@ impl Following {
             let now = self.links.turn(&mut self.follower).await;
             self.follower.handle_timeout(now);
             let batch = self.drain(now)?;
+            self.transmit();
             if upkept.elapsed() >= UPKEEP {
                 upkept = Instant::now();
                 self.find_bodies(now)?;
-                self.resend();
                 self.note_level_logs(SystemClock.now());
                 self.report();
                 if self.stalls.is_pass_due(&self.store, now)? {
@@ -168,10 +171,16 @@ impl Following {
         Ok(())
     }
 
-    fn resend(&mut self) {
-        while let Ok((bundle, validators)) = self.resends.try_recv() {
-            self.metrics.resent.inc_by(bundle.ids().len() as u64);
-            validators.iter().for_each(|validator| self.follower.submit(validator, &bundle));
+    fn transmit(&mut self) {
+        while let Ok(Transmit { to, message }) = self.transmits.try_recv() {
+            match &message {
+                ToValidator::Submit(_, body) => _ = self.metrics.resent.inc_by(body.claimed_count() as u64),
+                ToValidator::Propose(it) => {
+                    _ = self.metrics.proposed.inc_by(it.yes.iter().chain(it.no.iter()).count() as u64)
+                }
+                _ => {}
+            }
+            self.links.broadcast(to, &message);
         }
     }
 
@@ -232,9 +241,15 @@ impl Following {
     }
 
     fn report(&mut self) {
+        let mut live = ValidatorSet::default();
         for ((validator, _), contact) in self.store.network.validators().zip(&mut self.contacts) {
-            contact.connected = self.follower.progress(validator).connected;
+            let Progress { connected, behind, .. } = self.follower.progress(validator);
+            contact.connected = connected;
+            if connected && !behind && contact.last.is_some_and(|(at, _)| at.elapsed() < SILENCE) {
+                live.insert(validator);
+            }
         }
+        *self.metrics.live.lock() = live;
         self.metrics.contacts.lock().clone_from(&self.contacts);
         self.metrics.stuck_logs.set(self.skipping.stuck_logs() as i64);
         if self.metrics.is_ready() || self.metrics.is_stuck(Instant::now()) {

@@ -13,14 +13,13 @@ use tallyline_service::api::archive::{FeedPage, FeedQuery, Position, Positions};
 
 use super::amendments::require_all;
 use super::turns::{Kind, Turn, Turns};
-use super::{Answer, parse, parse_cursor};
+use super::{Answer, MAX_WAIT_MS, parse, parse_cursor};
 use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::frontend::{Frontend, Pool};
 use crate::query::QueryContext;
 
 const DEFAULT_WAIT_MS: u32 = 10_000;
-const MAX_WAIT_MS: u32 = 25_000;
 const POLL: Duration = Duration::from_millis(50);
 
 /// Confirmed payments to a bank's accounts, each at least once, but for those among its exceptions.

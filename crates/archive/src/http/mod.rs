@@ -6,18 +6,24 @@
 mod accounts;
 mod amendments;
 mod banks;
+mod lines;
 mod logs;
 mod payments;
+mod requests;
 mod turns;
 
 use std::fmt::Display;
 use std::str::FromStr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::Html;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Serialize;
+use tallyline_protocol::{Retry, SecretKey};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::Status;
 use tallyline_service::api::gateway::NetworkDescription;
@@ -32,6 +38,8 @@ const EXPLORER: &str = include_str!("../../../../explorer/dist/index.html");
 
 const DEFAULT_PAGE: u32 = 50;
 const MAX_PAGE: u32 = 500;
+/// Less than a proxy waits for an answer.
+const MAX_WAIT_MS: u32 = 25_000;
 
 type Answer<T> = Result<T, Problem>;
 
@@ -54,6 +62,9 @@ type Answer<T> = Result<T, Problem>;
         payments::import,
         accounts::history,
         accounts::incoming,
+        lines::settled,
+        lines::import,
+        requests::expiry,
         banks::feed,
         banks::exceptions,
         banks::positions,
@@ -67,7 +78,7 @@ type Answer<T> = Result<T, Problem>;
 )]
 struct Api;
 
-pub(crate) fn routes(frontend: Frontend, amendments: Amendments) -> Router {
+pub(crate) fn routes(frontend: Frontend, amendments: Amendments, identity: SecretKey) -> Router {
     let monitor = frontend.metrics.monitor.router();
     Router::new()
         .route("/", get(async || Html(EXPLORER)))
@@ -83,6 +94,9 @@ pub(crate) fn routes(frontend: Frontend, amendments: Amendments) -> Router {
         .route("/v1/receipts", post(payments::import))
         .route("/v1/accounts/{account}/payments", get(accounts::history))
         .route("/v1/accounts/{account}/incoming", get(accounts::incoming))
+        .route("/v1/accounts/{account}/settled", get(lines::settled))
+        .route("/v1/releases", post(lines::import))
+        .route("/v1/expiry", get(requests::expiry).layer(Extension(Arc::new(identity))))
         .route("/v1/banks/{bank}/feed", get(banks::feed))
         .route("/v1/banks/{bank}/exceptions", get(banks::exceptions))
         .route("/v1/positions", get(banks::positions))
@@ -136,4 +150,38 @@ fn check_cursor(frontend: &Frontend, cursor: HistoryCursor) -> Answer<()> {
 /// For a list whose items prove themselves, and are of use even if it may lack some.
 fn whole_list<T: Serialize>(readiness: Answer<()>, held: Vec<T>) -> Answer<Json<Vec<T>>> {
     readiness.map_err(|behind| behind.with("held", &held)).map(|()| Json(held))
+}
+
+fn unprocessable(code: &str, detail: impl Display) -> Problem {
+    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, code, Retry::No, detail)
+}
+
+/// The time for which a request may be held until its answer is final.
+struct Wait {
+    began: Instant,
+    limit: Duration,
+}
+
+impl Wait {
+    const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
+    const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+    fn new(wait_ms: Option<u32>) -> Self {
+        Self {
+            began: Instant::now(),
+            limit: Duration::from_millis(wait_ms.unwrap_or(0).min(MAX_WAIT_MS).into()),
+        }
+    }
+
+    /// Sleeps until the next look, unless the time is up. Looks get rarer, so that long waits cost little.
+    async fn pause(&self) -> bool {
+        let waited = self.began.elapsed();
+        if waited < self.limit {
+            tokio::time::sleep(
+                (waited / 10).clamp(Self::SHORTEST_PAUSE, Self::LONGEST_PAUSE).min(self.limit - waited),
+            )
+            .await;
+        }
+        waited < self.limit
+    }
 }

@@ -10,12 +10,11 @@ use axum::response::{IntoResponse, Response};
 use tallyline_protocol::{Fate, Payment, ProofFile, Reference, Retry, wire};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{
-    Endorsed, History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, Votes,
+    Endorsed, History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, StatusQuery, Votes, WaitQuery,
 };
 use tallyline_service::api::text::Base64;
-use tokio::sync::oneshot;
 
-use super::{Answer, page_size, parse, parse_cursor};
+use super::{Answer, Wait, page_size, parse, parse_cursor, unprocessable};
 use crate::disk::Search;
 use crate::error::Result;
 use crate::frontend::{Frontend, Pool};
@@ -65,32 +64,44 @@ pub(super) async fn search(
 
 /// Where a payment stands.
 #[utoipa::path(get, path = "/v1/payments/{id}", operation_id = "payment_status",
-    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
+    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$"), StatusQuery),
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn status(
     Shared(frontend): Shared<Frontend>,
     Path(id): Path<String>,
+    Query(query): Query<StatusQuery>,
 ) -> Answer<Json<PaymentStatus>> {
-    let began = Instant::now();
-    let found =
-        find(&frontend, Pool::Status, &id, |context, known, judged| Ok(context.status(known, judged.fate)))
-            .await;
-    frontend.metrics.query_seconds.observe(began.elapsed().as_secs_f64());
-    found.map(Json)
+    let wait = Wait::new(query.wait_ms);
+    loop {
+        let began = Instant::now();
+        let found = find(&frontend, Pool::Status, &id, |context, known, judged| {
+            let proof = if query.proof == Some(true) { context.proof(known, judged)? } else { None };
+            Ok(PaymentStatus { proof, ..context.status(known, judged) })
+        });
+        let found = found.await;
+        frontend.metrics.query_seconds.observe(began.elapsed().as_secs_f64());
+        if is_final(&found) || !wait.pause().await {
+            return found.map(Json);
+        }
+    }
 }
 
-/// Each validator's first vote for a payment.
+fn is_final(answer: &Answer<PaymentStatus>) -> bool {
+    answer.as_ref().map_or_else(|problem| !problem.retry, |found| found.state.is_final())
+}
+
+/// Each validator's first yes for a payment.
 #[utoipa::path(get, path = "/v1/payments/{id}/votes",
     params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, body = Votes), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn votes(Shared(frontend): Shared<Frontend>, Path(id): Path<String>) -> Answer<Json<Votes>> {
     let found = find(&frontend, Pool::Proofs, &id, |context, known, judged| {
-        Ok(Votes { status: context.status(known, judged.fate), votes: context.votes(known)? })
+        Ok(Votes { status: context.status(known, judged), votes: context.votes(known)? })
     });
     found.await.map(Json)
 }
 
-/// A payment's votes, in any state, in a form that can be verified. They show a payer that a range is taken, even if the vote is split.
+/// A payment's yeses of round 0, in any state, in a form that can be verified. They show a payer that a range is taken, even if the vote is split.
 #[utoipa::path(get, path = "/v1/payments/{id}/endorsement",
     params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, body = Endorsed), (status = "default", body = Problem, content_type = "application/problem+json")))]
@@ -102,7 +113,7 @@ pub(super) async fn endorsement(
     // Votes prove themselves, so they are given however far behind the archive is.
     let readiness = frontend.require_ready();
     let votes = frontend.query(Pool::Proofs, |context| match context.find(id)? {
-        Some(known) => context.all_votes(&known).map(Ok),
+        Some(known) => context.first_round(&known).map(Ok),
         None => Ok(readiness.clone().and(Err(unseen(context)))),
     });
     Ok(Json(Endorsed { endorsement: Base64(wire::encode(&votes.await??)) }))
@@ -119,7 +130,7 @@ pub(super) async fn receipt(
     Query(query): Query<ReceiptQuery>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    let build = |context: &mut QueryContext, known: &KnownPayment, _: &[KnownPayment]| {
+    let build = |context: &mut QueryContext, known: &KnownPayment, _: &Judgement| {
         context.receipt_as(known, query.packed)
     };
     proof(&frontend, &id, &headers, (Fate::Confirmed, "not_confirmed"), build).await
@@ -135,23 +146,32 @@ pub(super) async fn death(
     Path(id): Path<String>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    proof(&frontend, &id, &headers, (Fate::Dead, "not_dead"), |context, known, rivals| {
-        context.death(known, rivals)
+    proof(&frontend, &id, &headers, (Fate::Dead, "not_dead"), |context, known, judged| {
+        context.death(known, judged)
     })
     .await
 }
 
 /// Where a payment stands, with its proof. A payment that every validator refused is in no log, so only its
-/// bytes can show that it is dead.
-#[utoipa::path(post, path = "/v1/payments/lookup", request_body = Lookup,
+/// bytes can show that it is dead. If it has no yes, and too few votes against it, the archive has the validators log their noes.
+#[utoipa::path(post, path = "/v1/payments/lookup", request_body = Lookup, params(WaitQuery),
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn lookup(
     Shared(frontend): Shared<Frontend>,
+    Query(query): Query<WaitQuery>,
     Json(lookup): Json<Lookup>,
 ) -> Answer<Json<PaymentStatus>> {
-    let payment = wire::decode(&lookup.payment.0)
+    let payment: Payment = wire::decode(&lookup.payment.0)
         .map_err(|error| Problem::bad_request("malformed", format!("this is not a payment: {error}")))?;
-    look_up(&frontend, payment).await.map(Json)
+    let wait = Wait::new(query.wait_ms);
+    let verdict = frontend.read(Pool::Proofs, |store| Ok(payment.verify(&store.network))).await?;
+    verdict.map_err(|invalid| unprocessable("invalid_payment", invalid).with("reason", invalid))?;
+    loop {
+        let found = look_up(&frontend, payment).await;
+        if is_final(&found) || !wait.pause().await {
+            return found.map(Json);
+        }
+    }
 }
 
 /// Takes a receipt as votes. It confirms a payment here even if liars hide their votes from this archive. Success
@@ -175,29 +195,27 @@ pub(super) async fn import(
     let payment = *receipt.payment();
     // Nearly always the logs have shown every vote, and the writer need not be troubled.
     if frontend.read(Pool::Proofs, |store| QueryContext::new(store).adds_anything(&receipt)).await? {
-        let (reply, imported) = oneshot::channel();
-        frontend.writer.try_send(Input::Receipt(Box::new(receipt), reply)).map_err(|_| Frontend::busy())?;
-        imported.await.map_err(|_| Frontend::busy())?;
+        frontend.write(|reply| Input::Receipt(Box::new(receipt), reply)).await?;
     }
     frontend.sync_up_to(frontend.store.journal.written()).await?;
     look_up(&frontend, payment).await.map(Json)
 }
 
+/// For a valid payment.
 async fn look_up(frontend: &Frontend, payment: Payment) -> Answer<PaymentStatus> {
     let readiness = frontend.require_ready();
     let status = frontend.query(Pool::Proofs, |context| {
-        if let Err(invalid) = payment.verify(&context.store.network) {
-            return Ok(Err(unprocessable("invalid_payment", invalid).with("reason", invalid)));
-        }
         let known = context.with_votes(payment)?;
         let judged = context.judge(&known)?;
+        if judged.fate == Fate::Pending && !judged.tally.has_a_yes() && judged.tally.counts().next().is_some()
+        {
+            // If the writer has no room, the next look asks again.
+            _ = frontend.writer.try_send(Input::Lookup(Box::new((payment, judged.tally.clone()))));
+        }
         if let Err(behind) = check_known(context, &known, &judged, &readiness) {
             return Ok(Err(behind));
         }
-        Ok(Ok(PaymentStatus {
-            proof: context.proof(&known, &judged)?,
-            ..context.status(&known, judged.fate)
-        }))
+        Ok(Ok(PaymentStatus { proof: context.proof(&known, &judged)?, ..context.status(&known, &judged) }))
     });
     status.await?
 }
@@ -222,10 +240,10 @@ async fn proof(
     id: &str,
     headers: &HeaderMap,
     (wanted, otherwise): (Fate, &'static str),
-    build: impl Fn(&mut QueryContext, &KnownPayment, &[KnownPayment]) -> Result<Base64>,
+    build: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<Base64>,
 ) -> Answer<Response> {
-    let found = find(frontend, Pool::Proofs, id, |context, known, Judgement { fate, rivals, .. }| {
-        Ok((*fate, (*fate == wanted).then(|| build(context, known, rivals)).transpose()?))
+    let found = find(frontend, Pool::Proofs, id, |context, known, judged| {
+        Ok((judged.fate, (judged.fate == wanted).then(|| build(context, known, judged)).transpose()?))
     });
     match found.await? {
         (_, Some(Base64(file))) if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) => {
@@ -274,8 +292,4 @@ fn unseen(context: &QueryContext) -> Problem {
         .with("caught_up_to", context.caught_up_to)
         .with("horizon", context.horizon.max(unheard.horizon()))
         .with("unheard", Vec::from_iter(unheard.logs.iter()))
-}
-
-fn unprocessable(code: &str, detail: impl std::fmt::Display) -> Problem {
-    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, code, Retry::No, detail)
 }

@@ -3,17 +3,21 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyline_protocol::{Bundle, Fate, Network, Payment, PaymentId, Quorum, Receipt, Timestamp, wire};
+use tallyline_protocol::{
+    Bundle, Choice, Fate, Network, Payment, PaymentId, Quorum, Receipt, Record, Terms, Timestamp, wire,
+};
 use tallyline_service::api::archive::{PaymentStatus, State};
 use tallyline_service::api::text::Base64;
 
+use super::Judgement;
+use super::judgement::Rows;
 use crate::address::{Address, Location};
 use crate::disk::{Entry, Outcome, id_tag};
 use crate::error::{Error, Result};
 use crate::known_payment::{KnownPayment, PaymentCopy};
 use crate::recall::Unheard;
 use crate::store::Store;
-use crate::tally::Tally;
+use crate::tally::BundleTally;
 
 /// A payment can have its votes in as many bundles as there are validators. These are 75 MB if all are full.
 const MAX_CACHED: usize = 256;
@@ -39,8 +43,11 @@ pub(crate) struct QueryContext<'a> {
     /// How much has been read so far, in rows. Whoever has many payments to go through stops early by this.
     pub work: usize,
     contents: Cache<Contents>,
-    tallies: Cache<Tally>,
+    tallies: Cache<BundleTally>,
     pub(super) bundles: Cache<Bundle>,
+    pub(super) records: Cache<Record>,
+    /// What the last search for rivals read.
+    pub(super) rows: Rows,
 }
 
 /// A bundle's payments, or an imported receipt's one.
@@ -120,6 +127,8 @@ impl<'a> QueryContext<'a> {
             contents: Cache(BTreeMap::new()),
             tallies: Cache(BTreeMap::new()),
             bundles: Cache(BTreeMap::new()),
+            records: Cache(BTreeMap::new()),
+            rows: Rows::default(),
         }
     }
 
@@ -131,10 +140,10 @@ impl<'a> QueryContext<'a> {
         })
     }
 
-    pub fn tally(&mut self, address: Address) -> Result<Arc<Tally>> {
+    pub fn tally(&mut self, address: Address) -> Result<Arc<BundleTally>> {
         let size = self.contents(address)?.payments().len();
         self.tallies.get(address, || {
-            let tally = self.store.index.tally(address, Tally::clone)?;
+            let tally = self.store.index.tally(address, BundleTally::clone)?;
             let newest = tally.ballots().iter().map(|ballot| ballot.source).fold(address, Address::max);
             self.read_up_to = self.read_up_to.max(Address(newest.0.saturating_add(1)));
             tally.fits(size, self.quorum).then_some(tally).ok_or(Error::DamagedIndex)
@@ -151,16 +160,23 @@ impl<'a> QueryContext<'a> {
 
     /// `None` unless a valid payment with this id has been seen. Liars can log invalid ones.
     pub fn find(&mut self, id: PaymentId) -> Result<Option<KnownPayment>> {
-        let copies = self.copies(id)?;
+        let network = &self.store.network;
+        let copies = self.copies(id, |terms| terms.id(network) == id)?;
         let voted: Vec<_> = copies.iter().map(|copy| Ok(copy.location)).collect();
         for location in voted.into_iter().chain(self.store.index.unvoted(&id)) {
             let location = location?;
             let payment = self.payment(location)?;
             if payment.id(&self.store.network) == id && self.is_valid(location)? {
-                return Ok(Some(KnownPayment { id, payment, copies }));
+                return Ok(Some(KnownPayment::new(id, payment, copies)));
             }
         }
         Ok(None)
+    }
+
+    /// The same for the terms at `copy`, which may be a liar's, with a wrong signature.
+    pub fn find_at(&mut self, copy: Location) -> Result<Option<KnownPayment>> {
+        let id = self.payment(copy)?.id(&self.store.network);
+        self.find(id)
     }
 
     pub fn is_valid(&mut self, copy: Location) -> Result<bool> {
@@ -174,12 +190,12 @@ impl<'a> QueryContext<'a> {
     /// Gathers the votes of a valid payment, whether or not it has been seen.
     pub fn with_votes(&mut self, payment: Payment) -> Result<KnownPayment> {
         let id = payment.id(&self.store.network);
-        Ok(KnownPayment { id, payment, copies: self.copies(id)? })
+        Ok(KnownPayment::new(id, payment, self.copies(id, |terms| *terms == payment.terms)?))
     }
 
     /// The time before which nobody can have held the payment's receipt.
     pub fn earliest_receipt(&self, known: &KnownPayment) -> Timestamp {
-        self.quorum.earliest_receipt(&known.first_votes(self.quorum).timestamps(), &self.heads_for(known))
+        self.quorum.earliest_receipt(&known.first_yeses(self.quorum).timestamps(), &self.heads_for(known))
     }
 
     /// How far each log is known to lack a vote for the payment, if it does.
@@ -195,8 +211,17 @@ impl<'a> QueryContext<'a> {
         heads
     }
 
-    pub fn status(&self, known: &KnownPayment, fate: Fate) -> PaymentStatus {
-        let (terms, votes) = (&known.payment.terms, known.first_votes(self.quorum).timestamps());
+    /// Where a payment stands by its own votes, which is all that a confirmed one needs.
+    pub fn own_status(&self, known: &KnownPayment) -> PaymentStatus {
+        self.status(known, &Judgement::of(self, known, Vec::new()))
+    }
+
+    pub fn status(
+        &self,
+        known: &KnownPayment,
+        &Judgement { fate, round, ref tally, .. }: &Judgement,
+    ) -> PaymentStatus {
+        let (terms, votes) = (&known.payment.terms, known.first_yeses(self.quorum).timestamps());
         let sway = self.quorum.sway(&votes, &self.heads_for(known));
         PaymentStatus {
             id: known.id,
@@ -212,9 +237,11 @@ impl<'a> QueryContext<'a> {
             offset: terms.offset.0,
             amount: terms.amount.0,
             votes: votes.iter().flatten().count(),
-            round: 0,
-            noes: 0,
-            timestamp: self.quorum.confirmed(&votes),
+            round: round.0,
+            noes: if fate == Fate::Confirmed { 0 } else { tally.voters(round, Choice::No).len() },
+            timestamp: self
+                .quorum
+                .confirmed(&known.first_votes(self.quorum, round, Choice::Yes).timestamps()),
             min: sway.min,
             max: sway.max,
             caught_up_to: self.caught_up_to,
@@ -223,12 +250,12 @@ impl<'a> QueryContext<'a> {
         }
     }
 
-    fn copies(&mut self, id: PaymentId) -> Result<Vec<PaymentCopy>> {
+    fn copies(&mut self, id: PaymentId, has_it: impl Fn(&Terms) -> bool) -> Result<Vec<PaymentCopy>> {
         let mut copies = Vec::new();
         for location in self.store.index.voted(id_tag(&id)) {
             let location = location?;
             self.work += 1;
-            if self.payment(location)?.id(&self.store.network) == id {
+            if has_it(&self.payment(location)?.terms) {
                 copies.push(PaymentCopy { location, tally: self.tally(location.address())? });
             }
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
-use tallyline_protocol::{BankIndex, Extract, Payment, Place, Record, wire};
+use tallyline_protocol::{BankIndex, Extract, Payment, Place, Record, Round, VoidVotes, wire};
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::text::Base64;
 
@@ -12,7 +12,7 @@ use crate::cursor::Cursor;
 use crate::disk::{Direction, Entry};
 use crate::error::{Error, Result};
 use crate::store::Store;
-use crate::tally::{Ballot, Tally};
+use crate::tally::{BundleTally, HeldBallot};
 
 /// A page ends at whichever of these it reaches first.
 const MAX_OUTCOMES_SCANNED: usize = 4096;
@@ -89,14 +89,11 @@ impl QueryContext<'_> {
                 page.add_proof(self.receipt(&known)?);
             }
             Entry::Void(report) => {
-                // That copy may be a liar's, with the right terms and a wrong signature.
-                let id = self.payment(report.copy)?.id(&self.store.network);
-                let known = self.find(id)?.ok_or(Error::DamagedIndex)?;
-                let rivals = Judgement::against(self, &known, &report.rivals, Default::default())?.rivals;
-                let votes = self.void_votes(&known, &rivals)?;
-                page.proof_bytes += votes.0.len();
-                page.void.push(votes);
+                let known = self.find_at(report.copy)?.ok_or(Error::DamagedIndex)?;
+                let judged = Judgement::against(self, &known, &report.rivals)?;
+                page.add_void(&self.void_votes(&known, &judged)?);
             }
+            Entry::Release(proof, _) => proof.voids.iter().for_each(|votes| page.add_void(votes)),
             _ => return Err(Error::DamagedIndex),
         }
         Ok(())
@@ -173,7 +170,7 @@ impl QueryContext<'_> {
     /// or have them in records that are too large.
     fn add_split(&mut self, page: &mut Page, payment: Payment) -> Result<()> {
         let known = self.with_votes(payment)?;
-        let mut logged = known.counted(self.quorum);
+        let mut logged = known.confirming(self.quorum);
         logged.retain(|stored| !stored.is_imported());
         // The earliest are those by which it was announced, and so lie in few bundles.
         logged.sort_by_key(|stored| (stored.ballot.weight, stored.ballot.source));
@@ -200,7 +197,7 @@ impl Page {
     fn add_payment<'a>(
         &mut self,
         store: &Store,
-        ballots: impl IntoIterator<Item = &'a Ballot>,
+        ballots: impl IntoIterator<Item = &'a HeldBallot>,
         payment: (Payment, Vec<Place>),
     ) -> Result<()> {
         for ballot in ballots {
@@ -213,14 +210,20 @@ impl Page {
         Ok(())
     }
 
+    fn add_void(&mut self, votes: &VoidVotes) {
+        let votes = wire::encode(votes);
+        self.proof_bytes += votes.len();
+        self.void.push(Base64(votes));
+    }
+
     fn add_proof(&mut self, proof: Base64) {
         self.proof_bytes += proof.0.len();
         self.proofs.push(proof);
     }
 }
 
-fn fit_a_page<'a>(ballots: impl Iterator<Item = &'a Ballot>) -> bool {
-    ballots.map(|ballot| (usize::from(ballot.weight) + 1) * Ballot::WEIGHT_BYTES).sum::<usize>()
+fn fit_a_page<'a>(ballots: impl Iterator<Item = &'a HeldBallot>) -> bool {
+    ballots.map(|ballot| (usize::from(ballot.weight) + 1) * HeldBallot::WEIGHT_BYTES).sum::<usize>()
         <= MAX_BACKING_BYTES
 }
 
@@ -228,33 +231,38 @@ fn fit_a_page<'a>(ballots: impl Iterator<Item = &'a Ballot>) -> bool {
 /// validators for every bundle, so that neighbouring bundles share their records.
 struct Backing<'a> {
     /// Each with whether its record is on the page.
-    ballots: Vec<(&'a Ballot, bool)>,
+    ballots: Vec<(&'a HeldBallot, bool)>,
     /// How many of those on the page leave nothing out.
     whole: usize,
 }
 
 impl<'a> Backing<'a> {
-    fn new(tally: &'a Tally) -> Self {
-        let mut ballots: Vec<_> = tally.ballots().iter().map(|ballot| (ballot, false)).collect();
+    fn new(tally: &'a BundleTally) -> Self {
+        let first_round = tally.ballots().iter().filter(|ballot| ballot.round() == Round::FIRST);
+        let mut ballots: Vec<_> = first_round.map(|ballot| (ballot, false)).collect();
         ballots.sort_by_key(|(ballot, _)| (ballot.weight, ballot.validator));
         Self { ballots, whole: 0 }
     }
 
     /// The ballots that the page still needs for one payment. `None` unless this bundle alone has a quorum for it that fits.
-    fn more_for(&mut self, index: usize, needed: usize) -> Option<Vec<&'a Ballot>> {
+    fn more_for(&mut self, index: usize, needed: usize) -> Option<Vec<&'a HeldBallot>> {
         let mut more = Vec::new();
         if self.whole >= needed {
             return Some(more);
         }
-        let quorum: Vec<_> =
-            self.ballots.iter_mut().filter(|(ballot, _)| ballot.covers(index)).take(needed).collect();
+        let quorum: Vec<_> = self
+            .ballots
+            .iter_mut()
+            .filter(|(ballot, _)| ballot.is_first_round_yes(index))
+            .take(needed)
+            .collect();
         if quorum.len() < needed || !fit_a_page(quorum.iter().map(|(ballot, _)| *ballot)) {
             return None;
         }
         for (ballot, added) in quorum {
             if !std::mem::replace(added, true) {
                 more.push(*ballot);
-                self.whole += usize::from(ballot.exclusions.is_empty());
+                self.whole += usize::from(ballot.exclusions().is_empty());
             }
         }
         Some(more)

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use tallyline_protocol::{Account, Fate, Payment, Terms};
+use tallyline_protocol::{Account, Fate, Offset, Payment, Terms};
 use tallyline_service::api::archive::{History, Incoming};
 
 use super::QueryContext;
@@ -26,18 +26,25 @@ const MAX_RIVAL_ROWS: usize = 1024;
 pub(crate) struct HistoryCursor(u64, u64);
 
 impl QueryContext<'_> {
-    /// The valid payments seen from an account, highest range first.
-    pub fn outgoing(&mut self, payer: &Account, from: HistoryCursor, limit: usize) -> Result<History> {
+    /// The valid payments seen from an account that end `above` a point, highest range first.
+    pub fn outgoing(
+        &mut self,
+        payer: &Account,
+        above: Offset,
+        from: HistoryCursor,
+        limit: usize,
+    ) -> Result<History> {
         let tag = account_tag(payer);
-        let (range, mut horizon) = ([tag, 0, 0]..=[tag, from.0, from.1], self.horizon);
+        let (range, mut horizon) =
+            ([tag, above.0.saturating_add(1), 0]..=[tag, from.0, from.1], self.horizon);
         let rows = self.store.index.outgoing.scan(range, Direction::Descending, limit + 1)?;
         let (mut payments, mut unread) = (Vec::new(), rows.iter());
-        for &(_, (.., location)) in unread.by_ref().take(limit) {
-            let terms = self.payment(location)?.terms;
+        for (_, listed) in unread.by_ref().take(limit) {
+            let terms = self.payment(listed.location)?.terms;
             if let Some(known) = self.find(terms.id(&self.store.network))?.filter(|_| terms.payer == *payer) {
                 let judged = self.judge(&known)?;
                 horizon = horizon.max(self.may_have_forgotten(&known, &judged).then_some(terms.issued_at));
-                payments.push(self.status(&known, judged.fate));
+                payments.push(self.status(&known, &judged));
             }
             if self.work >= PAGE_WORK {
                 break;
@@ -55,9 +62,9 @@ impl QueryContext<'_> {
 
     /// The confirmed payments of one list by reference, the last issued first.
     ///
-    /// A till takes an empty list to mean that nobody paid. The logs that the archive holds need not be those of a payment's
+    /// The logs that the archive holds need not be those of a payment's
     /// voters, so they show only that every earlier payment has been *seen*. A page is therefore caught up no further than
-    /// the time from which a pending payment on it can have had a receipt. One that rivals or floors deny a quorum holds up nothing.
+    /// the time from which a pending payment on it can have had a receipt. A dead one holds up nothing.
     ///
     /// No long search is made here. Such a payment counts as pending until the writer's own search has ruled it out.
     pub fn with_reference(&mut self, search: Search, from: HistoryCursor, limit: usize) -> Result<History> {
@@ -77,7 +84,7 @@ impl QueryContext<'_> {
                     judged => judged?.fate,
                 };
                 match fate {
-                    Fate::Confirmed => payments.push(self.status(&known, Fate::Confirmed)),
+                    Fate::Confirmed => payments.push(self.own_status(&known)),
                     Fate::Pending => caught_up_to = caught_up_to.min(self.earliest_receipt(&known)),
                     Fate::Contested | Fate::Dead => {}
                 }
@@ -106,7 +113,7 @@ impl QueryContext<'_> {
             let payment = self.announced(Location(location))?;
             if is_match(&payment.terms) {
                 let known = self.with_votes(payment)?;
-                payments.push(self.status(&known, Fate::Confirmed));
+                payments.push(self.own_status(&known));
             }
             if self.work >= PAGE_WORK {
                 break;

@@ -1,47 +1,73 @@
-//! Finding what stands in a payment's way, and so its fate.
+//! Finding a payment's rivals, and so its fate.
 //!
-//! A range that starts low may end anywhere, so the search reads the keys of all the payer's payments that end above the
-//! start of this one. That is a handful, unless the payer is very busy or means harm. No search is cut short and then
-//! believed: one that outruns its allowance fails, and is done again where it holds up nobody else.
+//! A rival may end anywhere above the payment's `known`, so the search reads the rows of all the payer's payments that do.
+//! That is a handful, unless the payer is very busy or means harm. No search is cut short and then believed: one that outruns
+//! its allowance fails, and is done again where it holds up nobody else. Searches of one account share what they have read.
+
+use std::sync::Arc;
 
 use tallyline_protocol::{
-    Fate, MAX_ISSUED_AHEAD, Obstacle, Offset, Opposition, PaymentId, Range, Terms, ValidatorSet,
+    Choice, Claim, Fate, MAX_ISSUED_AHEAD, PaymentId, Round, Standing, Tally, Terms, ValidatorSet,
 };
 
 use super::QueryContext;
-use crate::disk::{Entry, account_tag, id_tag};
+use crate::address::Location;
+use crate::disk::{Direction, Entry, account_tag, id_tag};
 use crate::error::{Error, Result};
-use crate::known_payment::{KnownPayment, StoredVote};
+use crate::known_payment::KnownPayment;
 
 /// A search goes this far even if the payment is already dead, so that in an ordinary dispute every rival is seen.
 const MIN_ROWS: usize = 16;
+const MAX_PAGE_ROWS: usize = 4096;
+/// Some ten megabytes. A longer search keeps nothing for the next.
+const MAX_KEPT_ROWS: usize = 1 << 16;
 
 /// Where a payment stands, and why.
 pub(crate) struct Judgement {
     pub fate: Fate,
-    pub opposition: Opposition,
-    /// Each has a voter that none before it has, so there are at most n.
-    pub rivals: Vec<KnownPayment>,
+    /// The round that ends it, or else the highest with a vote.
+    pub round: Round,
+    /// Its votes, with its rivals' yeses as noes.
+    pub tally: Tally,
+    /// Each has a yes that none before it has.
+    pub rivals: Vec<Arc<KnownPayment>>,
     /// Whether the journal says that the payment is dead.
     pub is_recorded: bool,
 }
 
+/// Consecutive rows of one payer's payments.
+#[derive(Default)]
+pub(super) struct Rows {
+    /// No row lies between this key and the first of them.
+    from: Option<[u64; 3]>,
+    rows: Vec<Row>,
+    /// The key of the row after the last, if there is one.
+    next: Option<[u64; 3]>,
+}
+
+struct Row {
+    key: [u64; 3],
+    claim: Claim,
+    location: Location,
+    /// Shared with the row before if they are equal, as those of one run mostly are.
+    votes: Option<Arc<Tally>>,
+    known: Option<Option<Arc<KnownPayment>>>,
+}
+
 impl Judgement {
-    /// The judgement of a payment if these are all its rivals, and only `floors` have stamped a floor above it.
-    pub fn against(
-        context: &mut QueryContext,
-        known: &KnownPayment,
-        rivals: &[PaymentId],
-        floors: ValidatorSet,
-    ) -> Result<Self> {
-        let find = |&id| context.find(id)?.ok_or(Error::DamagedIndex);
-        let (rivals, mut opposition) = (
-            rivals.iter().map(find).collect::<Result<Vec<_>>>()?,
-            Opposition { floors, ..Opposition::default() },
-        );
-        rivals.iter().for_each(|rival| opposition.add(Obstacle::Rival, rival.voters()));
-        let fate = Fate::of(context.quorum, known.voters(), &opposition);
-        Ok(Self { fate, opposition, rivals, is_recorded: false })
+    /// The judgement of a payment if these are all its rivals.
+    pub fn against(context: &mut QueryContext, known: &KnownPayment, rivals: &[PaymentId]) -> Result<Self> {
+        let find = |&id| context.find(id)?.map(Arc::new).ok_or(Error::DamagedIndex);
+        let rivals = rivals.iter().map(find).collect::<Result<_>>()?;
+        Ok(Self::of(context, known, rivals))
+    }
+
+    /// The same, for rivals that have been read.
+    pub fn of(context: &QueryContext, known: &KnownPayment, rivals: Vec<Arc<KnownPayment>>) -> Self {
+        let mut tally = known.tally.clone();
+        rivals.iter().for_each(|rival| tally.add_rival(&rival.tally));
+        let Standing { fate, round } = tally.standing(context.quorum, known.payment.terms.kind());
+        Self { fate, round, tally, rivals, is_recorded: false }
     }
 
     pub fn rival_ids(&self) -> Vec<PaymentId> {
@@ -50,10 +76,10 @@ impl Judgement {
 }
 
 impl QueryContext<'_> {
-    /// Fails with [`Error::LongSearch`] if it would have to read more than [`Self::max_rows`].
+    /// Fails with [`Error::LongSearch`] if it would have to go through more than [`Self::max_rows`].
     pub fn judge(&mut self, known: &KnownPayment) -> Result<Judgement> {
         if known.is_confirmed(self.quorum) {
-            return Judgement::against(self, known, &[], ValidatorSet::default());
+            return Ok(Judgement::of(self, known, Vec::new()));
         }
         self.recorded_death(known)?.map_or_else(|| self.search(known), Ok)
     }
@@ -62,7 +88,7 @@ impl QueryContext<'_> {
     pub fn may_have_forgotten(&self, known: &KnownPayment, judged: &Judgement) -> bool {
         !judged.fate.is_final()
             && (self.unheard.could_confirm(self.quorum, known)
-                || self.unheard.could_kill(self.quorum, &judged.rivals))
+                || self.unheard.could_kill(self.quorum, known, judged))
     }
 
     /// Whether an archive that lost nothing might list this payment as confirmed, while this one does not.
@@ -70,15 +96,15 @@ impl QueryContext<'_> {
         !known.is_announced() && self.unheard.could_confirm(self.quorum, known)
     }
 
-    pub fn recorded_death(&mut self, known: &KnownPayment) -> Result<Option<Judgement>> {
+    fn recorded_death(&mut self, known: &KnownPayment) -> Result<Option<Judgement>> {
         for address in self.store.index.deaths(&known.id) {
             let Entry::Void(report) = self.store.journal.read(address?)? else {
                 return Err(Error::DamagedIndex);
             };
-            if self.payment(report.copy)?.id(&self.store.network) == known.id {
+            if self.payment(report.copy)?.terms == known.payment.terms {
                 return Ok(Some(Judgement {
                     is_recorded: true,
-                    ..Judgement::against(self, known, &report.rivals, ValidatorSet::default())?
+                    ..Judgement::against(self, known, &report.rivals)?
                 }));
             }
         }
@@ -93,58 +119,111 @@ impl QueryContext<'_> {
         whole.map(|((validator, _), _)| validator).collect()
     }
 
-    /// Looks for what is in the payment's way, even if it is confirmed.
+    /// Looks for the payment's rivals, even if it is confirmed.
     pub fn search(&mut self, known: &KnownPayment) -> Result<Judgement> {
-        let (index, terms) = (&self.store.index, &known.payment.terms);
-        let (payer, range, voters) = (account_tag(&terms.payer), terms.range(), known.voters());
-        let (mut opposition, mut rivals) = (Opposition::default(), Vec::new());
-        let may_be_floored = self.whole_logs(terms) - voters;
-        let above = [payer, range.start.0.saturating_add(1), 0]..=[payer, u64::MAX, u64::MAX];
-        for (read, row) in index.outgoing.walk(above).enumerate() {
-            if read >= MIN_ROWS && opposition.is_fatal(self.quorum) {
+        let (terms, claim) = (&known.payment.terms, known.payment.terms.claim());
+        let from = [account_tag(&terms.payer), terms.known.min(terms.offset).0.saturating_add(1), 0];
+        let mut position = self.rows.seek(from);
+        let (mut judged, mut opposed) = (Judgement::of(self, known, Vec::new()), Tally::default());
+        // A proposal shows each validator its yes on the range, so an overlapping rival is kept even if it adds no no.
+        let (mut overlapped, mut last) = (ValidatorSet::default(), None::<Arc<Tally>>);
+        for read in 0.. {
+            if (read >= MIN_ROWS && judged.fate == Fate::Dead) || !self.read_rows(&mut position)? {
                 break;
             }
             if read >= self.max_rows {
                 return Err(Error::LongSearch);
             }
-            self.work += 1;
-            let ([_, end, tag], (amount, floor, location)) = row?;
-            let other = Range { start: Offset(end.saturating_sub(amount.0)), end: Offset(end) };
-            let Some(obstacle) = Obstacle::to(range, other, floor) else { continue };
-            let wanted = match obstacle {
-                Obstacle::Rival => ValidatorSet::all(self.quorum) - opposition.rivals,
-                Obstacle::Floor => may_be_floored - opposition.rivals - opposition.floors,
-            };
+            let (at, row) = (position, &self.rows.rows[position]);
+            position += 1;
+            if !row.claim.is_rival(&claim) || row.key[2] == id_tag(&known.id) {
+                continue;
+            }
+            let (overlaps, votes) = (row.claim.range.overlaps(&claim.range), self.votes_of_row(at)?);
+            let is_like_last = last.replace(votes.clone()).is_some_and(|last| Arc::ptr_eq(&last, &votes));
+            let has_more = |round, than| !(votes.voters(round, Choice::Yes) - than).is_empty();
             // Most rows show no new validator, and then no payment is read.
-            if wanted.is_empty() || tag == id_tag(&known.id) || (index.voters(tag)? & wanted).is_empty() {
+            let is_news = (overlaps && has_more(Round::FIRST, overlapped))
+                || (!is_like_last
+                    && votes.counts().any(|it| has_more(it.round, opposed.voters(it.round, Choice::No))));
+            if !is_news {
                 continue;
             }
-            let id = self.payment(location)?.id(&self.store.network);
-            let Some(other) = self.find(id)?.filter(|it| it.payment.terms.payer == terms.payer) else {
+            let Some(rival) = self.payment_of_row(at)?.filter(|it| it.payment.terms.is_rival(terms)) else {
+                last = None;
                 continue;
             };
-            match obstacle {
-                Obstacle::Rival if !(other.voters() & wanted).is_empty() => {
-                    opposition.add(obstacle, other.voters());
-                    rivals.push(other);
-                }
-                Obstacle::Rival => {}
-                Obstacle::Floor => opposition.add(obstacle, self.logged_voters(&other) & wanted),
+            if overlaps {
+                overlapped |= rival.tally.voters(Round::FIRST, Choice::Yes);
             }
+            opposed.add_rival(&rival.tally);
+            judged.tally.add_rival(&rival.tally);
+            judged.rivals.push(rival);
+            Standing { fate: judged.fate, round: judged.round } =
+                judged.tally.standing(self.quorum, claim.kind);
         }
-        Ok(Judgement {
-            fate: Fate::of(self.quorum, voters, &opposition),
-            opposition,
-            rivals,
-            is_recorded: false,
-        })
+        Ok(judged)
     }
 
-    /// Leaves out votes that are ahead of the heads, before which a vote for another payment can still come.
-    fn logged_voters(&self, known: &KnownPayment) -> ValidatorSet {
-        let is_logged = |stored: &StoredVote| {
-            !stored.is_imported() && stored.ballot.timestamp <= self.heads[stored.ballot.validator.as_usize()]
-        };
-        known.votes().filter(is_logged).map(|stored| stored.ballot.validator).collect()
+    /// Sees to it that there is a row at `position`, unless the payer has no more.
+    fn read_rows(&mut self, position: &mut usize) -> Result<bool> {
+        if *position == self.rows.rows.len()
+            && let Some(next @ [payer, ..]) = self.rows.next
+        {
+            let limit = (4 * *position).clamp(MIN_ROWS, MAX_PAGE_ROWS);
+            let mut page = self.store.index.outgoing.scan(
+                next..=[payer, u64::MAX, u64::MAX],
+                Direction::Ascending,
+                limit + 1,
+            )?;
+            if *position >= MAX_KEPT_ROWS {
+                (self.rows, *position) = (Rows::starting_at(next), 0);
+            }
+            self.rows.next = page.drain(limit.min(page.len())..).next().map(|(key, _)| key);
+            self.work += page.len();
+            self.rows.rows.extend(page.into_iter().map(|(key, listed)| Row {
+                key,
+                claim: listed.claim(key[1]),
+                location: listed.location,
+                votes: None,
+                known: None,
+            }));
+        }
+        Ok(*position < self.rows.rows.len())
+    }
+
+    fn votes_of_row(&mut self, at: usize) -> Result<Arc<Tally>> {
+        if let Some(votes) = &self.rows.rows[at].votes {
+            return Ok(votes.clone());
+        }
+        self.work += 1;
+        let votes = self.store.index.votes(self.rows.rows[at].key[2])?;
+        let before = self.rows.rows[..at].last().and_then(|row| row.votes.clone());
+        let votes = before.filter(|before| **before == votes).unwrap_or_else(|| Arc::new(votes));
+        Ok(self.rows.rows[at].votes.insert(votes).clone())
+    }
+
+    fn payment_of_row(&mut self, at: usize) -> Result<Option<Arc<KnownPayment>>> {
+        if let Some(known) = &self.rows.rows[at].known {
+            return Ok(known.clone());
+        }
+        let known = self.find_at(self.rows.rows[at].location)?.map(Arc::new);
+        Ok(self.rows.rows[at].known.insert(known).clone())
+    }
+}
+
+impl Rows {
+    fn starting_at(key: [u64; 3]) -> Self {
+        Self { from: Some(key), rows: Vec::new(), next: Some(key) }
+    }
+
+    /// The position of the first row from `key` on. Unless these rows reach that far, they are dropped.
+    fn seek(&mut self, key: [u64; 3]) -> usize {
+        if self.from.is_none_or(|from| from[0] != key[0] || key < from)
+            || self.next.is_some_and(|next| next < key)
+        {
+            *self = Self::starting_at(key);
+        }
+        self.rows.partition_point(|row| row.key < key)
     }
 }

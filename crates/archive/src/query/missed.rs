@@ -3,7 +3,8 @@
 use std::collections::HashSet;
 
 use tallyline_protocol::{
-    Body, Endorsement, PaymentId, Receipt, Sequence, Timestamp, ValidatorIndex, Vote, wire,
+    Body, DeathProof, Endorsement, Fate, PaymentId, ProofFile, Receipt, Sequence, Timestamp, ValidatorIndex,
+    Vote, wire,
 };
 
 use super::QueryContext;
@@ -51,7 +52,8 @@ impl QueryContext<'_> {
     pub fn imported(&mut self, mut cursor: Cursor) -> Result<wire::FromArchive> {
         let (store, mut bytes) = (self.store, 0);
         let (from, end) = store.unread(cursor);
-        let (mut receipts, mut awaited, mut evidence) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut receipts, mut awaited, mut evidence, mut proofs) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let range = [from.address().0]..=[end.address().0 - 1];
         for ([address], ()) in store.index.imported.scan(range, Direction::Ascending, wire::MAX_IMPORTED)? {
             let entry = store.journal.read(Address(address))?;
@@ -64,18 +66,31 @@ impl QueryContext<'_> {
                 Entry::Receipt(receipt) => receipts.push(receipt.into_owned()),
                 Entry::Awaited(votes) => awaited.extend(receipt.is_some().then_some(*votes)),
                 Entry::Evidence(found) => evidence.push(*found),
+                Entry::Release(proof, _) => proofs.push(ProofFile::Release(proof.into_owned())),
                 _ => return Err(Error::DamagedIndex),
             }
             receipts.extend(receipt);
             (bytes, cursor) = (bytes + size, store.cursor(Address(address + 1).location(0)));
         }
-        Ok(wire::FromArchive::Imported {
-            receipts,
-            awaited,
-            evidence,
-            proofs: Vec::new(),
-            cursor: cursor.to_string(),
-        })
+        Ok(wire::FromArchive::Imported { receipts, awaited, evidence, proofs, cursor: cursor.to_string() })
+    }
+
+    /// Proofs of death for the first few of these payments that are dead.
+    pub fn deaths(&mut self, ids: &[PaymentId]) -> Result<Vec<DeathProof>> {
+        let (mut proofs, mut bytes) = (Vec::new(), 0);
+        for &id in ids {
+            let Some(known) = self.find(id)? else { continue };
+            let judged = self.judge(&known)?;
+            if judged.fate == Fate::Dead {
+                let proof = self.death_proof(&known, &judged)?;
+                bytes += wire::encode(&proof).len();
+                if proofs.len() == MAX_RECEIPTS || bytes > ANSWER_BYTES {
+                    break;
+                }
+                proofs.push(proof);
+            }
+        }
+        Ok(proofs)
     }
 
     /// A receipt for the payment of votes that were kept, unless the logs have passed them all. By then each has proved true, or

@@ -7,6 +7,8 @@ mod judgement;
 mod log;
 pub(crate) mod missed;
 mod proof;
+mod request;
+mod settled;
 
 pub(crate) use context::Contents;
 pub(crate) use context::QueryContext;

@@ -1,12 +1,11 @@
 //! Building receipts, proofs of death and evidence from the records in the journal.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use foldhash::HashSet;
 use tallyline_protocol::{
-    Bundle, DeathProof, Endorsement, Fate, PackedReceipt, Part, Payment, PaymentVote, Place, ProofFile,
-    Receipt, Record, ValidatorSet, VoidVotes, Vote, wire,
+    Bundle, CastVote, Choice, DeathProof, Endorsement, Fate, Kind, PackedReceipt, Part, Payment, PaymentVote,
+    Place, ProofFile, Receipt, Record, Round, ValidatorSet, VoidVotes, Vote, wire,
 };
 use tallyline_service::api::archive::VoteEntry;
 use tallyline_service::api::text::Base64;
@@ -34,7 +33,7 @@ impl QueryContext<'_> {
     pub fn proof(&mut self, known: &KnownPayment, judgement: &Judgement) -> Result<Option<Base64>> {
         match judgement.fate {
             Fate::Confirmed => self.receipt(known).map(Some),
-            Fate::Dead => self.death(known, &judgement.rivals).map(Some),
+            Fate::Dead => self.death(known, judgement).map(Some),
             Fate::Pending | Fate::Contested => Ok(None),
         }
     }
@@ -46,7 +45,7 @@ impl QueryContext<'_> {
 
     /// The receipt as it is before any packing.
     pub fn plain_receipt(&mut self, known: &KnownPayment) -> Result<Receipt> {
-        Ok(Receipt(self.endorsement(known.payment, known.counted(self.quorum), self.quorum.size())?))
+        Ok(Receipt(self.endorsement(known.payment, known.confirming(self.quorum), self.quorum.size())?))
     }
 
     /// The receipt, with the shortest votes that make a quorum. `packed` overrides the choice of form.
@@ -61,55 +60,56 @@ impl QueryContext<'_> {
 
     /// There is none if it needs a vote that came in a receipt, and has no record here.
     fn packed_receipt(&mut self, known: &KnownPayment) -> Result<Option<PackedReceipt>> {
-        let stored_votes = known.counted(self.quorum).into_iter().filter(|stored| !stored.is_imported());
-        let mut votes: Vec<_> = stored_votes.map(|stored| self.stamp(stored)).collect::<Result<_>>()?;
+        let stored_votes = known.confirming(self.quorum).into_iter().filter(|stored| !stored.is_imported());
+        let owned = |(place, record, stamp)| (place, Arc::<Record>::unwrap_or_clone(record), stamp);
+        let mut votes: Vec<_> =
+            stored_votes.map(|stored| self.stamp(stored).map(owned)).collect::<Result<_>>()?;
         votes.sort_by_key(|(_, record, _)| record.stamps.len());
         Ok(votes.get(..self.quorum.size()).map(|votes| PackedReceipt::new(known.payment, votes)))
     }
 
-    pub fn death(&mut self, known: &KnownPayment, rivals: &[KnownPayment]) -> Result<Base64> {
-        let proof =
-            DeathProof { payment: known.payment, rivals: self.one_vote_each(rivals)?, noes: Vec::new() };
-        Ok(Base64(ProofFile::Death(proof).encode(&self.store.network)))
+    pub fn death(&mut self, known: &KnownPayment, judged: &Judgement) -> Result<Base64> {
+        Ok(Base64(ProofFile::Death(self.death_proof(known, judged)?).encode(&self.store.network)))
     }
 
-    /// The first vote of each validator that has voted for a payment.
-    pub fn all_votes(&mut self, known: &KnownPayment) -> Result<Endorsement> {
-        self.endorsement(known.payment, known.counted(self.quorum), usize::MAX)
-    }
-
-    /// Every vote for a cancel, or for a payment that these rivals have killed.
-    pub fn void_votes(&mut self, known: &KnownPayment, rivals: &[KnownPayment]) -> Result<Base64> {
-        let endorsement = self.all_votes(known)?;
-        Ok(Base64(wire::encode(&VoidVotes {
-            endorsement,
-            rivals: self.one_vote_each(rivals)?,
-            noes: Vec::new(),
-        })))
-    }
-
-    /// What [`DeathProof::new`] would keep, without reading the rest.
-    fn one_vote_each(&mut self, rivals: &[KnownPayment]) -> Result<Vec<Endorsement>> {
-        let (mut rivals, mut counted, mut endorsements) =
-            (Vec::from_iter(rivals), ValidatorSet::default(), Vec::new());
-        rivals.sort_by_cached_key(|rival| Reverse(rival.voters().len()));
-        for rival in rivals {
-            let mut stored_votes = rival.counted(self.quorum);
-            stored_votes.retain(|stored| counted.insert(stored.ballot.validator));
-            if !stored_votes.is_empty() {
-                endorsements.push(self.endorsement(rival.payment, stored_votes, usize::MAX)?);
+    /// One vote of each validator that is against a dead payment in the round that ended it.
+    pub fn death_proof(&mut self, known: &KnownPayment, judged: &Judgement) -> Result<DeathProof> {
+        let (mut counted, mut rivals) = (ValidatorSet::default(), Vec::new());
+        // Rivals come first, since they tell a wallet that part of its line is taken.
+        for rival in &judged.rivals {
+            let mut yeses = rival.counted(self.quorum, judged.round, Choice::Yes);
+            yeses.retain(|stored| counted.insert(stored.ballot.validator));
+            if !yeses.is_empty() {
+                rivals.push(self.endorsement(rival.payment, yeses, usize::MAX)?);
             }
         }
-        Ok(endorsements)
+        let mut noes = known.counted(self.quorum, judged.round, Choice::No);
+        noes.retain(|stored| counted.insert(stored.ballot.validator));
+        Ok(DeathProof { payment: known.payment, rivals, noes: self.parts(noes, usize::MAX)? })
+    }
+
+    /// A payment's yeses of round 0, which are the votes that take its range.
+    pub fn first_round(&mut self, known: &KnownPayment) -> Result<Endorsement> {
+        self.endorsement(known.payment, known.counted(self.quorum, Round::FIRST, Choice::Yes), usize::MAX)
+    }
+
+    /// For a cancel, or for a payment that is judged to be dead.
+    pub fn void_votes(&mut self, known: &KnownPayment, judged: &Judgement) -> Result<VoidVotes> {
+        let endorsement = self.first_round(known)?;
+        Ok(if known.payment.terms.kind() == Kind::Cancel {
+            VoidVotes::of_cancel(endorsement)
+        } else {
+            VoidVotes::of_dead(endorsement, self.death_proof(known, judged)?)
+        })
     }
 
     pub fn votes(&mut self, known: &KnownPayment) -> Result<Vec<VoteEntry>> {
-        let first_votes = known.counted(self.quorum);
-        let entry = |stored: StoredVote| {
+        let first = known.first_yeses(self.quorum);
+        let entry = |&stored: &StoredVote| {
             let bundle = self.part(stored)?.place.bundle(&known.id).or(Err(Error::DamagedIndex))?;
-            Ok(VoteEntry { validator: stored.ballot.validator, timestamp: stored.ballot.timestamp, bundle })
+            Ok(VoteEntry { validator: stored.validator(), timestamp: stored.timestamp(), bundle })
         };
-        first_votes.into_iter().map(entry).collect()
+        first.by_validator().iter().flatten().map(entry).collect()
     }
 
     /// Whether a verified receipt would confirm its payment, or has a vote that should be compared with its log.
@@ -123,7 +123,9 @@ impl QueryContext<'_> {
         let (index, mut parts) = (&self.store.index, Vec::new());
         let logged = known.votes().filter(|stored| !stored.is_imported());
         let logged: HashSet<_> = logged
-            .map(|StoredVote { location, ballot }| (location.address(), ballot.validator, ballot.timestamp))
+            .map(|StoredVote { location, ballot, .. }| {
+                (location.address(), ballot.validator, ballot.timestamp)
+            })
             .collect();
         for Part { place, votes } in &receipt.0.parts {
             let root = place.bundle(&known.id).expect("the receipt was verified");
@@ -152,6 +154,10 @@ impl QueryContext<'_> {
         stored_votes: Vec<StoredVote>,
         most_votes: usize,
     ) -> Result<Endorsement> {
+        Ok(Endorsement { payment, parts: self.parts(stored_votes, most_votes)? })
+    }
+
+    fn parts(&mut self, stored_votes: Vec<StoredVote>, most_votes: usize) -> Result<Vec<Part>> {
         let mut singles: Vec<_> =
             stored_votes.into_iter().map(|stored| self.part(stored)).collect::<Result<_>>()?;
         // A validator that had fallen behind seals many stamps at once, and so has a long path.
@@ -163,11 +169,11 @@ impl QueryContext<'_> {
                 None => parts.push(single),
             }
         }
-        Ok(Endorsement { payment, parts })
+        Ok(parts)
     }
 
     /// One vote and the place that it was cast on.
-    fn part(&mut self, stored @ StoredVote { location, ballot }: StoredVote) -> Result<Part> {
+    pub fn part(&mut self, stored @ StoredVote { location, ballot, .. }: StoredVote) -> Result<Part> {
         if let Contents::Imported(imported) = &*self.contents(location.address())? {
             let single = |part: &Part| {
                 let vote: &Vote = part.votes.iter().find(|vote| vote.validator == ballot.validator)?;
@@ -180,12 +186,15 @@ impl QueryContext<'_> {
     }
 
     /// The place that a logged vote was cast on, its record, and which of that record's stamps it is.
-    fn stamp(&mut self, StoredVote { location, ballot }: StoredVote) -> Result<(Place, Record, usize)> {
-        let (bundle, record) = (self.bundle(location.address())?, self.store.record(ballot.source)?);
+    fn stamp(
+        &mut self,
+        StoredVote { location, ballot, choice }: StoredVote,
+    ) -> Result<(Place, Arc<Record>, usize)> {
+        let bundle = self.bundle(location.address())?;
+        let record = self.records.get(ballot.source, || self.store.record(ballot.source))?;
+        let wanted = (bundle.root(), ballot.round(), Some(choice));
         let stamp = (record.stamps.iter())
-            .position(|stamp| {
-                stamp.bundle == bundle.root() && !stamp.ballot.exclusions().contains(location.index())
-            })
+            .position(|it| (it.bundle, it.ballot.round(), it.ballot.choice(location.index())) == wanted)
             .ok_or(Error::DamagedIndex)?;
         Ok((bundle.place(location.index()), record, stamp))
     }

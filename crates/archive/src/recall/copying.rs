@@ -1,6 +1,6 @@
 //! Copying from another archive the votes that no validator's log need show.
 //!
-//! Those are in the receipts that it has imported, which are copied for as long as both run, and on its side of a liar's
+//! Those are in the receipts and releases that it has imported, which are copied for as long as both run, and on its side of a liar's
 //! fork, for which it is asked about each payment that is nearly confirmed here. Its evidence comes with the receipts, and so do
 //! the votes that may yet become evidence.
 
@@ -8,7 +8,9 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use tallyline_protocol::wire::{FromArchive, MAX_RECEIPT_REQUESTS, ToArchive};
-use tallyline_protocol::{Endorsement, Evidence, PaymentId, Receipt, Seal, SecretKey, ServiceInfo};
+use tallyline_protocol::{
+    Endorsement, Evidence, PaymentId, ProofFile, Receipt, Seal, SecretKey, ServiceInfo,
+};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -84,7 +86,7 @@ impl Copier<'_> {
         let mut from = saved.clone();
         loop {
             let answer = peer.ask(&ToArchive::Imported(from.clone())).await?;
-            let FromArchive::Imported { receipts, awaited, evidence, cursor, .. } = answer else {
+            let FromArchive::Imported { receipts, awaited, evidence, proofs, cursor } = answer else {
                 Err(wrong_answer())?
             };
             let next = cursor.parse::<Cursor>()?;
@@ -95,6 +97,7 @@ impl Copier<'_> {
                 return Ok(());
             }
             self.import(receipts).await?;
+            self.import_releases(proofs).await?;
             self.keep(awaited, evidence).await?;
             from = next.to_string();
         }
@@ -127,6 +130,21 @@ impl Copier<'_> {
                 receipt.verify(network)?;
                 let (reply, written) = oneshot::channel();
                 _ = self.frontend.writer.send(Input::Receipt(Box::new(receipt), reply));
+                written.await?;
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    async fn import_releases(&self, proofs: Vec<ProofFile>) -> Result<()> {
+        let store = &self.frontend.store;
+        for proof in proofs {
+            let ProofFile::Release(proof) = proof else { Err(wrong_answer())? };
+            let release = proof.verify(&store.network)?;
+            if !QueryContext::new(store).holds(&release)? {
+                let (reply, written) = oneshot::channel();
+                _ = self.frontend.writer.send(Input::Release(Box::new((proof, release)), reply));
                 written.await?;
             }
             tokio::task::yield_now().await;

@@ -49,8 +49,8 @@ pub(super) async fn report_the_rest(frontend: &Frontend) -> Result<()> {
     let Some(left) = review_open_bundles(frontend).await? else { return Ok(()) };
     for copies in left.chunks(REVIEWS_PER_TURN) {
         let mut found = Vec::new();
-        for &copy in copies {
-            found.push(Found::search(store, copy)?);
+        for of_a_bundle in copies.chunk_by(|one, other| one.address() == other.address()) {
+            found.push(Found::search(store, of_a_bundle)?);
             tokio::task::yield_now().await;
         }
         let (reply, written) = oneshot::channel();

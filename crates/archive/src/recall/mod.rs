@@ -1,7 +1,7 @@
 //! Taking nothing back. Any start may be from an old or empty disk, and a snapshot leaves no sign of that.
 //!
 //! A log is *level* once the archive holds all that its validator had when it was first reached. A quorum of level logs has
-//! an honest vote for every payment that was confirmed, and for a rival of every one that was dead. So whatever the
+//! an honest vote for every payment that was confirmed, and against every one that was dead. So whatever the
 //! archive once called final has a vote before the *boundary*, which is where the journal ended at that moment.
 //!
 //! The rest of such a payment's votes may be in the logs that are not level, or, if liars cast them, only at another
@@ -18,11 +18,12 @@ mod deaths;
 mod tracking;
 
 use foldhash::HashMap;
-use tallyline_protocol::{Quorum, Timestamp, ValidatorSet};
+use tallyline_protocol::{Choice, Count, Fate, Quorum, Round, Standing, Tally, Timestamp, ValidatorSet};
 pub(crate) use tracking::run;
 
 use crate::address::Address;
 use crate::known_payment::KnownPayment;
+use crate::query::Judgement;
 
 /// How far the archive has got in finding out what it may have forgotten.
 #[derive(Default)]
@@ -58,13 +59,26 @@ pub(crate) struct Unheard {
 impl Unheard {
     pub fn could_confirm(&self, quorum: Quorum, known: &KnownPayment) -> bool {
         let hidden = if self.archives { quorum.byzantine() } else { 0 };
-        self.is_old(known) && (known.voters() | self.logs).len() + hidden >= quorum.size()
+        let hoped_for = |Count { round, .. }| Count {
+            round,
+            yes: self.most(&known.tally, round, Choice::Yes) + hidden,
+            no: 0,
+        };
+        let counts = known.tally.counts().map(hoped_for);
+        Standing::of(quorum, known.payment.terms.kind(), counts).fate == Fate::Confirmed && self.is_old(known)
     }
 
-    /// Whether the payment that has these rivals may be dead.
-    pub fn could_kill(&self, quorum: Quorum, rivals: &[KnownPayment]) -> bool {
-        let voters = rivals.iter().fold(self.logs, |voters, rival| voters | rival.voters());
-        rivals.iter().any(|rival| self.is_old(rival)) && voters.len() >= quorum.fatal()
+    pub fn could_kill(&self, quorum: Quorum, known: &KnownPayment, judged: &Judgement) -> bool {
+        let feared =
+            |Count { round, .. }| Count { round, yes: 0, no: self.most(&judged.tally, round, Choice::No) };
+        let counts = judged.tally.counts().map(feared);
+        Standing::of(quorum, known.payment.terms.kind(), counts).fate == Fate::Dead
+            && (self.is_old(known) || judged.rivals.iter().any(|rival| self.is_old(rival)))
+    }
+
+    /// How many validators may have logged such a vote.
+    fn most(&self, tally: &Tally, round: Round, choice: Choice) -> usize {
+        (tally.voters(round, choice) | self.logs).len()
     }
 
     /// Whether a payment that no level log shows, such as one that died with a single vote, may yet come from another archive.

@@ -1,13 +1,17 @@
 //! The one writer: it journals what the follower brings, indexes it, and announces each payment's fate once.
 //!
-//! Almost every payment gets its quorum inside one bundle, and is announced from that bundle's tally with no lookup.
+//! Almost every payment gets its quorum in round 0 inside one bundle, and is announced from that bundle's tally with no lookup.
 //! That cannot announce it twice. Once a payment has α votes anywhere, α − β of them honest, no bundle without
 //! those votes can reach α; and a payment that is announced any other way is marked, by the same journal entry, in
 //! every held bundle that has some of those α votes. A bundle that comes after a receipt with votes on it is marked as it
-//! comes. The rest are left to [`Writer::review`].
+//! comes. Later rounds change none of this, since a log has a validator's yes of round 0 before its later votes. Only a later
+//! round's receipt can be ahead of that, and then each copy is marked as it gets its first vote.
+//!
+//! The rest are left to [`Writer::review`].
 
+mod case;
+mod contradictions;
 mod doubts;
-mod pending;
 mod receipts;
 mod recover;
 mod review;
@@ -25,34 +29,37 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 pub(crate) use salvage::Stall;
-use tallyline_protocol::{Bundle, BundleRoot, Evidence, Part, Receipt, Record};
-use tallyline_reader::{Followed, Resender};
+use tallyline_protocol::{Ballot, Bundle, BundleRoot, Evidence, Part, Receipt, Record, Round};
+use tallyline_reader::Followed;
 pub(crate) use thread::Input;
 
 use self::doubts::Doubts;
 pub(crate) use self::searches::Found;
 use self::searches::Searches;
-use crate::address::{Address, Bitmap, Location};
+use crate::address::{Address, Bitmap};
 use crate::background;
 use crate::disk::{Appender, Checkpoint, Entry, Outcome, Stamped};
+use crate::endings::Proposer;
 use crate::error::{Error, Result};
 use crate::query::Contents;
 use crate::review_queue::ReviewQueue;
 use crate::splits::Splits;
 use crate::store::Store;
-use crate::tally::{Ballot, News, Tally, Trust};
+use crate::tally::{BundleTally, HeldBallot, News, Trust};
 
-/// The most ballots that wait in memory for a checkpoint, at 48 bytes each.
+/// The most ballots that wait in memory for a checkpoint, at 56 bytes each.
 const MAX_CHANGED_BALLOTS: usize = 4 << 20;
 
 pub(crate) struct Writer {
     pub store: Arc<Store>,
     appender: Appender,
     indexer: Indexer,
-    resender: Resender<Location>,
+    pub proposer: Proposer<Address>,
     pub searches: Arc<Searches>,
-    /// The payments that a review had no time for, and whether they are due to be sent again.
-    unfinished: BTreeMap<Address, (Bitmap, bool)>,
+    /// The payments that a review had no time for.
+    unfinished: BTreeMap<Address, Bitmap>,
+    /// The latest time that the writer has been given.
+    now: Duration,
 }
 
 /// The part of the writer that a replay needs: it applies entries that are already in the journal.
@@ -71,6 +78,7 @@ struct Indexer {
 impl Writer {
     /// Takes what the follower yielded, and announces what that confirms. `now` is on any steady clock.
     pub fn take(&mut self, batch: &[Followed], now: Duration) -> Result<()> {
+        self.now = now;
         // Evidence goes first, so that no crash leaves a broken link in the journal without it.
         for followed in batch {
             if let Followed::Evidence(evidence) = followed {
@@ -93,7 +101,7 @@ impl Writer {
                 Followed::Record(record) => {
                     records.push((self.appender.append(&Entry::Record(Cow::Borrowed(record))), &***record));
                 }
-                Followed::Answer(validator, answer) => self.resender.handle_answer(*validator, answer),
+                Followed::Answer(validator, answer) => self.proposer.handle_answer(*validator, answer),
                 _ => {}
             }
         }
@@ -190,6 +198,7 @@ impl Indexer {
             Entry::Receipt(receipt) => self.apply_receipt(address, receipt),
             Entry::Logged(bundle, logged) => {
                 self.store.index.mark_logged(*bundle, logged)?;
+                self.store.summary.write().later_receipts.retain(|_, receipt| receipt != bundle);
                 self.touched.insert(*bundle);
             }
             Entry::RuledOut(bundle, positions) => {
@@ -197,7 +206,11 @@ impl Indexer {
                 for index in positions.iter() {
                     let payment = contents.payments().get(index).ok_or(Error::DamagedJournal(address.0))?;
                     let id = contents.id(index, &self.store.network);
-                    self.store.index.rule_out(bundle.location(index), &payment.terms, &id)?;
+                    self.touched.extend(self.store.index.rule_out(
+                        bundle.location(index),
+                        &payment.terms,
+                        &id,
+                    )?);
                 }
             }
             Entry::Outcome(outcome) => {
@@ -234,6 +247,10 @@ impl Indexer {
                 self.store.summary.write().dead += u64::from(report.is_first);
                 self.touched.insert(report.copy.address());
             }
+            Entry::Release(proof, points) => {
+                let void = proof.voids.first().ok_or(Error::DamagedJournal(address.0))?;
+                self.store.index.add_release(address, &void.endorsement.payment.terms.payer, points);
+            }
             Entry::Copied { archive, cursor } => {
                 self.store.summary.write().copied.insert(archive.clone(), cursor.clone());
             }
@@ -255,7 +272,8 @@ impl Indexer {
     }
 
     fn apply_bundle(&mut self, address: Address, bundle: Arc<Bundle>) -> Result<()> {
-        let (index, tally) = (&self.store.index, Tally::new(bundle.ids().len(), self.store.network.quorum()));
+        let (index, tally) =
+            (&self.store.index, BundleTally::new(bundle.ids().len(), self.store.network.quorum()));
         index.add_tally(address, tally);
         index.add_root(&bundle.root(), address);
         index.mark_announced(&bundle.root(), address)?;
@@ -290,6 +308,12 @@ impl Indexer {
             contents.payments().get(last).ok_or(Error::DamagedIndex)?;
             let id = |index| contents.id(index, &self.store.network);
             self.store.index.add_payments(stamped, contents.payments(), id);
+            let summary = self.store.summary.read();
+            for index in news.voted.iter().take_while(|_| !summary.later_receipts.is_empty()) {
+                if let Some(&receipt) = summary.later_receipts.get(&id(index)) {
+                    self.store.index.mark_like(receipt, bundle.location(index))?;
+                }
+            }
             for index in news.doubtful.iter() {
                 let (copy, terms) = (bundle.location(index), &contents.payments()[index].terms);
                 self.touched.extend(self.store.index.list_again(copy, terms, &id(index))?);
@@ -330,19 +354,27 @@ impl Indexer {
 
     /// It goes straight to the review queue, since its payment may have other copies.
     fn apply_receipt(&mut self, source: Address, receipt: &Receipt) {
-        let mut tally = Tally::new(1, self.store.network.quorum());
+        let mut tally = BundleTally::new(1, self.store.network.quorum());
         tally.verdicts.awaits_logs.insert(0);
-        for vote in receipt.0.votes() {
-            let exclusions = Bitmap::default();
-            tally.add(Ballot {
-                validator: vote.validator,
-                source,
-                timestamp: vote.timestamp,
-                weight: 0,
-                exclusions,
-            });
+        let (id, round) = (receipt.payment().id(&self.store.network), receipt.0.round());
+        for Part { place, votes } in &receipt.0.parts {
+            for vote in votes {
+                let mut said = Ballot::new(round);
+                if round != Round::FIRST {
+                    said.date_yes(0, vote.first_yes(place.index()));
+                }
+                tally.add(HeldBallot {
+                    validator: vote.validator,
+                    source,
+                    timestamp: vote.timestamp,
+                    weight: 0,
+                    said,
+                });
+            }
         }
-        let id = receipt.payment().id(&self.store.network);
+        if round != Round::FIRST {
+            self.store.summary.write().later_receipts.insert(id, source);
+        }
         self.store.index.add_tally(source, tally);
         let only: Bitmap = [0].into_iter().collect();
         let news = News { voted: only.clone(), listed: only.clone(), searchable: only, ..News::default() };

@@ -1,16 +1,16 @@
-//! Receipts that clients post: counting their votes, and holding each validator to its log.
+//! Receipts and releases that clients post: counting their votes, and holding each validator to its log.
 //!
 //! A vote names a seal by number and time. Once the log has passed either, it bears the vote out or contradicts it. A
 //! vote that is still ahead of its log is journalled, and compared when the log gets there.
 //!
-//! A liar's log need never get there. So only a validator's first such vote for a payment is kept. Another either says the
+//! A liar's log need never get there. So only a validator's first such vote for a payment and round is kept. Another either says the
 //! same, or is evidence at once.
 
 use std::borrow::Cow;
 
 use tallyline_protocol::{
-    BundleRoot, Endorsement, Evidence, Part, Payment, PaymentId, PaymentVote, Place, Receipt, SealOrVote,
-    Vote,
+    BundleRoot, Endorsement, Evidence, Part, Payment, PaymentId, PaymentVote, Place, Receipt, Release,
+    ReleaseProof, SealOrVote, Vote,
 };
 
 use super::Writer;
@@ -51,6 +51,11 @@ impl Writer {
         self.review(Due::whole(address)).map(drop)
     }
 
+    /// Keeps a proof that gives this `release`.
+    pub fn import_release(&mut self, proof: &ReleaseProof, release: &Release) -> Result<()> {
+        self.commit(&[Entry::Release(Cow::Borrowed(proof), release.points().ranges().to_vec())])
+    }
+
     /// Takes verified votes.
     pub(super) fn compare_or_keep(&mut self, Endorsement { payment, parts }: &Endorsement) -> Result<()> {
         let id = payment.id(&self.store.network);
@@ -63,13 +68,17 @@ impl Writer {
                 {
                     continue;
                 }
-                let says = |vote: &Vote| (vote.sequence, vote.timestamp, vote.ballot.exclusions().clone());
-                match kept.iter().find(|(_, first)| first.validator == vote.validator) {
+                let says = |vote: &Vote| (vote.sequence, vote.timestamp, vote.ballot.clone());
+                match kept
+                    .iter()
+                    .find(|(_, first)| (first.validator, first.round()) == (vote.validator, vote.round()))
+                {
                     None => new.push(vote.clone()),
                     Some((at, first)) if at == place && says(first) == says(vote) => {}
                     Some((at, first)) => {
                         let pair = (quote(*payment, at, first), quote(*payment, place, vote));
-                        self.accuse(&Evidence::DoubleVote(pair.0, pair.1))?;
+                        Evidence::between(pair.0, pair.1, &self.store.network)
+                            .map_or(Ok(()), |it| self.accuse(&it))?;
                     }
                 }
             }
@@ -81,7 +90,7 @@ impl Writer {
         self.commit(&[Entry::Awaited(Box::new(Endorsement { payment: *payment, parts: ahead }))])
     }
 
-    /// The votes that are kept for a payment, each with its place. There are at most n.
+    /// The votes that are kept for a payment, each with its place.
     fn awaited_for(&self, id: &PaymentId) -> Result<Vec<(Place, Vote)>> {
         let mut kept = Vec::new();
         for address in self.store.index.awaited_for(id) {

@@ -12,6 +12,7 @@ use super::{Indexer, Writer};
 use crate::address::Address;
 use crate::disk::summary::Summary;
 use crate::disk::{Checkpoint, Entry, Index, Journal};
+use crate::endings::Proposer;
 use crate::error::{Error, Result};
 use crate::review_queue::ReviewQueue;
 use crate::splits::Splits;
@@ -71,8 +72,9 @@ impl Writer {
 
         let appender = journal.append_from(end, JOURNAL_FILE_BYTES)?;
         let opened = Entry::Opened { network: store.network.id(), run: tallyline_protocol::random::value() };
-        let (resender, searches, unfinished) = Default::default();
-        let mut writer = Self { store, appender, indexer, resender, searches, unfinished };
+        let ((searches, unfinished, now), proposer) =
+            (Default::default(), Proposer::new(store.network.clone(), None));
+        let mut writer = Self { store, appender, indexer, proposer, searches, unfinished, now };
         writer.commit(&[opened])?;
         // A run that was forgotten would send its cursors back to the very beginning.
         journal.sync()?;

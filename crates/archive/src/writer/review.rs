@@ -3,19 +3,23 @@
 //! Each of its open payments is looked up by id, so its votes are counted over every bundle ever journalled, and
 //! by payer, so its rivals are. All that a validator can do wrong with a vote ends here too, since an invalid
 //! payment, a second copy or the weaker of two rivals never gets a quorum. The lookups are spared only where
-//! [`Splits`] already knows the answer, and has seen no double vote.
+//! [`Splits`] already knows the answer, and has seen nothing but single yeses of round 0.
 //!
 //! This runs on the writer's thread, so no payer may make it long. It hands on long searches, and stops after a while.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tallyline_protocol::{
-    Evidence, Fate, Opposition, Part, Payment, PaymentId, PaymentVote, ValidatorIndex, ValidatorSet,
+    Choice, Evidence, Fate, Kind, Part, Payment, PaymentId, Round, ValidatorIndex, ValidatorSet,
 };
 
+use super::case::CaseVotes;
+use super::contradictions::{self, Contradiction};
 use super::searches::{Found, Searches};
 use crate::address::{Address, Bitmap, Location};
 use crate::disk::{Outcome, VoidReport, account_tag};
+use crate::endings::Open;
 use crate::error::{Error, Result};
 use crate::known_payment::{KnownPayment, PaymentCopy, StoredVote};
 use crate::query::{Contents, Judgement, QueryContext};
@@ -31,12 +35,12 @@ const MAX_PLAIN_COPIES: usize = 8;
 /// So many copies of one payment are set aside at once, which fits in an entry of the journal. The rest are still open.
 const MAX_REPEATS: usize = 1 << 16;
 
-pub(super) struct Review<'a> {
-    context: QueryContext<'a>,
-    splits: &'a Splits,
-    searches: &'a Searches,
-    /// What stands in the way of the one payment that is reviewed, if a long search has found that.
-    found: Option<&'a Found>,
+pub(super) struct Review<'a, 'b> {
+    votes: CaseVotes<'a>,
+    splits: &'b Splits,
+    searches: &'b Searches,
+    /// The rivals of the payments that are reviewed, if a long search has found them.
+    found: Option<&'b Found>,
     /// Whether to look up the payments that may need a forker's vote. There can be very many.
     is_completing: bool,
     findings: Findings,
@@ -51,28 +55,33 @@ pub(super) struct Findings {
     /// Those that wait for a long search.
     pub unsearched: Bitmap,
     pub evidence: Vec<Evidence>,
-    /// The payments that more validators could vote for, and those validators.
-    pub pending: Vec<(Location, ValidatorSet)>,
+    /// The payments that have a yes, and that the logs have not ended.
+    pub open: Vec<Open>,
     /// One that votes in skipped parts of the logs may have confirmed.
     pub in_doubt: Option<PaymentId>,
-    /// The same for payments that are confirmed, but only with the votes of forkers.
-    pub forked: Vec<(Location, ValidatorSet)>,
     /// The payments that awaited the logs, and need not be sent to anybody any more.
     pub logged: Bitmap,
-    /// The payments that are dead or contested, and that searches by reference may still meet.
+    /// The payments that are dead or contested, or have no yes.
     pub ruled_out: Bitmap,
 }
 
-impl<'a> Review<'a> {
-    pub fn new(store: &'a Store, splits: &'a Splits, searches: &'a Searches, bundle: Address) -> Self {
+impl<'a, 'b> Review<'a, 'b> {
+    pub fn new(store: &'a Store, splits: &'b Splits, searches: &'b Searches, bundle: Address) -> Self {
         let mut context = QueryContext::new(store);
         context.max_rows = SHORT_SEARCH_ROWS;
         let findings = Findings { outcome: Outcome::of(bundle), ..Findings::default() };
-        Self { context, splits, searches, found: None, is_completing: false, findings }
+        Self {
+            votes: CaseVotes::new(context, bundle),
+            splits,
+            searches,
+            found: None,
+            is_completing: false,
+            findings,
+        }
     }
 
-    pub fn with_found(self, found: &'a Found) -> Self {
-        Self { found: Some(found), ..self }
+    pub fn with_found(self, found: Option<&'b Found>) -> Self {
+        Self { found, ..self }
     }
 
     pub fn completing(self, is_completing: bool) -> Self {
@@ -80,18 +89,31 @@ impl<'a> Review<'a> {
     }
 
     /// Looks at the open payments, or `only` at some of them.
-    pub fn run(mut self, only: Option<&Bitmap>) -> Result<Findings> {
-        self.decide_open(only).map(|()| self.findings)
+    pub fn run(mut self, only: Option<&Bitmap>) -> Result<(Findings, CaseVotes<'a>)> {
+        self.decide_open(only)?;
+        self.complete(only).map(|()| (self.findings, self.votes))
+    }
+
+    fn context(&mut self) -> &mut QueryContext<'a> {
+        &mut self.votes.context
+    }
+
+    fn store(&self) -> &'a Store {
+        self.votes.context.store
     }
 
     fn decide_open(&mut self, only: Option<&Bitmap>) -> Result<()> {
-        let bundle = self.findings.outcome.bundle;
-        let (contents, tally) = (self.context.contents(bundle)?, self.context.tally(bundle)?);
-        let is_asked = |&index: &usize| only.is_none_or(|only| only.contains(index));
-        let open: Bitmap = tally.open().filter(is_asked).collect();
+        let (bundle, quorum) = (self.findings.outcome.bundle, self.context().quorum);
+        let (contents, tally) = (self.context().contents(bundle)?, self.context().tally(bundle)?);
+        let is_asked = |&index: &usize| {
+            index < contents.payments().len() && only.is_none_or(|only| only.contains(index))
+        };
+        self.findings.outcome.examined = tally.verdicts.suspect.iter().filter(is_asked).collect();
+        let open: Bitmap =
+            tally.open().filter(is_asked).chain(self.findings.outcome.examined.iter()).collect();
         let invalid = match tally.forged() {
             Some(forged) => forged.clone(),
-            None if tally.is_vouched_for(self.context.quorum) => Bitmap::default(),
+            None if tally.is_vouched_for(quorum) => Bitmap::default(),
             None if only.is_some() || !tally.needs_check() => self.find_invalid(&open, contents.payments()),
             None => {
                 let forged =
@@ -99,75 +121,87 @@ impl<'a> Review<'a> {
                 self.findings.outcome.forged.insert(forged).clone()
             }
         };
+        // Another copy's review may have closed a forgery, and its voters are yet to be accused.
+        let forgeries = self.findings.outcome.forged.iter().flat_map(Bitmap::iter);
+        let open: Bitmap =
+            forgeries.filter(|&index| tally.votes(index).next().is_some()).chain(open.iter()).collect();
         let mut seen = BTreeSet::new();
         for index in open.iter() {
             let (location, is_valid) = (bundle.location(index), !invalid.contains(index));
-            if self.context.work >= MAX_WORK {
+            let is_suspect = tally.verdicts.suspect.contains(index);
+            if self.context().work >= MAX_WORK && !is_suspect {
                 self.findings.unfinished.insert(index);
                 continue;
             }
             if !is_valid {
                 self.findings.outcome.invalid.insert(index);
-                for ballot in tally.votes(index) {
-                    self.accuse_invalid(StoredVote { location, ballot })?;
+                for (ballot, choice) in tally.votes(index).filter(|&(_, choice)| choice == Choice::Yes) {
+                    self.accuse_invalid(StoredVote { location, ballot, choice })?;
                 }
-            } else if self.decide_split(location)? {
+            } else if !is_suspect && self.decide_split(location)? {
                 continue;
             }
             // Liars can stamp a bundle that has one payment twice.
-            if !seen.insert(contents.id(index, &self.context.store.network)) {
+            if !seen.insert(contents.id(index, &self.store().network)) {
                 continue;
             }
-            let mut known = self.context.with_votes(contents.payments()[index])?;
-            self.accuse_pairs(&known, &known, "double_vote", Evidence::DoubleVote)?;
+            let mut known = self.context().with_votes(contents.payments()[index])?;
+            self.accuse(contradictions::within(quorum, &known))?;
             self.set_aside_repeats(&mut known)?;
-            if is_valid && known.copies.iter().any(|copy| copy.location.address() == bundle) {
-                self.decide(index, &known)?;
-            } else if self.context.recorded_death(&known)?.is_some_and(|it| it.fate == Fate::Dead) {
-                // A liar's vote has listed it again, and no other copy will be reviewed.
-                self.rule_out(index, &known)?;
+            // Even if this copy has been set aside, its vote has put the payment back in searches.
+            if is_valid {
+                self.decide(index, Arc::new(known))?;
             }
         }
-        let (quorum, forkers) = (self.context.quorum, self.context.store.summary.read().forkers());
-        for index in tally.verdicts.awaits_logs.iter().filter(is_asked) {
-            let (location, is_imported) =
-                (bundle.location(index), matches!(*contents, Contents::Imported(_)));
-            if self.splits.without_double_vote(location).is_some_and(|it| it.is_logged(quorum, forkers)) {
+        Ok(())
+    }
+
+    /// An audit reads only logs, and each only up to a broken link. So a confirmed payment stays open until logs that never
+    /// forked confirm it.
+    fn complete(&mut self, only: Option<&Bitmap>) -> Result<()> {
+        let (bundle, quorum) = (self.findings.outcome.bundle, self.context().quorum);
+        let is_imported = matches!(*self.context().contents(bundle)?, Contents::Imported(_));
+        let (tally, forkers) = (self.context().tally(bundle)?, self.store().summary.read().forkers());
+        for index in tally.verdicts.awaits_logs.iter().filter(|&it| only.is_none_or(|only| only.contains(it)))
+        {
+            let location = bundle.location(index);
+            if self.splits.plain(location).is_some_and(|it| it.is_logged(quorum, forkers)) {
                 self.findings.logged.insert(index);
-            } else if self.context.work >= MAX_WORK && !is_imported {
+            } else if self.context().work >= MAX_WORK && !is_imported {
                 self.findings.unfinished.insert(index);
             } else if is_imported || self.is_completing {
                 match self.missing_from_logs(location, forkers)? {
-                    missing if missing.is_empty() => self.findings.logged.insert(index),
-                    missing if is_imported => self.findings.pending.push((location, missing)),
-                    missing => self.findings.forked.push((location, missing)),
+                    Some(open) if self.findings.open.iter().any(|other| other.id == open.id) => {}
+                    Some(open) => self.findings.open.push(open),
+                    None => self.findings.logged.insert(index),
                 }
             }
         }
         Ok(())
     }
 
-    /// Whom a confirmed payment must still be sent to. An audit reads only logs, and each only up to a broken link. So a
-    /// payment goes on being sent, like a pending one, until logs that never forked confirm it.
-    fn missing_from_logs(&mut self, location: Location, forkers: ValidatorSet) -> Result<ValidatorSet> {
-        let payment = self.context.payment(location)?;
-        let (known, quorum) = (self.context.with_votes(payment)?, self.context.quorum);
-        let logged = known.votes().filter(|stored| !stored.is_imported());
-        let logged: ValidatorSet = logged.map(|stored| stored.ballot.validator).collect();
-        if (logged - forkers).len() >= quorum.size() {
-            return Ok(ValidatorSet::default());
+    fn missing_from_logs(&mut self, location: Location, forkers: ValidatorSet) -> Result<Option<Open>> {
+        let (payment, quorum) = (self.context().payment(location)?, self.context().quorum);
+        let (known, kind) = (self.context().with_votes(payment)?, payment.terms.kind());
+        if kind == Kind::Old || known.logged(forkers).standing(quorum, kind).fate == Fate::Confirmed {
+            return Ok(None);
         }
-        let opposition = match self.context.search(&known) {
-            Err(Error::LongSearch) => Opposition::default(),
-            judged => judged?.opposition,
+        // Its rivals have few yeses, so a payer who has gone on paying is not worth a long search.
+        let rivals = match self.context().search(&known) {
+            Err(Error::LongSearch) => Vec::new(),
+            judged => judged?.rivals,
         };
-        Ok(opposition.undecided(quorum, known.voters()) - forkers)
+        let open = self.votes.open(Arc::new(known), Some(&rivals), forkers);
+        let is_hopeless =
+            kind == Kind::Cancel && (open.voted(Round::FIRST) | forkers).len() == quorum.validators();
+        Ok((!is_hopeless).then_some(open))
     }
 
-    /// A liar can vote in any number of copies, and every question about the payment would read them all. Only a validator's
-    /// first vote counts, and the evidence has been taken, so the other copies change no answer. A valid one is always kept.
+    /// A validator can be made to repeat a no in any number of copies, and every question about the payment would read them
+    /// all. The evidence has been taken, so those copies change no answer. A valid one is always kept, and so is one that is
+    /// marked as announced.
     fn set_aside_repeats(&mut self, known: &mut KnownPayment) -> Result<()> {
-        let mut repeats = known.take_repeats(self.context.quorum);
+        let mut repeats = known.take_repeats();
         if repeats.is_empty() {
             return Ok(());
         }
@@ -176,6 +210,11 @@ impl<'a> Review<'a> {
         {
             known.copies.push(repeats.remove(valid));
         }
+        if !known.is_announced()
+            && let Some(announced) = repeats.iter().position(PaymentCopy::is_announced)
+        {
+            known.copies.push(repeats.remove(announced));
+        }
         let repeats: Vec<_> = repeats.iter().take(MAX_REPEATS).map(|copy| copy.location).collect();
         self.findings.outcome.repeats.extend((!repeats.is_empty()).then_some((known.id, repeats)));
         Ok(())
@@ -183,7 +222,7 @@ impl<'a> Review<'a> {
 
     fn first_valid(&mut self, copies: &[PaymentCopy]) -> Result<Option<usize>> {
         for (position, copy) in copies.iter().enumerate() {
-            if self.context.is_valid(copy.location)? {
+            if self.context().is_valid(copy.location)? {
                 return Ok(Some(position));
             }
         }
@@ -192,15 +231,18 @@ impl<'a> Review<'a> {
 
     /// Says whether the payment's recent copies were enough to decide it.
     fn decide_split(&mut self, location: Location) -> Result<bool> {
-        let Some(split) = self.splits.without_double_vote(location) else { return Ok(false) };
-        let index = &self.context.store.index;
+        let Some(split) = self.splits.plain(location) else { return Ok(false) };
         for copy in &split.copies {
-            if index.tally(copy.address(), |tally| tally.verdicts.confirmed.contains(copy.index()))? {
+            if self
+                .store()
+                .index
+                .tally(copy.address(), |tally| tally.verdicts.confirmed.contains(copy.index()))?
+            {
                 self.findings.outcome.copies.push(location);
                 return Ok(true);
             }
         }
-        let is_confirmed = split.is_quorum_of_two(self.context.quorum);
+        let is_confirmed = split.is_quorum_of_two(self.context().quorum);
         if is_confirmed {
             self.findings.outcome.confirmed.insert(location.index());
             self.findings.outcome.copies.extend(&split.copies);
@@ -210,152 +252,117 @@ impl<'a> Review<'a> {
 
     fn find_invalid(&self, open: &Bitmap, payments: &[Payment]) -> Bitmap {
         let unchecked: Vec<_> = open.iter().map(|index| payments[index]).collect();
-        let verdicts = Payment::verify_each(&self.context.store.network, &unchecked);
+        let verdicts = Payment::verify_each(&self.store().network, &unchecked);
         open.iter().zip(verdicts).filter_map(|(index, verdict)| verdict.is_err().then_some(index)).collect()
     }
 
-    fn decide(&mut self, index: usize, known: &KnownPayment) -> Result<()> {
-        if !known.is_announced() {
-            let judged = self.judge(index, known)?;
-            for rival in &judged.rivals {
-                self.accuse_pairs(known, rival, "overlapping_votes", Evidence::OverlappingVotes)?;
-            }
-            if judged.fate != Fate::Confirmed {
-                self.report_if_void(known, &judged);
-                if judged.fate != Fate::Pending {
-                    self.rule_out(index, known)?;
-                }
-                if judged.fate != Fate::Dead {
-                    self.note_undecided(index, known, &judged.opposition);
-                }
-                return Ok(());
-            }
+    fn decide(&mut self, index: usize, known: Arc<KnownPayment>) -> Result<()> {
+        if known.is_announced() {
+            return self.mark_copies(&known);
+        }
+        let judged = self.judge(index, &known)?;
+        judged.rivals.iter().try_for_each(|rival| self.accuse(contradictions::between(&known, rival)))?;
+        if judged.fate == Fate::Confirmed {
             self.findings.outcome.confirmed.insert(index);
             if known.copies.len() > MAX_PLAIN_COPIES {
                 self.findings.outcome.scattered.insert(index);
             }
+            return self.mark_copies(&known);
         }
-        self.mark_copies(known)
-    }
-
-    fn rule_out(&mut self, index: usize, KnownPayment { id, payment, .. }: &KnownPayment) -> Result<()> {
-        // A check that this review has made may be about to list it.
-        let is_checked = self.findings.outcome.forged.is_some();
-        if is_checked || self.context.store.index.is_searchable(&payment.terms, id)? {
+        self.report_if_void(index, &known, &judged);
+        if judged.fate == Fate::Pending && known.tally.has_a_yes() {
+            self.note_doubt(&known, &judged);
+            let rivals = (!self.findings.unsearched.contains(index)).then_some(&judged.rivals[..]);
+            self.findings.open.push(self.votes.open(known, rivals, ValidatorSet::default()));
+        } else {
             self.findings.ruled_out.insert(index);
         }
         Ok(())
     }
 
-    /// Marks every copy that could otherwise reach a quorum alone, and announce the payment again.
+    /// Marks every copy, so that none can reach a quorum alone and announce the payment again.
     fn mark_copies(&mut self, known: &KnownPayment) -> Result<()> {
-        let (index, mut marked) = (&self.context.store.index, ValidatorSet::default());
-        for copy @ PaymentCopy { location, tally } in &known.copies {
-            let voters = tally.voters(location.index());
-            // A liar can vote in any number of copies. One that is left out here is marked when it is reviewed itself.
-            if !copy.is_announced()
-                && (!(voters - marked).is_empty() || location.address() == self.findings.outcome.bundle)
-            {
-                self.findings.outcome.copies.push(*location);
-            }
-            let Contents::Imported(receipt) = &*self.context.contents(location.address())? else {
-                marked |= voters;
+        for copy @ PaymentCopy { location, .. } in &known.copies {
+            self.findings.outcome.copies.extend((!copy.is_announced()).then_some(*location));
+            let Contents::Imported(receipt) = &*self.context().contents(location.address())? else {
                 continue;
             };
             // The logs may have shown no vote yet in the bundles that a receipt names.
             for Part { place, .. } in receipt.0.parts.iter().filter(|_| !known.is_announced()) {
-                let root = place.bundle(&known.id).or(Err(Error::DamagedIndex))?;
-                self.findings
-                    .outcome
-                    .copies
-                    .extend(index.bundle(&root)?.map(|bundle| bundle.location(place.index())));
+                let named =
+                    self.store().index.bundle(&place.bundle(&known.id).or(Err(Error::DamagedIndex))?)?;
+                self.findings.outcome.copies.extend(named.map(|bundle| bundle.location(place.index())));
             }
         }
         Ok(())
     }
 
-    /// While its long search waits, a payment is treated as if nothing were in its way.
+    /// While its long search waits, a payment is judged by its own votes.
     fn judge(&mut self, index: usize, known: &KnownPayment) -> Result<Judgement> {
-        match self.context.judge(known) {
+        match self.context().judge(known) {
             Err(Error::LongSearch) => {
-                if let Some(Found { rivals, floors, .. }) = self.found {
-                    return Judgement::against(&mut self.context, known, rivals, *floors);
+                if let Some(rivals) = self.found.and_then(|found| found.rivals.get(&index)) {
+                    return Judgement::against(self.context(), known, rivals);
                 }
-                let copy = self.findings.outcome.bundle.location(index);
-                self.findings.unsearched.insert(index);
-                self.searches.push(account_tag(&known.payment.terms.payer), copy);
-                Judgement::against(&mut self.context, known, &[], ValidatorSet::default())
+                if known.tally.has_a_yes() {
+                    self.findings.unsearched.insert(index);
+                    let copy = self.findings.outcome.bundle.location(index);
+                    self.searches.push(account_tag(&known.payment.terms.payer), copy);
+                }
+                Ok(Judgement::of(self.context(), known, Vec::new()))
             }
             judged => judged,
         }
     }
 
-    /// Tells the bank of votes in this bundle that it can count towards giving the money back.
-    fn report_if_void(&mut self, known: &KnownPayment, judged: &Judgement) {
+    /// Tells the bank of yeses that it can count towards giving the money back.
+    fn report_if_void(&mut self, index: usize, known: &KnownPayment, judged: &Judgement) {
         let is_dead = judged.fate == Fate::Dead;
-        let rivals = if is_dead { judged.rival_ids() } else { Vec::new() };
-        let mut is_first = is_dead && !judged.is_recorded;
-        for PaymentCopy { location, tally } in
-            known.copies.iter().filter(|it| it.location.address() == self.findings.outcome.bundle)
-        {
-            let is_news = is_dead && !tally.verdicts.dead.contains(location.index());
-            let is_void = is_dead || known.payment.terms.is_self_payment();
-            if is_news || (is_void && tally.has_unreported_votes(location.index())) {
-                let (votes, is_first) =
-                    (tally.votes(location.index()).count(), std::mem::take(&mut is_first));
-                self.findings.void.push(VoidReport {
-                    copy: *location,
-                    votes,
-                    rivals: rivals.clone(),
-                    is_first,
-                });
-            }
+        let is_first = is_dead && !judged.is_recorded && known.tally.has_a_yes();
+        let is_void = is_dead || known.payment.terms.kind() == Kind::Cancel;
+        let has_news =
+            || known.copies.iter().any(|copy| copy.tally.has_unreported_yes(copy.location.index()));
+        if is_first || (is_void && has_news()) {
+            let rivals = if is_dead { judged.rival_ids() } else { Vec::new() };
+            self.findings.void.push(VoidReport {
+                copy: self.findings.outcome.bundle.location(index),
+                rivals,
+                is_first,
+            });
         }
     }
 
-    fn note_undecided(&mut self, index: usize, known: &KnownPayment, opposition: &Opposition) {
-        let (quorum, voters) = (self.context.quorum, known.voters());
-        let undecided = opposition.undecided(quorum, voters);
-        let skipped = undecided - self.context.whole_logs(&known.payment.terms);
-        if Fate::of(quorum, voters | skipped, opposition) == Fate::Confirmed {
+    fn note_doubt(&mut self, known: &KnownPayment, judged: &Judgement) {
+        let (terms, quorum) = (&known.payment.terms, self.context().quorum);
+        let skipped = ValidatorSet::all(quorum) - self.context().whole_logs(terms);
+        let mut hoped_for = judged.tally.clone();
+        hoped_for.add(Round::FIRST, Choice::Yes, skipped - judged.tally.voters(Round::FIRST, Choice::No));
+        if hoped_for.standing(quorum, terms.kind()).fate == Fate::Confirmed {
             self.findings.in_doubt = Some(known.id);
-        }
-        if !undecided.is_empty() {
-            self.findings.pending.push((self.findings.outcome.bundle.location(index), undecided));
         }
     }
 
     fn accuse_invalid(&mut self, stored: StoredVote) -> Result<()> {
         if self.wants(stored.ballot.validator, "invalid_vote") {
-            self.findings.evidence.push(Evidence::InvalidVote(self.context.payment_vote(stored)?));
+            let vote = self.context().payment_vote(stored)?;
+            self.findings.evidence.push(Evidence::InvalidVote(vote));
         }
         Ok(())
     }
 
-    /// Accuses each validator whose first vote for `first` is joined by another for `second`.
-    fn accuse_pairs(
-        &mut self,
-        first: &KnownPayment,
-        second: &KnownPayment,
-        kind: &str,
-        evidence: fn(PaymentVote, PaymentVote) -> Evidence,
-    ) -> Result<()> {
-        let first_votes = first.first_votes(self.context.quorum);
-        for later in second.votes() {
-            let validator = later.ballot.validator;
-            let Some(earlier) = first_votes.by_validator()[validator.as_usize()] else { continue };
-            // An imported receipt shows the same votes that the logs do.
-            let repeated = first.id == second.id && (earlier.is_imported() || later.is_imported());
-            if earlier.location != later.location && !repeated && self.wants(validator, kind) {
-                let pair = evidence(self.context.payment_vote(earlier)?, self.context.payment_vote(later)?);
-                self.findings.evidence.push(pair);
+    fn accuse(&mut self, contradictions: Vec<Contradiction>) -> Result<()> {
+        for (kind, first, second) in contradictions {
+            if self.wants(first.ballot.validator, kind) {
+                let (first, second) =
+                    (self.context().payment_vote(first)?, self.context().payment_vote(second)?);
+                self.findings.evidence.extend(Evidence::between(first, second, &self.store().network));
             }
         }
         Ok(())
     }
 
     fn wants(&self, validator: ValidatorIndex, kind: &str) -> bool {
-        !self.context.store.summary.read().has_evidence(validator, kind)
+        !self.store().summary.read().has_evidence(validator, kind)
             && !self
                 .findings
                 .evidence

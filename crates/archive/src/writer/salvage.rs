@@ -21,6 +21,7 @@ use super::Writer;
 use crate::address::Address;
 use crate::disk::{Entry, Journal};
 use crate::error::Result;
+use crate::query::QueryContext;
 
 /// A log of which a damaged journal has more than could be copied.
 #[derive(Clone, Debug)]
@@ -148,6 +149,12 @@ impl Writer {
                     && !self.store.index.losses.contains(lost.validator, lost.sequence, &lost.bundle)? =>
             {
                 self.commit(std::slice::from_ref(entry))
+            }
+            Entry::Release(proof, _)
+                if let Ok(release) = proof.verify(network)
+                    && !QueryContext::new(&self.store).holds(&release)? =>
+            {
+                self.import_release(proof, &release)
             }
             Entry::Evidence(evidence) => self.accuse(evidence),
             Entry::Awaited(votes) if votes.verify(network).is_ok() => self.compare_or_keep(votes),

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use parking_lot::Mutex;
-use tallyline_protocol::{PaymentId, ValidatorSet};
+use tallyline_protocol::PaymentId;
 
-use crate::address::Location;
+use crate::address::{Address, Location};
 use crate::error::Result;
 use crate::query::QueryContext;
 use crate::store::Store;
@@ -16,22 +16,23 @@ use crate::store::Store;
 /// For each account. A payment that finds no room asks again when it is next reviewed.
 const MAX_WAITING: usize = 1 << 16;
 
-/// A payment, and rivals of it that a long search found.
+/// The rivals that a long search found for payments of one bundle.
 pub(crate) struct Found {
-    pub copy: Location,
-    pub rivals: Vec<PaymentId>,
-    /// The validators that have stamped a floor above it.
-    pub floors: ValidatorSet,
+    pub bundle: Address,
+    /// By position.
+    pub rivals: BTreeMap<usize, Vec<PaymentId>>,
 }
 
 impl Found {
-    /// It takes as long as it must, so it is not for the writer's thread.
-    pub fn search(store: &Store, copy: Location) -> Result<Self> {
+    /// For some `copies` in one bundle. It takes as long as it must, so it is not for the writer's thread.
+    pub fn search(store: &Store, copies: &[Location]) -> Result<Self> {
         let mut context = QueryContext::new(store);
-        let payment = context.payment(copy)?;
-        let known = context.with_votes(payment)?;
-        let judged = context.judge(&known)?;
-        Ok(Self { copy, rivals: judged.rival_ids(), floors: judged.opposition.floors })
+        let search = |&copy: &Location| {
+            let payment = context.payment(copy)?;
+            let known = context.with_votes(payment)?;
+            Ok((copy.index(), context.judge(&known)?.rival_ids()))
+        };
+        Ok(Self { bundle: copies[0].address(), rivals: copies.iter().map(search).collect::<Result<_>>()? })
     }
 }
 
@@ -58,23 +59,26 @@ impl Searches {
 
     /// Makes the next search, if any is waiting.
     pub fn run_next(&self, store: &Store) -> Result<Option<Found>> {
-        self.pop().map(|copy| Found::search(store, copy)).transpose()
+        self.pop().map(|copies| Found::search(store, &copies)).transpose()
     }
 
     pub fn len(&self) -> usize {
         self.0.lock().all.len()
     }
 
-    fn pop(&self) -> Option<Location> {
+    /// The next account's first payments that are in one bundle.
+    fn pop(&self) -> Option<Vec<Location>> {
         let Queue { waiting, turns, all } = &mut *self.0.lock();
         let account = turns.pop_front()?;
         let own = waiting.get_mut(&account)?;
-        let copy = own.pop_front().inspect(|copy| _ = all.remove(copy));
+        let bundle = own.front()?.address();
+        let copies = std::iter::from_fn(|| own.pop_front_if(|copy| copy.address() == bundle));
+        let copies = copies.inspect(|copy| _ = all.remove(copy)).collect();
         if own.is_empty() {
             waiting.remove(&account);
         } else {
             turns.push_back(account);
         }
-        copy
+        Some(copies)
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::{Endorsement, Evidence, Receipt};
-use tallyline_reader::{Followed, Resend};
+use tallyline_protocol::{Endorsement, Evidence, Payment, Receipt, Release, ReleaseProof, Tally};
+use tallyline_reader::Followed;
 use tallyline_service::Shutdown;
 use tokio::sync::{mpsc, oneshot};
 
@@ -14,9 +14,10 @@ use super::searches::Found;
 use crate::address::{Address, Location};
 use crate::background;
 use crate::disk::Entry;
+use crate::endings::Transmit;
 use crate::error::Result;
 use crate::metrics::Metrics;
-use crate::tally::Tally;
+use crate::tally::BundleTally;
 
 const IDLE_TICK: Duration = Duration::from_millis(20);
 /// How long reviewing goes on before new records are looked at again.
@@ -30,6 +31,10 @@ pub(crate) enum Input {
     Followed(Vec<Followed>),
     /// A verified receipt. The reply says that it has been written.
     Receipt(Box<Receipt>, oneshot::Sender<()>),
+    /// A proof, and the release that it gives. The reply says that it has been written.
+    Release(Box<(ReleaseProof, Release)>, oneshot::Sender<()>),
+    /// A valid payment with no yes that somebody has asked about, and the votes against it.
+    Lookup(Box<(Payment, Tally)>),
     /// Verified votes and evidence from another archive. The reply says that they have been written.
     Findings(Vec<Endorsement>, Vec<Evidence>, oneshot::Sender<()>),
     /// Another archive's name, and how far its imported receipts have been copied.
@@ -47,7 +52,7 @@ impl Writer {
     pub fn run(
         mut self,
         inputs: &Receiver<Input>,
-        resends: &mpsc::Sender<Resend>,
+        transmits: &mpsc::Sender<Transmit>,
         metrics: &Metrics,
         shutdown: &Shutdown,
     ) -> Result<()> {
@@ -64,7 +69,7 @@ impl Writer {
         };
         std::thread::scope(|scope| {
             std::thread::Builder::new().name("search".into()).spawn_scoped(scope, search)?;
-            let worked = self.work(inputs, found, resends, metrics, shutdown);
+            let worked = self.work(inputs, found, transmits, metrics, shutdown);
             stop.trigger();
             worked
         })?;
@@ -75,15 +80,26 @@ impl Writer {
         &mut self,
         inputs: &Receiver<Input>,
         found: Receiver<Result<Found>>,
-        resends: &mpsc::Sender<Resend>,
+        transmits: &mpsc::Sender<Transmit>,
         metrics: &Metrics,
         shutdown: &Shutdown,
     ) -> Result<()> {
         let (started, mut rest_until) = (Instant::now(), Instant::now());
+        let (mut has_more, mut upkeep_at) = (false, started);
         while !shutdown.is_triggered() {
-            match inputs.recv_timeout(IDLE_TICK) {
+            if upkeep_at <= Instant::now() {
+                upkeep_at = Instant::now() + IDLE_TICK;
+                self.handle_live(*metrics.live.lock());
+            }
+            let wait =
+                if has_more { rest_until.saturating_duration_since(Instant::now()) } else { IDLE_TICK };
+            match inputs.recv_timeout(wait) {
                 Ok(Input::Followed(batch)) => self.take(&batch, started.elapsed())?,
                 Ok(Input::Receipt(receipt, reply)) => _ = reply.send(self.import(&receipt)?),
+                Ok(Input::Release(release, reply)) => {
+                    _ = reply.send(self.import_release(&release.0, &release.1)?)
+                }
+                Ok(Input::Lookup(asked)) => self.proposer.hand_in(asked.0, &asked.1, started.elapsed()),
                 Ok(Input::Findings(awaited, evidence, reply)) => {
                     awaited.iter().try_for_each(|votes| self.compare_or_keep(votes))?;
                     evidence.iter().try_for_each(|evidence| self.accuse(evidence))?;
@@ -96,7 +112,7 @@ impl Writer {
                 Ok(Input::Review(bundles, reply)) => {
                     let mut left = Vec::new();
                     for bundle in bundles {
-                        if self.store.index.tally(bundle, Tally::needs_review)? {
+                        if self.store.index.tally(bundle, BundleTally::needs_review)? {
                             left.extend(
                                 self.review(Due::whole(bundle))?.iter().map(|it| bundle.location(it)),
                             );
@@ -105,7 +121,7 @@ impl Writer {
                     _ = reply.send(left);
                 }
                 Ok(Input::Found(found, reply)) => {
-                    found.into_iter().try_for_each(|found| self.review_one(found))?;
+                    found.into_iter().try_for_each(|found| self.handle_found(found))?;
                     _ = reply.send(());
                 }
                 Err(RecvTimeoutError::Timeout) => {}
@@ -117,16 +133,21 @@ impl Writer {
                 while began.elapsed() < SLICE || self.indexer.review_queue.is_full() {
                     let had_result =
                         found.try_recv().ok().map(|found| self.handle_found(found?)).transpose()?;
-                    if !self.review_next(started.elapsed())? && had_result.is_none() {
+                    has_more = self.review_next(started.elapsed())? || had_result.is_some();
+                    if !has_more {
                         break;
                     }
                     metrics.reviews.inc();
                 }
                 rest_until = Instant::now() + began.elapsed();
             }
-            while let Some(resend) = self.poll_resend(started.elapsed())? {
+            while let Some(transmit) = self.proposer.poll_transmit(started.elapsed()) {
                 // If the follower is held up, these payments go when they are next due.
-                _ = resends.try_send(resend);
+                _ = transmits.try_send(transmit);
+            }
+            while let Some(id) = self.proposer.poll_stranded() {
+                tracing::warn!(%id, "a payment is stranded: its bank has raised the floor past it before it ended");
+                metrics.stranded.inc();
             }
             metrics.open_bundles.set(self.indexer.review_queue.len() as i64);
             metrics.long_searches.set(self.searches.len() as i64);

@@ -135,7 +135,7 @@ impl Follower {
             (Link::Up, FromValidator::Lost(notice)) => {
                 self.bodies.handle_loss(&self.network, Peer::Validator(validator), *notice, now);
             }
-            (Link::Up, FromValidator::Answer(answer)) => {
+            (Link::Up, FromValidator::Answer(answer) | FromValidator::Voted(_, answer)) => {
                 chain.owes_answer = false;
                 self.followed.push_back(Followed::Answer(validator, answer));
             }

@@ -27,6 +27,8 @@ pub(super) const QUEUED_REPLIES: usize = 64;
 const RECORD_FRAMES: usize = 1;
 const REPLY_FRAMES: usize = 4;
 pub(super) const OUTBOX_BYTES: usize = 1 << 20;
+/// Room for all the proposals that an archive may have unanswered. The validators' queues share their bytes.
+const REQUEST_BYTES: usize = 16 << 20;
 
 /// What the threads that read share with the one that decides.
 #[derive(Debug, Default)]
@@ -121,7 +123,7 @@ impl Dialer {
         let greeting = Greeting::to_read(self.network.id());
         requests_out.send(&ToValidator::Greeting(Box::new(greeting))).await?;
 
-        let ((log_outbox, log_drain), (outbox, drain)) = (outbox(OUTBOX_BYTES), outbox(OUTBOX_BYTES));
+        let ((log_outbox, log_drain), (outbox, drain)) = (outbox(OUTBOX_BYTES), outbox(REQUEST_BYTES));
         let ((records, log_inbox), (replies, inbox)) =
             (inbox(QUEUED_RECORDS, RECORD_FRAMES), inbox(QUEUED_REPLIES, REPLY_FRAMES));
         let (log, owed) = (Lane { outbox: log_outbox, inbox: log_inbox }, Arc::<AtomicUsize>::default());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tallyline_protocol::wire::{self, FromValidator, ToValidator};
-use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex, ValidatorSet};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -80,6 +80,14 @@ impl Links {
         self.archives.deliver(follower, now);
         self.checkers.exchange(follower, now);
         now
+    }
+
+    /// Sends one message to several validators, encoding it once. One whose link is down or full does not get it.
+    pub fn broadcast(&self, to: ValidatorSet, message: &ToValidator) {
+        let frame = wire::encode(message);
+        for session in to.iter().filter_map(|validator| self.peers[validator.as_usize()].session.as_ref()) {
+            _ = session.requests.outbox.try_push(frame.clone());
+        }
     }
 
     /// Sends what `follower` has to send. [`Self::turn`] does so too.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Evidence, Gap, MAX_ISSUED_AHEAD, Network, Payment, Quorum, Seal, SealHeader, Sequence, Timestamp,
-    ValidatorIndex, ValidatorSet,
+    Evidence, Gap, MAX_ISSUED_AHEAD, Network, Payment, PaymentId, Quorum, Seal, SealHeader, Sequence,
+    Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use super::entry::Outcome;
@@ -27,6 +27,8 @@ pub(crate) struct Summary {
     pub dead: u64,
     /// For each other archive, by its name, the cursor up to which its imported receipts have been copied.
     pub copied: BTreeMap<String, String>,
+    /// The imported receipts of later rounds that await the logs. They do not name the bundles of their payments' first round.
+    pub later_receipts: BTreeMap<PaymentId, Address>,
 }
 
 /// What is known of one validator.
@@ -74,6 +76,7 @@ impl Summary {
             confirmed: 0,
             dead: 0,
             copied: BTreeMap::new(),
+            later_receipts: BTreeMap::new(),
         }
     }
 

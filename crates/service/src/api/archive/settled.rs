@@ -15,6 +15,9 @@ pub struct SettledQuery {
     /// The first point: 0 unless told.
     #[param(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
     pub from: Option<Offset>,
+    /// Whether to give only the two receipts that allow the highest floor. Such a page covers many more payments.
+    #[serde(default)]
+    pub brief: bool,
 }
 
 /// Proofs that between them cover every point from the one asked for up to `to`.

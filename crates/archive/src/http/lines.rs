@@ -1,0 +1,57 @@
+//! An account's line: the proofs of its settled points, and releases that are handed in.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use tallyline_protocol::ProofFile;
+use tallyline_service::Problem;
+use tallyline_service::api::archive::{Filed, Proof, Settled, SettledQuery};
+
+use super::{Answer, parse, unprocessable};
+use crate::frontend::{Frontend, Pool};
+use crate::writer::Input;
+
+/// Receipts and releases that cover an account's points without a gap, from one point up to the first that has neither.
+#[utoipa::path(get, path = "/v1/accounts/{account}/settled",
+    params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), SettledQuery),
+    responses((status = 200, body = Settled), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn settled(
+    State(frontend): State<Frontend>,
+    Path(account): Path<String>,
+    Query(query): Query<SettledQuery>,
+) -> Answer<Json<Settled>> {
+    let (account, readiness) = (parse("account", &account)?, frontend.require_ready());
+    let (from, is_brief) = (query.from.unwrap_or_default(), query.brief);
+    let page = frontend.query(Pool::Lines, |context| {
+        if is_brief { context.settled_briefly(&account, from) } else { context.settled(&account, from) }
+    });
+    let page = page.await?;
+    match readiness {
+        Err(behind) if page.proofs.is_empty() => Err(behind),
+        readiness => Ok(Json(Settled { more: page.more || readiness.is_err(), ..page })),
+    }
+}
+
+/// Takes a release, which may rest on votes that liars hide from this archive. Success means that it is durable.
+#[utoipa::path(post, path = "/v1/releases", operation_id = "import_release", request_body = Proof,
+    responses((status = 200, body = Filed), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn import(
+    State(frontend): State<Frontend>,
+    Json(offered): Json<Proof>,
+) -> Answer<Json<Filed>> {
+    let verified = frontend.read(Pool::Lines, |store| {
+        Ok(match ProofFile::decode(&store.network, &offered.proof.0) {
+            Ok(ProofFile::Release(proof)) => proof
+                .verify(&store.network)
+                .map(|release| (proof, release))
+                .map_err(|error| error.to_string()),
+            Ok(_) => Err("this proof is not a release".to_owned()),
+            Err(error) => Err(error.to_string()),
+        })
+    });
+    let (proof, release) = verified.await?.map_err(|why| unprocessable("invalid_release", why))?;
+    let account = release.account();
+    if !frontend.query(Pool::Lines, |context| context.holds(&release)).await? {
+        frontend.write(|reply| Input::Release(Box::new((proof, release)), reply)).await?;
+    }
+    frontend.sync_up_to(frontend.store.journal.written()).await.map(|()| Json(Filed { account }))
+}

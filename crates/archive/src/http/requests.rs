@@ -1,0 +1,37 @@
+//! Whether a payment request has expired.
+
+use std::sync::Arc;
+
+use axum::extract::{Query, State};
+use axum::{Extension, Json};
+use tallyline_protocol::{PaymentRequest, SecretKey};
+use tallyline_service::Problem;
+use tallyline_service::api::archive::{Awaited, ExpiryQuery, RequestState};
+
+use super::{Answer, Wait};
+use crate::frontend::{Frontend, Pool};
+
+/// This archive's signed statement that nothing can pay a request any more, or its receipt, or why there is neither yet.
+#[utoipa::path(get, path = "/v1/expiry", params(ExpiryQuery),
+    responses((status = 200, body = RequestState), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn expiry(
+    State(frontend): State<Frontend>,
+    Extension(identity): Extension<Arc<SecretKey>>,
+    Query(query): Query<ExpiryQuery>,
+) -> Answer<Json<RequestState>> {
+    let request = PaymentRequest::named(query.payee, query.amount, query.reference)
+        .ok_or_else(|| Problem::bad_request("malformed", "the reference is not that of a payment request"))?;
+    let wait = Wait::new(query.wait_ms);
+    loop {
+        let is_ready = frontend.require_ready().is_ok();
+        // The logs' own seals bear the statement out, so it needs no readiness.
+        let state =
+            frontend.query(Pool::Proofs, |context| context.request_state(&request, &identity)).await?;
+        let RequestState::Open { waits_for } = state else { return Ok(Json(state)) };
+        if !wait.pause().await {
+            return Ok(Json(RequestState::Open {
+                waits_for: if is_ready { waits_for } else { Awaited::CatchingUp },
+            }));
+        }
+    }
+}

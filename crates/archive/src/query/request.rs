@@ -1,0 +1,77 @@
+//! Where a payment request stands: gathering what [`endings::expiry`] decides from.
+
+use tallyline_protocol::{PaymentRequest, SecretKey, Timestamp, ValidatorIndex, wire};
+use tallyline_service::api::archive::{Awaited, RequestState};
+use tallyline_service::api::text::Base64;
+
+use super::QueryContext;
+use crate::disk::{Entry, Search, search_tag};
+use crate::endings::{self, HeldLog, NotExpired};
+use crate::error::{Error, Result};
+
+/// A liar can sign any number of loss notices. A log is taken to lack all that lies before its last so many.
+const MAX_LOSSES_READ: usize = 64;
+
+impl QueryContext<'_> {
+    /// The statement that it has expired, signed with the archive's `identity`, or why there is none.
+    pub fn request_state(&mut self, request: &PaymentRequest, identity: &SecretKey) -> Result<RequestState> {
+        // The heads are read first, so that the index has every vote below them.
+        let (logs, mut right, mut judged) = (self.held_logs(request.expires_at)?, Vec::new(), Vec::new());
+        let tag = search_tag(&Search::Paying(request.reference, request.payee, request.amount));
+        for (read, row) in
+            self.store.index.references.walk([tag, 0, 0]..=[tag, u64::MAX, u64::MAX]).enumerate()
+        {
+            if read >= self.max_rows {
+                return Err(Error::LongSearch);
+            }
+            if let Some(known) = self.find_at(row?.1)?.filter(|it| request.is_paid_by(&it.payment.terms)) {
+                judged.push((known.payment.terms, self.judge(&known)?.tally));
+                right.push(known);
+            }
+        }
+        let open = |waits_for| RequestState::Open { waits_for };
+        Ok(match endings::expiry(self.quorum, request, &logs, judged) {
+            Ok(expiry) => RequestState::Expired {
+                statement: Base64(wire::encode(&expiry.sign(&self.store.network, identity))),
+            },
+            Err(NotExpired::Paid(position)) => RequestState::Paid { proof: self.receipt(&right[position])? },
+            Err(NotExpired::TooFewLogs) => open(Awaited::Validators),
+            Err(NotExpired::LostHistory) => open(Awaited::History),
+            Err(NotExpired::OpenPayment) => open(Awaited::Payment),
+        })
+    }
+
+    /// How much of each log is held. Bodies that are lost from after `until` do not count.
+    fn held_logs(&self, until: Timestamp) -> Result<Vec<Option<HeldLog>>> {
+        let summary = self.store.summary.read();
+        let held = summary
+            .validators
+            .iter()
+            .map(|log| Some(HeldLog { head: log.head?, whole_since: log.whole_since }));
+        let mut logs: Vec<_> = held.collect();
+        drop(summary);
+        if !self.store.index.losses.is_empty()? {
+            for log in logs.iter_mut().flatten() {
+                log.whole_since = log.whole_since.max(self.last_loss(log.head.header.validator, until)?);
+            }
+        }
+        Ok(logs)
+    }
+
+    fn last_loss(&self, validator: ValidatorIndex, until: Timestamp) -> Result<Option<Timestamp>> {
+        for (address, read) in
+            self.store.index.losses.newest(validator, MAX_LOSSES_READ)?.into_iter().zip(1..)
+        {
+            let Entry::Lost(notice) = self.store.journal.read(address)? else {
+                return Err(Error::DamagedIndex);
+            };
+            // A body that has just turned up counts only once its votes have been indexed.
+            let end = self.store.summary.read().end;
+            let is_found = self.store.index.bundle(&notice.lost.bundle)?.is_some_and(|body| body < end);
+            if read == MAX_LOSSES_READ || (notice.lost.timestamp <= until && !is_found) {
+                return Ok(Some(notice.lost.timestamp));
+            }
+        }
+        Ok(None)
+    }
+}

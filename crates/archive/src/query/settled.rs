@@ -1,0 +1,144 @@
+//! Which points of an account's line are spent or released, with a proof for each.
+
+use std::cmp::Reverse;
+
+use tallyline_protocol::{
+    Account, Choice, Fate, Kind, MAX_RELEASE_PAYMENTS, Offset, ProofFile, Release, ReleaseProof, Round, Run,
+    ValidatorSet, released,
+};
+use tallyline_service::api::archive::Settled;
+use tallyline_service::api::text::Base64;
+
+use super::{Judgement, QueryContext};
+use crate::address::Address;
+use crate::disk::{Entry, account_tag};
+use crate::error::{Error, Result};
+use crate::known_payment::KnownPayment;
+
+/// A page ends at whichever of these it reaches first.
+const PAGE_PROOFS: usize = 256;
+const PAGE_BYTES: usize = 1 << 20;
+/// A brief page ends once it has read this much, which takes a few tenths of a second.
+const BRIEF_WORK: usize = 1 << 15;
+
+/// What settles a point.
+enum Ground {
+    Confirmed(Box<KnownPayment>),
+    Voids(Vec<(KnownPayment, Judgement)>),
+    HandedIn(ReleaseProof),
+}
+
+impl QueryContext<'_> {
+    /// Proofs for the points from `from` on, up to the first that has none.
+    pub fn settled(&mut self, payer: &Account, from: Offset) -> Result<Settled> {
+        let (mut page, mut bytes) = (Settled { proofs: Vec::new(), to: from.0, more: true }, 0);
+        while page.proofs.len() < PAGE_PROOFS && bytes < PAGE_BYTES {
+            let Some((ground, end)) = self.ground(payer, Offset(page.to))? else {
+                return Ok(Settled { more: false, ..page });
+            };
+            let network = &self.store.network;
+            let file = |proof| Base64(ProofFile::Release(proof).encode(network));
+            let proof = match ground {
+                Ground::Confirmed(known) => self.receipt(&known)?,
+                Ground::Voids(voids) => {
+                    let voids = voids.iter().map(|(known, judged)| self.void_votes(known, judged));
+                    file(ReleaseProof { voids: voids.collect::<Result<_>>()? })
+                }
+                Ground::HandedIn(proof) => file(proof),
+            };
+            (page.to, bytes) = (end.0, bytes + proof.0.len());
+            page.proofs.push(proof);
+        }
+        Ok(page)
+    }
+
+    /// How far the points from `from` on are settled, with only the two receipts that allow the highest floor: that of the
+    /// transfer with the highest `known`, and the same among those of other runs.
+    pub fn settled_briefly(&mut self, payer: &Account, from: Offset) -> Result<Settled> {
+        let (mut to, mut more, mut best) = (from, true, Vec::<Box<KnownPayment>>::new());
+        while more && self.work < BRIEF_WORK {
+            let ground = self.ground(payer, to)?;
+            (to, more, self.work) =
+                (ground.as_ref().map_or(to, |&(_, end)| end), ground.is_some(), self.work + 1);
+            if let Some((Ground::Confirmed(known), _)) = ground
+                && known.payment.terms.kind() == Kind::Transfer
+            {
+                best.push(known);
+                best.sort_by_key(|known| Reverse(known.payment.terms.known));
+                best.dedup_by(|lower, higher| Run::same(lower.payment.terms.run, higher.payment.terms.run));
+                best.truncate(2);
+            }
+        }
+        let proofs = best.iter().rev().map(|known| self.receipt(known)).collect::<Result<_>>()?;
+        Ok(Settled { proofs, to: to.0, more })
+    }
+
+    /// Whether the archive can prove, with few proofs, all that `release` does.
+    pub fn holds(&mut self, release: &Release) -> Result<bool> {
+        let mut proofs = 0..2 * MAX_RELEASE_PAYMENTS;
+        for range in release.points().ranges() {
+            let mut point = range.start;
+            while point < range.end {
+                let Some(((_, end), _)) = self.ground(&release.account(), point)?.zip(proofs.next()) else {
+                    return Ok(false);
+                };
+                point = end;
+            }
+        }
+        Ok(true)
+    }
+
+    /// What settles `point`, and the first point after it that this does not settle.
+    fn ground(&mut self, payer: &Account, point: Offset) -> Result<Option<(Ground, Offset)>> {
+        let Some(lowest_end) = point.0.checked_add(1) else { return Ok(None) };
+        let (index, tag) = (&self.store.index, account_tag(payer));
+        let above = [tag, lowest_end, 0]..=[tag, u64::MAX, u64::MAX];
+        let mut rows = 0..self.max_rows;
+        for row in index.releases.walk(above.clone()) {
+            let (([_, end, address], start), _) = (row?, rows.next().ok_or(Error::LongSearch)?);
+            if start <= point {
+                let Entry::Release(proof, _) = self.store.journal.read(Address(address))? else {
+                    return Err(Error::DamagedIndex);
+                };
+                if proof.voids.iter().all(|void| void.endorsement.payment.terms.payer == *payer) {
+                    self.read_up_to = self.read_up_to.max(Address(address.saturating_add(1)));
+                    return Ok(Some((Ground::HandedIn(proof.into_owned()), Offset(end))));
+                }
+            }
+        }
+        let yeses = |known: &KnownPayment| known.tally.voters(Round::FIRST, Choice::Yes);
+        let (mut voids, mut voters) = (Vec::new(), ValidatorSet::default());
+        for row in index.outgoing.walk(above) {
+            let (([_, end, _], listed), _) = (row?, rows.next().ok_or(Error::LongSearch)?);
+            let claim = listed.claim(end);
+            if claim.kind == Kind::Old || point < claim.range.start {
+                continue;
+            }
+            let Some(known) = self.find_at(listed.location)?.filter(|it| it.payment.terms.payer == *payer)
+            else {
+                continue;
+            };
+            if known.is_confirmed(self.quorum) {
+                return Ok(Some((Ground::Confirmed(Box::new(known)), Offset(end))));
+            }
+            if (yeses(&known) - voters).is_empty() {
+                continue;
+            }
+            let is_cancel = claim.kind == Kind::Cancel;
+            let judged =
+                if is_cancel { Judgement::of(self, &known, Vec::new()) } else { self.judge(&known)? };
+            if is_cancel || judged.fate == Fate::Dead {
+                voters |= yeses(&known);
+                voids.push((known, judged));
+                let points =
+                    released(self.quorum, voids.iter().map(|(it, _)| (it.payment.terms.range(), yeses(it))));
+                if let Some(range) =
+                    points.ranges().iter().find(|range| (range.start..range.end).contains(&point))
+                {
+                    return Ok(Some((Ground::Voids(voids), range.end)));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
