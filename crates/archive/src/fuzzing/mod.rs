@@ -16,7 +16,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{BankIndex, PaymentId, ProofFile, Sequence};
+use tallyline_protocol::{BankIndex, Offset, PaymentId, ProofFile, Sequence};
 use tallyline_service::api::archive::State;
 use tallyline_store::FaultyDisk;
 
@@ -100,7 +100,7 @@ impl Fixture {
             return Ok(());
         };
         let judged = context.judge(&known)?;
-        let state = context.status(&known, judged.fate).state;
+        let state = context.status(&known, &judged).state;
         let fate = (state == State::Confirmed, state == State::Dead);
         assert!(!is_truthful || fate == (confirmed.contains(&id), dead.contains(&id)), "a wrong state");
         context.votes(&known)?;
@@ -119,7 +119,7 @@ impl Fixture {
         let (page, _) = context.feed(BankIndex(0), Default::default())?;
         let (exceptions, _) = context.exceptions(BankIndex(0), Default::default())?;
         context.stream(&payee, Default::default())?;
-        context.outgoing(&self.sample.account(0), Default::default(), 500)?;
+        context.outgoing(&self.sample.account(0), Offset(0), Default::default(), 500)?;
         store.accusations()?;
         for (validator, _) in store.network.validators() {
             // A page stops short of damage, and the next one reports it.

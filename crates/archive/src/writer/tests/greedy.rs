@@ -111,8 +111,9 @@ fn a_liars_forgeries_leave_a_history_at_their_review_and_take_no_true_payment_wi
     stage.stamp([5], &voted);
     stage.stamp_but([5], &unvoted, 0..100);
     stage.wait();
-    let page =
-        QueryContext::new(&stage.writer.store).outgoing(&lone.terms.payer, Default::default(), 2).unwrap();
+    let page = QueryContext::new(&stage.writer.store)
+        .outgoing(&lone.terms.payer, Offset(0), Default::default(), 2)
+        .unwrap();
     assert_eq!((page.payments.len(), page.next), (2, None));
 }
 
@@ -151,8 +152,9 @@ fn forgeries_without_a_vote_never_enter_a_history() {
     Vec::from_iter((1..=5000).map(forge))
         .chunks(1000)
         .for_each(|forged| stage.stamp_but([5], forged, 0..1000));
-    let page =
-        QueryContext::new(&stage.writer.store).outgoing(&own.terms.payer, Default::default(), 1).unwrap();
+    let page = QueryContext::new(&stage.writer.store)
+        .outgoing(&own.terms.payer, Offset(0), Default::default(), 1)
+        .unwrap();
     assert_eq!((page.payments.len(), page.next), (1, None));
 }
 
@@ -257,7 +259,9 @@ fn liars_fresh_forgeries_do_not_lengthen_a_history() {
     }
     let (mut cursor, mut empty) = (Default::default(), 0);
     loop {
-        let page = QueryContext::new(&stage.writer.store).outgoing(&own.terms.payer, cursor, 500).unwrap();
+        let page = QueryContext::new(&stage.writer.store)
+            .outgoing(&own.terms.payer, Offset(0), cursor, 500)
+            .unwrap();
         if !page.payments.is_empty() {
             break;
         }
@@ -273,7 +277,7 @@ fn a_known_forgers_vote_lists_a_payment_only_once_it_is_checked_and_still_counts
     let forge = |offset| Payment { terms: Terms { offset: Offset(offset), ..own.terms }, ..own };
     let history = |stage: &Stage, limit| {
         let mut context = QueryContext::new(&stage.writer.store);
-        let page = context.outgoing(&own.terms.payer, Default::default(), limit).unwrap();
+        let page = context.outgoing(&own.terms.payer, Offset(0), Default::default(), limit).unwrap();
         assert_eq!(page.next, None, "forgeries are listed");
         Vec::from_iter(page.payments.iter().map(|listed| (listed.amount, listed.state)))
     };
@@ -308,8 +312,12 @@ fn while_an_archive_catches_up_any_stamp_lists_a_payment_until_it_is_found_to_be
     }
     stage.stamp_but([5], &[own], 0..1);
     let history = |stage: &Stage, limit| {
-        let page =
-            QueryContext::new(&stage.writer.store).outgoing(&own.terms.payer, Default::default(), limit);
+        let page = QueryContext::new(&stage.writer.store).outgoing(
+            &own.terms.payer,
+            Offset(0),
+            Default::default(),
+            limit,
+        );
         page.map(|page| (page.payments.len(), page.next)).unwrap()
     };
     while stage.writer.indexer.review_queue.len() > 0 {
