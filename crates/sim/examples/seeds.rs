@@ -73,8 +73,13 @@ fn main() -> ExitCode {
         || (failed.load(Ordering::Relaxed) < max_failures).then(|| next.fetch_add(1, Ordering::Relaxed));
     let work = || {
         while let Some(seed) = take().filter(|seed| seed - first < count) {
-            let scenario =
-                if disks { Scenario::losing_disks_in_turn } else if wallets { Scenario::with_wallets } else { Scenario::new }(seed, validators);
+            let scenario = if disks {
+                Scenario::losing_disks_in_turn
+            } else if wallets {
+                Scenario::with_wallets
+            } else {
+                Scenario::new
+            }(seed, validators);
             let scenario = if holes { scenario.with_holes() } else { scenario };
             let scenario = if rot { scenario.with_rot() } else { scenario };
             let scenario = if no_faults { scenario.without_faults() } else { scenario };

@@ -83,7 +83,10 @@ impl<'a> Context<'a> {
         if !self.is_under_load() {
             self.world.judge.answered(answer, self.now);
             let bundle = self.world.judge.bundle(&answer.bundle);
-            answer.vote.iter().for_each(|vote| self.world.services.overhear_vote(&self.scenario, &bundle, vote));
+            answer
+                .vote
+                .iter()
+                .for_each(|vote| self.world.services.overhear_vote(&self.scenario, &bundle, vote));
         }
     }
 
@@ -98,7 +101,9 @@ impl<'a> Context<'a> {
 
     /// The honest ones.
     pub fn archives_in_reach(&self) -> Vec<usize> {
-        (0..self.scenario.setting.honest_archives).filter(|&it| self.is_in_reach(Address::archive(it))).collect()
+        (0..self.scenario.setting.honest_archives)
+            .filter(|&it| self.is_in_reach(Address::archive(it)))
+            .collect()
     }
 
     /// Asks an honest archive about a payment that it may never have seen.
@@ -110,7 +115,9 @@ impl<'a> Context<'a> {
 
     /// Gives an honest archive a verified receipt.
     pub fn hand_in_receipt(&mut self, archive: usize, receipt: &Receipt) {
-        if self.world.services.ledgers[archive].add_receipt(receipt.payment().id(&self.scenario.network), receipt) {
+        if self.world.services.ledgers[archive]
+            .add_receipt(receipt.payment().id(&self.scenario.network), receipt)
+        {
             self.world.judge.count("receipts handed in");
             self.world.services.inboxes[archive].receipts.push(receipt.clone());
         }

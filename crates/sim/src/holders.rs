@@ -63,11 +63,16 @@ struct Planner<'a> {
     devices: usize,
 }
 
-pub(crate) fn plan(dice: &mut Dice, sample: &Sample, setting: &Setting) -> (Vec<Holder>, Vec<PaymentRequest>) {
+pub(crate) fn plan(
+    dice: &mut Dice,
+    sample: &Sample,
+    setting: &Setting,
+) -> (Vec<Holder>, Vec<PaymentRequest>) {
     let (count, requests_percent) = (dice.pick(&[1, 1, 2]), dice.pick(&[0, 0, 20, 60]));
     let mut planner = Planner { dice, sample, setting, requests_percent, requests: Vec::new(), devices: 0 };
     let neighbour = |number| if count > 1 { FIRST_WALLET + (number + 1) % count } else { LANDLORD };
-    let mut holders: Vec<_> = (0..count).map(|it| planner.customer(FIRST_WALLET + it, neighbour(it))).collect();
+    let mut holders: Vec<_> =
+        (0..count).map(|it| planner.customer(FIRST_WALLET + it, neighbour(it))).collect();
     if !planner.requests.is_empty() {
         holders.push(planner.holder(SHOP, &[1, 2, 2]));
     }
@@ -87,8 +92,10 @@ impl Planner<'_> {
         let unnamed_percent = self.dice.pick(&[0, 0, 40]);
         for asks in self.asks(holder.devices.clone()) {
             let payee = self.sample.account(self.dice.pick(&[LANDLORD, LANDLORD, neighbour]));
-            let reference = Reference::new(format!("bill {}", holder.bills.len()).as_bytes()).expect("it is short");
-            let mut wanted = tallyline_payer::Bill::new(payee, Amount(self.dice.pick(&[1, 1, 2, 3, 9])), reference);
+            let reference =
+                Reference::new(format!("bill {}", holder.bills.len()).as_bytes()).expect("it is short");
+            let mut wanted =
+                tallyline_payer::Bill::new(payee, Amount(self.dice.pick(&[1, 1, 2, 3, 9])), reference);
             if self.dice.percent(self.requests_percent) {
                 wanted = (&self.request(&holder, wanted.amount, asks[0].1)).into();
             } else if self.dice.percent(unnamed_percent) {
@@ -108,13 +115,17 @@ impl Planner<'_> {
     /// A new request, or one that another holder pays too.
     fn request(&mut self, holder: &Holder, amount: Amount, asked_at: Duration) -> PaymentRequest {
         let expires_at = Sample::EPOCH + asked_at + ms(5100) + self.dice.duration(ms(4000));
-        let is_anothers = |request: &&PaymentRequest| holder.bills.iter().all(|it| it.wanted.reference != request.reference);
+        let is_anothers = |request: &&PaymentRequest| {
+            holder.bills.iter().all(|it| it.wanted.reference != request.reference)
+        };
         if let Some(request) = self.requests.iter().rfind(is_anothers).filter(|_| self.dice.percent(70)) {
             return request.clone();
         }
-        let (secret, label) = (PaymentRequest::secret(&self.sample.wallet(SHOP)), format!("order {}", self.requests.len()));
+        let (secret, label) =
+            (PaymentRequest::secret(&self.sample.wallet(SHOP)), format!("order {}", self.requests.len()));
         let lifetime_s = REQUEST_LIFETIME.as_secs() as u32;
-        let request = PaymentRequest::new(&secret, self.sample.account(SHOP), amount, &label, expires_at, lifetime_s);
+        let request =
+            PaymentRequest::new(&secret, self.sample.account(SHOP), amount, &label, expires_at, lifetime_s);
         self.requests.push(request.expect("its label is short"));
         self.requests[self.requests.len() - 1].clone()
     }
@@ -127,7 +138,8 @@ impl Planner<'_> {
             let (mut racers, shared_percent) = (dice.shuffled(devices.clone()), dice.pick(&[0, 30, 100]));
             racers.truncate(dice.pick(&[1, 2, 3]));
             for _ in 0..dice.pick(&[1, 1, 2, 3]) {
-                let asks: Vec<_> = racers.iter().map(|&device| (device, start + dice.duration(spread))).collect();
+                let asks: Vec<_> =
+                    racers.iter().map(|&device| (device, start + dice.duration(spread))).collect();
                 if dice.percent(shared_percent) {
                     bills.push(asks);
                 } else {

@@ -90,7 +90,12 @@ impl Scenario {
         scenario
     }
 
-    fn adjusted(seed: u64, validators: Option<u16>, archives: u64, adjust: impl FnOnce(&mut Dice, &mut Setting)) -> Self {
+    fn adjusted(
+        seed: u64,
+        validators: Option<u16>,
+        archives: u64,
+        adjust: impl FnOnce(&mut Dice, &mut Setting),
+    ) -> Self {
         let mut dice = Dice::new(seed);
         let usual = dice.pick(&[1, 4, 6, 6, 6, 6, 6, 6, 7, 9, 11]);
         let sample = Sample::new(seed, validators.unwrap_or(usual).into()).with_archives(archives);
@@ -117,11 +122,14 @@ impl Scenario {
     pub fn with_wallets(seed: u64, validators: Option<u16>) -> Self {
         let mut scenario = Self::adjusted(seed, validators, 3, |dice, setting| {
             setting.heals_at += dice.pick(&[ms(0), ms(1000), ms(5000)]);
-            (setting.honest_archives, setting.lying_archive) = dice.pick(&[(3, None), (2, None), (2, Some(2)), (2, Some(2)), (2, Some(2))]);
+            (setting.honest_archives, setting.lying_archive) =
+                dice.pick(&[(3, None), (2, None), (2, Some(2)), (2, Some(2)), (2, Some(2))]);
         });
         let Self { dice, sample, setting, holders, requests, faults, .. } = &mut scenario;
         (*holders, *requests) = holders::plan(dice, sample, setting);
-        setting.clients.extend((1..setting.honest_archives).chain(setting.lying_archive).map(Address::Archive));
+        setting
+            .clients
+            .extend((1..setting.honest_archives).chain(setting.lying_archive).map(Address::Archive));
         setting.clients.push(Address::Schemer);
         for holder in holders.iter() {
             setting.clients.extend(holder.devices.clone().map(Address::Device));
@@ -202,7 +210,9 @@ impl Scenario {
 
     /// Whether the account's bank has signed a floor that no proofs support, which can leave a payment with no end.
     pub(crate) fn has_false_floor(&self, account: &Account) -> bool {
-        self.payments.iter().any(|it| it.payment.terms.payer == *account && it.payment.terms.allowance.floor.0 > 0)
+        self.payments
+            .iter()
+            .any(|it| it.payment.terms.payer == *account && it.payment.terms.allowance.floor.0 > 0)
     }
 }
 
@@ -226,7 +236,7 @@ impl Setting {
             only_victims: mild.then_some(others),
             gateways: 1 + dice.index(3),
             honest_archives: 1,
- lying_archive: None,
+            lying_archive: None,
             clients: (0..READERS).map(Address::Reader).chain([Address::Rogue, Address::Wallet]).collect(),
             has_busy_payer,
             heals_at: WARM_UP + ms(200) + length,
@@ -260,7 +270,7 @@ impl Setting {
             only_victims: None,
             gateways: load.gateways.len(),
             honest_archives: 0,
- lying_archive: None,
+            lying_archive: None,
             clients: (0..load.gateways.len()).map(Address::Fleet).collect(),
             has_busy_payer: false,
             heals_at: Duration::ZERO,

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Amount, Generation, Grant, MAX_ISSUED_AHEAD, Offset, Payment, PaymentId, Run, Signature};
+use tallyline_protocol::{
+    Amount, Generation, Grant, MAX_ISSUED_AHEAD, Offset, Payment, PaymentId, Run, Signature,
+};
 
 use crate::dice::{Dice, ms};
 use crate::scenario::{RECOVERY, Setting, WARM_UP};
@@ -110,7 +112,8 @@ impl Planner<'_> {
         let mut dice = Dice::new(terms.issued_at.0);
         let (floor, generation) = (Offset(floor), Generation(dice.pick(&[0, 0, 0, 0, 1, 2])));
         let grant = Grant { floor, generation, ..terms.allowance.grant() };
-        terms.allowance = grant.sign(&self.sample.network, &self.sample.bank_key(terms.payer.bank), &terms.payer);
+        terms.allowance =
+            grant.sign(&self.sample.network, &self.sample.bank_key(terms.payer.bank), &terms.payer);
         terms.known = Offset(if dice.percent(50) { offset } else { dice.roll(floor.0..=offset) });
         terms.run = dice.pick(&[None, Some(Run([1; 16])), Some(Run([2; 16]))]);
         terms.deadline = terms.issued_at + dice.duration(ms(4000));

@@ -83,18 +83,62 @@ fn a_reader_that_honest_validators_give_loss_notices_says_nothing_false() {
     assert!((0..10).chain([94]).map(notices).sum::<u64>() > 0);
 }
 
-/// A known issue: a vote that two devices have split has no end, and its money can never be spent.
+fn with_wallets(seed: u64, validators: Option<u16>) -> Run {
+    run(Scenario::with_wallets(seed, validators), false)
+        .unwrap_or_else(|violation| panic!("seed {seed}, with wallets, breaks {violation}"))
+}
+
 #[test]
-fn the_judge_finds_that_two_devices_strand_money_with_no_fault() {
-    let broken = |seed| run(Scenario::new(seed, None).with_wallets().without_faults(), false).err();
-    let violation = (0..200).find_map(broken).expect("about one seed in twelve strands money");
-    assert_eq!(violation.promise, Promise::PaymentEnds, "{violation}");
+fn every_payment_ends_and_no_money_is_made_or_stuck() {
+    let met: BTreeSet<_> = (0..300).flat_map(|seed| with_wallets(seed, None).counts.into_keys()).collect();
+    for what in [
+        "bills out of time",
+        "deaths after round 1",
+        "deaths in round 0",
+        "devices cloned",
+        "devices on an old disk",
+        "devices with an old memory",
+        "endings timed",
+        "payments of a cheating holder",
+        "payments paid back",
+        "proofs from the liars",
+        "proposals of a lying archive",
+        "receipts after round 1",
+        "receipts handed in",
+        "requests expired",
+        "requests paid",
+        "unlogged noes",
+        "yeses above a floor",
+    ] {
+        assert!(met.contains(what), "no seed had {what}");
+    }
+}
+
+/// Without later rounds, about one of these seeds in twelve strands money.
+#[test]
+fn devices_that_split_the_vote_with_no_fault_strand_nothing() {
+    let later_receipts = |seed| {
+        let run =
+            run(Scenario::with_wallets(seed, None).without_faults(), false).unwrap_or_else(|violation| {
+                panic!("seed {seed}, with wallets and no faults, breaks {violation}")
+            });
+        run.counts.get("receipts of round 1").copied().unwrap_or(0)
+    };
+    assert!((0..60).map(later_receipts).sum::<u64>() > 0);
+}
+
+#[test]
+fn every_payment_ends_in_a_network_of_150() {
+    for seed in 0..2 {
+        with_wallets(seed, Some(150));
+    }
 }
 
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 200..230 {
         assert_eq!(keeps_every_promise(seed, None), keeps_every_promise(seed, None));
+        assert_eq!(with_wallets(seed, None), with_wallets(seed, None));
     }
 }
 

@@ -13,7 +13,9 @@ use tallyline_protocol::ValidatorIndex;
 impl World {
     pub fn inject(&mut self, fault: Fault) {
         match fault {
-            Fault::Kill(address, lasts) | Fault::PowerLoss(address, lasts) if address.as_archive().is_some() => {
+            Fault::Kill(address, lasts) | Fault::PowerLoss(address, lasts)
+                if address.as_archive().is_some() =>
+            {
                 // What an archive has read is on its disk.
                 self.inject(Fault::LinksBreak(address));
                 self.inject(Fault::Pause(address, lasts));
@@ -71,10 +73,14 @@ impl World {
 
     fn replace_disk(&mut self, address: Address, image: &Image, lasts: Duration) {
         let Some(index) = address.keeper_of() else {
-            self.judge.count(if image.memory.is_some() { "devices with an old memory" } else { "devices on an old disk" });
+            self.judge.count(if image.memory.is_some() {
+                "devices with an old memory"
+            } else {
+                "devices on an old disk"
+            });
             self.crash(address, true, lasts);
             self.host(address).memory = image.memory.clone();
- return self.host(address).disk.restore(&image.disk);
+            return self.host(address).disk.restore(&image.disk);
         };
         let other_is_lost = self.lost_copies.get(&index).is_some_and(|&(lost, _)| lost != address);
         let is_safe = !other_is_lost && !self.twins.contains(&index);

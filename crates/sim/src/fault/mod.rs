@@ -5,7 +5,7 @@ mod plan;
 
 use std::time::Duration;
 
-pub(crate) use plan::{disks_in_turn, around_holders, of_devices, plan};
+pub(crate) use plan::{around_holders, disks_in_turn, of_devices, plan};
 use tallyline_protocol::ValidatorIndex;
 
 use crate::host::Address;

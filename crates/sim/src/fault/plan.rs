@@ -97,7 +97,8 @@ pub(crate) fn disks_in_turn(dice: &mut Dice, setting: &Setting) -> Vec<(Duration
 /// What befalls the honest archives, and what leaves the devices' payments to the schemers for a while.
 pub(crate) fn around_holders(dice: &mut Dice, setting: &Setting) -> Vec<(Duration, Fault)> {
     let archives: Vec<_> = (0..setting.honest_archives).map(Address::archive).collect();
-    let devices: Vec<_> = setting.clients.iter().copied().filter(|it| matches!(it, Address::Device(_))).collect();
+    let devices: Vec<_> =
+        setting.clients.iter().copied().filter(|it| matches!(it, Address::Device(_))).collect();
     let mut planner = Planner { dice, setting, faults: Vec::new() };
     if setting.only_victims.is_some() {
         return planner.faults;

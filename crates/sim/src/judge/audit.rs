@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tallyline_audit::{Cut, Fault, Log, Progress, Records, Source, Wanted};
 use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{
-    Body, BundleRoot, Fate, LossNotice, PaymentId, Receipt, SealHash, Sequence, ValidatorIndex,
+    Body, BundleRoot, Fate, LossNotice, PaymentId, Receipt, Seal, SealHash, Sequence, ValidatorIndex,
     VerifiedRecord,
 };
 use tallyline_reader::Followed;
@@ -108,18 +108,24 @@ impl Judge {
             // Only another archive asks these.
             ToArchive::Imported(_) | ToArchive::FirstHeld(_) | ToArchive::Deaths(_) => return Vec::new(),
             ToArchive::Heads | ToArchive::NewestSeal(_) => {
-                let heads = self.scenario.setting.indexes().map(|index| Some(log(index).last()?.seal));
-                return vec![FromArchive::Heads(heads.collect())];
+                return vec![FromArchive::Heads(self.archived_heads())];
             }
         };
         self.count(what);
         answers
     }
 
+    pub fn archived_heads(&self) -> Vec<Option<Seal>> {
+        self.scenario
+            .setting
+            .indexes()
+            .map(|index| Some(self.archived.logs.get(&index)?.last()?.seal))
+            .collect()
+    }
+
     pub(super) fn check_audit(&mut self) {
         let scenario = self.scenario.clone();
-        let head = |index| Some(self.archived.logs.get(&index)?.last()?.seal);
-        let mut cut = Cut::new(&scenario.network, scenario.setting.indexes().map(head).collect());
+        let mut cut = Cut::new(&scenario.network, self.archived_heads());
         let is_lost = |LossNotice { lost, .. }: &&LossNotice| {
             self.archived.holds(lost.validator, lost.sequence)
                 && !self.archived.bodies.contains_key(&lost.bundle)

@@ -44,7 +44,9 @@ impl Judge {
     pub fn called_released(&mut self, release: &Release) {
         for &range in release.points().ranges() {
             let is_true = !self.votes.releasable(release.account(), range).contains(&false);
-            self.require(is_true, Promise::MoneyConserved, || format!("{range:?} is released with no quorum"));
+            self.require(is_true, Promise::MoneyConserved, || {
+                format!("{range:?} is released with no quorum")
+            });
         }
     }
 
@@ -56,13 +58,17 @@ impl Judge {
                 format!("{id:?} can have both a receipt and a proof of death")
             });
             let rival = self.votes.rivals(&id).iter().copied().find(|rival| self.votes.is_confirmable(rival));
-            self.require(rival.is_none(), Promise::P8, || format!("{id:?} and its rival {rival:?} can both have receipts"));
+            self.require(rival.is_none(), Promise::P8, || {
+                format!("{id:?} and its rival {rival:?} can both have receipts")
+            });
             self.require(!self.votes.can_go_unseen(&id), Promise::Deadline, || {
                 format!("{id:?} can have a receipt, though a quorum gave it no yes by its deadline")
             });
             if !terms.is_self_payment() {
                 let is_releasable = self.votes.releasable(terms.payer, terms.range()).contains(&true);
-                self.require(!is_releasable, Promise::MoneyConserved, || format!("what {id:?} spends can be released too"));
+                self.require(!is_releasable, Promise::MoneyConserved, || {
+                    format!("what {id:?} spends can be released too")
+                });
             }
         }
     }
@@ -72,17 +78,23 @@ impl Judge {
         let mut yeses = Vec::new();
         for (id, terms) in self.votes.payments() {
             let generation = terms.allowance.generation;
-            yeses.extend(self.votes.yeses_of_round_0(&id).map(|(by, at, _)| ((by, terms.payer), at, generation, id)));
+            yeses.extend(
+                self.votes.yeses_of_round_0(&id).map(|(by, at, _)| ((by, terms.payer), at, generation, id)),
+            );
         }
         yeses.sort();
         let revoked = yeses.windows(2).find(|pair| pair[0].0 == pair[1].0 && pair[0].2 > pair[1].2);
-        self.require(revoked.is_none(), Promise::P8, || format!("a yes under a revoked allowance: {revoked:?}"));
+        self.require(revoked.is_none(), Promise::P8, || {
+            format!("a yes under a revoked allowance: {revoked:?}")
+        });
     }
 
     /// The payments to others that have an honest yes, unless their own bank has signed a false floor.
     fn bound_to_end(&self) -> impl Iterator<Item = PaymentId> {
         let is_bound = |(id, terms): &(_, &tallyline_protocol::Terms)| {
-            !terms.is_self_payment() && self.votes.honest(id) > 0 && !self.scenario.has_false_floor(&terms.payer)
+            !terms.is_self_payment()
+                && self.votes.honest(id) > 0
+                && !self.scenario.has_false_floor(&terms.payer)
         };
         self.votes.payments().filter(is_bound).map(|(id, _)| id)
     }
@@ -93,9 +105,12 @@ impl Judge {
 
     pub(super) fn check_ending_times(&mut self) {
         let setting = &self.scenario.clone().setting;
-        let sound_from = if setting.only_victims.is_some() { Duration::ZERO } else { setting.heals_at + RECOVERY };
+        let sound_from =
+            if setting.only_victims.is_some() { Duration::ZERO } else { setting.heals_at + RECOVERY };
         for id in self.bound_to_end().collect::<Vec<_>>() {
-            let (Some(voted_at), Some(&ended_at)) = (self.votes.voted_at(&id), self.ends.get(&id)) else { continue };
+            let (Some(voted_at), Some(&ended_at)) = (self.votes.voted_at(&id), self.ends.get(&id)) else {
+                continue;
+            };
             let terms = self.votes.terms(&id);
             let rivals = self.votes.rivals(&id).iter().filter_map(|rival| self.votes.voted_at(rival));
             let from = rivals.fold(terms.deadline.since(Sample::EPOCH), Ord::min).max(voted_at);

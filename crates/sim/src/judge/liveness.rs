@@ -81,7 +81,8 @@ impl Judge {
             return Some(format!("{reader:?} has not confirmed {id:?}, and the archive has"));
         }
         // Readers re-send, so one honest vote is enough to get an uncontested payment confirmed.
-        let must_confirm = (kind.must_confirm() && self.votes.honest(&id) > 0) || self.votes.has_honest_quorum(&id);
+        let must_confirm =
+            (kind.must_confirm() && self.votes.honest(&id) > 0) || self.votes.has_honest_quorum(&id);
         (must_confirm && !self.archive().has_confirmed(&id))
             .then(|| format!("the archive has not confirmed {id:?}"))
     }

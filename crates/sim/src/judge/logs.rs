@@ -84,7 +84,10 @@ impl Judge {
         });
         self.count("seals");
         self.dated((validator, sequence, timestamp));
-        record.stamps.iter().for_each(|stamp| self.stamped((validator, sequence, timestamp), stamp, true, now));
+        record
+            .stamps
+            .iter()
+            .for_each(|stamp| self.stamped((validator, sequence, timestamp), stamp, true, now));
     }
 
     /// A validator would sign a loss notice. No simulated disk rots, so an honest one never has cause.
@@ -99,7 +102,11 @@ impl Judge {
         for (bundle, vote) in fresh.chain(answer.earlier.iter().map(|(bundle, vote)| (*bundle, vote))) {
             if self.scenario.setting.is_honest(vote.validator) {
                 let position = (vote.validator, vote.sequence, vote.timestamp);
-                if vote.is_logged() { self.dated(position) } else { self.count("unlogged noes") }
+                if vote.is_logged() {
+                    self.dated(position)
+                } else {
+                    self.count("unlogged noes")
+                }
                 self.stamped(position, &Stamp { bundle, ballot: vote.ballot.clone() }, vote.is_logged(), now);
             }
         }
@@ -117,7 +124,13 @@ impl Judge {
         self.require(in_order, Promise::P5, || format!("time goes back at {position:?}"));
     }
 
-    fn stamped(&mut self, position @ (_, _, timestamp): Position, stamp: &Stamp, is_logged: bool, now: Duration) {
+    fn stamped(
+        &mut self,
+        position @ (_, _, timestamp): Position,
+        stamp: &Stamp,
+        is_logged: bool,
+        now: Duration,
+    ) {
         let (bundle, round) = (self.bundle(&stamp.bundle), stamp.ballot.round());
         for (index, (payment, &id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
             let is_valid = self.is_valid(&bundle, index);
@@ -125,12 +138,15 @@ impl Judge {
             let Some(choice) = stamp.ballot.choice(index).filter(|_| is_valid) else { continue };
             let first_yes = stamp.ballot.first_yes(index, timestamp);
             if choice == Choice::Yes {
-                let is_covered = payment.terms.issued_at <= first_yes + MAX_ISSUED_AHEAD && first_yes <= timestamp;
+                let is_covered =
+                    payment.terms.issued_at <= first_yes + MAX_ISSUED_AHEAD && first_yes <= timestamp;
                 self.require(is_covered, Promise::P3, || format!("{position:?} dates {id:?} {first_yes}"));
                 (payment.terms.allowance.floor.0 > 0).then(|| self.count("yeses above a floor"));
             }
             let what = || format!("{position:?} says {choice:?} to {id:?} in {round:?}");
-            self.require(self.votes.supports(&id, round, choice), Promise::OneEnd, || format!("{} with no support", what()));
+            self.require(self.votes.supports(&id, round, choice), Promise::OneEnd, || {
+                format!("{} with no support", what())
+            });
             let vote = HonestVote { position, bundle: stamp.bundle, is_logged, round, choice, first_yes };
             if let Err(offence) = self.votes.add(id, vote, now) {
                 self.require(false, Promise::P5, || format!("{}, but {offence}", what()));

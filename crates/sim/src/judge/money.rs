@@ -42,7 +42,9 @@ impl Judge {
         let holder = scenario.holder_of(device);
         let bill = &holder.bills[number];
         let is_true = paid_by.map_or(bill.has_deadline(), |id| self.payments_for(holder, bill).contains(&id));
-        self.require(is_true, Promise::BillPaidOnce, || format!("device {device} says that {paid_by:?} paid {bill:?}"));
+        self.require(is_true, Promise::BillPaidOnce, || {
+            format!("device {device} says that {paid_by:?} paid {bill:?}")
+        });
         self.count(if paid_by.is_some() { "bills paid" } else { "bills out of time" });
         self.money.unanswered.entry(device).or_default().remove(&number);
     }
@@ -65,7 +67,9 @@ impl Judge {
         for holder in &scenario.holders {
             for bill in holder.bills.iter().filter(|bill| bill.has_reference()) {
                 let payments = self.payments_for(holder, bill);
-                self.require(payments.len() <= 1, Promise::BillPaidOnce, || format!("{payments:?} all pay {bill:?}"));
+                self.require(payments.len() <= 1, Promise::BillPaidOnce, || {
+                    format!("{payments:?} all pay {bill:?}")
+                });
             }
             let balance = self.balance(holder);
             self.require(balance >= 0, Promise::MoneyConserved, || {
@@ -80,10 +84,14 @@ impl Judge {
         for holder in &scenario.holders {
             let is_slow = |id: &&PaymentId| {
                 let (terms, yeses) = (self.votes.terms(id), self.votes.yeses_of_round_0(id).count());
-                terms.payer == holder.account && !terms.is_self_payment() && yeses < scenario.network.quorum().size()
+                terms.payer == holder.account
+                    && !terms.is_self_payment()
+                    && yeses < scenario.network.quorum().size()
             };
             let slow: Vec<_> = self.money.emptying.iter().flatten().filter(is_slow).copied().collect();
-            self.require(slow.len() <= SLOW_PAYMENTS, Promise::P4, || format!("round 0 confirmed none of {slow:?}"));
+            self.require(slow.len() <= SLOW_PAYMENTS, Promise::P4, || {
+                format!("round 0 confirmed none of {slow:?}")
+            });
         }
     }
 
@@ -102,7 +110,8 @@ impl Judge {
         if let Some(detail) = self.outstanding_sale() {
             return broken(Promise::SaleEnds, detail);
         }
-        let (holder, left) = self.scenario.holders.iter().find_map(|it| Some((it, self.left_to_empty(it)?)))?;
+        let (holder, left) =
+            self.scenario.holders.iter().find_map(|it| Some((it, self.left_to_empty(it)?)))?;
         broken(Promise::MoneyConserved, format!("wallet {} cannot spend its last {left:?}", holder.wallet))
     }
 

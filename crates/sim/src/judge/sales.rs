@@ -16,7 +16,8 @@ pub(super) struct Sales {
 }
 
 fn is_right(request: &PaymentRequest, terms: &Terms) -> bool {
-    let is_timely = terms.issued_at + REQUEST_LIFETIME >= request.expires_at && terms.deadline <= request.expires_at;
+    let is_timely =
+        terms.issued_at + REQUEST_LIFETIME >= request.expires_at && terms.deadline <= request.expires_at;
     is_timely && terms.amount == request.amount
 }
 
@@ -28,7 +29,9 @@ impl Judge {
     pub fn called_paid(&mut self, device: usize, number: usize, sale: PaymentId) {
         let request = &self.scenario.clone().requests[number];
         let is_true = self.takings(request).any(|(id, terms)| id == sale && is_right(request, terms));
-        self.require(is_true, Promise::SaleEnds, || format!("till {device} says that {sale:?} paid {request:?}"));
+        self.require(is_true, Promise::SaleEnds, || {
+            format!("till {device} says that {sale:?} paid {request:?}")
+        });
         self.close_sale(device, number, "requests paid");
     }
 
@@ -49,10 +52,13 @@ impl Judge {
 
     pub(super) fn check_sales(&mut self) {
         for (number, request) in self.scenario.clone().requests.iter().enumerate() {
-            let takings: Vec<_> = self.takings(request).map(|(id, terms)| (id, *terms, self.paid_back(id))).collect();
+            let takings: Vec<_> =
+                self.takings(request).map(|(id, terms)| (id, *terms, self.paid_back(id))).collect();
             for (id, terms, paid_back) in &takings {
                 (*paid_back > 0).then(|| self.count("payments paid back"));
-                self.require(*paid_back <= terms.amount.0, Promise::SaleEnds, || format!("{id:?} went back twice"));
+                self.require(*paid_back <= terms.amount.0, Promise::SaleEnds, || {
+                    format!("{id:?} went back twice")
+                });
             }
             let right: Vec<_> = takings.iter().filter(|(_, terms, _)| is_right(request, terms)).collect();
             if let Some((id, ..)) = right.first() {
@@ -67,13 +73,18 @@ impl Judge {
     }
 
     pub(super) fn outstanding_sale(&self) -> Option<String> {
-        if let Some((device, number)) = self.sales.open.iter().find_map(|(device, open)| Some((device, open.first()?))) {
+        if let Some((device, number)) =
+            self.sales.open.iter().find_map(|(device, open)| Some((device, open.first()?)))
+        {
             return Some(format!("till {device} has not ended {:?}", self.scenario.requests[*number]));
         }
         self.scenario.requests.iter().find_map(|request| {
-            let kept: Vec<_> = self.takings(request).filter(|&(id, terms)| self.paid_back(id) < terms.amount.0).collect();
+            let kept: Vec<_> =
+                self.takings(request).filter(|&(id, terms)| self.paid_back(id) < terms.amount.0).collect();
             let is_settled = kept.len() <= 1 && kept.iter().all(|(_, terms)| is_right(request, terms));
-            (!is_settled).then(|| format!("the shop keeps {:?} for {request:?}", Vec::from_iter(kept.iter().map(|it| it.0))))
+            (!is_settled).then(|| {
+                format!("the shop keeps {:?} for {request:?}", Vec::from_iter(kept.iter().map(|it| it.0)))
+            })
         })
     }
 
@@ -82,7 +93,9 @@ impl Judge {
     }
 
     fn paid_back(&self, original: PaymentId) -> u64 {
-        let returns = |terms: &Terms| PayBack::from_reference(&terms.reference).is_some_and(|it| it.original == original);
+        let returns = |terms: &Terms| {
+            PayBack::from_reference(&terms.reference).is_some_and(|it| it.original == original)
+        };
         self.paid().filter(|(_, terms)| returns(terms)).map(|(_, terms)| terms.amount.0).sum()
     }
 }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tallyline_protocol::{
-    Account, BundleRoot, Choice, Payment, PaymentId, Range, Round, Terms, Timestamp, ValidatorIndex, ValidatorSet,
+    Account, BundleRoot, Choice, Payment, PaymentId, Range, Round, Terms, Timestamp, ValidatorIndex,
+    ValidatorSet,
 };
 
 use super::logs::Position;
@@ -73,7 +74,9 @@ impl Votes {
             return;
         }
         let mut rivals = Vec::new();
-        for (&rival, cast) in self.payments.iter_mut().filter(|(_, it)| are_rivals(&it.payment.terms, &payment.terms)) {
+        for (&rival, cast) in
+            self.payments.iter_mut().filter(|(_, it)| are_rivals(&it.payment.terms, &payment.terms))
+        {
             cast.rivals.push(id);
             rivals.push(rival);
         }
@@ -178,7 +181,8 @@ impl Votes {
     /// For each piece of a range that lies between two edges of the account's payments, whether the liars could complete its release.
     pub fn releasable(&self, account: Account, range: Range) -> Vec<bool> {
         let near = || self.payments().filter(|(_, it)| it.payer == account && it.range().overlaps(&range));
-        let void: Vec<_> = near().filter(|(id, it)| it.is_self_payment() || self.can_be_proved_dead(id)).collect();
+        let void: Vec<_> =
+            near().filter(|(id, it)| it.is_self_payment() || self.can_be_proved_dead(id)).collect();
         let edges = near().flat_map(|(_, it)| [it.offset, it.range().end]).chain([range.start]);
         let is_releasable = |point| {
             let covering = void.iter().filter(|(_, it)| it.offset <= point && point < it.range().end);
@@ -206,7 +210,9 @@ impl Votes {
     /// A yes for a rival counts as a no.
     fn count(&self, id: &PaymentId, round: Round, choice: Choice) -> usize {
         let rivals = self.rivals(id).iter().filter(|_| choice == Choice::No);
-        rivals.fold(self.voters(id, round, choice), |all, rival| all | self.voters(rival, round, Choice::Yes)).len()
+        rivals
+            .fold(self.voters(id, round, choice), |all, rival| all | self.voters(rival, round, Choice::Yes))
+            .len()
     }
 
     /// The highest count of any round.

@@ -70,11 +70,24 @@ impl endings::Votes for CaseVotes<'_> {
     }
 
     fn sealed_at(&self, Selection { id, round, choice, voters }: Selection) -> Vec<Timestamp> {
-        self.ledger[&id].parts(round, choice, voters).iter().flat_map(|it| &it.votes).map(|it| it.timestamp).collect()
+        self.ledger[&id]
+            .parts(round, choice, voters)
+            .iter()
+            .flat_map(|it| &it.votes)
+            .map(|it| it.timestamp)
+            .collect()
     }
 
-    fn show(&mut self, Selection { id, round, choice, voters }: Selection, to: &mut ProposalBuilder) -> Result<(), Infallible> {
-        to.show(self.network, &self.ledger[&id].payment.terms, &self.ledger[&id].parts(round, choice, voters));
+    fn show(
+        &mut self,
+        Selection { id, round, choice, voters }: Selection,
+        to: &mut ProposalBuilder,
+    ) -> Result<(), Infallible> {
+        to.show(
+            self.network,
+            &self.ledger[&id].payment.terms,
+            &self.ledger[&id].parts(round, choice, voters),
+        );
         Ok(())
     }
 }
@@ -98,7 +111,8 @@ impl Archivist {
         match followed {
             Followed::Bundle(bundle) => {
                 self.bundles.insert(bundle.root(), bundle.clone());
-                let waiting: Vec<_> = self.without_bodies.extract_if(.., |(root, _)| *root == bundle.root()).collect();
+                let waiting: Vec<_> =
+                    self.without_bodies.extract_if(.., |(root, _)| *root == bundle.root()).collect();
                 waiting.into_iter().for_each(|(root, vote)| self.count(context, root, vote));
             }
             Followed::Record(record) => {
@@ -108,7 +122,8 @@ impl Archivist {
                 }
                 let log = &mut self.logs[header.validator.as_usize()];
                 let is_short = self.without_bodies.len() > missing;
-                let whole_since = log.and_then(|(held, _)| held.whole_since).max(is_short.then_some(header.timestamp));
+                let whole_since =
+                    log.and_then(|(held, _)| held.whole_since).max(is_short.then_some(header.timestamp));
                 *log = Some((HeldLog { head: record.seal, whole_since }, context.now));
             }
             Followed::Answer(validator, answer) => self.proposer.handle_answer(*validator, answer),
@@ -136,7 +151,12 @@ impl Archivist {
     }
 
     /// Does what is due, and returns the receipts that have been handed in.
-    pub fn take_turn(&mut self, context: &mut Context, follower: &mut Follower, validators: &Dialer) -> Vec<Receipt> {
+    pub fn take_turn(
+        &mut self,
+        context: &mut Context,
+        follower: &mut Follower,
+        validators: &Dialer,
+    ) -> Vec<Receipt> {
         let (now, inbox) = (context.now, std::mem::take(&mut context.services().inboxes[self.number]));
         if context.take_restart() {
             self.proposer = Proposer::new(context.scenario.network.clone(), Some(self.number));
@@ -159,7 +179,8 @@ impl Archivist {
         if self.acknowledges_at.is_some_and(|at| at <= now) {
             self.acknowledges_at = Some(now + ACKNOWLEDGE_INTERVAL);
             for index in context.scenario.setting.indexes() {
-                let next = follower.progress(index).taken.map_or(Sequence(0), |seal| seal.header.sequence.next());
+                let next =
+                    follower.progress(index).taken.map_or(Sequence(0), |seal| seal.header.sequence.next());
                 follower.send(index, ToValidator::Archived(next));
             }
         }
@@ -172,9 +193,11 @@ impl Archivist {
             let is_fresh = self.logs[index.as_usize()].is_some_and(|(_, at)| context.now < at + SILENCE);
             is_fresh && follower.progress(*index).connected
         };
-        let mut heads: Vec<_> = self.logs.iter().flatten().map(|(log, _)| log.head.header.timestamp).collect();
+        let mut heads: Vec<_> =
+            self.logs.iter().flatten().map(|(log, _)| log.head.header.timestamp).collect();
         heads.sort_unstable();
-        let time = heads.into_iter().nth_back(context.scenario.network.quorum().size() - 1).unwrap_or_default();
+        let time =
+            heads.into_iter().nth_back(context.scenario.network.quorum().size() - 1).unwrap_or_default();
         self.proposer.handle_logs(context.scenario.setting.indexes().filter(is_live).collect(), time)
     }
 
@@ -187,7 +210,9 @@ impl Archivist {
             has_ended.then(|| context.judge().ended(me, *id, standing, now));
         }
         let ledger = &context.services().ledgers[self.number];
-        let logged_fate = |id: &PaymentId| ledger.tally(id, |it| &it.logged).standing(quorum, ledger[id].payment.terms.kind()).fate;
+        let logged_fate = |id: &PaymentId| {
+            ledger.tally(id, |it| &it.logged).standing(quorum, ledger[id].payment.terms.kind()).fate
+        };
         self.cases.retain(|_, case| {
             case.due = Some(now);
             case.payments.retain(|id| !logged_fate(id).is_final());
@@ -198,7 +223,10 @@ impl Archivist {
     fn propose(&mut self, context: &mut Context, looked_up: &[PaymentId], validators: &Dialer) {
         let (now, network) = (context.now, context.scenario.network.clone());
         let ledger = &context.services().ledgers[self.number];
-        for id in looked_up.iter().filter(|id| !ledger[id].logged.has_a_yes() && !ledger.standing(id).fate.is_final()) {
+        for id in looked_up
+            .iter()
+            .filter(|id| !ledger[id].logged.has_a_yes() && !ledger.standing(id).fate.is_final())
+        {
             self.proposer.hand_in(ledger[id].payment, &ledger.tally(id, |it| &it.logged), now);
         }
         while let Some(root) = self.proposer.poll_waiting(now) {
@@ -206,15 +234,20 @@ impl Archivist {
         }
         for (&key, case) in self.cases.iter_mut().filter(|(_, case)| case.due.is_some_and(|due| due <= now)) {
             let bundle = Some(self.bundles[&key].clone());
-            let bundle = bundle.filter(|it| (0..it.ids().len()).all(|index| context.judge().is_valid(it, index)));
+            let bundle =
+                bundle.filter(|it| (0..it.ids().len()).all(|index| context.judge().is_valid(it, index)));
             let ledger = &context.services().ledgers[self.number];
             let open: Vec<_> = case.payments.iter().map(|id| describe(ledger, id)).collect();
             let mut votes = CaseVotes { network: &network, ledger, bundle };
-            let Ok(due) = self.proposer.consider(Case { key, since: case.since, open: &open }, &mut votes, now);
+            let Ok(due) =
+                self.proposer.consider(Case { key, since: case.since, open: &open }, &mut votes, now);
             case.due = due;
         }
         while let Some(transmit) = self.proposer.poll_transmit(now) {
-            transmit.to.iter().for_each(|validator| validators.send(context, validator.as_usize(), &transmit.message));
+            transmit
+                .to
+                .iter()
+                .for_each(|validator| validators.send(context, validator.as_usize(), &transmit.message));
         }
     }
 
@@ -228,10 +261,12 @@ impl Archivist {
             }
             let logs: Vec<_> = self.logs.iter().map(|log| log.map(|(held, _)| held)).collect();
             let ledger = &context.services().ledgers[self.number];
-            let named = ledger.all().filter(|it| it.payment.terms.reference == request.reference && it.all.has_a_yes());
+            let named = ledger
+                .all()
+                .filter(|it| it.payment.terms.reference == request.reference && it.all.has_a_yes());
             let payments = named.map(|it| (it.payment.terms, ledger.tally(&it.id, |it| &it.all)));
             if let Ok(expiry) = endings::expiry(scenario.network.quorum(), request, &logs, payments) {
-                let signed = expiry.sign(&scenario.network, &scenario.sample.archive_key(self.number));
+                let signed = expiry.sign(&scenario.network, &scenario.sample.archive_key(self.number as u64));
                 context.services().expiries.insert((self.number, number), signed);
                 context.judge().signed_expiry(number);
             }
@@ -245,7 +280,9 @@ fn describe(ledger: &Ledger, id: &PaymentId) -> Open {
         id: *id,
         payment: ledger[id].payment,
         tally: ledger.tally(id, |it| &it.logged),
-        rivals: Some(rivals.map(|it| Rival { id: it.id, terms: it.payment.terms, tally: it.logged.clone() }).collect()),
+        rivals: Some(
+            rivals.map(|it| Rival { id: it.id, terms: it.payment.terms, tally: it.logged.clone() }).collect(),
+        ),
         is_confirmed: ledger.standing(id).fate == Fate::Confirmed,
     }
 }

@@ -85,7 +85,7 @@ impl Fleet {
         let (terms, key) = self
             .payers
             .entry(payer)
-            .or_insert_with(|| (sample.terms(payer, 0, offset, 1), sample.wallet(payer)));
+            .or_insert_with(|| (sample.run_payment(payer, 0, offset, 1).terms, sample.wallet(payer)));
         let payment = terms.sign(&sample.network, key);
         terms.offset.0 += 1;
         payment

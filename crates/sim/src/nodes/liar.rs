@@ -9,8 +9,8 @@ use tallyline_protocol::wire::{
     Answer, FromValidator, PlacesFound, PlacesWanted, Refusal, Start, ToValidator,
 };
 use tallyline_protocol::{
-    Ballot, Round, Term, Body, Bundle, BundleError, BundleRoot, LostBody, MAX_BUNDLE_PAYMENTS, SealHash, Sequence, Signature,
-    Stamp, Timestamp, ValidatorIndex, VoteProof,
+    Ballot, Body, Bundle, BundleError, BundleRoot, LostBody, MAX_BUNDLE_PAYMENTS, Round, SealHash, Sequence,
+    Signature, Stamp, Term, Timestamp, ValidatorIndex, VoteProof,
 };
 use tallyline_stand_in::{Cursor, Validator};
 
@@ -131,7 +131,11 @@ impl Liar {
             Some(_) => return context.send(link, &FromValidator::Rejected(root, BundleError::Malformed)),
         }
         let answer = Box::new(Answer { bundle: root, vote: Some(vote), earlier, refusals });
-        let answer = if round == Round::FIRST { FromValidator::Answer(answer) } else { FromValidator::Voted(round, answer) };
+        let answer = if round == Round::FIRST {
+            FromValidator::Answer(answer)
+        } else {
+            FromValidator::Voted(round, answer)
+        };
         context.send(link, &answer);
     }
 
@@ -175,9 +179,8 @@ impl Liar {
         let times = [Timestamp::ZERO, context.wall(), Timestamp(u64::MAX)];
         let timestamp = context.dice().pick(&times);
         let validator = ValidatorIndex(self.index.0 ^ u16::from(context.dice().percent(20)));
-        let notice =
-            LostBody { validator, term: Term::FIRST, sequence, timestamp, bundle, ids }
-                .sign(&scenario.network, &scenario.sample.validators[self.index.as_usize()]);
+        let notice = LostBody { validator, term: Term::FIRST, sequence, timestamp, bundle, ids }
+            .sign(&scenario.network, &scenario.sample.validators[self.index.as_usize()]);
         context.judge().count("false loss notices");
         context.send(link, &FromValidator::Lost(Box::new(notice)));
     }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::ToValidator;
 use tallyline_protocol::{
-    Bundle, Choice, Offset, Payment, PaymentId, ProposalBuilder, Range, Round, Run, Salt, Terms, ValidatorIndex,
+    Bundle, Choice, Offset, Payment, PaymentId, ProposalBuilder, Range, Round, Run, Salt, Terms,
+    ValidatorIndex,
 };
 
 use super::dialer::{Dialer, News};
@@ -34,8 +35,15 @@ pub(super) struct Schemer {
 
 impl Schemer {
     pub fn start(context: &mut Context) -> Self {
-        let (pace, cheats_percent) = (context.dice().pick(&[ms(20), ms(60), ms(200)]), context.dice().pick(&[3, 10, 25]));
-        Self { validators: Dialer::to_validators(context), steps_at: WARM_UP, pace, cheats_percent, cheats: 0 }
+        let (pace, cheats_percent) =
+            (context.dice().pick(&[ms(20), ms(60), ms(200)]), context.dice().pick(&[3, 10, 25]));
+        Self {
+            validators: Dialer::to_validators(context),
+            steps_at: WARM_UP,
+            pace,
+            cheats_percent,
+            cheats: 0,
+        }
     }
 
     fn step(&mut self, context: &mut Context) {
@@ -44,13 +52,17 @@ impl Schemer {
         let may_cheat = holder.cheats && context.now < scenario.setting.heals_at && self.cheats < MOST_CHEATS;
         if may_cheat && context.dice().percent(self.cheats_percent) {
             self.cheats += 1;
-            return cheat(context, holder).into_iter().for_each(|payment| self.submit(context, vec![payment]));
+            return cheat(context, holder)
+                .into_iter()
+                .for_each(|payment| self.submit(context, vec![payment]));
         }
         let Some(id) = pick_payment(context, holder) else { return };
         let is_archive = context.me.address != Address::Schemer;
         if !(is_archive && context.dice().percent(70) && self.propose(context, id)) {
-            let other = pick_payment(context, holder).filter(|other| *other != id && context.dice().percent(25));
-            let payments = [id].iter().chain(&other).map(|id| context.services().overheard[id].payment).collect();
+            let other =
+                pick_payment(context, holder).filter(|other| *other != id && context.dice().percent(25));
+            let payments =
+                [id].iter().chain(&other).map(|id| context.services().overheard[id].payment).collect();
             self.submit(context, payments);
         }
     }
@@ -70,10 +82,14 @@ impl Schemer {
             1 => (0, 1),
             _ => (0, 0),
         };
-        let motions = (0..LAST_ROUND).flat_map(|round| [Choice::Yes, Choice::No].map(|choice| (Round(round), choice)));
-        let has_support = |&(round, choice): &_| tally.voters(round, choice).len() + short >= network.quorum().support();
+        let motions =
+            (0..LAST_ROUND).flat_map(|round| [Choice::Yes, Choice::No].map(|choice| (Round(round), choice)));
+        let has_support =
+            |&(round, choice): &_| tally.voters(round, choice).len() + short >= network.quorum().support();
         let motions = dice.shuffled(motions.filter(has_support));
-        let Some(&(supported_in, choice)) = motions.first().filter(|_| !voted.payment.terms.is_self_payment()) else {
+        let Some(&(supported_in, choice)) =
+            motions.first().filter(|_| !voted.payment.terms.is_self_payment())
+        else {
             return false;
         };
         let bundle = Bundle::new(&network, vec![voted.payment]);
@@ -83,7 +99,9 @@ impl Schemer {
         // A validator may need to be shown a yes of its own. It is shown any of its votes, or none.
         let shown_percent = dice.pick(&[100, 100, 50, 0]);
         for other in voted.rivals.iter().chain([&id]).map(|id| &overheard[id]) {
-            let mut show = |round, choice| proposal.show(&network, &other.payment.terms, &other.all_parts(round, choice));
+            let mut show = |round, choice| {
+                proposal.show(&network, &other.payment.terms, &other.all_parts(round, choice))
+            };
             match choice {
                 Choice::No if other.id != id => show(supported_in, Choice::Yes),
                 Choice::No => {}
@@ -102,9 +120,17 @@ impl Schemer {
         let scenario = context.scenario.clone();
         let (quorum, liars) = (scenario.network.quorum(), &scenario.setting.liars);
         let dice = context.dice();
-        let mut chosen: Vec<ValidatorIndex> = dice.shuffled(scenario.setting.indexes().filter(|it| !liars.contains(it)));
+        let mut chosen: Vec<ValidatorIndex> =
+            dice.shuffled(scenario.setting.indexes().filter(|it| !liars.contains(it)));
         let (all, support) = (chosen.len(), quorum.support());
-        let sizes = [support - liars.len(), support, quorum.size() - liars.len(), all / 2 + 1, all + 1, 1 + dice.index(all)];
+        let sizes = [
+            support - liars.len(),
+            support,
+            quorum.size() - liars.len(),
+            all / 2 + 1,
+            all + 1,
+            1 + dice.index(all),
+        ];
         chosen.truncate(dice.pick(&sizes) - usize::from(dice.percent(33)));
         chosen.extend(liars.iter().filter(|_| dice.percent(30)));
         chosen.into_iter().for_each(|validator| self.validators.send(context, validator.as_usize(), message));
@@ -117,7 +143,8 @@ fn pick_payment(context: &mut Context, holder: &Holder) -> Option<PaymentId> {
     let services = context.services();
     let (overheard, honest) = (&services.overheard, &services.ledgers[0]);
     let is_open = |id: &PaymentId| honest.get(id).is_none_or(|_| !honest.standing(id).fate.is_final());
-    let line = overheard.line(&holder.account).rev().filter(|it| is_any || !it.payment.terms.is_self_payment());
+    let line =
+        overheard.line(&holder.account).rev().filter(|it| is_any || !it.payment.terms.is_self_payment());
     let ids: Vec<_> = line.map(|it| it.id).filter(|id| is_any || is_open(id)).collect();
     let newest = if context.dice().percent(75) { ids.len().min(4) } else { ids.len() };
     (newest > 0).then(|| context.dice().pick(&ids[..newest]))
@@ -130,13 +157,19 @@ fn cheat(context: &mut Context, holder: &Holder) -> Option<Payment> {
     let issued = context.services().books(holder).issued.clone();
     let (dice, overheard) = context.dice_and_overheard();
     let allowance = if dice.percent(50) { newest } else { dice.pick(&issued) };
-    let voted: Vec<_> = overheard.line(&holder.account).filter(|it| it.logged.has_a_yes()).map(|it| it.payment.terms).collect();
+    let voted: Vec<_> = overheard
+        .line(&holder.account)
+        .filter(|it| it.logged.has_a_yes())
+        .map(|it| it.payment.terms)
+        .collect();
     let floor = allowance.floor.0;
     let room = (voted.iter().map(|it| it.range().end.0).max().unwrap_or(0) + 1).saturating_sub(floor);
-    let start = floor + if dice.percent(30) { dice.roll(0..=room) } else { room - dice.roll(0..=room.min(2)) };
+    let start =
+        floor + if dice.percent(30) { dice.roll(0..=room) } else { room - dice.roll(0..=room.min(2)) };
     let range = Range { start: Offset(start), end: Offset(start + dice.pick(&[1, 1, 2, 5])) };
     let payee = if dice.percent(20) { holder.account } else { scenario.sample.account(LANDLORD) };
-    let (last_run, any_run) = (voted.iter().rev().find_map(|it| it.run), Some(Run([dice.roll(1..=3) as u8; 16])));
+    let (last_run, any_run) =
+        (voted.iter().rev().find_map(|it| it.run), Some(Run([dice.roll(1..=3) as u8; 16])));
     let mut terms = Terms {
         known: Offset(if dice.percent(40) { start } else { dice.roll(floor..=start) }),
         run: dice.pick(&[last_run, last_run, any_run, None]),

@@ -1,13 +1,14 @@
 //! An honest validator. The judge is shown everything that it signs.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tallyline_chain::{Chain, Entry, FromWitness, ToWitness, WitnessStatus};
 use tallyline_protocol::wire::{self, FromValidator, Greeting, PlacesFound, Start, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, KnownValid, ProposalError, SealOrVote, Sequence, ValidatorIndex,
+    Body, Bundle, BundleRoot, KnownValid, Proposal, ProposalError, SealOrVote, Sequence, ValidatorIndex,
 };
 use tallyline_validator::rules::{
     Checked, Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Retention, Sender, Stamper,
@@ -38,7 +39,8 @@ pub(super) struct Validator {
     at_the_door: Vec<(LinkId, Greeting)>,
     clients: BTreeMap<LinkId, Connection>,
     sync_ends: Option<Duration>,
-    archived: Sequence,
+    /// How far each honest archive has read.
+    archived: Vec<Sequence>,
     retention: Option<Retention>,
     keeps_house_at: Duration,
 }
@@ -115,7 +117,7 @@ impl Validator {
             at_the_door: Vec::new(),
             clients: BTreeMap::new(),
             sync_ends: None,
-            archived: Sequence(if context.is_under_load() { u64::MAX } else { 0 }),
+            archived: vec![Sequence(0); context.scenario.setting.honest_archives],
             retention: context.scenario.setting.retention.map(Retention::new),
             keeps_house_at: context.now,
         })
@@ -229,18 +231,9 @@ impl Validator {
         match request {
             ToValidator::Greeting(greeting) => self.at_the_door.push((link, *greeting)),
             _ if !self.clients.contains_key(&link) => {}
-            ToValidator::Submit(root, body) => {
-                context.judge_of_logs().into_iter().for_each(|judge| judge.submitted(root, &body));
-                let (client, sender) = (Client(link.0), sender_of(context, link));
-                let address = u128::from(client.0).to_be_bytes().into();
-                self.intake.handle_submission(Submission {
-                    client,
-                    sender,
-                    address,
-                    root,
-                    body,
-                    proposal: None,
-                });
+            ToValidator::Submit(root, body) => self.take_in(context, link, root, body, None),
+            ToValidator::Propose(it) => {
+                self.take_in(context, link, it.bundle, it.body.clone(), Some(it.into()))
             }
             ToValidator::Follow(start) => {
                 let from = self.find(start)?;
@@ -267,7 +260,6 @@ impl Validator {
                     context.send_payments(link, frame.clone(), frame.len());
                 }
             }
-            ToValidator::Propose(_) => {}
             ToValidator::GetPlaces(wanted) => {
                 let mut found = PlacesFound::new(&wanted);
                 for (sequence, stamp) in &wanted.stamps {
@@ -284,10 +276,26 @@ impl Validator {
                 }
                 context.send(link, &found.finish());
             }
-            ToValidator::Archived(next) => self.archived = next,
+            ToValidator::Archived(next) => {
+                self.archived[context.peer(link).as_archive().expect("only archives say so")] = next
+            }
             ToValidator::Describe | ToValidator::Amend(_) => {}
         }
         Ok(())
+    }
+
+    fn take_in(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        root: BundleRoot,
+        body: Body,
+        proposal: Option<Arc<Proposal>>,
+    ) {
+        context.judge_of_logs().into_iter().for_each(|judge| judge.submitted(root, &body));
+        let (client, sender) = (Client(link.0), sender_of(context, link));
+        let address = u128::from(client.0).to_be_bytes().into();
+        self.intake.handle_submission(Submission { client, sender, address, root, body, proposal });
     }
 
     fn find(&mut self, start: Start) -> Result<Sequence, Exit> {
@@ -326,13 +334,15 @@ impl Validator {
     fn release(&mut self, context: &mut Context) {
         while let Some(release) = self.stamper().poll_release() {
             let now = context.now;
-            if let Some(judge) = context.judge_of_logs() {
-                judge.sealed(&release.record, now);
-                release.answers.iter().for_each(|(_, answer)| judge.answered(answer));
-            }
+            context.judge_of_logs().into_iter().for_each(|judge| judge.sealed(&release.record, now));
             for (client, answer) in release.answers {
+                context.answered(&answer);
                 self.intake.handle_answer(client, answer.bundle, answer.vote.as_ref());
                 context.send(LinkId(client.0), &FromValidator::Answer(Box::new(answer)));
+            }
+            for (client, round, answer) in release.voted {
+                context.answered(&answer);
+                context.send(LinkId(client.0), &FromValidator::Voted(round, Box::new(answer)));
             }
             let sequence = release.entry.sequence();
             for (&link, client) in
@@ -458,7 +468,7 @@ impl Validator {
                 self.chain.history(),
                 released,
                 uptime(context),
-                Some(self.archived),
+                Some(self.archived.iter().copied().min().unwrap_or(Sequence(u64::MAX))),
                 false,
             )?;
         }
@@ -486,7 +496,7 @@ fn sender_of(context: &Context, link: LinkId) -> Sender {
     match (&context.scenario.load, context.peer(link)) {
         (Some(Load { stranger_payments_per_s: Some(_), .. }), _) => Sender::Stranger(Client(link.0)),
         (Some(_), Address::Gateway(number)) => Sender::Listed(number),
-        _ => Sender::Listed(link.0 as usize),
+        (_, peer) => peer.as_archive().map_or(Sender::Listed(link.0 as usize), Sender::Archive),
     }
 }
 

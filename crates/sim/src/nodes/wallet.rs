@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{ProofError, Range, Terms};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromGateway, ToGateway};
+use tallyline_protocol::{ProofError, Range, Terms};
 use tallyline_wallet::{
     Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission, VerifiedDeaths, retry,
 };
@@ -31,13 +31,22 @@ pub(super) struct Wallet {
 }
 
 /// Verifies a gateway's reply, and gives it to a courier.
-pub(super) fn take_reply(context: &Context, courier: &mut Dispatcher, route: usize, reply: FromGateway) -> Result<(), ProofError> {
+pub(super) fn take_reply(
+    context: &Context,
+    courier: &mut Dispatcher,
+    route: usize,
+    reply: FromGateway,
+) -> Result<(), ProofError> {
     let (network, now) = (&context.scenario.network, context.steady());
     match reply {
         FromGateway::Failed(failures) => courier.handle_failures(now, route, failures),
         FromGateway::Alive => courier.handle_alive(route),
-        FromGateway::Receipts(batch) => courier.handle_receipts(now, route, &Arc::new(batch.verify(network)?)),
-        FromGateway::Deaths(batch) => courier.handle_deaths(now, route, &Arc::new(VerifiedDeaths::new(network, batch)?)),
+        FromGateway::Receipts(batch) => {
+            courier.handle_receipts(now, route, &Arc::new(batch.verify(network)?))
+        }
+        FromGateway::Deaths(batch) => {
+            courier.handle_deaths(now, route, &Arc::new(VerifiedDeaths::new(network, batch)?))
+        }
     }
     Ok(())
 }
@@ -110,7 +119,9 @@ impl Wallet {
         let (scenario, mut cancels) = (context.scenario.clone(), Vec::new());
         for planned in scenario.payments.iter().filter(|it| it.kind == Kind::Riddled) {
             let terms = planned.payment.terms;
-            if context.judge().is_settled(&planned.id) && holes.iter().any(|hole| hole.overlaps(&terms.range())) {
+            if context.judge().is_settled(&planned.id)
+                && holes.iter().any(|hole| hole.overlaps(&terms.range()))
+            {
                 let cancel = Terms { payee: terms.payer, ..terms };
                 cancels.push(cancel.sign(&scenario.network, &scenario.sample.wallet(BUSY_PAYER)));
             }

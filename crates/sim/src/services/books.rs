@@ -21,7 +21,9 @@ impl Books {
     pub fn allowance(&mut self, sample: &Sample, holder: &Holder, archives: &[Ledger]) -> Allowance {
         let account = &holder.account;
         for ledger in archives {
-            let incoming = ledger.all().filter(|it| it.payment.terms.payee == *account && it.payment.terms.payer != *account);
+            let incoming = ledger
+                .all()
+                .filter(|it| it.payment.terms.payee == *account && it.payment.terms.payer != *account);
             let confirmed = incoming.filter(|it| ledger.standing(&it.id).fate == Fate::Confirmed);
             self.credits.extend(confirmed.map(|it| (it.id, it.payment.terms.amount)));
             ledger.released(account).ranges().iter().for_each(|range| self.released.insert(*range));
@@ -29,8 +31,13 @@ impl Books {
         let paid_in = Amount(holder.deposit.0 + self.credits.values().map(|amount| amount.0).sum::<u64>());
         let mut grant = Grant::up_to(limit(paid_in, &self.released));
         if holder.has_floors {
-            let filed = archives.iter().map(|ledger| ledger.settled_up_to(account, Offset(0))).min().unwrap_or_default();
-            grant.floor = highest_floor(archives[0].confirmed(account).map(|it| it.payment.terms.claim()), filed);
+            let filed = archives
+                .iter()
+                .map(|ledger| ledger.settled_up_to(account, Offset(0)))
+                .min()
+                .unwrap_or_default();
+            grant.floor =
+                highest_floor(archives[0].confirmed(account).map(|it| it.payment.terms.claim()), filed);
         }
         if self.issued.last().is_none_or(|last| last.grant() != grant) {
             self.issued.push(grant.sign(&sample.network, &sample.bank_key(account.bank), account));

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use tallyline_protocol::{
-    Account, Choice, DeathProof, Endorsement, Fate, Offset, Part, Payment, PaymentId, Place, ProofFile, Quorum, Range,
-    RangeSet, Receipt, Release, ReleaseProof, Round, Standing, Tally, ValidatorIndex, ValidatorSet, VoidVotes, Vote,
-    released,
+    Account, Choice, DeathProof, Endorsement, Fate, Offset, Part, Payment, PaymentId, Place, ProofFile,
+    Quorum, Range, RangeSet, Receipt, Release, ReleaseProof, Round, Standing, Tally, ValidatorIndex,
+    ValidatorSet, VoidVotes, Vote, released,
 };
 
 pub(crate) struct Ledger {
@@ -69,7 +69,9 @@ impl Ledger {
         }
         let (line, mut rivals) = (self.lines.entry(payment.terms.payer).or_default(), Vec::new());
         for other in line.iter() {
-            if let Some(rival) = self.payments.get_mut(other).filter(|it| it.payment.terms.is_rival(&payment.terms)) {
+            if let Some(rival) =
+                self.payments.get_mut(other).filter(|it| it.payment.terms.is_rival(&payment.terms))
+            {
                 rival.rivals.push(id);
                 rivals.push(*other);
             }
@@ -82,7 +84,9 @@ impl Ledger {
 
     /// Takes a vote on the bundle in which a payment that it has met has this place.
     pub fn add(&mut self, id: &PaymentId, place: &Place, vote: &Vote, is_in_a_log: bool) {
-        let (Some(voted), Some(choice)) = (self.payments.get_mut(id), vote.choice(place.index())) else { return };
+        let (Some(voted), Some(choice)) = (self.payments.get_mut(id), vote.choice(place.index())) else {
+            return;
+        };
         let (round, validator) = (vote.round(), vote.validator);
         if !voted.logged.voters(round, choice).contains(validator) {
             voted.votes.insert((round, choice, validator), (place.clone(), vote.clone()));
@@ -142,7 +146,8 @@ impl Ledger {
 
     pub fn proof(&self, id: &PaymentId) -> Option<ProofFile> {
         let Standing { fate, round } = self.get(id).map(|_| self.standing(id))?;
-        fate.is_final().then(|| self.attempt(id, round, if fate == Fate::Dead { Choice::No } else { Choice::Yes }))
+        fate.is_final()
+            .then(|| self.attempt(id, round, if fate == Fate::Dead { Choice::No } else { Choice::Yes }))
     }
 
     fn death(&self, id: &PaymentId, round: Round) -> DeathProof {
@@ -164,7 +169,8 @@ impl Ledger {
     /// The cancels and the dead payments that have a yes of round 0.
     pub fn voids(&self, account: &Account) -> impl Iterator<Item = &Voted> {
         let has_a_yes = |it: &&Voted| !it.all.voters(Round::FIRST, Choice::Yes).is_empty();
-        let is_void = |it: &&Voted| it.payment.terms.is_self_payment() || self.standing(&it.id).fate == Fate::Dead;
+        let is_void =
+            |it: &&Voted| it.payment.terms.is_self_payment() || self.standing(&it.id).fate == Fate::Dead;
         self.line(account).filter(has_a_yes).filter(is_void)
     }
 
@@ -183,7 +189,9 @@ impl Ledger {
 
     pub fn released(&self, account: &Account) -> RangeSet {
         let mut points = self.released_by_votes(account);
-        self.handed_in(account).flat_map(|(it, _)| it.points().ranges()).for_each(|range| points.insert(*range));
+        self.handed_in(account)
+            .flat_map(|(it, _)| it.points().ranges())
+            .for_each(|range| points.insert(*range));
         points
     }
 
@@ -198,9 +206,13 @@ impl Ledger {
     pub fn settlements(&self, account: &Account, from: Offset) -> Vec<ProofFile> {
         let span = Range { start: from, end: self.settled_up_to(account, from) };
         let is_in = |span: &Range, it: &Voted| it.payment.terms.range().intersection(span).is_some();
-        let mut proofs: Vec<_> = self.confirmed(account).filter(|it| is_in(&span, it)).flat_map(|it| self.proof(&it.id)).collect();
-        for range in self.released_by_votes(account).ranges().iter().filter_map(|range| range.intersection(&span)) {
-            let voids = self.voids(account).filter(|it| is_in(&range, it)).map(|it| self.void_votes(it)).collect();
+        let mut proofs: Vec<_> =
+            self.confirmed(account).filter(|it| is_in(&span, it)).flat_map(|it| self.proof(&it.id)).collect();
+        for range in
+            self.released_by_votes(account).ranges().iter().filter_map(|range| range.intersection(&span))
+        {
+            let voids =
+                self.voids(account).filter(|it| is_in(&range, it)).map(|it| self.void_votes(it)).collect();
             proofs.push(ProofFile::Release(ReleaseProof { voids }));
         }
         let handed_in = self.handed_in(account).filter(|(release, _)| release.points().overlaps(&span));

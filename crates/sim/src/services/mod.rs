@@ -7,7 +7,9 @@ mod ledger;
 
 use std::collections::BTreeMap;
 
-use tallyline_protocol::{Account, Allowance, Bundle, Choice, Payment, PaymentId, Receipt, Round, SignedExpiry, Vote};
+use tallyline_protocol::{
+    Account, Allowance, Bundle, Choice, Payment, PaymentId, Receipt, Round, SignedExpiry, Vote,
+};
 
 pub(crate) use self::books::Books;
 pub(crate) use self::ledger::{Ledger, Voted};

@@ -74,7 +74,8 @@ impl Memory {
     /// Nothing tells the wallet if its disk is an old one. A caller cannot ask again for a payment that has no reference.
     fn replay(context: &mut Context, holder: &Holder, device: usize, log: &Log) -> Result<Self, Exit> {
         let scenario = context.scenario.clone();
-        let mut payer = Payer::new(scenario.network.clone(), holder.account, scenario.sample.wallet(holder.wallet));
+        let mut payer =
+            Payer::new(scenario.network.clone(), holder.account, scenario.sample.wallet(holder.wallet));
         for number in 0..log.next() {
             payer.replay(&read(log, number)?.0).expect("it saved that entry");
         }
@@ -83,7 +84,10 @@ impl Memory {
         }
         let mut due = BTreeSet::new();
         for (number, bill) in holder.bills.iter().enumerate() {
-            let asks = bill.asks.iter().filter(|&&(asked, at)| asked == device && (bill.has_reference() || at > context.now));
+            let asks = bill
+                .asks
+                .iter()
+                .filter(|&&(asked, at)| asked == device && (bill.has_reference() || at > context.now));
             due.extend(asks.map(|&(_, at)| (at, number)));
         }
         let (errands, with_courier, replies, last_bills, till) = Default::default();
@@ -92,7 +96,10 @@ impl Memory {
     }
 
     fn unanswered(&self) -> BTreeSet<usize> {
-        let asked = self.errands.values().filter_map(|it| if let Errand::Bill(number) = it { Some(*number) } else { None });
+        let asked = self
+            .errands
+            .values()
+            .filter_map(|it| if let Errand::Bill(number) = it { Some(*number) } else { None });
         self.due.iter().map(|&(_, number)| number).chain(asked).collect()
     }
 
@@ -107,7 +114,8 @@ impl Device {
         let scenario = context.scenario.clone();
         let (holder, routes) = (scenario.holder_of(number), scenario.setting.gateways);
         let log = Log::open(Arc::new(context.disk().clone()), Options { segment_bytes: 1 << 20 })?;
-        let memory = context.take_memory().map_or_else(|| Memory::replay(context, holder, number, &log), Ok)?;
+        let memory =
+            context.take_memory().map_or_else(|| Memory::replay(context, holder, number, &log), Ok)?;
         context.judge().device_started(number, memory.unanswered());
         if holder.is_shop() {
             context.judge().till_started(number);
@@ -124,7 +132,9 @@ impl Device {
     fn handle_delivery(&mut self, context: &mut Context, Delivery { id, outcome, .. }: Delivery) {
         let (network, payer) = (context.scenario.network.clone(), &mut self.memory.payer);
         let fate = match outcome {
-            Outcome::Confirmed(it) => Fate::Paid(Paid { receipt: it.receipt(&network), confirmation: it.confirmation() }),
+            Outcome::Confirmed(it) => {
+                Fate::Paid(Paid { receipt: it.receipt(&network), confirmation: it.confirmation() })
+            }
             Outcome::Dead(dead) => Fate::Dead(dead.proof(&network)),
             Outcome::Contested | Outcome::Overlaps => return payer.handle_refusal(now(context), id),
             Outcome::Holes { route, holes } => {
@@ -147,7 +157,9 @@ impl Device {
         // A dishonest gateway answers with whatever proof it can make.
         if context.is_in_reach(Address::Schemer) {
             for id in self.memory.with_courier.keys() {
-                if let Some(fate) = context.dice().percent(40).then(|| Asker { context, holder }.liars_proof(*id)).flatten() {
+                if let Some(fate) =
+                    context.dice().percent(40).then(|| Asker { context, holder }.liars_proof(*id)).flatten()
+                {
                     self.memory.payer.handle_fate(now(context), fate);
                 }
             }
@@ -161,7 +173,8 @@ impl Device {
             && let Some(left) = context.judge().left_to_empty(holder)
         {
             let amount = if self.memory.last_bills < SMALL_BILLS { Amount(1) } else { left };
-            let reference = Reference::new(format!("last {}", self.memory.last_bills).as_bytes()).expect("it is short");
+            let reference =
+                Reference::new(format!("last {}", self.memory.last_bills).as_bytes()).expect("it is short");
             let bill = Bill::new(context.scenario.sample.account(LANDLORD), amount, reference);
             self.memory.begin(context, Errand::Emptying, Task::Pay(bill));
         }
@@ -229,22 +242,25 @@ impl Device {
     ) {
         let errand = self.memory.errands.remove(&ticket).expect("a task is answered once");
         match (errand, answer) {
-            (Errand::Bill(number), Ok(Some(id))) => context.judge().answered_bill(self.number, number, Some(id)),
-            (Errand::Bill(number), Err(Declined::Expired | Declined::Dead(..))) => {
+            (Errand::Bill(number), Ok(Some(id))) => {
+                context.judge().answered_bill(self.number, number, Some(id))
+            }
+            (Errand::Bill(number), Err(Declined::Expired | Declined::TooLate | Declined::Dead(..))) => {
                 context.judge().answered_bill(self.number, number, None)
             }
             (Errand::Bill(number), Err(refusal)) if refusal.retry() != Retry::No => {
                 self.memory.due.insert((context.now + CHORES_INTERVAL, number));
             }
-            (Errand::PayBack(original), _) => self.memory.till.handle_answer(original),
+            (Errand::PayBack(_), Ok(_)) => {}
+            (Errand::PayBack(original), Err(_)) => self.memory.till.handle_declined(original),
             (Errand::Emptying, Ok(_)) => {
                 self.memory.last_bills += 1;
                 self.empty_account(context, holder);
             }
             (Errand::Emptying, Err(refusal)) if refusal.retry() != Retry::No => {}
-            (errand, answer) => {
-                context.judge().require(false, Promise::BillPaidOnce, || format!("{errand:?} ends in {answer:?}"))
-            }
+            (errand, answer) => context
+                .judge()
+                .require(false, Promise::BillPaidOnce, || format!("{errand:?} ends in {answer:?}")),
         }
     }
 
@@ -253,7 +269,10 @@ impl Device {
         for (archive, next) in self.memory.handed_in.iter_mut().enumerate() {
             while *next < self.log.next() && context.is_in_reach(Address::archive(archive)) {
                 if let (_, Some(proof)) = read(&self.log, *next)? {
-                    match verified.entry(*next).or_insert_with(|| Settlement::verify(&network, &holder.account, proof)) {
+                    match verified
+                        .entry(*next)
+                        .or_insert_with(|| Settlement::verify(&network, &holder.account, proof))
+                    {
                         Some(Settlement::Spent(paid)) => context.hand_in_receipt(archive, &paid.receipt),
                         Some(Settlement::Released(release, proof)) => {
                             context.services().ledgers[archive].add_release(release.clone(), proof)
@@ -275,7 +294,9 @@ impl Node for Device {
             News::Down(route) => self.courier.handle_disconnected(context.steady(), route),
             News::From(route, bytes) => {
                 let taken = wallet::take_reply(context, &mut self.courier, route, decode(&bytes));
-                context.judge().require(taken.is_ok(), Promise::P1, || format!("gateway {route} sent {taken:?}"));
+                context
+                    .judge()
+                    .require(taken.is_ok(), Promise::P1, || format!("gateway {route} sent {taken:?}"));
             }
             News::Other(..) | News::Nothing => {}
         }
@@ -285,12 +306,17 @@ impl Node for Device {
     fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit> {
         let scenario = context.scenario.clone();
         let holder = scenario.holder_of(self.number);
-        self.courier.poll_deliveries().into_iter().for_each(|delivery| self.handle_delivery(context, delivery));
+        self.courier
+            .poll_deliveries()
+            .into_iter()
+            .for_each(|delivery| self.handle_delivery(context, delivery));
         for (_, reply) in self.memory.replies.extract_if(.., |(arrival, _)| *arrival <= context.now) {
             context.trace(&reply);
             reply.deliver(&mut self.memory.payer, now(context));
         }
-        for (_, number) in self.memory.due.extract_if(..=(context.now, usize::MAX), |_| true).collect::<Vec<_>>() {
+        for (_, number) in
+            self.memory.due.extract_if(..=(context.now, usize::MAX), |_| true).collect::<Vec<_>>()
+        {
             self.memory.begin(context, Errand::Bill(number), Task::Pay(holder.bills[number].wanted));
         }
         if self.does_chores_at <= context.now {
@@ -305,7 +331,8 @@ impl Node for Device {
         }
         let timeouts = [self.courier.poll_timeout(), self.memory.payer.poll_timeout()];
         let timeouts = timeouts.into_iter().flatten().map(|at| at.since(Sample::EPOCH));
-        let arrivals = self.memory.replies.iter().map(|(at, _)| *at).chain(self.memory.due.first().map(|(at, _)| *at));
+        let arrivals =
+            self.memory.replies.iter().map(|(at, _)| *at).chain(self.memory.due.first().map(|(at, _)| *at));
         Ok(timeouts.chain(arrivals).chain([self.does_chores_at]).min())
     }
 

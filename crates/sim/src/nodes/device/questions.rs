@@ -2,7 +2,9 @@
 //!
 //! The lying archive leaves out what it likes, says that payments have a yes, and offers the nearest thing to a proof.
 
-use tallyline_payer::{BankAnswer, Fate, Inquiry, ListQuestion, Listed, Listing, News, Now, Payer, Settlement};
+use tallyline_payer::{
+    BankAnswer, Fate, Inquiry, ListQuestion, Listed, Listing, News, Now, Payer, Settlement,
+};
 use tallyline_protocol::{Choice, PaymentId, ProofFile, ReleaseProof, Round, VoidVotes};
 
 use crate::context::Context;
@@ -48,17 +50,26 @@ pub(super) struct Asker<'a, 'world> {
 
 impl Asker<'_, '_> {
     pub fn inquire(&mut self, Inquiry { id, payment }: Inquiry) -> Reply {
+        for archive in self.context.archives_in_reach() {
+            payment.into_iter().for_each(|payment| self.context.look_up(archive, payment));
+        }
+        Reply::Finding(id, self.find(id).map(Box::new))
+    }
+
+    /// The proof that any archive gives.
+    pub fn find(&mut self, id: PaymentId) -> Option<Fate> {
         let mut fate = self.hears_liar().then(|| self.liars_proof(id)).flatten();
         for archive in self.context.archives_in_reach() {
-            if let Some(payment) = payment {
-                self.context.look_up(archive, payment);
-            }
-            if let Some(proof) = self.context.services().ledgers[archive].proof(&id).filter(|_| fate.is_none()) {
+            if let Some(proof) =
+                self.context.services().ledgers[archive].proof(&id).filter(|_| fate.is_none())
+            {
                 fate = self.verify(id, proof);
-                self.context.judge().require(fate.is_some(), Promise::P1, || format!("the votes on {id:?} make no proof"));
+                self.context
+                    .judge()
+                    .require(fate.is_some(), Promise::P1, || format!("the votes on {id:?} make no proof"));
             }
         }
-        Reply::Finding(id, fate.map(Box::new))
+        fate
     }
 
     /// A proof that the liars can make, if the product accepts it.
@@ -66,7 +77,8 @@ impl Asker<'_, '_> {
         let support = self.context.scenario.network.quorum().support();
         let (dice, overheard) = self.context.dice_and_overheard();
         let tally = overheard.get(&id).map(|_| overheard.tally(&id, |it| &it.all))?;
-        let counts = tally.counts().flat_map(|it| [(it.yes, it.round, Choice::Yes), (it.no, it.round, Choice::No)]);
+        let counts =
+            tally.counts().flat_map(|it| [(it.yes, it.round, Choice::Yes), (it.no, it.round, Choice::No)]);
         let (_, round, choice) = dice.shuffled(counts.filter(|&(votes, ..)| votes >= support)).pop()?;
         let attempt = overheard.attempt(&id, round, choice);
         self.verify(id, attempt).inspect(|_| self.context.judge().count("proofs from the liars"))
@@ -81,16 +93,20 @@ impl Asker<'_, '_> {
             let listed = |it: &Voted| Listed { payment: it.payment, has_a_yes: it.all.has_a_yes() };
             listing.payments.extend(ledger.line(&account).filter(is_above).map(listed));
             listing.is_whole = true;
-            let news: Vec<_> = ledger.settlements(&account, from).into_iter().filter(|it| !proofs.contains(it)).collect();
+            let news: Vec<_> =
+                ledger.settlements(&account, from).into_iter().filter(|it| !proofs.contains(it)).collect();
             proofs.extend(news);
         }
         if self.hears_liar() {
             let (dice, overheard) = self.context.dice_and_overheard();
             let shown_percent = dice.pick(&[0, 50, 100]);
-            let shown: Vec<_> = overheard.line(&account).filter(is_above).filter(|_| dice.percent(shown_percent)).collect();
+            let shown: Vec<_> =
+                overheard.line(&account).filter(is_above).filter(|_| dice.percent(shown_percent)).collect();
             listing.payments.extend(shown.iter().map(|it| Listed { payment: it.payment, has_a_yes: true }));
             listing.is_whole = true;
-            proofs.extend(overheard.settlements(&account, from).into_iter().filter(|_| dice.percent(shown_percent)));
+            proofs.extend(
+                overheard.settlements(&account, from).into_iter().filter(|_| dice.percent(shown_percent)),
+            );
             // A release of the first point, with too few votes or with those of payments that are not void.
             let covering = shown.iter().filter(|it| it.payment.terms.offset <= from && it.all.has_a_yes());
             let voids = match dice.percent(50) {
@@ -99,7 +115,11 @@ impl Asker<'_, '_> {
             };
             proofs.push(ProofFile::Release(ReleaseProof { voids }));
         }
-        Reply::List(question, listing, proofs.into_iter().filter_map(|proof| self.verify_settlement(proof)).collect())
+        Reply::List(
+            question,
+            listing,
+            proofs.into_iter().filter_map(|proof| self.verify_settlement(proof)).collect(),
+        )
     }
 
     pub fn ask_bank(&mut self) -> Reply {
@@ -114,7 +134,10 @@ impl Asker<'_, '_> {
 
     pub fn ask_news(&mut self) -> Reply {
         let is_majority = self.context.archives_in_reach().len() > 1;
-        Reply::News(News { network: self.context.scenario.network.clone(), time: is_majority.then(|| self.context.steady()) })
+        Reply::News(News {
+            network: self.context.scenario.network.clone(),
+            time: is_majority.then(|| self.context.steady()),
+        })
     }
 
     pub fn hand_to_bank(&mut self, proof: ProofFile) {
@@ -125,7 +148,9 @@ impl Asker<'_, '_> {
             }
             _ => panic!("a wallet hands its bank a proof that releases nothing"),
         };
-        ranges.into_iter().for_each(|range| self.context.services().books(self.holder).released.insert(range));
+        ranges
+            .into_iter()
+            .for_each(|range| self.context.services().books(self.holder).released.insert(range));
     }
 
     fn hears_liar(&mut self) -> bool {
