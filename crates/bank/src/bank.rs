@@ -1,24 +1,26 @@
 //! The ledger joined to its disk. Every call blocks, and writes take turns.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_protocol::{
-    Account, Allowance, BankIndex, MAX_ISSUED_AHEAD, Network, Offset, Payment, PublicKey, SecretKey,
-    Timestamp,
+    Account, Allowance, BankIndex, Grant, MAX_ISSUED_AHEAD, Network, Offset, Payment, ProofFile, PublicKey,
+    RangeSet, SecretKey, Timestamp,
 };
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, PARTLY_RESTORED, Recovery};
 use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tallyline_store::{MirrorError, Round};
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use crate::database::{Database, Position, Rota};
 use crate::journal::Journal;
 use crate::ledger::{
-    AnchorKey, Books, Credit, Finding, Ledger, Marker, Misdirected, Name, News, Order, Posting, Progress,
-    Refused, Signer, Totals,
+    AnchorKey, Books, Calendar, Credit, Finding, Floors, Ledger, Marker, Misdirected, Name, News, Order,
+    Posting, Progress, Refused, Signer, Totals, floor_cancel,
 };
 use crate::{Config, Error, OpeningDeposit};
 
@@ -80,6 +82,10 @@ pub struct Bank {
     key: SecretKey,
     database: Database,
     anchor: AnchorKey,
+    calendar: Mutex<Calendar>,
+    /// Its times are [`Self::age`]s.
+    pub floors: Mutex<Floors>,
+    began: Instant,
     /// Used only in turn.
     signer: Mutex<Signer>,
     /// It shows only what is durable.
@@ -114,6 +120,9 @@ impl Bank {
             key,
             database,
             anchor,
+            calendar: Mutex::default(),
+            floors: Mutex::default(),
+            began: Instant::now(),
             signer,
             status,
             has_work,
@@ -173,21 +182,65 @@ impl Bank {
         self.write(None, |ledger| ledger.handle_news(News::Found(finding))).map(drop)
     }
 
-    /// The bytes of a marker that the journal has.
+    /// The present copy of a marker that the journal has.
     pub fn sign(&self, marker: &Marker) -> Payment {
-        self.anchor.sign(&self.network, marker)
+        self.anchor.sign(&self.network, marker, self.calendar.lock().date(marker.issued_at))
+    }
+
+    /// See [`Misdirected::returning_account`].
+    pub fn returning_account(&self, owed: &Misdirected) -> Account {
+        owed.returning_account(self.index, &self.key)
+    }
+
+    /// The present copy of a pay-back.
+    pub fn sign_pay_back(&self, owed: &Misdirected, released: &RangeSet) -> Payment {
+        owed.pay_back(
+            &self.network,
+            self.index,
+            &self.key,
+            released,
+            self.calendar.lock().date(owed.credit.0),
+        )
+    }
+
+    /// See [`floor_cancel`].
+    pub fn sign_floor(&self, account: Account, floor: Offset) -> Payment {
+        floor_cancel(&self.network, &self.key, account, floor, self.calendar.lock().date(Timestamp::ZERO))
+    }
+
+    /// Says whether `proof` shows that one of the bank's own payments is past its deadline. The next ones then have a later date.
+    pub fn learn_time(&self, own: &Payment, proof: &ProofFile) -> bool {
+        let ProofFile::Death(proof) = proof else { return false };
+        proof.payment.terms == own.terms
+            && proof.verify(&self.network).is_ok()
+            && self.calendar.lock().handle_death(self.network.quorum(), proof)
+    }
+
+    /// For how long this process has run.
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// Raises an account's floor, if one is given, and returns what it then is.
+    pub fn raise_floor(&self, key: PublicKey, floor: Option<Offset>) -> Result<Offset, Error> {
+        floor
+            .map(|floor| self.write(None, |ledger| ledger.handle_news(News::Floor(key, floor))))
+            .transpose()?;
+        Ok(self.database.totals(&key)?.floor)
     }
 
     /// Takes what a page of an archive's feed proves, durably, and returns how many payments it newly credited.
     /// `resume` is the feed's name and its next cursor, if that is to be saved.
     pub fn take_feed(&self, feed: &Feed, resume: Option<(&str, &str)>) -> Result<usize, Error> {
+        for void in feed.void.iter().filter(|void| void.payer.bank == self.index) {
+            self.floors.lock().handle_activity(self.age(), void.payer.key, true);
+        }
         Ok(self.write(resume, |ledger| ledger.handle_feed(feed))?.1)
     }
 
-    /// The next payments that are still to be paid back, up to `most`, each with its pay-back.
-    pub fn pay_backs(&self, rota: &mut Rota, most: usize) -> Result<Vec<(Misdirected, Payment)>, Error> {
-        let sign = |owed: Misdirected| (owed, owed.pay_back(&self.network, self.index, &self.key));
-        Ok(self.database.misdirected(rota, most)?.into_iter().map(sign).collect())
+    /// The next payments that are still to be paid back, up to `most`.
+    pub fn pay_backs(&self, rota: &mut Rota, most: usize) -> Result<Vec<Misdirected>, Error> {
+        self.database.misdirected(rota, most)
     }
 
     /// Notes that these pay-backs are final.
@@ -218,8 +271,13 @@ impl Bank {
     pub fn state(&self, key: PublicKey, horizon: Option<Timestamp>) -> Result<Option<AccountState>, Error> {
         let (account, totals) = (Account { bank: self.index, key }, self.database.totals(&key)?);
         Ok(totals.open.then(|| {
+            self.floors.lock().handle_activity(self.age(), key, false);
             let Allowance { limit, floor, signer, generation, term, signature } =
-                Allowance::issue(&self.network, &self.key, &account, totals.limit());
+                Grant { floor: totals.floor, ..Grant::up_to(totals.limit()) }.sign(
+                    &self.network,
+                    &self.key,
+                    &account,
+                );
             let Totals { deposited, received, held, released, paid_back_until, .. } = totals;
             AccountState {
                 account,

@@ -14,11 +14,13 @@ mod config;
 mod database;
 mod error;
 mod feed;
+mod floors;
 mod journal;
 pub mod ledger;
 mod markers;
 mod no_fields;
 mod pay_backs;
+mod peers;
 mod scrub;
 mod turns;
 
@@ -36,6 +38,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::bank::Bank;
 use crate::feed::Follower;
+use crate::peers::Peers;
 
 /// How many threads its runtime needs. Proofs and the disk have threads of their own.
 pub const THREADS: usize = 2;
@@ -70,8 +73,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let follower = Follower::new(bank.clone(), http.clone(), monitor.clone());
     let mut tasks = JoinSet::new();
     follower.start(&mut tasks);
-    markers::start(&bank, &http, &monitor, &mut tasks);
-    tasks.spawn(pay_backs::run(bank.clone(), http, monitor.clone()));
+    let peers = Peers(http);
+    markers::start(&bank, &peers, &monitor, &mut tasks);
+    tasks.spawn(pay_backs::run(bank.clone(), peers.clone(), monitor.clone()));
+    tasks.spawn(floors::run(bank.clone(), peers, monitor.clone()));
     tasks.spawn(scrub::run(bank.clone(), monitor.clone()));
 
     let (failures, mut failed) = mpsc::channel(1);

@@ -8,13 +8,9 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, join_all, select_all};
 use futures_util::{FutureExt, StreamExt, stream};
-use reqwest::Client;
 use tallyline_link::Backoff;
-use tallyline_protocol::{PROMISED, Payment, ProofFile, ServiceInfo, wire};
+use tallyline_protocol::{PROMISED, Payment, ProofFile, ServiceInfo};
 use tallyline_service::Monitor;
-use tallyline_service::api::archive::{Endorsed, Lookup, PaymentStatus, Proof};
-use tallyline_service::api::client::call;
-use tallyline_service::api::gateway::{Confirmed, Submission};
 use tallyline_service::api::text::Base64;
 use tallyline_wallet::{Courier, CourierOptions, Outcome, Route};
 use tokio::sync::mpsc;
@@ -24,6 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::Error;
 use crate::bank::Bank;
 use crate::ledger::{Finding, Marker, Purpose};
+use crate::peers::Peers;
 
 /// Validators remember an account for each pay-back, and anyone can cause one for free. So there are at most 16 a second.
 const BETWEEN_PAY_BACKS: Duration = Duration::from_micros(62_500);
@@ -39,20 +36,27 @@ const HAND_OVERS: (usize, usize) = (64, 5);
 #[derive(Clone)]
 struct Messenger {
     bank: Arc<Bank>,
-    http: Client,
+    peers: Peers,
 }
 
-/// A finding, and the receipt behind it if no archive may have that.
-type Answer = (Finding, Option<Base64>);
+/// A marker, and the copy of it that is being sent.
+type Sent = (Marker, Payment);
+
+enum Answer {
+    /// A final finding, and the receipt behind it if no archive may have that.
+    Found(Finding, Option<Base64>),
+    /// The copy's deadline has passed, and the bank has learned the time for the next.
+    Expired,
+}
 
 /// Each task goes on until the bank's own disk fails.
 pub fn start(
     bank: &Arc<Bank>,
-    http: &Client,
+    peers: &Peers,
     monitor: &Monitor,
     tasks: &mut JoinSet<Result<Infallible, Error>>,
 ) {
-    let messenger = Messenger { bank: bank.clone(), http: http.clone() };
+    let messenger = Messenger { bank: bank.clone(), peers: peers.clone() };
     let (receipts, to_hand_over) = mpsc::channel(HAND_OVERS.0);
     tasks.spawn(messenger.clone().send_markers(receipts));
     tasks.spawn(messenger.clone().hand_over(to_hand_over));
@@ -71,18 +75,19 @@ impl Messenger {
                 let _there_may_be_work = timeout(BETWEEN_PAY_BACKS, self.bank.has_work.notified()).await;
                 continue;
             };
-            if previous.replace(marker) == Some(marker) {
+            let sent = (marker, self.bank.sign(&marker));
+            if previous.replace(sent) == Some(sent) {
                 tracing::info!(offset = %marker.offset, "a marker has neither a receipt nor a proof of death yet");
             }
-            let payment = self.bank.sign(&marker);
-            finding = match timeout(patience, self.deliver(payment, &mut first_gateway)).await {
-                Ok((finding, receipt)) => {
+            finding = match timeout(patience, self.deliver(sent, &mut first_gateway)).await {
+                Ok(Answer::Expired) => None,
+                Ok(Answer::Found(finding, receipt)) => {
                     receipt.map(|receipt| receipts.try_send(receipt));
                     patience = PATIENCE;
                     Some(finding)
                 }
                 Err(_) => {
-                    self.own_votes(&payment).await.inspect(|_| patience = LONGEST_PATIENCE.min(2 * patience))
+                    self.split_vote(sent).await.inspect(|_| patience = LONGEST_PATIENCE.min(2 * patience))
                 }
             };
             if marker.purpose == Purpose::Back {
@@ -92,7 +97,7 @@ impl Messenger {
     }
 
     /// Ends with the first receipt or proof of death. The gateway that gave it goes first next time.
-    async fn deliver(&self, marker: Payment, first_gateway: &mut usize) -> Answer {
+    async fn deliver(&self, marker: Sent, first_gateway: &mut usize) -> Answer {
         let file = self.bank.network.file();
         let mut ways: Vec<BoxFuture<Answer>> = Vec::new();
         for turn in 0..file.gateways.len() {
@@ -108,68 +113,73 @@ impl Messenger {
         answer
     }
 
-    async fn submit(&self, gateway: &ServiceInfo, marker: Payment) -> Option<Answer> {
-        let request =
-            self.http.post(format!("{}/v1/payments", gateway.http)).json(&Submission::from(&marker));
-        let Confirmed { receipt, .. } = call(request, LONGEST_PATIENCE).await.ok()?;
-        Some((self.verify(&marker, &receipt)?, Some(receipt)))
+    async fn submit(&self, gateway: &ServiceInfo, sent: Sent) -> Option<Answer> {
+        self.verify(sent, self.peers.submit(gateway, &sent.1, LONGEST_PATIENCE).await?, true)
     }
 
     /// As its own gateway, so that a bank can start whenever a wallet can pay.
-    async fn submit_directly(&self, marker: Payment) -> Option<Answer> {
+    async fn submit_directly(&self, sent: Sent) -> Option<Answer> {
         let network = &self.bank.network;
         let (routes, options) = (
             vec![Route::direct(network.clone())],
             CourierOptions { stop_on_overlaps: false, ..Default::default() },
         );
         let (courier, mut deliveries) = Courier::start(network.clone(), routes, options);
-        courier.submit([marker.into()]).ok()?;
+        courier.submit([sent.1.into()]).ok()?;
         loop {
             for delivery in deliveries.next().await? {
-                if let Outcome::Confirmed(confirmed) = delivery.outcome {
-                    let receipt = Base64(ProofFile::Receipt(confirmed.receipt(network)).encode(network));
-                    return Some((self.verify(&marker, &receipt)?, Some(receipt)));
-                }
+                let proof = match delivery.outcome {
+                    Outcome::Confirmed(confirmed) => ProofFile::Receipt(confirmed.receipt(network)),
+                    Outcome::Dead(dead) => ProofFile::Death(dead.proof(network)),
+                    _ => continue,
+                };
+                return self.verify(sent, Base64(proof.encode(network)), true);
             }
         }
     }
 
-    async fn look_up(&self, archive: &ServiceInfo, marker: Payment) -> Option<Answer> {
-        let lookup = Lookup { payment: Base64(wire::encode(&marker)) };
-        let request = self.http.post(format!("{}/v1/payments/lookup", archive.http)).json(&lookup);
-        let status: PaymentStatus = call(request, PATIENCE).await.ok()?;
-        Some((self.verify(&marker, &status.proof?)?, None))
+    async fn look_up(&self, archive: &ServiceInfo, sent: Sent) -> Option<Answer> {
+        self.verify(sent, self.peers.look_up(archive, &sent.1).await?, false)
     }
 
-    /// What the first archive shows that has enough votes for a marker.
-    async fn own_votes(&self, marker: &Payment) -> Option<Finding> {
-        let network = &self.bank.network;
+    /// What the archives show of an offset where no marker has a receipt. Once a quorum has voted there, its release has their yeses.
+    async fn split_vote(&self, (marker, copy): Sent) -> Option<Finding> {
+        let (network, anchor) = (&self.bank.network, copy.terms.payer);
         let ask = async |archive: &ServiceInfo| {
-            let request =
-                self.http.get(format!("{}/v1/payments/{}/endorsement", archive.http, marker.id(network)));
-            let Endorsed { endorsement } = call(request, PATIENCE).await.ok()?;
-            Finding::from_votes(network, marker, &wire::decode(&endorsement.0).ok()?)
+            let settled = self.peers.settled(archive, anchor, marker.offset, false).await;
+            let proof = settled.and_then(|page| ProofFile::decode(network, &page.proofs.first()?.0).ok());
+            if let Some(finding) = proof.and_then(|proof| Finding::from_proof(network, anchor, marker, proof))
+            {
+                return Some(finding);
+            }
+            Finding::from_votes(
+                network,
+                anchor,
+                marker,
+                &[self.peers.yeses(archive, copy.id(network)).await?],
+            )
         };
-        join_all(network.file().archives.iter().map(ask).collect::<Vec<_>>())
-            .await
-            .into_iter()
-            .flatten()
-            .next()
+        let findings = join_all(network.file().archives.iter().map(ask).collect::<Vec<_>>()).await;
+        findings.into_iter().flatten().max_by_key(Finding::is_final)
     }
 
-    fn verify(&self, marker: &Payment, proof: &Base64) -> Option<Finding> {
+    fn verify(&self, (marker, copy): Sent, file: Base64, hands_over: bool) -> Option<Answer> {
         let network = &self.bank.network;
-        Finding::from_proof(network, marker, ProofFile::decode(network, &proof.0).ok()?)
-            .filter(Finding::is_final)
+        let proof = ProofFile::decode(network, &file.0).ok()?;
+        let has_expired = self.bank.learn_time(&copy, &proof);
+        let receipt = (hands_over && !matches!(proof, ProofFile::Death(_))).then_some(file);
+        match Finding::from_proof(network, copy.terms.payer, marker, proof).filter(Finding::is_final) {
+            Some(finding) => Some(Answer::Found(finding, receipt)),
+            None => has_expired.then_some(Answer::Expired),
+        }
     }
 
     /// A liar's vote in a receipt may be in no log. An archive that lacks the receipt still shows that the offset is taken, so
     /// failing here costs a restored bank only time.
     async fn hand_over(self, mut receipts: mpsc::Receiver<Base64>) -> Result<Infallible, Error> {
-        let offer = async |archive: &ServiceInfo, proof: &Proof| {
+        let offer = async |archive: &ServiceInfo, proof: &Base64| {
             for _ in 0..HAND_OVERS.1 {
-                let request = self.http.post(format!("{}/v1/receipts", archive.http)).json(proof);
-                if call::<PaymentStatus>(request, PATIENCE).await.is_ok() {
+                if self.peers.hand_in(archive, proof).await {
                     return;
                 }
                 sleep(HEDGE).await;
@@ -177,7 +187,6 @@ impl Messenger {
         };
         let (offer, archives) = (&offer, &self.bank.network.file().archives);
         let to_all = |proof| async move {
-            let proof = Proof { proof };
             join_all(archives.iter().map(|archive| offer(archive, &proof)).collect::<Vec<_>>()).await;
         };
         stream::poll_fn(|context| receipts.poll_recv(context))
@@ -213,9 +222,13 @@ impl Messenger {
     }
 
     async fn fate_of(&self, marker: Marker) -> Option<Finding> {
-        let (payment, archives) = (self.bank.sign(&marker), &self.bank.network.file().archives);
-        let answers = join_all(archives.iter().map(|it| self.look_up(it, payment)).collect::<Vec<_>>()).await;
-        answers.into_iter().flatten().next().map(|(finding, _)| finding)
+        let (sent, archives) = ((marker, self.bank.sign(&marker)), &self.bank.network.file().archives);
+        for answer in join_all(archives.iter().map(|it| self.look_up(it, sent)).collect::<Vec<_>>()).await {
+            if let Some(Answer::Found(finding, _)) = answer {
+                return Some(finding);
+            }
+        }
+        self.split_vote(sent).await.filter(Finding::is_final)
     }
 
     async fn at_disk<T: Send + 'static>(

@@ -10,8 +10,8 @@ use tallyline_bank::ledger::{
 };
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, PublicKey,
-    Range, Receipt, Timestamp, ValidatorIndex, VoidVotes,
+    Account, Amount, BankIndex, Bundle, Endorsement, Offset, Payment, PaymentId, PublicKey, REVOKING_FROM,
+    Range, Receipt, Round, Timestamp, ValidatorIndex, VoidVotes,
 };
 use tallyline_service::api::archive::Feed;
 
@@ -31,11 +31,11 @@ struct Race {
 }
 
 impl Race {
-    /// Six validators, of which five confirm and three kill. Each row is payee, offset, amount and voters.
+    /// Six validators, of which five are a quorum. Each row is payee, offset, amount and voters.
     fn of(rows: &[(u64, u64, u64, &[u16])]) -> Self {
         let sample = Sample::new(1, 6);
         let row = |&(payee, offset, amount, voters): &(_, _, _, &[u16])| {
-            (sample.payment(PAYER, payee, offset, amount), voters.to_vec())
+            (sample.run_payment(PAYER, payee, offset, amount), voters.to_vec())
         };
         Self { payments: rows.iter().map(row).collect(), sample }
     }
@@ -44,25 +44,19 @@ impl Race {
         self.sample.endorsement(&Bundle::new(&self.sample.network, vec![*payment]), 0, voters.iter().copied())
     }
 
-    /// What an archive would tell of the payment at `index`.
+    /// What an archive would tell of the payment at `index`. A later round has killed each that has too few yeses for a receipt.
     fn feed(&self, index: usize) -> Feed {
         let (network, payment, mut feed) = (&self.sample.network, self.payments[index].0, Feed::default());
         let receipt = Receipt(self.endorsement(&self.payments[index]));
         if let Ok(confirmation) = receipt.verify(network) {
             feed.confirmed.push((confirmation, payment));
         }
-        let is_rival = |(other, voters): &&(Payment, Vec<u16>)| {
-            *other != payment && other.terms.overlaps(&payment.terms) && !voters.is_empty()
-        };
-        let rivals = self.payments.iter().filter(is_rival).map(|rival| self.endorsement(rival)).collect();
-        let rivals = if payment.terms.is_self_payment() {
-            Vec::new()
-        } else {
-            DeathProof::new(payment, rivals).rivals
-        };
+        let is_dead = feed.confirmed.is_empty() && !payment.terms.is_self_payment();
+        let death = is_dead.then(|| self.sample.death(&Bundle::new(network, vec![payment]), 0, Round(1)));
+        let (rivals, noes) = (Vec::new(), death.map_or(Vec::new(), |death| death.noes));
         let mut endorsement = receipt.0;
         endorsement.parts.retain(|part| !part.votes.is_empty());
-        feed.void.extend(VoidVotes { endorsement, rivals }.verify(network));
+        feed.void.extend(VoidVotes { endorsement, rivals, noes }.verify(network));
         feed
     }
 
@@ -179,7 +173,7 @@ fn no_number_of_void_payments_withholds_a_release() {
     let units = |voters: std::ops::Range<u16>| {
         Vec::from_iter((0..1000).map(|at| void(&sample, at..at + 1, voters.clone())))
     };
-    let news = [vec![void(&sample, 0..1000, [149])], units(0..30), units(30..59)].concat();
+    let news = [vec![void(&sample, 0..1000, [149])], units(0..60), units(60..119)].concat();
     assert_eq!(take(&sample, &mut funded(&sample, 1000), news).0, 2000);
 }
 
@@ -208,8 +202,14 @@ fn a_dead_payment_is_not_released_where_its_rival_spent_or_nobody_stamped() {
 
 #[test]
 fn a_split_is_released_by_points_across_separate_proofs() {
-    let race = Race::of(&[(PAYEE, 0, 10, &[0, 1, 2]), (PAYEE, 5, 10, &[3, 4, 5]), (PAYER, 0, 15, &[])]);
+    let race = Race::of(&[
+        (PAYEE, 0, 10, &[0, 1, 2]),
+        (PAYEE, 5, 10, &[3, 4, 5]),
+        (PAYER, 0, 5, &[3, 4]),
+        (PAYER, 10, 5, &[0, 1]),
+    ]);
     assert_eq!(race.outcome(), (0, 15));
+    assert_eq!(Race { payments: race.payments[..2].into(), ..race }.outcome(), (0, 5));
 }
 
 #[test]
@@ -233,10 +233,35 @@ fn another_banks_news_changes_nothing() {
 }
 
 #[test]
+fn a_payment_or_cancel_of_format_1_changes_nothing() {
+    let mut race = Race::of(&[]);
+    race.payments
+        .extend([PAYER, PAYEE].map(|payee| (race.sample.old_payment(PAYER, payee, payee, 1), QUORUM.into())));
+    assert_eq!(race.outcome(), (0, 0));
+}
+
+#[test]
+fn no_release_takes_a_limit_into_the_banks_part_of_the_line() {
+    let sample = Sample::new(1, 6);
+    assert_eq!(
+        take(&sample, &mut funded(&sample, 1), [void(&sample, 0..u64::MAX, 0..5)]).0,
+        REVOKING_FROM.0 - 2
+    );
+}
+
+#[test]
+fn a_floor_never_falls_and_never_passes_the_limit() {
+    let sample = Sample::new(1, 6);
+    let (key, mut books) = (sample.account(PAYER).key, funded(&sample, 100));
+    take(&sample, &mut books, [40, 30, 101].map(|floor| News::Floor(key, Offset(floor))));
+    assert_eq!(books.totals[&key].floor, Offset(40));
+}
+
+#[test]
 fn no_deposit_is_taken_that_the_end_of_the_line_would_cut_short() {
     let sample = Sample::new(1, 6);
     let (key, mut books) = (sample.account(PAYER).key, funded(&sample, 7));
-    books.totals.get_mut(&key).unwrap().released = u128::from(u64::MAX - 10);
+    books.totals.get_mut(&key).unwrap().released = u128::from(REVOKING_FROM.0 - 12);
     let mut ledger = Ledger::new(&sample.network, anchor(0), &books);
     let deposit = Order::Deposit(key, "cash".to_owned(), Amount(4));
     assert_eq!(ledger.handle_order(&deposit), Ok(Err(Refused::TooLarge(Amount(3)))));
@@ -257,7 +282,7 @@ fn a_deposit_counts_once_for_its_name_and_the_limit_cannot_wrap() {
         _ = ledger.handle_news(News::CarriedOut(3));
     }
     let large = deposit("b", u64::MAX);
-    assert_eq!(ledger.handle_order(&large), Ok(Err(Refused::TooLarge(Amount((1 << 63) - 6)))));
+    assert_eq!(ledger.handle_order(&large), Ok(Err(Refused::TooLarge(Amount((1 << 62) - 6)))));
     assert_eq!(ledger.handle_order(&deposit("a", 6)), Ok(Err(Refused::Conflict(Amount(5)))));
     let totals = &ledger.into_changes().1.totals[&key];
     assert_eq!(*totals, Totals { open: true, deposited: 5, ..Totals::default() });
@@ -280,7 +305,7 @@ fn no_bank_can_use_up_the_room_for_another_banks_payments() {
     }
     _ = ledger.handle_news(News::CarriedOut(2));
     let totals = &ledger.into_changes().1.totals[&to];
-    assert_eq!(totals.limit(), Offset((1 << 62) + (1 << 47) + 1_000_007 + (1 << 60)));
+    assert_eq!(totals.limit(), Offset((1 << 61) + (1 << 46) + 1_000_007 + (1 << 60)));
     assert_eq!(totals.received + totals.held, payments.iter().map(|it| u128::from(it.1)).sum());
 }
 
@@ -314,15 +339,13 @@ proptest! {
         for page in pages {
             let mut news = Vec::new();
             for (start, length, voters, credit) in page {
-                // Few voters at a time, so that they have to be added up.
-                let voters = voters & voters.rotate_left(length as u32);
                 stamps[start as usize..][..length as usize].iter_mut().for_each(|all| *all |= voters);
                 news.push(void(&sample, start..start + length, (0..6).filter(|voter| voters >> voter & 1 == 1)));
                 news.push(paid(&sample, numbers.next().unwrap(), credit));
                 given += credit as usize;
             }
             // The limit is at the first point that it could spend and has not been given.
-            let mut free = (0..).zip(stamps).filter(|(_, voters)| voters.count_ones() < 3).map(|(point, _)| point);
+            let mut free = (0..).zip(stamps).filter(|(_, voters)| voters.count_ones() < 5).map(|(point, _)| point);
             prop_assert_eq!(Some(take(&sample, &mut books, news).0), free.nth(given));
         }
     }
@@ -352,7 +375,7 @@ proptest! {
             let void = covering.iter().all(|((payment, _), feed)| payment.terms.is_self_payment() || !feed.void.is_empty());
             paid += covering.iter().filter(|(_, feed)| feed.confirmed.iter().any(|(_, it)| !it.terms.is_self_payment())).count() as u128;
             cancelled += covering.iter().filter(|(_, feed)| feed.confirmed.iter().any(|(_, it)| it.terms.is_self_payment())).count() as u128;
-            releasable += u128::from(stampers.count() >= 3 && void);
+            releasable += u128::from(stampers.count() >= 5 && void);
         }
         prop_assert_eq!(received, paid);
         prop_assert!((cancelled..=releasable).contains(&released), "{cancelled} ≤ {released} ≤ {releasable}");

@@ -10,7 +10,7 @@ use tallyline_bank::ledger::{
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
     Account, Amount, BankIndex, Bundle, DeathProof, Offset, PayBack, Payment, PaymentId, ProofFile,
-    PublicKey, Receipt, Reference, Terms, Timestamp,
+    PublicKey, RangeSet, Receipt, Reference, ReleaseProof, Terms, Timestamp, VoidVotes,
 };
 use tallyline_service::api::archive::Feed;
 
@@ -177,7 +177,7 @@ fn a_payment_is_paid_back_or_credited_and_never_both() {
 
     let (network, bank) = (&world.sample.network, &world.sample.banks[0]);
     let owed = Misdirected { payer: world.sample.account(1), ..payment(1) };
-    let make = || owed.pay_back(network, BankIndex(0), bank);
+    let make = || owed.pay_back(network, BankIndex(0), bank, &RangeSet::default(), NOW);
     let pay_back @ Payment { terms, .. } = make();
     assert!(pay_back.verify(network).is_ok() && pay_back == make());
     assert_eq!((terms.payee, terms.amount, terms.allowance.limit), (owed.payer, Amount(7), Offset(7)));
@@ -192,9 +192,9 @@ fn a_pay_back_waits_for_its_account_and_the_anchor_is_no_customer() {
     let reference = PayBack { original: PaymentId([1; 32]), number: 1 }.reference();
     let pay_back = Terms { reference, ..sample.terms(1, 3, 0, 7) }.sign(&sample.network, &sample.wallet(1));
     let key = AnchorKey::new(BankIndex(0), &sample.banks[0]);
-    let own = key.sign(&sample.network, &world.anchor().confirmed.unwrap().0);
+    let own = key.sign(&sample.network, &world.anchor().confirmed.unwrap().0, NOW);
     // A customer's cancel in the form of a marker is only a cancel.
-    let reference = Reference::new(&[&[0xfe, 1][..], &[0; 32]].concat()).unwrap();
+    let reference = Reference::new(&[&[0xfe, 1][..], &[0; 40]].concat()).unwrap();
     let mimic = Terms { reference, ..sample.terms(0, 0, 1, 1) }.sign(&sample.network, &sample.wallet(0));
     let confirm = |payment| {
         let receipt = sample.receipt(&Bundle::new(&sample.network, vec![payment]), 0);
@@ -603,20 +603,37 @@ fn only_enough_true_votes_for_the_very_marker_are_a_finding() {
     let (sample, marker) = (Sample::new(1, 6), World::new().poll().unwrap());
     let (network, key) = (&sample.network, AnchorKey::new(BankIndex(0), &sample.banks[0]));
     let rival = Marker { purpose: Purpose::Back, ..marker };
-    let [own, other] = [marker, rival].map(|marker| key.sign(network, &marker));
+    let [own, other] = [marker, rival].map(|marker| key.sign(network, &marker, NOW));
     assert_eq!(
         [own, other].map(|it| Marker::of(&it.terms).filter(|_| it.verify(network).is_ok())),
         [Some(marker), Some(rival)]
     );
     let votes = |payment, voters| sample.endorsement(&Bundle::new(network, vec![payment]), 0, 0..voters);
-    let found = |proof| Finding::from_proof(network, &own, proof).map(|finding| finding.0);
+    let found = |proof| Finding::from_proof(network, key.account(), marker, proof).map(|finding| finding.0);
     let death = |payment, rival| found(ProofFile::Death(DeathProof::new(payment, vec![rival])));
 
     assert_eq!(found(ProofFile::Receipt(Receipt(votes(other, 5)))), None);
-    assert_eq!(Finding::from_votes(network, &own, &votes(own, 2)), None);
-    assert_eq!(Finding::from_votes(network, &own, &votes(own, 4)).unwrap().0, [(marker, Proved::Unrivalled)]);
+    assert_eq!(found(ProofFile::Receipt(Receipt(votes(own, 2)))), None);
+    assert_eq!(found(ProofFile::Receipt(Receipt(votes(own, 4)))).unwrap(), [(marker, Proved::Unrivalled)]);
     assert_eq!([death(own, votes(other, 2)), death(other, votes(own, 5))], [None, None]);
     assert_eq!(death(own, votes(other, 3)).unwrap(), [(rival, Proved::Unrivalled), (marker, Proved::Dead)]);
+    let strangers = AnchorKey::new(BankIndex(1), &sample.banks[1]).sign(network, &rival, NOW);
+    assert_eq!(death(own, votes(strangers, 5)), None);
+
+    // A copy with another date is a rival to the validators, and the same marker to the bank.
+    let copy = key.sign(network, &marker, Timestamp::ZERO);
+    assert!(
+        matches!(death(own, votes(copy, 5)).unwrap()[..], [(found, Proved::Confirmed(_))] if found == marker)
+    );
+    let split = |payments: [Payment; 3]| {
+        let two_each = (0..)
+            .zip(payments)
+            .map(|(at, it)| sample.endorsement(&Bundle::new(network, vec![it]), 0, 2 * at..2 * at + 2));
+        found(ProofFile::Release(ReleaseProof { voids: two_each.map(VoidVotes::of_cancel).collect() }))
+            .unwrap()
+    };
+    assert_eq!(split([own, copy, other]), [(marker, Proved::Unrivalled)]);
+    assert_eq!(split([own, other, other]), [(rival, Proved::Unrivalled), (marker, Proved::Dead)]);
 }
 
 #[derive(Clone, Debug)]

@@ -6,21 +6,24 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
+use axum::http::StatusCode;
 use axum::routing::{get, post};
 use parking_lot::Mutex;
-use tallyline_bank::ledger::{News, Order};
+use tallyline_bank::ledger::{Misdirected, News, Order};
 use tallyline_bank::{Config, Error, OpeningDeposit};
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{
-    Allowance, Amendment, Amount, BankIndex, Bundle, Extract, Network, Offset, Payment, ProofFile, Receipt,
-    ServiceInfo, Terms, Timestamp, VoidVotes, wire,
+    Account, Allowance, Amendment, Amount, BankIndex, Bundle, Extract, Network, Offset, Payment, ProofFile,
+    RangeSet, Receipt, ReleaseProof, Retry, Round, ServiceInfo, Terms, Timestamp, VoidVotes, wire,
 };
-use tallyline_service::api::archive::FeedPage;
+use tallyline_service::api::archive::{FeedPage, Settled};
 use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit, Recovery, Release};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::gateway::{Confirmed, Submission};
 use tallyline_service::api::text::Base64;
-use tallyline_service::{Clock, HttpConfig, NodeConfig, NodeKeys, Shutdown, SystemClock, write_private};
+use tallyline_service::{
+    Clock, HttpConfig, NodeConfig, NodeKeys, Problem, Shutdown, SystemClock, write_private,
+};
 use tallyline_store::drill::Snapshot;
 use tallyline_store::{Log, Options, RealDisk};
 use tokio::net::TcpListener;
@@ -42,6 +45,8 @@ struct Holdings {
     is_behind: bool,
     /// What it has in its feed of exceptions, if that differs.
     exceptions: Option<Box<Holdings>>,
+    /// What it says has settled any account's line.
+    settled: Vec<Base64>,
 }
 
 /// Bank 0, where wallet 0 starts with 1,000 and wallet 3 has no account yet.
@@ -49,6 +54,7 @@ struct Rig {
     sample: Sample,
     config: Config,
     archives: [Archive; 2],
+    lines: Lines,
     http: reqwest::Client,
     running: Option<(Shutdown, JoinHandle<Result<(), Error>>)>,
     _folder: tempfile::TempDir,
@@ -57,6 +63,8 @@ struct Rig {
 async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let http = format!("http://{}", listener.local_addr().unwrap());
+    let held = archive.clone();
+    let settled = async move || Json(Settled { proofs: held.lock().settled.clone(), to: 0, more: false });
     let feed = async move |axum::extract::Path(route): axum::extract::Path<String>| {
         tokio::time::sleep(Duration::from_millis(200 * index as u64)).await;
         let mut holdings = archive.lock().clone();
@@ -75,22 +83,31 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
             void: Vec::new(),
         }))
     };
-    let routes = axum::Router::new().route("/v1/banks/0/{route}", get(feed));
+    let routes = axum::Router::new()
+        .route("/v1/banks/0/{route}", get(feed))
+        .route("/v1/accounts/{account}/settled", get(settled));
     tokio::spawn(async { axum::serve(listener, routes).await });
     let link_key = key(1, "archive", index as u64).public();
     ServiceInfo { name: format!("archive-{index}"), link_key, address: String::new(), http }
 }
 
-/// It has the first marker at each offset confirmed.
-async fn serve_gateway(sample: Sample) -> ServiceInfo {
+/// The payment that is confirmed at each offset of each account.
+type Lines = Arc<Mutex<BTreeMap<(Account, Offset), Payment>>>;
+
+/// It has the first payment at each offset confirmed that is not past its deadline. Its time stands still at the samples' date.
+async fn serve_gateway(sample: Sample, line: Lines) -> ServiceInfo {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (http, line) =
-        (format!("http://{}", listener.local_addr().unwrap()), Arc::new(Mutex::new(BTreeMap::new())));
+    let http = format!("http://{}", listener.local_addr().unwrap());
     let submit = async move |Json(Submission { payment }): Json<Submission>| {
         let (network, payment) = (&sample.network, wire::decode::<Payment>(&payment.0).unwrap());
+        if payment.terms.deadline < Sample::EPOCH {
+            let proof = ProofFile::Death(sample.death(&Bundle::new(network, vec![payment]), 0, Round::FIRST));
+            let dead = Problem::new(StatusCode::CONFLICT, "dead", Retry::No, "it is too late");
+            return Err(dead.with("proof", Base64(proof.encode(network))));
+        }
         let first = *line.lock().entry((payment.terms.payer, payment.terms.offset)).or_insert(payment);
         let receipt = ProofFile::Receipt(sample.receipt(&Bundle::new(network, vec![first]), 0));
-        Json(Confirmed { id: first.id(network), receipt: Base64(receipt.encode(network)) })
+        Ok(Json(Confirmed { id: first.id(network), receipt: Base64(receipt.encode(network)) }))
     };
     tokio::spawn(async {
         axum::serve(listener, axum::Router::new().route("/v1/payments", post(submit))).await
@@ -111,7 +128,8 @@ impl Rig {
         for (index, archive) in archives.iter().enumerate() {
             file.archives.push(serve_archive(index, archive.clone()).await);
         }
-        file.gateways.push(serve_gateway(sample.clone()).await);
+        let lines = Lines::default();
+        file.gateways.push(serve_gateway(sample.clone(), lines.clone()).await);
         // A loopback address of its own keeps the port free across restarts.
         let [a, b, c, ..] = NodeKeys::generate().link.public().0;
         let http = HttpConfig::new(([127, a | 1, b, c | 1], 7600).into());
@@ -131,8 +149,15 @@ impl Rig {
         std::fs::write(&config.network, Network::new(file).unwrap().to_toml()).unwrap();
         NodeKeys { signing: sample.banks[0].clone(), ..NodeKeys::generate() }.save(&config.keys).unwrap();
         write_private(&config.operator_token, TOKEN).unwrap();
-        let mut rig =
-            Self { sample, config, archives, http: client::new().unwrap(), running: None, _folder: folder };
+        let mut rig = Self {
+            sample,
+            config,
+            archives,
+            lines,
+            http: client::new().unwrap(),
+            running: None,
+            _folder: folder,
+        };
         rig.restart_without(&[]).await;
         rig
     }
@@ -265,28 +290,29 @@ async fn votes_that_no_archive_has_release_their_points_once_and_only_if_they_pr
     let mut rig = Rig::start().await;
     let sample = rig.sample.clone();
     let votes = |payment, voters| sample.endorsement(&Bundle::new(&sample.network, vec![payment]), 0, voters);
-    let alone = |payment, voters| VoidVotes { endorsement: votes(payment, voters), rivals: Vec::new() };
+    let alone = |payment, voters| VoidVotes::of_cancel(votes(payment, voters));
     let [cancel, rent, tea] =
         [(0, 0, 40), (1, 40, 100), (2, 40, 10)].map(|(to, at, amount)| sample.payment(0, to, at, amount));
-    let dead = |against| VoidVotes { endorsement: votes(rent, 0..3), rivals: vec![votes(tea, against)] };
+    let dead = |against| VoidVotes { rivals: vec![votes(tea, against)], ..alone(rent, 0..1) };
     let mut forged = alone(cancel, 0..3);
     forged.endorsement.parts[0].votes[2].timestamp.0 += 1;
-    for lie in [forged, alone(rent, 0..5), dead(3..5)] {
+    for lie in [forged, alone(rent, 0..5), dead(1..5)] {
         assert_eq!(code(rig.hand_in(0, lie).await), "invalid_proof");
     }
     let anothers = alone(sample.payment(3, 3, 0, 5), 0..5);
     assert_eq!(code(rig.hand_in(0, anothers.clone()).await), "malformed");
     assert_eq!(code(rig.hand_in(3, anothers).await), "unknown_account");
 
-    for (voters, released) in [(0..2, 0), (0..2, 0), (2..3, 40), (0..5, 40)] {
+    for (voters, released) in [(0..4, 0), (0..4, 0), (4..5, 40), (0..5, 40)] {
         assert_eq!(rig.hand_in(0, alone(cancel, voters)).await.unwrap().released, released);
     }
-    assert_eq!(rig.hand_in(0, dead(3..6)).await.unwrap().limit, 1140);
+    assert_eq!(rig.hand_in(0, alone(sample.payment(0, 0, 50, 90), 1..5)).await.unwrap().limit, 1040);
+    assert_eq!(rig.hand_in(0, dead(1..6)).await.unwrap().limit, 1130);
     let data = rig.config.data.clone();
     rig.restart_without(&[&data]).await;
     rig.publish_payment(0, cancel, 5);
     rig.publish(0, (1, 0, 0, 1), 5);
-    assert_eq!(rig.until(0, |state| state.received == 1).await.limit, 1141);
+    assert_eq!(rig.until(0, |state| state.received == 1).await.limit, 1131);
 }
 
 #[tokio::test]
@@ -801,7 +827,7 @@ async fn a_bank_that_has_read_a_whole_feed_of_exceptions_passes_on_no_later_hori
 /// After a restore, every credit comes before the deposits.
 #[tokio::test]
 async fn a_deposit_fits_whether_a_credit_comes_before_it_or_after() {
-    let (rig, ceiling) = (Rig::start().await, (1 << 63) - 1);
+    let (rig, ceiling) = (Rig::start().await, (1 << 62) - 1);
     (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
     rig.until(0, |state| state.limit == 1030).await;
     assert_eq!(rig.deposit(0, "cash", ceiling - 1000, TOKEN).await.unwrap().limit, ceiling + 30);
@@ -809,7 +835,7 @@ async fn a_deposit_fits_whether_a_credit_comes_before_it_or_after() {
 
 #[tokio::test]
 async fn deposits_leave_room_for_credits_and_come_back_the_same_from_the_mirror() {
-    let (mut rig, ceiling) = (Rig::start().await, (1 << 63) - 1);
+    let (mut rig, ceiling) = (Rig::start().await, (1 << 62) - 1);
     for amount in [u64::MAX, ceiling - 999] {
         assert_eq!(code(rig.deposit(0, "cash", amount, TOKEN).await), "deposit_too_large");
     }
@@ -869,7 +895,7 @@ async fn a_bank_whose_markers_are_lost_waits_for_its_operator_and_then_holds_wha
     [&rig.config.data, &rig.config.mirror].iter().for_each(|it| std::fs::remove_dir_all(it).unwrap());
     rig.publish(0, (1, 3, 0, 7), 5);
     let (sample, shutdown) = (rig.sample.clone(), Shutdown::new());
-    let later = Terms { issued_at: Sample::EPOCH + Duration::from_secs(31), ..sample.terms(1, 3, 7, 20) };
+    let later = sample.terms(1, 3, 7, 20).dated(Sample::EPOCH + Duration::from_secs(31));
     rig.publish_payment(0, later.sign(&sample.network, &sample.wallet(1)), 5);
     rig.running = Some((shutdown.clone(), tokio::spawn(tallyline_bank::run(rig.config.clone(), shutdown))));
     while matches!(rig.state(0).await, Err(CallError::Unreachable(_))) {
@@ -937,5 +963,40 @@ async fn a_page_with_more_items_or_bytes_than_an_honest_one_is_not_read() {
             let received = rig.until(0, |state| state.received > u128::from(number)).await.received;
             assert_eq!(received, u128::from(number) + 1);
         }
+    }
+}
+
+#[tokio::test]
+async fn a_pay_back_that_has_died_is_signed_again_with_the_validators_time_above_its_proved_release() {
+    // With four votes, the release that the archive shows is false.
+    for (voters, offset) in [(5, 7), (4, 0)] {
+        let mut rig = Rig::start().await;
+        let (sample, started) = (rig.sample.clone(), Instant::now());
+        let (network, date) = (&sample.network, Sample::EPOCH - Duration::from_secs(7200));
+        let stray = sample.terms(1, 3, 0, 7).dated(date).sign(network, &sample.wallet(1));
+        let owed =
+            Misdirected { payer: sample.account(1), credit: (date, stray.id(network)), amount: Amount(7) };
+        let dead = owed.pay_back(network, BankIndex(0), &sample.banks[0], &RangeSet::default(), date);
+        let bundle = Bundle::new(network, vec![dead]);
+        let voids = vec![VoidVotes::of_dead(
+            sample.endorsement(&bundle, 0, 0..voters),
+            sample.death(&bundle, 0, Round(1)),
+        )];
+        rig.archives[0]
+            .lock()
+            .settled
+            .push(Base64(ProofFile::Release(ReleaseProof { voids }).encode(network)));
+        rig.publish_payment(0, stray, 5);
+        rig.config.pay_back = true;
+        rig.restart_without(&[]).await;
+        let terms = loop {
+            if let Some(confirmed) = rig.lines.lock().values().find(|it| it.terms.payee == owed.payer) {
+                break confirmed.terms;
+            }
+            assert!(started.elapsed() < PATIENCE, "it never goes back");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        };
+        assert_eq!((terms.payer, terms.reference), (dead.terms.payer, dead.terms.reference));
+        assert_eq!((terms.offset.0, terms.amount.0, terms.allowance.limit.0), (offset, 7, offset + 7));
     }
 }

@@ -103,11 +103,11 @@ pub use request::{Fit, PaymentRequest, RequestError, RequestReference};
 pub use rivals::{Claim, Kind, MAX_RUN_BILLS, Run};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
 pub use signature::{BatchLibrary, PublicKey, SecretKey, Signature, SignatureCheck};
-pub use stamp::{Ballot, Choice, Stamp};
+pub use stamp::{Ballot, Choice, MAX_BALLOT_DATES, Stamp};
 pub use timing::{FLOOR_AGE, HEARTBEAT, MAX_LIFETIME, PROMISED, PROPOSE_AFTER, STILL_HERE, TURN};
 pub use units::{Amount, BankIndex, Generation, Offset, Round, Sequence, Term, Timestamp, ValidatorIndex};
 pub use validator_set::ValidatorSet;
-pub use vote::{Vote, VoteProof};
+pub use vote::{MAX_PROOF_BYTES_PER_VOTE, Vote, VoteProof};
 
 /// Whether sending the same bytes again can ever give another answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

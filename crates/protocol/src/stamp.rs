@@ -9,6 +9,9 @@ use crate::hash::{BundleRoot, Digest, Domain};
 use crate::positions::Positions;
 use crate::units::{Round, Timestamp};
 
+/// A ballot changes the date of its yeses at most this often. Every receipt of its bundle holds it, and must fit a frame.
+pub const MAX_BALLOT_DATES: usize = 128;
+
 /// No bitmap ends in zero, so this one announces a ballot that is not plain.
 const LONG_FORM: &[u8] = &[0];
 
@@ -55,7 +58,7 @@ struct LongForm {
     round: Round,
     exclusions: Positions,
     noes: Positions,
-    #[serde(deserialize_with = "at_most::<MAX_BUNDLE_PAYMENTS, _, _>")]
+    #[serde(deserialize_with = "at_most::<MAX_BALLOT_DATES, _, _>")]
     first_yes: Vec<(u16, Timestamp)>,
 }
 
@@ -89,6 +92,11 @@ impl Ballot {
         self.rest.get_or_insert_default().noes.insert(index);
     }
 
+    /// Whether it has no room for another date. The remaining payments must then wait for another stamp.
+    pub fn is_full(&self) -> bool {
+        self.dates().len() == MAX_BALLOT_DATES
+    }
+
     /// Says when the validator first voted yes for the payment at `index`. Call it for every yes of a later round, in order.
     pub fn date_yes(&mut self, index: usize, first_yes: Timestamp) {
         assert!(self.round() != Round::FIRST, "a yes in round 0 has its seal's time");
@@ -96,6 +104,7 @@ impl Ballot {
         let dates = &mut self.rest.get_or_insert_default().first_yes;
         assert!(dates.last().is_none_or(|&(last, _)| usize::from(last) < index), "yeses are dated in order");
         if dates.last().is_none_or(|&(_, time)| time != first_yes) {
+            assert!(dates.len() < MAX_BALLOT_DATES, "callers stop once a ballot is full");
             dates.push((index as u16, first_yes));
         }
     }

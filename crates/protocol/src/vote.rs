@@ -20,6 +20,9 @@ use crate::signature::{SecretKey, Signature, SignatureCheck};
 use crate::stamp::{Ballot, Choice, Stamp};
 use crate::units::{Round, Sequence, Term, Timestamp, ValidatorIndex};
 
+/// The most that one vote adds to a proof, with a place and a payment of its own.
+pub const MAX_PROOF_BYTES_PER_VOTE: usize = 3200;
+
 /// "My seal `sequence`, made at `timestamp`, stamps this bundle with `ballot`."
 /// The bundle's root is not repeated in each vote; whoever checks it supplies it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -193,3 +193,28 @@ fn an_extract_that_repeats_stamps_places_and_payments_takes_no_longer_than_to_re
     payments[0].1 = vec![place; 100_000];
     assert_eq!(Extract { records, payments }.verify(&sample.network).unwrap().len(), 100_000);
 }
+
+#[test]
+fn the_longest_vote_fits_its_limit() {
+    let (mut ballot, time) = (Ballot::new(Round(u32::MAX)), Timestamp(u64::MAX));
+    (0..MAX_BALLOT_DATES).for_each(|at| ballot.date_yes(500 + at, Timestamp(time.0 - at as u64)));
+    ballot.say_no(MAX_BUNDLE_PAYMENTS - 1);
+    assert!(ballot.is_full());
+    let path = merkle::Path { index: 1023, count: 1024, siblings: vec![Digest([0; 32]); 10] };
+    let place = Place { signature_hash: SignatureHash([0; 64]), path: path.clone() };
+    let (previous, gap, signature) =
+        (SealHash::GENESIS, Some(Gap { from: time, to: time }), Signature([0; 64]));
+    let (validator, term, sequence) = (ValidatorIndex(1023), Term(u16::MAX), Sequence(u64::MAX));
+    let vote = Vote {
+        validator,
+        term,
+        sequence,
+        timestamp: time,
+        ballot,
+        proof: VoteProof::Sealed { previous, gap, path, signature },
+    };
+    assert!(
+        MAX_PAYMENT_BYTES + wire::encode(&vec![Part { place, votes: vec![vote] }]).len()
+            <= MAX_PROOF_BYTES_PER_VOTE
+    );
+}

@@ -1,7 +1,8 @@
 //! What a bank knows of its anchor's line.
 //!
-//! An offset is *taken* once the bank has verified a fatal number of votes for markers there that it knows. No other can
-//! then be confirmed there. The bank signs only at the lowest offset that is not taken. So whoever signed a confirmed marker
+//! An offset is *taken* once the bank has verified as many yeses as make support, for markers there that it knows. A cancel has
+//! only round 0, so no other marker can then be confirmed there.
+//! The bank signs only at the lowest offset that is not taken. So whoever signed a confirmed marker
 //! knew every confirmed marker below it, whichever disks it ran on, and whatever any archive hid.
 
 use serde::{Deserialize, Serialize};

@@ -1,11 +1,11 @@
-//! Counting, for each point of an account's line, the validators that have stamped a void payment over it.
+//! Counting, for each point of an account's line, the validators that have given it to a void payment in round 0.
 //!
 //! A count is kept as stretches of points that have the same value. So that no validator is counted twice, each has a
 //! count of its own beside the account's, which says where it has been counted already. Nothing is ever forgotten, and
 //! the order of the news does not matter.
 //!
 //! A piece of news makes at most a few stretches for each validator in it. A stretch is read again only to be raised or
-//! joined to another, or beside one that is, and it can be raised only until it is fatal. So whatever a payer and the
+//! joined to another, or beside one that is, and it can be raised only until it is a quorum. So whatever a payer and the
 //! validators that lie do, the work is proportional to the news.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,7 @@ pub type Count = (PublicKey, Option<ValidatorIndex>);
 pub struct Stretch {
     /// The points.
     pub range: Range,
-    /// How many validators have stamped each. Counting stops once they are enough to kill.
+    /// How many validators have stamped each. Counting stops once they are a quorum.
     pub voters: usize,
 }
 

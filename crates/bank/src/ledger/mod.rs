@@ -19,6 +19,8 @@
 
 mod anchor;
 mod books;
+mod calendar;
+mod floors;
 mod line;
 mod marker;
 mod names;
@@ -31,6 +33,8 @@ use std::collections::btree_map::Entry;
 
 pub use anchor::Anchor;
 pub use books::{Books, Changes, Pending};
+pub use calendar::Calendar;
+pub use floors::{FloorStep, Floors, floor_cancel, surveyed_floor};
 pub use line::{Count, Stretch, Stretches};
 pub use marker::{AnchorKey, Finding, Marker, Proved, Purpose};
 pub use names::{Name, Named};
@@ -66,7 +70,7 @@ pub enum Progress {
 pub enum News {
     /// A payment from someone else to one of the bank's accounts is confirmed, and cannot go back.
     Paid(Incoming),
-    /// Validators have stamped a cancel or a dead payment on this range of an account's line.
+    /// Validators have voted yes in round 0 for a cancel or a dead payment on this range of an account's line.
     Void(PublicKey, Range, ValidatorSet),
     /// A payment to this account is confirmed, and may have to go back.
     Doubtful(PublicKey, Misdirected),
@@ -84,6 +88,8 @@ pub enum News {
     Kept(Unclaimed),
     /// This payment's pay-back is confirmed. Nobody may be able to show that again, since archives can lose history.
     PaidBack(Misdirected),
+    /// The archives have held the proofs that allow this floor for long enough.
+    Floor(PublicKey, Offset),
 }
 
 /// As much of a confirmed payment as its payee's bank needs.
@@ -152,13 +158,13 @@ impl<'a, B: Books> Ledger<'a, B> {
         Ok(Ok(Progress::Waiting))
     }
 
-    /// Takes all that a verified feed shows, and ignores what concerns other banks.
+    /// Takes all that a verified feed shows, and ignores what concerns other banks or the lines of format 1.
     pub fn handle_feed(&mut self, feed: &Feed) -> Result<(), B::Error> {
         let (everyone, anchor) = (ValidatorSet::all(self.network.quorum()), self.anchor);
         let mut void = Vec::new();
         for (confirmation, Payment { terms, .. }) in &feed.confirmed {
             let (credit, to, amount) = ((terms.issued_at, confirmation.id()), terms.payee.key, terms.amount);
-            let news = if terms.payee.bank != anchor.bank {
+            let news = if terms.payee.bank != anchor.bank || terms.check_current().is_err() {
                 continue;
             } else if let Some(marker) = Marker::of(terms).filter(|_| terms.payer == anchor) {
                 News::Found(Finding(vec![(marker, Proved::Confirmed(confirmation.timestamp()))]))
@@ -202,6 +208,7 @@ impl<'a, B: Books> Ledger<'a, B> {
             News::Complete => self.change(|pending| pending.anchor.handle_complete())?,
             News::Kept(unclaimed) => self.changes.kept.insert(*unclaimed),
             News::PaidBack(payment) => self.changes.paid_back.insert(*payment),
+            News::Floor(account, floor) => self.raise_floor(account, *floor)?,
         };
         self.news.extend(is_new.then_some(news));
         Ok(is_new)
@@ -416,17 +423,27 @@ impl<'a, B: Books> Ledger<'a, B> {
         Ok(unwritten.or(self.books.deposit(account, name)?))
     }
 
+    /// Books that were restored may lack deposits, and a floor above the limit would make every payment invalid.
+    fn raise_floor(&mut self, account: &PublicKey, floor: Offset) -> Result<bool, B::Error> {
+        let totals = self.totals(account)?;
+        let rises = totals.open && totals.floor < floor && floor <= totals.limit();
+        if rises {
+            self.totals_mut(account)?.floor = floor;
+        }
+        Ok(rises)
+    }
+
     fn count_void(
         &mut self,
         account: PublicKey,
         range: Range,
         voters: ValidatorSet,
     ) -> Result<bool, B::Error> {
-        let fatal = self.network.quorum().fatal();
+        let quorum = self.network.quorum().size();
         // For each range, how many of these validators had not been counted there.
         let mut new = BTreeMap::new();
-        if voters.len() >= fatal {
-            new.insert(range, fatal);
+        if voters.len() >= quorum {
+            new.insert(range, quorum);
         } else {
             for voter in voters.iter() {
                 for range in self.raise_count((account, Some(voter)), range, (1, 1))? {
@@ -434,9 +451,9 @@ impl<'a, B: Books> Ledger<'a, B> {
                 }
             }
         }
-        let (has_new_voters, mut releasable) = (voters.len() < fatal && !new.is_empty(), Vec::new());
+        let (has_new_voters, mut releasable) = (voters.len() < quorum && !new.is_empty(), Vec::new());
         for (range, voters) in new {
-            releasable.extend(self.raise_count((account, None), range, (voters, fatal))?);
+            releasable.extend(self.raise_count((account, None), range, (voters, quorum))?);
         }
         let Some(end) = releasable.iter().map(|points| points.end).max() else { return Ok(has_new_voters) };
         self.raise_limit(&account, |totals| {
@@ -478,7 +495,7 @@ impl<'a, B: Books> Ledger<'a, B> {
             && let Some(Stretch { range, voters }) = self.stretch((*account, None), point)?
             && range.start < ceiling
         {
-            if voters == self.network.quorum().fatal() {
+            if voters == self.network.quorum().size() {
                 let totals = self.totals_mut(account)?;
                 totals.released += u128::from(range.end.0 - range.start.max(point).0);
                 ceiling = totals.ceiling();

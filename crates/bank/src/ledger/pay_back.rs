@@ -1,14 +1,14 @@
 //! What a bank sends back when it is paid for an account that it has not opened.
 //!
 //! The bank has no key for that account, so it pays from one that it makes for the purpose. That account's key follows from
-//! the bank's and from the original payment's id, and its allowance is exactly the amount. So the pay-back is the same
-//! bytes whenever it is made, whatever the bank has forgotten, and validators confirm it at most once.
+//! the bank's and from the original payment's id, so it is the same whatever the bank has forgotten. Each copy of the pay-back takes
+//! the lowest range there that is not released, and its allowance ends with that range. So validators confirm at most one.
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, Network, Offset, PayBack, Payment, PublicKey, Range, SecretKey,
-    Terms,
+    Account, Allowance, Amount, BankIndex, Network, Offset, PayBack, Payment, PublicKey, Range, RangeSet,
+    SecretKey, Terms, Timestamp,
 };
 
 use super::totals::Credit;
@@ -42,16 +42,31 @@ pub struct Misdirected {
 }
 
 impl Misdirected {
-    /// The one payment that returns it.
-    pub fn pay_back(&self, network: &Network, bank: BankIndex, bank_key: &SecretKey) -> Payment {
-        let (issued_at, original) = self.credit;
-        let key =
-            SecretKey::from_seed(Sha256::digest([KEY_LABEL, &bank_key.seed(), &original.0].concat()).into());
-        let payer = Account { bank, key: key.public() };
-        let range = Range::below(Offset(self.amount.0));
+    /// The account that returns it.
+    pub fn returning_account(&self, bank: BankIndex, bank_key: &SecretKey) -> Account {
+        Account { bank, key: self.key(bank_key).public() }
+    }
+
+    /// A payment that returns it. The bank must have verified that these points of the returning account are `released`.
+    pub fn pay_back(
+        &self,
+        network: &Network,
+        bank: BankIndex,
+        bank_key: &SecretKey,
+        released: &RangeSet,
+        date: Timestamp,
+    ) -> Payment {
+        let payer = self.returning_account(bank, bank_key);
+        let start =
+            released.ranges().first().filter(|it| it.start == Offset(0)).map_or(Offset(0), |it| it.end);
+        let range = Range { start, end: Offset(start.0.saturating_add(self.amount.0)) };
         let allowance = Allowance::issue(network, bank_key, &payer, range.end);
-        let reference = PayBack { original, number: PayBack::AUTOMATIC }.reference();
-        Terms { reference, ..Terms::new(network, payer, self.payer, range, issued_at, allowance) }
-            .sign(network, &key)
+        let reference = PayBack { original: self.credit.1, number: PayBack::AUTOMATIC }.reference();
+        let terms = Terms::new(network, payer, self.payer, range, date, allowance);
+        Terms { reference, amount: self.amount, ..terms }.sign(network, &self.key(bank_key))
+    }
+
+    fn key(&self, bank_key: &SecretKey) -> SecretKey {
+        SecretKey::from_seed(Sha256::digest([KEY_LABEL, &bank_key.seed(), &self.credit.1.0].concat()).into())
     }
 }

@@ -1,6 +1,6 @@
 //! One account's sums, and how they share its line.
 //!
-//! A line has 2⁶⁴ points, and a limit that has reached its end can never rise again. Other banks choose the amounts
+//! A holder's part of the line has 2⁶³ points, and a limit that has reached its end can never rise again. Other banks choose the amounts
 //! that they pay, so none of them may be able to bring that about. Credits have a quarter of the line in common, and
 //! beyond that each paying bank has a reserve that no other can use up. A payment that fits in neither is *held*: the
 //! bank owes it to its customer, and the limit does not show it.
@@ -8,15 +8,17 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, BankIndex, Offset, PaymentId, Timestamp};
+use tallyline_protocol::{Amount, BankIndex, Offset, PaymentId, REVOKING_FROM, Timestamp};
 
 use super::pay_back::Unclaimed;
 
 /// An account's deposits add up to no more than this.
-const DEPOSIT_CEILING: u128 = (1 << 63) - 1;
-const COMMON_CREDITS: u128 = 1 << 62;
+const DEPOSIT_CEILING: u128 = (1 << 62) - 1;
+const COMMON_CREDITS: u128 = 1 << 61;
 /// A network has at most 2¹⁴ banks, so the reserves come to an eighth of the line. The last eighth is for releases.
-const RESERVE: u64 = 1 << 47;
+const RESERVE: u64 = 1 << 46;
+/// Even a cancel of the point above this limit stays below the bank's part of the line.
+const HIGHEST_LIMIT: u64 = REVOKING_FROM.0 - 2;
 
 /// All that one account has been given.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub struct Totals {
     pub releasable_end: Offset,
     /// How much of its reserve each paying bank has used. It is empty unless someone has paid absurd sums.
     pub reserves: BTreeMap<BankIndex, u64>,
+    /// The floor of its allowance.
+    pub floor: Offset,
 }
 
 /// Names a payment to one of the bank's accounts. The id fixes the time, which leads so that new keys sort close together.
@@ -66,12 +70,12 @@ impl Totals {
 
     /// The limit of its allowance. Only the account's own cancels can take it to the end of the line.
     pub fn limit(&self) -> Offset {
-        Offset(u64::try_from(self.sum()).unwrap_or(u64::MAX))
+        Offset(self.sum().min(HIGHEST_LIMIT.into()) as u64)
     }
 
     /// Short of the end of the line it ignores credits and releases, since a restore counts those before the deposits that came earlier.
     pub(super) fn room_for_deposits(&self) -> Amount {
-        Amount((DEPOSIT_CEILING.saturating_sub(self.deposited) as u64).min(u64::MAX - self.limit().0))
+        Amount((DEPOSIT_CEILING.saturating_sub(self.deposited) as u64).min(HIGHEST_LIMIT - self.limit().0))
     }
 
     pub(super) fn receive(&mut self, from: BankIndex, Amount(amount): Amount) -> Posting {

@@ -211,4 +211,6 @@ pub enum Refusal {
     OwnYesNeeded,
     #[error("the validator remembers as many later votes as it allows this archive, bank or account")]
     ProposalQuota,
+    #[error("the stamp has no room for the date of another yes; propose it again")]
+    BallotFull,
 }

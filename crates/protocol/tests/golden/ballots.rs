@@ -29,6 +29,7 @@ fn case(name: &str, bytes: &str, intended: &str) -> Value {
 
 #[test]
 fn ballots() {
+    let dates: String = (0..128).map(|position| format!("{position:02x}07")).collect();
     let cases = [
         case("all yes", "00", "99 99 99 99"),
         case("one left out", "0102", "99 - 99 99"),
@@ -36,6 +37,8 @@ fn ballots() {
         case("round 1 with no dates", "0100 01 00 00 00", "99 99 99 99"),
         case("a date holds up to the next", "0100 01 00 00 02 0107 0308", "99 7 7 8"),
         case("round 300", "0100 ac02 0103 0101 01 0207", "no - 7 7"),
+        case("128 dates", &format!("0100 01 00 00 8001 {dates}"), "7 7 7 7"),
+        case("129 dates", &format!("0100 01 00 00 8101 {dates} 800107"), "malformed"),
         case("the long form of a plain ballot", "0100 00 0102 00 00", "malformed"),
         case("a yes and a no", "0100 00 0102 0104 00", "malformed"),
         case("a date in round 0", "0100 00 0101 0101 01 0107", "malformed"),

@@ -98,7 +98,13 @@ fn from_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
     let noes = stamp_in(bundle, 0, &[0, 1], &[]);
     let noes = Vote::sign_unlogged(network(), &SAMPLE.validators[3], ValidatorIndex(3), at(20), &noes);
     let noes = Answer { bundle: root, vote: Some(noes), earlier: Vec::new(), refusals: Vec::new() };
-    let reasons = [Refusal::BelowFloor, Refusal::OutOfTurn, Refusal::OwnYesNeeded, Refusal::ProposalQuota];
+    let reasons = [
+        Refusal::BelowFloor,
+        Refusal::OutOfTurn,
+        Refusal::OwnYesNeeded,
+        Refusal::ProposalQuota,
+        Refusal::BallotFull,
+    ];
     let vote = Some(SAMPLE.vote(3, 301, at(30), &stamp_in(bundle, 1, &[0], &[(1, 20)])));
     let voted = Answer { bundle: root, vote, earlier: Vec::new(), refusals: (2..).zip(reasons).collect() };
     let bad = |error| FromValidator::Rejected(root, error);

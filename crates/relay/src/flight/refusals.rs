@@ -37,7 +37,8 @@ impl Refusals {
         for (position, refusal) in refusals {
             let reasons = self.0.entry(usize::from(position)).or_default();
             match refusal {
-                Refusal::OutOfTurn | Refusal::OwnYesNeeded | Refusal::ProposalQuota => {}
+                Refusal::OutOfTurn | Refusal::OwnYesNeeded | Refusal::ProposalQuota | Refusal::BallotFull => {
+                }
                 Refusal::Overlaps | Refusal::BelowFloor => reasons.overlaps += 1,
                 Refusal::Early => reasons.early += 1,
                 Refusal::Bank(reason) => *reasons.banks.entry(reason).or_default() += 1,

@@ -16,7 +16,8 @@
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Allowance, Generation, Invalid, Network, Offset, PublicKey, Signature, Term, Timestamp,
+    Account, Allowance, Generation, Invalid, MAX_PROOF_BYTES_PER_VOTE, Network, Offset, PublicKey, Signature,
+    Term, Timestamp,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -120,7 +121,7 @@ pub struct Release {
 impl Release {
     /// No valid one is longer in JSON, among so many validators.
     pub fn max_bytes(validators: usize) -> usize {
-        (1_000 + 2_300 * validators) * 4 / 3
+        (1_000 + 2 * MAX_PROOF_BYTES_PER_VOTE * validators) * 4 / 3
     }
 }
 

@@ -212,6 +212,7 @@ impl Memory {
             };
             let case = self.case(bundle, index, key, now);
             let vote = match case.vote_in(round) {
+                _ if ballot.is_full() => Err(Refusal::BallotFull),
                 Some(first_yes) => Ok(first_yes),
                 None => case.later_round(round, archive, asked, &mut search).map(|vote| {
                     self.keep(
