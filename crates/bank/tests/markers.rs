@@ -599,7 +599,7 @@ fn no_bank_and_no_payer_keeps_another_from_being_paid_back() {
 }
 
 #[test]
-fn only_enough_true_votes_for_the_very_marker_are_a_finding() {
+fn only_enough_true_votes_at_the_markers_offset_are_a_finding() {
     let (sample, marker) = (Sample::new(1, 6), World::new().poll().unwrap());
     let (network, key) = (&sample.network, AnchorKey::new(BankIndex(0), &sample.banks[0]));
     let rival = Marker { purpose: Purpose::Back, ..marker };
@@ -612,10 +612,12 @@ fn only_enough_true_votes_for_the_very_marker_are_a_finding() {
     let found = |proof| Finding::from_proof(network, key.account(), marker, proof).map(|finding| finding.0);
     let death = |payment, rival| found(ProofFile::Death(DeathProof::new(payment, vec![rival])));
 
-    assert_eq!(found(ProofFile::Receipt(Receipt(votes(other, 5)))), None);
+    assert_eq!(found(ProofFile::Receipt(Receipt(votes(other, 5)))).unwrap()[1..], [(marker, Proved::Dead)]);
     assert_eq!(found(ProofFile::Receipt(Receipt(votes(own, 2)))), None);
     assert_eq!(found(ProofFile::Receipt(Receipt(votes(own, 4)))).unwrap(), [(marker, Proved::Unrivalled)]);
-    assert_eq!([death(own, votes(other, 2)), death(other, votes(own, 5))], [None, None]);
+    let mut forged = votes(other, 5);
+    forged.parts[0].votes[4].timestamp.0 += 1;
+    assert_eq!([death(own, votes(other, 2)), death(own, forged)], [None, None]);
     assert_eq!(death(own, votes(other, 3)).unwrap(), [(rival, Proved::Unrivalled), (marker, Proved::Dead)]);
     let strangers = AnchorKey::new(BankIndex(1), &sample.banks[1]).sign(network, &rival, NOW);
     assert_eq!(death(own, votes(strangers, 5)), None);

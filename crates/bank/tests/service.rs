@@ -106,6 +106,9 @@ async fn serve_gateway(sample: Sample, line: Lines) -> ServiceInfo {
             return Err(dead.with("proof", Base64(proof.encode(network))));
         }
         let first = *line.lock().entry((payment.terms.payer, payment.terms.offset)).or_insert(payment);
+        if first != payment {
+            return Err(Problem::new(StatusCode::CONFLICT, "overlaps", Retry::Later, "its range is taken"));
+        }
         let receipt = ProofFile::Receipt(sample.receipt(&Bundle::new(network, vec![first]), 0));
         Ok(Json(Confirmed { id: first.id(network), receipt: Base64(receipt.encode(network)) }))
     };

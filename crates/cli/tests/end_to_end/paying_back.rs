@@ -65,7 +65,8 @@ fn each_payment_is_credited_or_paid_back_exactly_once_under_load_through_crashes
     for round in 0..ROUNDS {
         for amount in round * PER_ROUND + 1..=(round + 1) * PER_ROUND {
             let payee = if amount % 2 == 1 { carol } else { nobody };
-            let payment = Terms { payee, offset, amount: Amount(amount), ..stray }.sign(&network, &key);
+            let payment =
+                Terms { payee, offset, known: offset, amount: Amount(amount), ..stray }.sign(&network, &key);
             offset = payment.terms.range().end;
             rig.submit(1, &payment).unwrap();
         }
@@ -136,7 +137,7 @@ fn forgeries_in_the_name_of_a_pay_back_do_not_stop_a_bank_that_has_lost_its_jour
     let forge = |at| Terms { payer: pay_back.payer, ..rig.terms(at, 1) }.sign(&network, &payer());
     let log = [Bundle::new(&network, (0..1000).map(forge).collect())];
     let _liar = Liar::start(&mut rig, &log, &[]);
-    for archive in 0..2 {
+    for archive in 0..3 {
         let url = format!("{}/v1/evidence", rig.node(Archive.node(archive)).http);
         eventually("the archive has the forgeries", || {
             let found =

@@ -175,12 +175,12 @@ fn assert_paid_back_or_credited_after(settings: &str, harm: &str) {
 
     let config = rig.node(Bank.node(1)).config.clone();
     fs::write(&config, settings.to_owned() + &fs::read_to_string(&config).unwrap()).unwrap();
-    rig.kill(Archive, 1..2);
+    rig.kill(Archive, 1..3);
     while_stopped(&mut rig, harm);
     std::thread::sleep(PAY_BACK_TIME);
     assert_limit(&rig, carol, 3);
     complete(&rig);
-    rig.restart(Archive, 1..2);
+    rig.restart(Archive, 1..3);
     std::thread::sleep(PAY_BACK_TIME);
     assert_limit(&rig, carol, 3);
     rig.assert_spendable("alice", START - 3);
@@ -236,7 +236,7 @@ fn a_bank_that_was_moved_needs_one_archive_and_neither_a_gateway_nor_its_operato
     folders(&rig).iter().for_each(|folder| shell("mv $0 $0.old; cp -r $0.old $0", folder));
     pay(&rig, carol, 30);
     pay(&rig, nobody, 7);
-    rig.kill(Archive, 1..2);
+    rig.kill(Archive, 1..3);
     rig.kill(Gateway, 0..2);
     rig.restart(Bank, 1..2);
     assert_limit(&rig, carol, 30);
@@ -262,14 +262,14 @@ fn split_marker(votes: usize) -> (Rig, Account) {
     let marker = Marker { offset, purpose: Purpose::Back, subject: id.0, issued_at };
 
     // No archive may finish it before the bank's own has been stamped.
-    rig.kill(Archive, 0..2);
-    rig.stamp_at(0..votes, key.sign(rig.devnet.network(), &marker));
+    rig.kill(Archive, 0..3);
+    rig.stamp_at(0..votes, key.sign(rig.devnet.network(), &marker, issued_at));
     let config = rig.node(Bank.node(1)).config.clone();
     let opening = format!("\n[[opening_deposits]]\naccount = \"{carol}\"\namount = 1\n");
     fs::write(&config, fs::read_to_string(&config).unwrap() + &opening).unwrap();
     rig.restart(Bank, 1..2);
     std::thread::sleep(Duration::from_secs(2));
-    rig.restart(Archive, 0..2);
+    rig.restart(Archive, 0..3);
     (rig, carol)
 }
 
