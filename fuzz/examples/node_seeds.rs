@@ -9,23 +9,15 @@ use tallyline_protocol::wire::*;
 use tallyline_protocol::*;
 use tallyline_service::api::archive::History;
 use tallyline_service::api::text::Base64;
+use tallyline_service::{Clock, SystemClock};
 use tokio::io::AsyncReadExt;
 
-/// One of Alice's, which is the same in every run.
+/// One of Alice's. It gets yeses for an hour, and noes in later runs.
 fn payment(offset: u64) -> Payment {
     let (network, customers) = (DEVNET.network(), DEVNET.customers().unwrap());
     let (payer, bank) = (customers[0].account, DEVNET.keys(Role::Bank.node(0)).unwrap().signing);
-    let terms = Terms {
-        network: network.tag(),
-        payer,
-        payee: customers[1].account,
-        offset: Offset(offset),
-        amount: Amount(5),
-        floor: Offset(0),
-        issued_at: Timestamp(1),
-        reference: Reference::EMPTY,
-        allowance: Allowance::issue(network, &bank, &payer, Offset(1000)),
-    };
+    let (range, allowance) = (Range { start: Offset(offset), end: Offset(offset + 5) }, Allowance::issue(network, &bank, &payer, Offset(1000)));
+    let terms = Terms::new(network, payer, customers[1].account, range, SystemClock.now(), allowance);
     terms.sign(network, &customers[0].key)
 }
 
@@ -45,6 +37,7 @@ fn write_requests() {
         ToValidator::Follow(Start::At(Sequence(1))),
         ToValidator::Follow(Start::Before(Timestamp(1))),
         ToValidator::GetBodies(vec![(Sequence(9), bundle.root())]),
+        ToValidator::Propose(Proposal::new(Round(1), &bundle).into()),
         ToValidator::Archived(Sequence(3)),
     ];
     let to_archive = [
@@ -53,6 +46,7 @@ fn write_requests() {
         ToArchive::Records(first, Sequence(2)),
         ToArchive::Bodies(vec![bundle.root()]),
         ToArchive::RecordsSince(first, sample::Sample::EPOCH),
+        ToArchive::Deaths(bundle.ids().to_vec()),
         ToArchive::Receipts(bundle.ids().to_vec()),
     ];
     let greeted = |request| conversation(0, &[ToValidator::Greeting(greeting.clone().into()), request]);
@@ -77,7 +71,11 @@ fn write_http(history: &History, receipt: &[u8]) {
     let feed = RUNTIME.block_on(get(node(Role::Archive), "/v1/banks/1/feed")).unwrap();
     let cursor = serde_json::from_slice::<serde_json::Value>(&feed).unwrap()["cursor"].take();
     let (cursor, page) = (cursor.as_str().unwrap(), history.next.as_deref().unwrap());
+    let request = PaymentRequest::new(&[7; 32], payee, Amount(5), "tea", SystemClock.now(), 1).unwrap();
+    let reference = json!(request.reference);
     let paths = [
+        format!("/v1/accounts/{payer}/settled?from=1&brief=true"),
+        format!("/v1/expiry?payee={payee}&amount=5&reference={}", reference.as_str().unwrap()),
         format!("/v1/accounts/{payer}/payments?direction=outgoing&limit=1&cursor={page}"),
         format!("/v1/accounts/{payee}/payments?direction=incoming&limit=2"),
         format!("/v1/accounts/{payee}/incoming?cursor={cursor}"),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::json;
 use tallyline_audit::{Books, Cut, Progress, Statement};
 use tallyline_chain::{Entry, Extent, FromWitness, ToWitness, WitnessStatus};
-use tallyline_fuzz::{HISTORY, History, LIAR, chain, identity, network, pace, write};
+use tallyline_fuzz::{HISTORY, History, LIAR, chain, identity, network, pace, votes_on_ended, write};
 use tallyline_protocol::wire::{self, *};
 use tallyline_protocol::*;
 use tallyline_service::Problem;
@@ -30,16 +30,17 @@ fn endorsement(index: usize) -> Endorsement {
     Endorsement { payment: HISTORY.bundle.payments()[index], parts: vec![part] }
 }
 
-/// Every kind of accusation, which is true only of the liar.
+/// Every kind of accusation, which can be true only of the liar.
 fn accusations(accused: u16) -> Vec<Evidence> {
     let History { bundle, rejected, logs, fork, .. } = &*HISTORY;
     let [first, second] = &logs[usize::from(accused)];
     let cast = |bundle: &Bundle, index, vote| PaymentVote {
         payment: bundle.payments()[index],
-        path: bundle.place(index).path,
+        place: bundle.place(index),
         vote,
     };
     let honest = cast(bundle, 0, votes().remove(accused.into()));
+    let later = |round, index| cast(&HISTORY.ended, index, votes_on_ended(Round(round)).remove(accused.into()));
     let other = if accused == LIAR { fork } else { first };
     vec![
         Evidence::Fork(SealOrVote::Seal(first.seal), SealOrVote::Vote(bundle.root(), other.vote(0))),
@@ -47,22 +48,29 @@ fn accusations(accused: u16) -> Vec<Evidence> {
         Evidence::TimeReversed(SealOrVote::Seal(other.seal), SealOrVote::Seal(second.seal)),
         Evidence::DoubleVote(honest.clone(), cast(bundle, 0, other.vote(0))),
         Evidence::OverlappingVotes(honest, cast(rejected, 0, fork.vote(1))),
+        Evidence::YesAndNo(later(1, 0), later(1, 1)),
+        Evidence::TwoFirstYeses(later(1, 0), later(2, 0)),
         Evidence::InvalidVote(cast(rejected, 1, fork.vote(1))),
         Evidence::UnloggedVote(first.clone(), rejected.root(), fork.vote(1)),
     ]
 }
 
 fn proofs() -> Vec<ProofFile> {
-    let death = DeathProof { payment: HISTORY.rejected.payments()[0], rivals: vec![endorsement(0)] };
+    let death = DeathProof::new(HISTORY.rejected.payments()[0], vec![endorsement(0)]);
     let evidence =
         [1, LIAR].into_iter().flat_map(accusations).map(|evidence| ProofFile::Evidence(evidence.into()));
     let receipts = (0..4).map(|index| ProofFile::Receipt(Receipt(endorsement(index))));
-    let release = ReleaseProof { payments: vec![endorsement(3)] };
+    let release = ReleaseProof { voids: vec![VoidVotes::of_cancel(endorsement(3))] };
     let votes: Vec<_> =
         HISTORY.logs[..5].iter().map(|log| (HISTORY.bundle.place(0), log[0].clone(), 0)).collect();
     let votes = [votes, vec![(HISTORY.bundle.place(0), HISTORY.fork.clone(), 0)]].concat();
     let packed = ProofFile::Packed(PackedReceipt::new(HISTORY.bundle.payments()[0], &votes));
-    receipts.chain([packed, ProofFile::Death(death), ProofFile::Release(release)]).chain(evidence).collect()
+    let (quorum, [yeses, noes]) = (network().quorum(), [0, 1].map(later_batch));
+    let later = [
+        ProofFile::Receipt(yeses.receipt(quorum, &yeses.entries[0], HISTORY.ended.payments()[0])),
+        ProofFile::Death(DeathBatch(noes.clone()).proof(quorum, &noes.entries[0], HISTORY.ended.payments()[1])),
+    ];
+    receipts.chain(later).chain([packed, ProofFile::Death(death), ProofFile::Release(release)]).chain(evidence).collect()
 }
 
 fn batch(indexes: &[usize]) -> ReceiptBatch {
@@ -72,6 +80,24 @@ fn batch(indexes: &[usize]) -> ReceiptBatch {
     };
     let certificates = vec![Certificate { bundle: HISTORY.bundle.root(), votes: votes().into() }];
     ReceiptBatch { certificates, entries: indexes.iter().map(entry).collect() }
+}
+
+fn later_batch(index: usize) -> ReceiptBatch {
+    let bundle = &HISTORY.ended;
+    let places = vec![BatchPlace { certificate: 0, place: bundle.place(index) }];
+    let votes = [1, 2].map(|round| votes_on_ended(Round(round))).concat().into();
+    ReceiptBatch { certificates: vec![Certificate { bundle: bundle.root(), votes }], entries: vec![BatchEntry { id: bundle.ids()[index], places }] }
+}
+
+/// One on the bundle that its votes are on, and one that shows a rival.
+fn proposals() -> [Proposal; 2] {
+    let mut whole = Proposal { certificates: later_batch(0).certificates, ..Proposal::new(Round(2), &HISTORY.ended) };
+    whole.ask(0, Choice::Yes);
+    whole.ask(1, Choice::No);
+    let (mut beaten, rival) = (ProposalBuilder::new(Round(1), &HISTORY.rejected), endorsement(0));
+    beaten.ask(0, Choice::No);
+    beaten.show(network(), &rival.payment.terms, &rival.parts);
+    [whole, beaten.finish()]
 }
 
 const STATUS: WitnessStatus =
@@ -123,7 +149,7 @@ fn write_wallet() {
     write("event_stream", [event(0) + &event(1), event(2)]);
 
     let (payment, id) = (bundle.payments()[0], bundle.ids()[0]);
-    let Allowance { limit, signature } = payment.terms.allowance;
+    let Allowance { limit, floor, signer, generation, term, signature } = payment.terms.allowance;
     let account = sample.account(0);
     let state = AccountState {
         account,
@@ -131,7 +157,7 @@ fn write_wallet() {
         received: 2,
         held: 0,
         released: 3,
-        limit: limit.0,
+        limit: limit.0, floor: floor.0, signer, generation: generation.0, term,
         signature,
         horizon: None,
         paid_back_until: None,
@@ -167,7 +193,7 @@ fn main() {
     let records: Vec<_> = logs.iter().map(|[first, _]| first.clone()).chain([fork.clone()]).collect();
     let extract = |index: usize| Extract {
         records: records.clone(),
-        payments: vec![(bundle.payments()[index].terms, vec![bundle.place(index)])],
+        payments: vec![(bundle.payments()[index], vec![bundle.place(index)])],
     };
     let check = fork.seal.signature_check(network()).unwrap();
     let messages = [
@@ -178,9 +204,8 @@ fn main() {
     ];
     let json = proofs().into_iter().map(|proof| serde_json::to_string(&proof).unwrap());
 
-    let (payee, reference) = (HISTORY.sample.account(1), tallyline_protocol::Reference::new(b"tea").unwrap());
-    let amount = tallyline_protocol::Amount(1250);
-    let request = tallyline_protocol::PaymentRequest { payee, amount, reference, expires_at: Timestamp(1) };
+    let payee = HISTORY.sample.account(1);
+    let request = PaymentRequest::new(&[7; 32], payee, Amount(1250), "tea", Timestamp(1), 60).unwrap();
 
     write("messages", messages);
     write("text", json.chain([payee.to_string(), request.to_uri(network())]));
@@ -188,9 +213,10 @@ fn main() {
     write("bundle", [&bundle.body().0, &rejected.body().0]);
     write("record", [wire::encode(&records), wire::encode(&logs[0][..])]);
     write("proof_file", proofs().iter().map(|proof| proof.encode(network())));
-    write("receipt_batch", [batch(&[0, 1, 3]), batch(&[0, 2])].iter().map(encode));
+    write("proposal", proposals().iter().map(encode));
+    write("receipt_batch", [batch(&[0, 1, 3]), batch(&[0, 2]), later_batch(0), later_batch(1)].iter().map(encode));
     write("extract", (0..4).map(|index| encode(&extract(index))));
-    write("release", (0..4).map(|index| encode(&ReleaseProof { payments: vec![endorsement(index)] })));
+    write("release", (0..4).map(|index| encode(&ReleaseProof { voids: vec![VoidVotes::of_cancel(endorsement(index))] })));
     write("signature", [encode(&(check.key, check.signature, check.digest))]);
     write("replay", [encode(&entries())]);
     write("statement", [serde_json::to_string(&statements()).unwrap()]);
@@ -204,7 +230,7 @@ fn main() {
         horizon: None,
         extract: Base64(encode(&extract(index % 4))),
         proofs: vec![Base64(proof.encode(network()))],
-        void: vec![Base64(encode(&VoidVotes { endorsement: endorsement(index % 4), rivals: Vec::new() }))],
+        void: vec![Base64(encode(&VoidVotes::of_cancel(endorsement(index % 4))))],
     };
     write("feed_page", proofs().iter().enumerate().map(|proof| serde_json::to_string(&page(proof)).unwrap()));
 }

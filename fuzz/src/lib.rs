@@ -33,6 +33,8 @@ pub struct History {
     pub logs: Vec<[Record; 2]>,
     /// The liar's other first seal, which stamps both bundles.
     pub fork: Record,
+    /// Two payments that are in no log. In rounds 1 and 2, the first has a yes from every honest validator, and the second a no.
+    pub ended: Bundle,
 }
 
 pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
@@ -43,7 +45,7 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
     let rejected = Bundle::new(network, vec![sample.payment(0, 4, 5, 10), forgery]);
     let stamp = |bundle: &Bundle, left_out: Option<usize>| Stamp {
         bundle: bundle.root(),
-        exclusions: left_out.into_iter().collect(),
+        ballot: left_out.into_iter().collect(),
     };
     let log = |validator: u16| {
         let stamps = vec![stamp(&bundle, (validator < 2).then_some(2))];
@@ -52,7 +54,8 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
     };
     let logs = (0..6).map(log).collect();
     let fork = sample.record(LIAR, None, Timestamp(300), vec![stamp(&bundle, None), stamp(&rejected, None)]);
-    History { sample, bundle, rejected, logs, fork }
+    let ended = Bundle::new(network, [8, 9].map(|payer| sample.payment(payer, 3, 0, 10)).into());
+    History { sample, bundle, rejected, logs, fork, ended }
 });
 
 /// An archive's files, and a folder to damage them in. It is much quicker with `TMPDIR` in memory.
@@ -68,8 +71,26 @@ pub fn network() -> &'static Network {
 
 /// Panics unless the history really confirms this payment, at a time that honest validators gave.
 pub fn assert_confirmed(confirmation: &Confirmation) {
-    assert!([0, 1, 3].iter().any(|&index| HISTORY.bundle.ids()[index] == confirmation.id()));
+    let logged = [0, 1, 3].map(|index| HISTORY.bundle.ids()[index]);
+    assert!(logged.contains(&confirmation.id()) || confirmation.id() == HISTORY.ended.ids()[0]);
     assert!((100..105).contains(&confirmation.timestamp().0));
+}
+
+/// Panics unless the history really kills this payment.
+pub fn assert_dead(death: &Death) {
+    assert!([HISTORY.rejected.ids()[0], HISTORY.ended.ids()[1]].contains(&death.id()));
+}
+
+/// Every validator's vote on [`History::ended`] in round 1 or 2. The liar says the opposite of the others.
+pub fn votes_on_ended(round: Round) -> Vec<Vote> {
+    let vote = |validator: u16| {
+        let (mut ballot, first) = (Ballot::new(round), Timestamp(100 + u64::from(validator)));
+        ballot.say_no(usize::from(validator != LIAR));
+        ballot.date_yes(0, first);
+        // After the heartbeat, so that no log contradicts it.
+        HISTORY.sample.vote(validator, 2 + u64::from(round.0), Timestamp(200), &Stamp { bundle: HISTORY.ended.root(), ballot })
+    };
+    (0..6).map(vote).collect()
 }
 
 /// Decodes a message, and checks that it survives being encoded and decoded again.
