@@ -27,7 +27,7 @@ class Quorum:
         return self.n - self.beta - self.gamma
 
     @property
-    def fatal(self) -> int:
+    def support(self) -> int:
         """How many validators behind rivals make a payment dead."""
         return self.n - self.alpha + self.beta + 1
 

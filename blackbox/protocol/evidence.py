@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from .log import Record, Seal, Stamp
 from .network import Network
-from .payment import Payment, allowance_hash
+from .payment import Payment
 from .proof import decode_vote
 from .signatures import MerklePath, digest, holds
 from .wire import Decoder, decode, require
@@ -21,7 +21,18 @@ class Signed(NamedTuple):
     seal: Seal | None
     stamps: tuple[Stamp, ...] = ()
     payment: Payment | None = None
-    index: int = 0
+    position: int = 0
+    is_logged: bool = True
+    # Whether the payment has the very signature that was in the bundle.
+    is_as_voted: bool = True
+
+    @property
+    def round(self) -> int:
+        return self.stamps[0].ballot.round
+
+    @property
+    def first_yes(self) -> int:
+        return self.stamps[0].ballot.first_yes(self.position, self.timestamp)
 
 
 def convicted(network: Network, file: bytes) -> int:
@@ -36,22 +47,27 @@ def _guilty(network: Network, d: Decoder) -> int:
         return one.sequence == other.sequence and (one.timestamp != other.timestamp or sealed_apart)
 
     def place(vote: Signed) -> tuple:
-        return vote.sequence, vote.timestamp, vote.stamps, vote.index
+        return vote.sequence, vote.timestamp, vote.stamps, vote.position
 
     def is_forged(vote: Signed, bank: int, key: bytes) -> bool:
         payment = vote.payment
-        hashed = allowance_hash(network, payment.payer, payment.limit)
-        return payment.payer.bank == bank and not holds(key, b"tl/allowance", hashed, payment.allowance)
+        hashed = payment.allowance.hash(network, payment.payer)
+        return payment.payer.bank == bank and not holds(key, b"tl/allowance", hashed, payment.allowance.signature)
 
     offences = [
         ([_seal_or_vote] * 2, forks),
         ([_seal] * 2, lambda a, b: b.sequence == a.sequence + 1 and b.seal.previous != a.seal.hash(network)),
         ([_seal_or_vote] * 2, lambda a, b: a.sequence < b.sequence and a.timestamp > b.timestamp),
-        ([_payment_vote] * 2, lambda a, b: a.payment.id == b.payment.id and place(a) != place(b)),
-        ([_payment_vote] * 2, lambda a, b: a.payment.is_rival(b.payment)),
-        ([_payment_vote], lambda a: not a.payment.is_valid(network)),
-        ([_record, _vote], lambda a, b: a.sequence == b.sequence and b.stamps[0] not in a.stamps),
+        (
+            [_payment_vote] * 2,
+            lambda a, b: a.payment.id == b.payment.id and a.round == b.round == 0 and place(a) != place(b),
+        ),
+        ([_payment_vote] * 2, lambda a, b: a.round == b.round and a.payment.is_rival(b.payment)),
+        ([_payment_vote], lambda a: a.is_as_voted and not a.payment.is_valid(network)),
+        ([_record, _logged_vote], lambda a, b: a.sequence == b.sequence and b.stamps[0] not in a.stamps),
         ([_payment_vote], lambda a: is_forged(a, *_amendment(network, d))),
+        ([_payment_vote, _payment_no], lambda a, b: a.payment.id == b.payment.id and a.round == b.round),
+        ([_payment_vote] * 2, lambda a, b: a.payment.id == b.payment.id and a.first_yes != b.first_yes),
     ]
     require((kind := d.integer()) < len(offences), "malformed")
     parts, contradict = offences[kind]
@@ -89,15 +105,27 @@ def _record(network: Network, d: Decoder) -> Signed:
 
 def _vote(network: Network, d: Decoder, bundle: bytes | None = None) -> Signed:
     validator, vote, seal = decode_vote(network, bundle or d.raw(32), d)
-    return Signed(validator, vote.sequence, vote.timestamp, seal, (vote.stamp,))
+    return Signed(validator, vote.sequence, vote.timestamp, seal, (vote.stamp,), is_logged=vote.is_logged)
+
+
+def _logged_vote(network: Network, d: Decoder) -> Signed:
+    vote = _vote(network, d)
+    require(vote.is_logged, "no_contradiction")
+    return vote
 
 
 def _seal_or_vote(network: Network, d: Decoder) -> Signed:
-    return _vote(network, d) if d.integer(1) else _seal(network, d)
+    return _logged_vote(network, d) if d.integer(1) else _seal(network, d)
 
 
-def _payment_vote(network: Network, d: Decoder) -> Signed:
-    payment, path = Payment.decode(network, d), MerklePath.decode(d)
-    vote = _vote(network, d, path.root(payment.leaf(payment.signature)))
-    require(vote.stamps[0].covers(path.index), "excluded")
-    return vote._replace(payment=payment, index=path.index)
+def _payment_vote(network: Network, d: Decoder, is_yes: bool = True) -> Signed:
+    payment = Payment.decode(network, d)
+    signature_hash, path = payment.signature if payment.is_old else d.raw(64), MerklePath.decode(d)
+    vote = _vote(network, d, path.root(payment.leaf(signature_hash)))
+    ballot = vote.stamps[0].ballot
+    require(vote.is_logged and ballot.says_yes(path.index) if is_yes else ballot.says_no(path.index), "excluded")
+    return vote._replace(payment=payment, position=path.index, is_as_voted=signature_hash == payment.signature_hash)
+
+
+def _payment_no(network: Network, d: Decoder) -> Signed:
+    return _payment_vote(network, d, is_yes=False)

@@ -5,16 +5,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+from .ballot import Ballot
 from .network import Network
 from .payment import Payment
 from .signatures import digest, holds, merkle_root
-from .wire import Decoder, decode, frames, integer, listed, require, sized
-
-
-def decode_exclusions(d: Decoder) -> bytes:
-    exclusions = d.sized(128)
-    require(not exclusions.endswith(b"\0"), "malformed")
-    return exclusions
+from .wire import Decoder, decode, frames, integer, listed, require
 
 
 def decode_gap(d: Decoder) -> tuple[int, int] | None:
@@ -23,13 +18,14 @@ def decode_gap(d: Decoder) -> tuple[int, int] | None:
 
 class Stamp(NamedTuple):
     bundle: bytes
-    exclusions: bytes
+    ballot: Ballot
 
     def leaf(self) -> bytes:
-        return digest(b"tl/leaf/stamp", self.bundle + sized(self.exclusions))
+        return digest(b"tl/leaf/stamp", self.bundle + self.ballot.encode())
 
     def covers(self, index: int) -> bool:
-        return not int.from_bytes(self.exclusions, "little") >> index & 1
+        """Whether it says yes, in whatever round."""
+        return self.ballot.says_yes(index)
 
 
 class Seal(NamedTuple):
@@ -60,7 +56,7 @@ class Record(NamedTuple):
 
     @staticmethod
     def decode(d: Decoder) -> "Record":
-        return Record(Seal.decode(d), d.list(lambda d: Stamp(d.raw(32), decode_exclusions(d))))
+        return Record(Seal.decode(d), d.list(lambda d: Stamp(d.raw(32), Ballot.decode(d))))
 
     def holds(self, network: Network) -> bool:
         return self.seal.stamps == merkle_root([stamp.leaf() for stamp in self.stamps]) and self.seal.holds(network)
@@ -79,6 +75,7 @@ class Loss(NamedTuple):
     @staticmethod
     def of(notice: dict) -> "Loss":
         lost = notice["lost"] | {"bundle": bytes.fromhex(notice["lost"]["bundle"])}
+        require(lost.pop("term", 0) == 0, "unknown_term")
         return Loss(**lost, signature=bytes.fromhex(notice["signature"]))
 
     def holds(self, network: Network) -> bool:
@@ -104,7 +101,7 @@ class Export:
         bodies = {}
         for frame in frames((folder / "bodies.bin").read_bytes()):
             payments = decode(frame[32:], lambda d: d.list(lambda d: Payment.decode(network, d)))
-            bodies[merkle_root([payment.leaf(payment.signature) for payment in payments])] = payments
+            bodies[merkle_root([payment.leaf(payment.signature_hash) for payment in payments])] = payments
         losses = [loss for loss in map(Loss.of, cut.get("losses", [])) if loss.holds(network)]
         return Export(logs, bodies, {(loss.validator, loss.sequence, loss.bundle): loss for loss in losses})
 

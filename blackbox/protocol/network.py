@@ -21,6 +21,7 @@ class Network:
     gateways: list[str]
     archives: list[str]
     founders: int
+    archive_keys: list[bytes]
 
     def add_bank(self, key: bytes) -> int:
         self.bank_keys.append(key)
@@ -35,4 +36,5 @@ class Network:
         quorum = Quorum(len(keys[0]), file["byzantine"], file["omission"])
         content = sized(file["name"].encode()) + integer(quorum.beta) + integer(quorum.gamma)
         content += b"".join(integer(len(group)) + b"".join(group) for group in keys)
-        return Network(digest(b"tl/network", content), quorum, *keys, *urls, len(keys[1]))
+        archives = [bytes.fromhex(archive["link_key"]) for archive in file.get("archives", [])]
+        return Network(digest(b"tl/network", content), quorum, *keys, *urls, len(keys[1]), archives)

@@ -28,6 +28,10 @@ def listed(items: list[bytes]) -> bytes:
     return integer(len(items)) + b"".join(items)
 
 
+def optional(content: bytes | None) -> bytes:
+    return b"\0" if content is None else b"\1" + content
+
+
 class Decoder:
     def __init__(self, content: bytes):
         self._content, self.at = content, 0
