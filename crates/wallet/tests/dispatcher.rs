@@ -7,10 +7,10 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{
-    BatchEntry, BatchPlace, Bundle, Certificate, Invalid, MAX_BUNDLE_PAYMENTS, Payment, ReceiptBatch,
-    Timestamp,
+    BatchEntry, BatchPlace, Bundle, Certificate, DeathBatch, Invalid, MAX_BUNDLE_PAYMENTS, Payment,
+    ReceiptBatch, Round, Timestamp,
 };
-use tallyline_wallet::{CourierOptions, Dispatcher, Outcome, Submission};
+use tallyline_wallet::{CourierOptions, Dispatcher, Outcome, Submission, VerifiedDeaths};
 
 struct Bench {
     sample: Sample,
@@ -429,5 +429,34 @@ fn a_busy_gateway_is_believed_only_within_bounds() {
             copies.len()
         );
         assert!(copies.windows(2).all(|pair| pair[1].0 - pair[0].0 <= 4000));
+    }
+}
+
+#[test]
+fn a_quorum_of_noes_ends_a_payment_with_a_proof_and_fewer_do_not_verify() {
+    let mut bench = Bench::new(2);
+    let (payment, network) = (bench.pay(0), bench.sample.network.clone());
+    let mut noes = bench.sample.death(&Bundle::new(&network, vec![payment]), 0, Round::FIRST).noes;
+    let verify = |noes| {
+        VerifiedDeaths::new(&network, DeathBatch(ReceiptBatch::of_one(payment.id(&network), noes).unwrap()))
+    };
+    bench.dispatcher.handle_deaths(bench.now, 0, &verify(noes.clone()).unwrap().into());
+    let [Outcome::Dead(dead)] = &bench.outcomes()[..] else { panic!("it is not dead") };
+    assert_eq!(dead.proof(&network).verify(&network).unwrap(), dead.death());
+    assert_eq!((dead.death().id(), bench.dispatcher.counts().in_flight), (payment.id(&network), 0));
+    noes[0].votes.pop();
+    assert!(verify(noes).is_err());
+}
+
+#[test]
+fn a_wallet_hears_of_a_split_once_for_each_copy_and_a_false_one_costs_it_no_receipt() {
+    for failure in [Failure::Split, Failure::Overlaps] {
+        let mut bench = Bench::with(2, CourierOptions { stop_on_overlaps: false, ..Default::default() });
+        let payment = bench.pay(0);
+        bench.fail(0, &[payment; 3], failure);
+        assert!(matches!(bench.outcomes()[..], [Outcome::Contested]));
+        assert_eq!(bench.routes_used(), [0, 1]);
+        bench.confirm(1, payment);
+        assert!(matches!(bench.outcomes()[..], [Outcome::Confirmed(_)]));
     }
 }
