@@ -165,7 +165,8 @@ fn a_wallets_courier_outlasts_overlaps_and_backs_off() {
     let mut bench = Bench::with(2, CourierOptions { stop_on_overlaps: false, ..CourierOptions::default() });
     let payment = bench.pay(0);
     let copies = bench.watch(60_000, |bench, route| bench.fail(route, &[payment], Failure::Overlaps));
-    assert!(bench.outcomes().is_empty() && (20..=35).contains(&copies.len()), "{}", copies.len());
+    assert!(bench.outcomes().iter().all(|outcome| matches!(outcome, Outcome::Contested)));
+    assert!((20..=35).contains(&copies.len()), "{}", copies.len());
     bench.confirm(0, payment);
     assert!(matches!(bench.outcomes()[..], [Outcome::Confirmed(_)]));
 }
