@@ -61,7 +61,8 @@ impl Refusals {
                     reasons.holes.extend(holes.into_iter().take(room));
                 }
                 // These answer proposals, which a relay never makes.
-                Refusal::OutOfTurn | Refusal::OwnYesNeeded | Refusal::ProposalQuota => {}
+                Refusal::OutOfTurn | Refusal::OwnYesNeeded | Refusal::ProposalQuota | Refusal::BallotFull => {
+                }
             }
         }
         self.opposed = self.opposed | opposed;
