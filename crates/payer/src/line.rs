@@ -19,8 +19,8 @@ pub(crate) struct Line {
     pub settled: RangeSet,
     /// Those of them that reached nobody.
     pub released: RangeSet,
-    /// The numbers of the entries whose proofs show that.
-    pub releases: Vec<u64>,
+    /// The numbers of the entries whose proofs show that, each with the span of its points.
+    pub releases: Vec<(u64, Range)>,
     /// See [`Entry::Top`].
     pub top: Offset,
     /// See [`Entry::Behind`].
@@ -198,9 +198,9 @@ impl Line {
 
     /// A cancel needs no proof of its own, and ends once all its range is settled.
     fn settle(&mut self, ranges: &[Range], is_released: bool, ended: &mut Vec<PaymentId>) {
-        if is_released {
+        if is_released && let Some((first, last)) = ranges.first().zip(ranges.last()) {
             ranges.iter().for_each(|&range| self.released.insert(range));
-            self.releases.push(self.entries);
+            self.releases.push((self.entries, Range { start: first.start, end: last.end }));
         }
         for &range in ranges {
             self.settled.insert(range);

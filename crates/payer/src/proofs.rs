@@ -85,12 +85,4 @@ impl Settlement {
             }
         }
     }
-
-    /// The point after the highest that it settles.
-    pub fn end(&self) -> tallyline_protocol::Offset {
-        match self {
-            Self::Spent(paid) => paid.receipt.payment().terms.range().end,
-            Self::Released(release, _) => release.points().end(),
-        }
-    }
 }

@@ -15,17 +15,15 @@ use crate::{Declined, Mark, PaymentState};
 pub enum Error {
     #[error(transparent)]
     Declined(#[from] Declined),
-    #[error("another payment took the same money, so this one paid nobody; the bill can be paid again")]
+    #[error("it missed its deadline, was cancelled or lost to another payment, so it paid nobody; the bill can be paid again")]
     Dead(Box<DeathProof>),
     /// The waiting ended, and the payment did not. It is saved, and [`crate::Wallet::fate`] tells how it ends.
     #[error("payment {id} is {state}")]
     TimedOut { id: PaymentId, state: PaymentState },
-    #[error("cancel {0} has no receipt and needs none: the bank gives its money back")]
+    #[error("cancel {0} has no proof and needs none: all of its range is spent or released")]
     Released(PaymentId),
     #[error("the bank has not credited payment {0}, so it cannot be paid back yet")]
     NotCredited(PaymentId),
-    #[error("this machine's clock is over 30 s ahead of the archives', so nothing was signed; put it right")]
-    FastClock,
     #[error("no archive has a receipt for payment {0}")]
     NoReceipt(PaymentId),
     #[error(transparent)]
@@ -108,7 +106,7 @@ impl Error {
             Self::Declined(declined) => declined.retry(),
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
-            Self::BankUnchecked(_) | Self::FastClock => Retry::Later,
+            Self::BankUnchecked(_) => Retry::Later,
             Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) | Self::Undecided(_) => {
                 Retry::Later
             }

@@ -1,194 +1,177 @@
-//! What a wallet learns of its own payments from the archives: which there are, and what votes they have.
+//! What a wallet learns of its own line from the archives.
 //!
-//! An archive can leave anything out, so nothing here is taken for complete. It can only bring payments and votes that verify.
+//! An archive can leave anything out, so nothing here is taken for complete. It can only bring payments and proofs that verify.
 
 use std::collections::HashMap;
-use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use reqwest::RequestBuilder;
+use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
-use tallyline_protocol::{Account, Endorsement, Offset, Payment, PaymentId, ProofFile, wire};
-use tallyline_service::api::archive::{Endorsed, History, Lookup, PaymentStatus, Proof, State};
+use tallyline_payer::{Inquiry, Listed, Settlement};
+use tallyline_protocol::{Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Terms, wire};
+use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Settled};
 use tallyline_service::api::client::{CallError, call};
 use tallyline_service::api::text::Base64;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::inquiry::PATIENCE;
 use crate::{Error, Fate, Inquirer};
 
-/// Usually the newest payment shows that nothing is new, so the first page is short.
-const FIRST_PAGE: u32 = 8;
 const PAGE: u32 = 500;
-/// Each so many payments that an archive lists earn it the same patience again. So a history of any length is read to
-/// its end, while a liar cannot go on for ever with pages that are empty.
+/// Each so many payments that an archive lists earn it the same patience again. So a list of any length is read to its end,
+/// while a liar cannot go on for ever with pages that are empty.
 const PAYMENTS_PER_PATIENCE: usize = 100;
 
-/// What to ask about a payment that has no proof yet.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Question {
-    pub id: PaymentId,
-    /// Absent if the payer has called it off. Whoever is shown a payment can send it.
-    pub payment: Option<Payment>,
-    /// How many of its votes the wallet has.
-    pub votes: usize,
-    /// It is a cancel that no proof of death will end.
-    pub awaits_release: bool,
+/// Takes the proofs of a line as they come, since a long history would not fit in memory.
+pub(crate) trait LineReader: Sync {
+    /// The lowest point that it has no proof for.
+    fn known(&self) -> Offset;
+    fn take(&self, settlement: Settlement);
 }
 
-/// What the archives showed. The proof and the votes have been verified.
-#[derive(Debug, Default)]
-pub(crate) struct Answer {
-    pub fate: Option<Fate>,
-    pub votes: Vec<Endorsement>,
-    /// Their word, if any answered.
-    pub is_contested: Option<bool>,
-    /// For a cancel that has no proof, the total that the bank says it has released.
-    pub released_by_bank: Option<u128>,
+/// What the archives list above the points that they can prove settled.
+#[derive(Default)]
+pub(crate) struct Lists {
+    pub payments: Vec<Listed>,
+    /// Whether a majority came to the end, and none of those says that it may lack something.
+    pub is_checked: bool,
+    /// Why none came to the end, if none did.
+    pub failure: Option<Error>,
+}
+
+fn lie(how: &str) -> CallError {
+    CallError::Malformed(how.to_owned())
+}
+
+/// Waits out an archive that asks for a slower pace.
+async fn page<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Result<T, CallError> {
+    let (deadline, mut backoff) = (Instant::now() + PATIENCE, Backoff::new());
+    loop {
+        match call(request(), PATIENCE).await {
+            Err(CallError::Refused(problem))
+                if matches!(&*problem.code, "busy" | "rate_limited") && Instant::now() < deadline =>
+            {
+                backoff.wait().await
+            }
+            page => return page,
+        }
+    }
 }
 
 impl Inquirer {
     /// Asks every archive at once, and stops at the first proof that holds.
-    pub(crate) async fn inquire(&self, question: Question) -> Answer {
-        let each = self.archives().iter().map(|archive| self.inquire_at(&archive.http, question));
-        let (mut answers, mut all) = (each.collect::<FuturesUnordered<_>>(), Answer::default());
-        while all.fate.is_none()
-            && let Some(answer) = answers.next().await
-        {
-            let Some(Answer { fate, votes, is_contested, .. }) = answer else { continue };
-            all.fate = fate;
-            all.votes.extend(votes);
-            all.is_contested = all.is_contested.into_iter().chain(is_contested).min();
-        }
-        let goes_on = all.fate.is_none() || question.awaits_release;
-        if let Some(cancel) = question.payment.filter(|it| goes_on && it.terms.is_self_payment()) {
-            all.released_by_bank =
-                self.ask_bank(&cancel.terms.payer, "").await.ok().map(|(_, it)| it.released);
-        }
-        all
-    }
-
-    /// The votes that each archive has for a payment.
-    pub(crate) async fn endorsements(&self, id: PaymentId) -> Vec<Endorsement> {
-        let each = self.archives().iter().map(|archive| self.endorsement_at(&archive.http, id));
-        join_all(each.collect::<Vec<_>>()).await.into_iter().flatten().collect()
-    }
-
-    /// An account's payments that end above `from`, and perhaps others. It asks every archive, since one that is quick may be
-    /// behind, or lie. The error is there if none came to the end of its list.
-    pub(crate) async fn outgoing(
-        &self,
-        account: Account,
-        from: Offset,
-        patience: Duration,
-    ) -> (Vec<Payment>, Result<(), Error>) {
-        let read = async |archive: &str| {
-            let mut found = HashMap::new();
-            (self.outgoing_at(archive, account, from, patience, &mut found).await, found)
-        };
-        let each: Vec<_> = self.archives().iter().map(|archive| read(&archive.http)).collect();
-        let (mut payments, mut outcome) = (HashMap::new(), Err(Error::NoArchive));
-        for (ending, found) in join_all(each).await {
-            payments.extend(found);
-            outcome = outcome.or(ending.map_err(Error::Archive));
-        }
-        (payments.into_values().collect(), outcome)
-    }
-
-    async fn inquire_at(
-        &self,
-        archive: &str,
-        Question { id, payment, votes, .. }: Question,
-    ) -> Option<Answer> {
-        let (http, network, url) =
-            (self.http().await.ok()?, self.network(), format!("{archive}/v1/payments"));
-        let request = match payment {
-            Some(payment) => {
-                http.post(format!("{url}/lookup")).json(&Lookup { payment: Base64(wire::encode(&payment)) })
-            }
-            None => http.get(format!("{url}/{id}")),
-        };
-        let mut status: PaymentStatus = match call(request, PATIENCE).await {
-            // It cannot say where the payment stands, but the votes that it has are good.
-            Err(CallError::Refused(problem)) if problem.code == "catching_up" => {
-                return Some(Answer {
-                    votes: vec![self.endorsement_at(archive, id).await?],
-                    ..Answer::default()
-                });
-            }
-            status => status.ok()?,
-        };
-        if status.state.is_final() && status.proof.is_none() {
-            let kind = if status.state == State::Dead { "death" } else { "receipt" };
-            status.proof =
-                Some(call::<Proof>(http.get(format!("{url}/{id}/{kind}")), PATIENCE).await.ok()?.proof);
-        }
-        if let Some(proof) = status.proof {
-            let fate = Fate::verify(network, id, ProofFile::decode(network, &proof.0).ok()?)?;
-            return Some(Answer { fate: Some(fate), ..Answer::default() });
-        }
-        // Fewer than a fatal number take nothing, unless they are a cancel's, which add up with others.
-        let adds_up = payment.is_some_and(|payment| payment.terms.is_self_payment());
-        let is_news = status.votes > votes && (adds_up || status.votes >= network.quorum().fatal());
-        let votes = if is_news { self.endorsement_at(archive, id).await } else { None };
-        Some(Answer {
-            votes: Vec::from_iter(votes),
-            is_contested: Some(status.state == State::Contested),
-            ..Answer::default()
-        })
-    }
-
-    async fn endorsement_at(&self, archive: &str, id: PaymentId) -> Option<Endorsement> {
-        let request = self.http().await.ok()?.get(format!("{archive}/v1/payments/{id}/endorsement"));
-        let answer: Endorsed = call(request, PATIENCE).await.ok()?;
-        let endorsement: Endorsement = wire::decode(&answer.endorsement.0).ok()?;
-        (endorsement.verify(self.network()).ok()?.0 == id).then_some(endorsement)
-    }
-
-    async fn outgoing_at(
-        &self,
-        archive: &str,
-        account: Account,
-        from: Offset,
-        patience: Duration,
-        found: &mut HashMap<PaymentId, Payment>,
-    ) -> Result<(), CallError> {
-        #[derive(serde::Serialize)]
-        struct Paging {
-            cursor: Option<String>,
-            limit: u32,
-        }
-        let lie = |how: &str| CallError::Malformed(how.to_owned());
-        let url = format!("{archive}/v1/accounts/{account}/payments?direction=outgoing");
-        let (http, mut query) = (self.http().await?, Paging { cursor: None, limit: FIRST_PAGE });
-        let (started, mut backoff) = (Instant::now(), Backoff::new());
-        loop {
-            let deadline = started + patience * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32;
-            let answer = timeout_at(deadline, call::<History>(http.get(&url).query(&query), PATIENCE)).await;
-            let page = match answer.map_err(|_| lie("it is too slow, or its history does not end"))? {
-                Err(CallError::Refused(problem)) if matches!(&*problem.code, "busy" | "rate_limited") => {
-                    backoff.wait().await;
-                    continue;
-                }
-                page => page?,
+    pub(crate) async fn inquire(&self, Inquiry { id, payment }: Inquiry) -> Option<Fate> {
+        let (http, network) = (self.http().await.ok()?, self.network());
+        let ask = async |archive: &str| {
+            let request = match payment {
+                Some(payment) => http
+                    .post(format!("{archive}/v1/payments/lookup"))
+                    .json(&Lookup { payment: Base64(wire::encode(&payment)) }),
+                None => http.get(format!("{archive}/v1/payments/{id}?proof=true")),
             };
-            let decode = |status: &PaymentStatus| wire::decode::<Payment>(&status.payment.0).ok();
-            let payments: Vec<_> = page.payments.iter().filter_map(decode).collect();
-            let verdicts = Payment::verify_each(self.network(), &payments);
-            let before = found.len();
-            for (id, payment) in verdicts.into_iter().zip(&payments) {
-                let id = id.ok().filter(|_| payment.terms.payer == account);
-                found
-                    .insert(id.ok_or_else(|| lie("it lists a payment that is not the account's"))?, *payment);
+            call::<PaymentStatus>(request.query(&[("wait_ms", PROMISED.as_millis() as u64)]), PROMISED + PATIENCE).await
+        };
+        let mut answers: FuturesUnordered<_> = self.archives().iter().map(|it| ask(&it.http)).collect();
+        while let Some(answer) = answers.next().await {
+            let proof = answer.ok().and_then(|status| ProofFile::decode(network, &status.proof?.0).ok());
+            if let Some(fate) = proof.and_then(|proof| Fate::verify(network, id, proof)) {
+                return Some(fate);
             }
-            (query.cursor, query.limit) = (page.next, PAGE);
-            if query.cursor.is_none() || payments.iter().any(|payment| payment.terms.range().end <= from) {
+        }
+        None
+    }
+
+    /// Reads an account's line from every archive, since one that is quick may be behind, or lie. A majority is enough, unless
+    /// it `is_thorough`. Once one has finished, the others are waited for only briefly, or while they bring proofs.
+    pub(crate) async fn read_line(&self, account: Account, reader: &impl LineReader, is_thorough: bool) -> Lists {
+        let read = async |archive: &str| {
+            self.read_settled(archive, account, reader).await?;
+            self.read_list(archive, account, reader.known()).await
+        };
+        let mut answers: FuturesUnordered<_> = self.archives().iter().map(|it| read(&it.http)).collect();
+        let (mut lists, mut whole) = (Lists { failure: Some(Error::NoArchive), ..Lists::default() }, 0);
+        while is_thorough || !lists.is_checked {
+            let known = reader.known();
+            match timeout(if is_thorough { PATIENCE } else { PROMISED }, answers.next()).await {
+                Ok(Some(Ok((payments, has_horizon)))) => {
+                    whole += usize::from(!has_horizon);
+                    lists.payments.extend(payments);
+                    (lists.failure, lists.is_checked) = (None, 2 * whole > self.archives().len());
+                }
+                Ok(Some(Err(error))) => lists.failure = lists.failure.and(Some(Error::Archive(error))),
+                Err(_) if lists.failure.is_some() || reader.known() > known => {}
+                Ok(None) | Err(_) => break,
+            }
+        }
+        lists
+    }
+
+    /// Whether verified receipts show that its payee has paid a payment back in full.
+    pub(crate) async fn is_returned(&self, original: &Terms) -> bool {
+        let id = original.id(self.network());
+        let shows = async |archive: &str| {
+            let url = format!("{archive}/v1/payments?pays_back={id}&limit={PAGE}");
+            let found: History = call(self.http().await.ok()?.get(url), PATIENCE).await.ok()?;
+            let mut amounts = HashMap::new();
+            for status in found.payments.iter().filter(|it| (it.payer, it.payee) == (original.payee, original.payer)) {
+                let terms = self.receipt(status.id).await.ok()??.receipt.payment().terms;
+                let is_back = (terms.payer, terms.payee) == (original.payee, original.payer);
+                (is_back && PayBack::from_reference(&terms.reference)?.original == id).then_some(())?;
+                amounts.insert(status.id, u128::from(terms.amount.0)).is_none().then_some(())?;
+            }
+            (amounts.values().sum::<u128>() >= original.amount.0.into()).then_some(())
+        };
+        let answers: FuturesUnordered<_> = self.archives().iter().map(|it| shows(&it.http)).collect();
+        answers.any(|shown| std::future::ready(shown.is_some())).await
+    }
+
+    async fn read_settled(&self, archive: &str, account: Account, reader: &impl LineReader) -> Result<(), CallError> {
+        let (http, network) = (self.http().await?, self.network());
+        loop {
+            let from = reader.known();
+            let url = format!("{archive}/v1/accounts/{account}/settled?from={from}");
+            let settled: Settled = match page(|| http.get(&url)).await {
+                // It has no more for now, and its list says whether it may lack anything.
+                Err(CallError::Refused(problem)) if problem.code == "catching_up" => return Ok(()),
+                settled => settled?,
+            };
+            for proof in settled.proofs {
+                let proof = ProofFile::decode(network, &proof.0).ok();
+                let settlement = proof.and_then(|proof| Settlement::verify(network, &account, proof));
+                reader.take(settlement.ok_or_else(|| lie("it gives a proof that does not hold for the account"))?);
+                tokio::task::coop::consume_budget().await;
+            }
+            if !settled.more {
                 return Ok(());
             }
-            if found.len() == before && !payments.is_empty() {
-                return Err(lie("it repeats itself"));
+            if reader.known() == from {
+                return Err(lie("its proofs leave out a point"));
             }
         }
+    }
+
+    /// Also returns whether the archive says that it may lack something.
+    async fn read_list(&self, archive: &str, account: Account, above: Offset) -> Result<(Vec<Listed>, bool), CallError> {
+        let url = format!("{archive}/v1/accounts/{account}/payments?direction=outgoing&above={above}&limit={PAGE}");
+        let (http, started) = (self.http().await?, Instant::now());
+        let (mut found, mut cursor) = (HashMap::<PaymentId, Listed>::new(), None::<String>);
+        while started.elapsed() < PATIENCE * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32 {
+            let list: History = page(|| http.get(&url).query(&[("cursor", &cursor)])).await?;
+            let payments: Result<Vec<Payment>, _> = list.payments.iter().map(|it| wire::decode(&it.payment.0)).collect();
+            let payments = payments.map_err(|_| lie("it lists something that is not a payment"))?;
+            let ids = Payment::verify_each(self.network(), &payments);
+            for ((id, payment), status) in ids.into_iter().zip(payments).zip(&list.payments) {
+                let id = id.ok().filter(|_| payment.terms.payer == account);
+                let id = id.ok_or_else(|| lie("it lists a payment that is not the account's"))?;
+                found.insert(id, Listed { payment, has_a_yes: status.votes > 0 });
+            }
+            cursor = list.next;
+            if cursor.is_none() {
+                return Ok((found.into_values().collect(), list.horizon.is_some()));
+            }
+        }
+        Err(lie("it is too slow, or its list does not end"))
     }
 }

@@ -7,12 +7,13 @@ use std::time::Duration;
 use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use tallyline_payer::Inquiry;
 use tallyline_protocol::{
-    Account, Allowance, BankIndex, BankRefusal, MAX_ISSUED_AHEAD, Network, Payment, PaymentId, ProofFile,
-    Receipt, ServiceInfo, Stamped, Timestamp, VoidVotes, wire,
+    Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile,
+    Receipt, ServiceInfo, Timestamp, VoidVotes, wire,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{Endorsed, Lookup, PaymentStatus, Proof, State, Status};
+use tallyline_service::api::archive::{Filed, PaymentStatus, Proof, State, Status};
 use tallyline_service::api::bank::{AccountState, Release};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
@@ -42,17 +43,6 @@ pub(crate) async fn patiently<T, F: Future<Output = Result<T, Error>>>(
             outcome => return outcome,
         }
     }
-}
-
-/// The most that any archive could say of a payment.
-#[derive(Debug)]
-pub enum Finding {
-    /// Its fate, with a proof that has been verified.
-    Settled(Box<Fate>),
-    /// It can be neither confirmed nor proved dead. Nothing proves this.
-    Contested,
-    /// No archive knows more than the wallet.
-    Nothing,
 }
 
 /// Why validators refuse payments from one bank to another, by the amendments that are known.
@@ -119,52 +109,9 @@ impl Inquirer {
         self.ask_bank(account, "").await.map(|(allowance, _)| allowance)
     }
 
-    /// Asks every archive at once, and stops at the first proof that holds.
-    pub async fn look_up(&self, payment: &Payment) -> Finding {
-        let (id, lookup) = (payment.id(&self.network), Lookup { payment: Base64(wire::encode(payment)) });
-        let Ok(http) = self.http().await else { return Finding::Nothing };
-        let ask = |archive: &ServiceInfo| {
-            call::<PaymentStatus>(
-                http.post(format!("{}/v1/payments/lookup", archive.http)).json(&lookup),
-                PATIENCE,
-            )
-        };
-        let mut answers: FuturesUnordered<_> = self.archives().iter().map(ask).collect();
-        let (mut contested, mut pending) = (false, false);
-        while let Some(answer) = answers.next().await {
-            let Ok(status) = answer else { continue };
-            let proof = status.proof.and_then(|proof| ProofFile::decode(&self.network, &proof.0).ok());
-            if let Some(fate) = proof.and_then(|proof| Fate::verify(&self.network, id, proof)) {
-                return Finding::Settled(Box::new(fate));
-            }
-            contested |= status.state == State::Contested;
-            pending |= status.state == State::Pending;
-        }
-        if contested && !pending { Finding::Contested } else { Finding::Nothing }
-    }
-
-    /// The validators whose votes for the payment `id` the archives show, verified and added up. It waits for no more
-    /// archives once there is a fatal number.
-    pub async fn votes(&self, id: PaymentId) -> Option<Stamped> {
-        let http = self.http().await.ok()?;
-        let ask = |archive: &ServiceInfo| {
-            call::<Endorsed>(http.get(format!("{}/v1/payments/{id}/endorsement", archive.http)), PATIENCE)
-        };
-        let verify = |answer: Endorsed| {
-            let stamped = Stamped::verify(&self.network, &wire::decode(&answer.endorsement.0).ok()?).ok()?;
-            (stamped.id == id).then_some(stamped)
-        };
-        let mut answers: FuturesUnordered<_> = self.archives().iter().map(ask).collect();
-        let mut all: Option<Stamped> = None;
-        while let Some(answer) = answers.next().await {
-            let Some(stamped) = answer.ok().and_then(verify) else { continue };
-            let all = all.get_or_insert_with(|| stamped.clone());
-            all.voters.extend(stamped.voters);
-            if all.voters.len() >= self.network.quorum().fatal() {
-                break;
-            }
-        }
-        all
+    /// A payment's fate, if any archive can prove it within a second.
+    pub async fn look_up(&self, payment: &Payment) -> Option<Fate> {
+        self.inquire(Inquiry { id: payment.id(&self.network), payment: Some(*payment) }).await
     }
 
     /// The allowance of a payment's payee, once that includes the payment.
@@ -202,21 +149,16 @@ impl Inquirer {
         lacking
     }
 
-    /// Whether the archives say that validators would refuse the date `now`. Nothing proves it, so it takes two, and none that disagrees.
-    pub async fn is_ahead(&self, now: Timestamp) -> bool {
-        let Ok(http) = self.http().await else { return false };
+    /// A time that a majority of the archives say their clocks have not passed. Nothing proves it.
+    pub async fn time(&self) -> Option<Timestamp> {
+        let (http, majority) = (self.http().await.ok()?, self.archives().len() / 2 + 1);
         let ask =
             |archive: &ServiceInfo| call::<Status>(http.get(format!("{}/v1/status", archive.http)), PATIENCE);
-        let (mut answers, mut agreeing): (FuturesUnordered<_>, _) =
-            (self.archives().iter().map(ask).collect(), 0);
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Ok(status) if now.since(status.now) > MAX_ISSUED_AHEAD => agreeing += 1,
-                Ok(_) => return false,
-                Err(_) => {}
-            }
+        let (mut answers, mut times): (FuturesUnordered<_>, _) = (self.archives().iter().map(ask).collect(), Vec::new());
+        while times.len() < majority {
+            times.extend(answers.next().await?.ok().map(|status| status.now));
         }
-        agreeing >= 2
+        times.into_iter().max()
     }
 
     /// Fails unless some archive is ready.
@@ -259,6 +201,17 @@ impl Inquirer {
             call(http.post(format!("{archive}/v1/receipts")).json(&proof), PATIENCE).await?;
         let unmoved = || CallError::Malformed("it takes a receipt, and confirms nothing".to_owned());
         (status.state == State::Confirmed).then_some(()).ok_or_else(unmoved)
+    }
+
+    /// Gives an archive a release.
+    pub(crate) async fn hand_in_release(&self, archive: &str, release: &ProofFile) -> Result<(), CallError> {
+        let proof = Proof { proof: Base64(release.encode(&self.network)) };
+        call::<Filed>(self.http().await?.post(format!("{archive}/v1/releases")).json(&proof), PATIENCE).await.map(drop)
+    }
+
+    /// The network, with the amendments that have been verified.
+    pub(crate) fn amended(&self) -> Arc<Network> {
+        self.amendments.network()
     }
 
     pub(crate) fn network(&self) -> &Network {

@@ -1,23 +1,20 @@
 //! Paying and being paid.
 //!
-//! - A [`Wallet`] is a key and a durable [`WalletState`]. It saves a payment, sends it, and verifies the receipt.
+//! - A [`Wallet`] is a key and a log. It saves a payment, sends it, and verifies the receipt.
 //! - A [`Till`] is a payee's verified record of the payments made to it. It gives each of its [`Requests`] one outcome.
 //! - A [`Courier`] is delivery alone, for whoever signs and saves payments by other means.
 //!
-//! The decisions, [`WalletState`] and [`Dispatcher`], do no I/O. `examples/` has a wallet and a till.
+//! The decisions, [`tallyline_payer::Payer`] and [`Dispatcher`], do no I/O. `examples/` has a wallet and a till.
 
 mod courier;
 mod error;
 mod history;
-mod holes;
 mod identity;
 mod inquiry;
 mod mark;
 mod queue;
 pub mod retry;
-mod state;
 mod till;
-mod tracker;
 mod wallet;
 
 pub use courier::{
@@ -25,16 +22,12 @@ pub use courier::{
     Submission, VerifiedDeaths,
 };
 pub use error::Error;
-pub use holes::to_resend;
 pub use identity::Identity;
-pub use inquiry::{Barred, Finding, Inquirer};
+pub use inquiry::{Barred, Inquirer};
 pub use mark::{BadMark, Mark};
-pub use state::{
-    Balance, Declined, Entry, Fate, Grounds, InvalidEntry, OutgoingPayment, Paid, PaymentState, Refund,
-    SavedVotes, Wait, WaitingBill, WalletState,
-};
+pub use tallyline_payer::{Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Wait};
 pub use till::{Disposition, Events, Holdup, Inbox, RequestState, Requests, Taking, Till};
-pub use wallet::{Wallet, WalletOptions};
+pub use wallet::{Pending, Wallet, WalletOptions};
 
 /// How often to look at what cannot be waited on: another process's files, or a bank's balance. People do not notice it.
 pub const POLL: std::time::Duration = std::time::Duration::from_millis(50);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tallyline_protocol::Receipt;
+use tallyline_protocol::ProofFile;
 use tallyline_service::api::client::CallError;
 use tallyline_service::write_atomic;
 use tokio::sync::{Notify, watch};
@@ -84,7 +84,7 @@ impl WorkQueue {
         Self { count, progress, hurry, _task: AbortOnDropHandle::new(task) }
     }
 
-    /// One queue for each archive, that hands it every receipt which it lacks. `read` gives an item's receipt, if it has one.
+    /// One queue for each archive, that hands it every receipt which it lacks, and every release. `read` gives an item's proof, if it has one.
     ///
     /// A receipt is final, but a liar's vote in it may be in no log. Then no archive has the payment as confirmed, and
     /// the payee's bank never credits it.
@@ -93,7 +93,7 @@ impl WorkQueue {
         inquirer: &Arc<Inquirer>,
         count: &watch::Receiver<u64>,
         seal: impl Fn(u64) -> Option<String> + Clone + Send + Sync + 'static,
-        read: impl Fn(u64) -> Result<Option<(Receipt, Source)>, Error> + Clone + Send + Sync + 'static,
+        read: impl Fn(u64) -> Result<Option<(ProofFile, Source)>, Error> + Clone + Send + Sync + 'static,
     ) -> Vec<Self> {
         let start = |archive: &tallyline_protocol::ServiceInfo| {
             let (inquirer, url, read) = (inquirer.clone(), archive.http.clone(), read.clone());
@@ -102,9 +102,13 @@ impl WorkQueue {
                 count.clone(),
                 seal.clone(),
                 move |number| {
-                    let (inquirer, url, receipt) = (inquirer.clone(), url.clone(), read(number));
+                    let (inquirer, url, proof) = (inquirer.clone(), url.clone(), read(number));
                     async move {
-                        let Some((receipt, source)) = receipt? else { return Ok(()) };
+                        let (receipt, source) = match proof? {
+                            Some((ProofFile::Receipt(receipt), source)) => (receipt, source),
+                            Some((release, _)) => return inquirer.hand_in_release(&url, &release).await.map_err(Error::Archive),
+                            None => return Ok(()),
+                        };
                         let id = receipt.payment().id(inquirer.network());
                         if source == Source::Network
                             && inquirer.has_confirmed(&url, id).await.map_err(Error::Archive)?

@@ -15,7 +15,7 @@ use jobs::Jobs;
 pub use signing::LEAST_LIFETIME;
 use signing::Signer;
 use tallyline_protocol::{
-    Account, Allowance, Amount, Network, Offset, PROMISED, PaymentId, ProofFile, SecretKey, Terms, Timestamp,
+    Account, Allowance, Amount, Network, Offset, PROMISED, PaymentId, ProofFile, Range, SecretKey, Terms, Timestamp,
 };
 
 use crate::clock::Clock;
@@ -187,6 +187,11 @@ impl Payer {
         let Some(outgoing) = self.line.get(id) else { return Vec::new() };
         let racing = self.line.open_cancels().filter(|it| it.payment.terms.overlaps(&outgoing.payment.terms));
         racing.map(|it| it.id).collect()
+    }
+
+    /// The numbers of the entries whose proofs release points of `range`.
+    pub fn releases_in(&self, range: Range) -> Vec<u64> {
+        self.line.releases.iter().filter(|(_, span)| span.overlaps(&range)).map(|&(entry, _)| entry).collect()
     }
 
     /// The sum of the confirmed pay-backs of a payment to this account.

@@ -1,44 +1,22 @@
-//! The task behind a wallet: it saves what its state has decided, and only then acts on it.
+//! The task behind a wallet. It decides nothing: it saves what the payer has decided, and carries out its actions.
 //!
 //! Whatever is decided during one write goes into the next, so many payments share one fsync.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::FutureExt;
-use parking_lot::Mutex;
-use tallyline_protocol::{Network, PaymentId, Range, Retry, Timestamp};
-use tallyline_service::{Clock, SystemClock};
-use tallyline_store::{Log, LogReader};
-use tokio::sync::{Notify, oneshot, watch};
+use tallyline_payer::{Action, BankAnswer, Entry, Inquiry, ListQuestion, Listing, News, Record};
+use tallyline_protocol::{Confirmation, PaymentId, ProofFile, Retry, random};
+use tallyline_store::Log;
+use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use super::shared::{Callers, Shared, State};
 use super::storage;
-use crate::history::Answer;
-use crate::inquiry::Inquirer;
-use crate::tracker::{Step, Tracker};
-use crate::{
-    Courier, Deliveries, Delivery, Entry, Fate, Grounds, Outcome, Paid, SavedVotes, Submission, WalletState,
-};
-
-/// Is told how a payment ended, which for a released cancel is with no proof.
-type Waiter = oneshot::Sender<Option<Fate>>;
-
-/// What a wallet's handles and its driver share.
-#[derive(Debug)]
-pub(super) struct Shared {
-    pub network: Arc<Network>,
-    pub folder: PathBuf,
-    pub inquirer: Arc<Inquirer>,
-    pub state: Mutex<WalletState>,
-    /// Who waits for each payment's end; `None` once the driver has stopped. Locked after the state.
-    pub waiting: Mutex<Option<HashMap<PaymentId, Vec<Waiter>>>>,
-    /// Open payments to take up, though the driver has not just saved them. Locked after the state.
-    pub resumed: Mutex<Vec<PaymentId>>,
-    pub changed: Notify,
-}
+use crate::{Courier, Deliveries, Delivery, Error, Fate, Outcome, Paid, Submission};
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
@@ -46,155 +24,178 @@ pub(super) struct Driver {
     deliveries: Deliveries,
     /// How many entries are durable.
     saved: watch::Sender<u64>,
-    tracker: Tracker,
-    inquiries: JoinSet<(PaymentId, Answer)>,
-    /// At most one task, which hands votes to the bank.
-    handing: JoinSet<()>,
-    started: Instant,
+    /// Of the receipts that the courier has brought since the last write, so that their callers need not verify them again.
+    verified: HashMap<PaymentId, Confirmation>,
+    errands: JoinSet<()>,
 }
 
 impl Driver {
-    pub fn new(
-        shared: Arc<Shared>,
-        (courier, deliveries): (Courier, Deliveries),
-        saved: watch::Sender<u64>,
-    ) -> Self {
-        let (tracker, inquiries, handing) = (Tracker::default(), JoinSet::new(), JoinSet::new());
-        Self { shared, courier, deliveries, saved, tracker, inquiries, handing, started: Instant::now() }
+    pub fn new(shared: Arc<Shared>, (courier, deliveries): (Courier, Deliveries), saved: watch::Sender<u64>) -> Self {
+        Self { shared, courier, deliveries, saved, verified: HashMap::new(), errands: JoinSet::new() }
     }
 
     pub async fn run(mut self, log: Log) {
-        let Err(error) = self.keep(log).await;
+        let Err(error) = self.drive(log).await;
         tracing::error!(%error, "the wallet has stopped");
-        self.shared.waiting.lock().take();
     }
 
-    async fn keep(&mut self, mut log: Log) -> Result<std::convert::Infallible, tallyline_store::Error> {
+    async fn drive(&mut self, mut log: Log) -> Result<Infallible, tallyline_store::Error> {
         loop {
-            // Taken together, so that every payment resumed, and every vote for the bank, is durable after this write.
-            let (unsaved, resumed, votes) = {
-                let mut state = self.shared.state.lock();
-                let votes = if self.handing.is_empty() { state.poll_votes_for_bank() } else { Vec::new() };
-                (state.poll_unsaved(), std::mem::take(&mut *self.shared.resumed.lock()), votes)
+            let records = {
+                let payer = &mut self.shared.state.lock().payer;
+                payer.advance(self.shared.now(), random::value());
+                payer.poll_unsaved()
             };
-            if !unsaved.is_empty() {
-                let (folder, network) = (self.shared.folder.clone(), self.shared.network.clone());
+            let mut receipts = HashMap::new();
+            if !records.is_empty() {
+                let shared = self.shared.clone();
                 // A crash here loses only payments that nobody has seen, and proofs that can be had again.
                 let write =
-                    move || storage::save(&mut log, &folder, &network, &unsaved).map(|()| (log, unsaved));
+                    move || storage::save(&mut log, &shared.folder, &shared.network, &records).map(|()| (log, records));
                 let saved;
                 (log, saved) = spawn_blocking(write).await.map_err(std::io::Error::other)??;
+                self.shared.state.lock().payer.handle_saved(log.next());
                 self.saved.send_replace(log.next());
-                saved.into_iter().for_each(|(entry, grounds)| self.act_on(entry, grounds));
+                receipts.extend(saved.into_iter().filter_map(|record| self.paid(record)));
             }
-            for id in resumed {
-                self.tracker.handle_saved(self.uptime(), &self.shared.state.lock(), id);
-            }
-            if !votes.is_empty() {
-                self.handing.spawn(hand_to_bank(self.shared.clone(), log.reader(), votes));
-            }
-            self.take_steps();
+            self.verified.clear();
+            self.act(&receipts);
             self.wait().await;
         }
     }
 
-    fn act_on(&mut self, entry: Entry, grounds: Option<Grounds>) {
-        let fate = if let Some(Grounds::Fate(fate)) = grounds { Some(fate) } else { None };
-        match (entry, fate) {
-            (Entry::Added(payment) | Entry::Adopted(payment), _) => {
-                let id = payment.id(&self.shared.network);
-                self.tracker.handle_saved(self.uptime(), &self.shared.state.lock(), id);
-            }
-            (Entry::Confirmed(id, _) | Entry::Dead(id, _) | Entry::Released(id, _), fate) => {
-                self.tracker.handle_settled(id);
-                let waiting = self.shared.waiting.lock().as_mut().and_then(|waiting| waiting.remove(&id));
-                waiting.into_iter().flatten().for_each(|waiter| _ = waiter.send(fate.clone()));
-            }
-            _ => {}
-        }
+    fn paid(&self, record: Record) -> Option<(PaymentId, Paid)> {
+        let (Entry::Confirmed(id), Some(ProofFile::Receipt(receipt))) = (record.entry, record.proof) else {
+            return None;
+        };
+        Some((id, Paid { receipt, confirmation: *self.verified.get(&id)? }))
     }
 
-    fn take_steps(&mut self) {
-        let steps = self.tracker.poll_steps(self.uptime(), &self.shared.state.lock());
-        let mut sends = Vec::new();
-        for step in steps {
-            match step {
-                Step::Send(payment) => sends.push(Submission::from(payment)),
-                Step::Withdraw(id) => self.courier.withdraw(id),
-                Step::Inquire(question) => {
-                    let inquirer = self.shared.inquirer.clone();
-                    self.inquiries.spawn(async move { (question.id, inquirer.inquire(question).await) });
+    fn act(&mut self, receipts: &HashMap<PaymentId, Paid>) {
+        let (mut state, mut sends) = (self.shared.state.lock(), Vec::new());
+        let State { payer, callers: Some(Callers { tasks, ends }), .. } = &mut *state else { return };
+        let submit = |sends: &mut Vec<Submission>| {
+            if !sends.is_empty() {
+                self.courier.submit(sends.drain(..)).expect("a wallet's courier has no limit of its own");
+            }
+        };
+        while let Some(action) = payer.poll_action() {
+            let shared = || self.shared.clone();
+            match action {
+                Action::Send { payment, age } => sends.push(Submission { age, ..payment.into() }),
+                Action::Withdraw(id) => {
+                    submit(&mut sends);
+                    self.courier.withdraw(id);
                 }
+                Action::Fill { route, cancels } => self.courier.resend(route, cancels),
+                Action::Inquire(inquiry) => _ = self.errands.spawn(inquire(shared(), inquiry)),
+                Action::List(question) => _ = self.errands.spawn(list(shared(), question)),
+                Action::AskBank => _ = self.errands.spawn(ask_bank(shared())),
+                Action::AskNews => _ = self.errands.spawn(ask_news(shared())),
+                Action::HandToBank(entries) => _ = self.errands.spawn(hand_to_bank(shared(), entries)),
+                Action::Signed(ticket, id) => {
+                    tasks.get(&ticket).inspect(|task| task.send_modify(|it| it.payment = Some(id)));
+                }
+                Action::Answered(ticket, answer) => {
+                    let paid = answer.as_ref().ok().and_then(|id| receipts.get(id.as_ref()?)).cloned();
+                    tasks.remove(&ticket).inspect(|task| task.send_modify(|it| it.end = Some((answer, paid))));
+                }
+                Action::Ended(id) => _ = ends.remove(&id),
             }
         }
-        self.courier.submit(sends).expect("a wallet's courier has no limit of its own");
+        drop(state);
+        submit(&mut sends);
     }
 
     async fn wait(&mut self) {
-        let timeout = self.tracker.poll_timeout().map_or(Duration::MAX, |due| due.since(self.uptime()));
+        let due = self.shared.state.lock().payer.poll_timeout();
         tokio::select! {
             () = self.shared.changed.notified() => {}
-            () = tokio::time::sleep(timeout) => {}
+            () = tokio::time::sleep(due.map_or(Duration::MAX, |due| due.since(self.shared.now().steady))) => {}
             Some(news) = self.deliveries.next() => self.take_news(news),
-            Some(Ok((id, answer))) = self.inquiries.join_next() => self.take_answer(id, answer),
-            Some(_) = self.handing.join_next() => {}
         }
         while let Some(Some(news)) = self.deliveries.next().now_or_never() {
             self.take_news(news);
         }
+        while self.errands.try_join_next().is_some() {}
     }
 
     fn take_news(&mut self, news: Vec<Delivery>) {
-        for Delivery { outcome, .. } in news {
+        let (payer, network, now) = (&mut self.shared.state.lock().payer, &self.shared.network, self.shared.now());
+        for Delivery { id, outcome, .. } in news {
             match outcome {
+                // An archive may have been first, with other votes.
+                _ if payer.outgoing(id).is_some_and(|it| it.state.is_settled()) => {}
                 Outcome::Confirmed(confirmed) => {
-                    let receipt = confirmed.receipt(&self.shared.network);
-                    let paid = Paid { receipt, confirmation: confirmed.confirmation() };
-                    self.shared.state.lock().handle_fate(SystemClock.now(), Fate::Paid(paid));
+                    let paid = Paid { receipt: confirmed.receipt(network), confirmation: confirmed.confirmation() };
+                    self.verified.insert(id, paid.confirmation);
+                    payer.handle_fate(now, Fate::Paid(paid));
                 }
-                Outcome::Holes { route, holes } => self.resend(route, &holes),
-                // A wallet holds only valid payments, and its courier does not stop on "overlaps".
-                Outcome::Invalid(_) | Outcome::Overlaps | Outcome::Dead(_) | Outcome::Contested => {}
+                Outcome::Dead(dead) => payer.handle_fate(now, Fate::Dead(dead.proof(network))),
+                Outcome::Contested | Outcome::Overlaps => payer.handle_refusal(now, id),
+                Outcome::Holes { route, holes } => payer.handle_holes(now, route, &holes),
+                Outcome::Invalid(reason) => tracing::error!(%id, %reason, "the wallet's log holds an invalid payment"),
             }
         }
-    }
-
-    fn take_answer(&mut self, id: PaymentId, answer: Answer) {
-        let Answer { fate, votes, is_contested, released_by_bank } = answer;
-        let (mut state, now) = (self.shared.state.lock(), SystemClock.now());
-        fate.into_iter().for_each(|fate| state.handle_fate(now, fate));
-        votes.iter().for_each(|votes| state.handle_votes(now, votes));
-        released_by_bank.into_iter().for_each(|total| state.handle_released_by_bank(now, total));
-        is_contested.into_iter().for_each(|is_contested| state.handle_contested(id, is_contested));
-        self.tracker.handle_inquired(self.uptime(), &state, id);
-    }
-
-    fn resend(&mut self, route: usize, holes: &[Range]) {
-        let payments = self.tracker.fill(self.uptime(), &self.shared.state.lock(), holes);
-        if !payments.is_empty() {
-            self.courier.resend(route, payments);
-        }
-    }
-
-    fn uptime(&self) -> Timestamp {
-        Timestamp::ZERO + self.started.elapsed()
     }
 }
 
-/// It stops once the bank has caught up, or cannot answer. Whoever waits for the money asks the bank again, and so brings more.
-async fn hand_to_bank(shared: Arc<Shared>, log: LogReader, votes: Vec<SavedVotes>) {
-    let expected = u128::from(shared.state.lock().released().0);
-    for saved in votes {
-        let answer = match storage::void_votes(&log, &shared.network, saved) {
-            Ok(votes) => shared.inquirer.hand_to_bank(&votes).await,
-            Err(error) => Err(error.into()),
-        };
-        match answer {
-            Ok(released) if released < expected => {}
-            Err(error) if error.retry() == Retry::No => {
-                tracing::warn!(%error, "the bank cannot count saved votes")
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.shared.state.lock().callers = None;
+    }
+}
+
+async fn inquire(shared: Arc<Shared>, inquiry: Inquiry) {
+    let fate = shared.inquirer.inquire(inquiry).await;
+    shared.tell(|state, now| state.payer.handle_finding(now, inquiry.id, fate));
+}
+
+async fn list(shared: Arc<Shared>, question: ListQuestion) {
+    let lists = shared.inquirer.read_line(shared.account, &*shared, question.is_repeat).await;
+    let listing = Listing { payments: lists.payments, is_whole: lists.failure.is_none() };
+    shared.tell(|state, now| {
+        (state.list_failure, state.is_checked) = (lists.failure, lists.is_checked);
+        state.payer.handle_listing(now, question, listing);
+    });
+}
+
+/// What the bank says of the account.
+pub(super) async fn account(shared: &Shared) -> Result<BankAnswer, Error> {
+    let (allowance, said) = shared.inquirer.ask_bank(&shared.account, "").await?;
+    Ok(BankAnswer::Account { allowance, released: said.released, horizon: said.horizon })
+}
+
+async fn ask_bank(shared: Arc<Shared>) {
+    let (answer, failure) = match account(&shared).await {
+        Ok(answer) => (answer, None),
+        Err(error) if error.retry() == Retry::No => (BankAnswer::Refused, Some(error)),
+        Err(error) => (BankAnswer::Silent, Some(error)),
+    };
+    shared.tell(|state, now| {
+        state.bank_failure = failure;
+        state.payer.handle_bank(now, answer);
+    });
+}
+
+async fn ask_news(shared: Arc<Shared>) {
+    let (_, time) = tokio::join!(shared.inquirer.learn_amendments(), shared.inquirer.time());
+    shared.tell(|state, now| state.payer.handle_news(now, News { network: shared.inquirer.amended(), time }));
+}
+
+/// It stops when the bank cannot answer. Whoever waits for the money asks the bank again, and so brings more.
+async fn hand_to_bank(shared: Arc<Shared>, entries: Vec<u64>) {
+    for entry in entries {
+        let hand = async {
+            for votes in storage::void_votes(&shared.log, &shared.network, entry)? {
+                shared.inquirer.hand_to_bank(&votes).await?;
             }
-            _ => return,
+            Ok::<_, Error>(())
+        };
+        match hand.await {
+            Ok(()) => {}
+            Err(error) if error.retry() == Retry::No => tracing::warn!(%error, "the bank cannot count a saved release"),
+            Err(_) => return,
         }
     }
 }

@@ -4,10 +4,11 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, VoidVotes, wire};
+use tallyline_payer::{Entry, InvalidEntry, Payer, Record};
+use tallyline_protocol::{Network, PaymentId, ProofFile, VoidVotes, wire};
 use tallyline_store::{Error as StoreError, Log, LogReader, Options, RealDisk, copy_check};
 
-use crate::{Entry, Error, Fate, Grounds, InvalidEntry, SavedVotes, WalletState};
+use crate::{Error, Fate};
 
 const FOLDER: &str = "log";
 const SEGMENT_BYTES: u64 = 16 << 20;
@@ -25,7 +26,7 @@ pub(super) fn open(folder: &Path) -> Result<Log, Error> {
         );
         // The note cannot go down, so each lost entry is replaced.
         for _ in log.next()..log.owed() {
-            log.append(&wire::encode(&Entry::Complete(false)), &[])?;
+            log.append(&wire::encode(&Entry::Behind(true)), &[])?;
         }
         log.sync()?;
     }
@@ -33,7 +34,7 @@ pub(super) fn open(folder: &Path) -> Result<Log, Error> {
     if !copy_check::holds(&folder).map_err(failed)? {
         if log.next() > 0 {
             tracing::warn!("the wallet may be an old copy; it will restore itself before it pays");
-            log.append(&wire::encode(&Entry::Complete(false)), &[])?;
+            log.append(&wire::encode(&Entry::Behind(true)), &[])?;
             log.sync()?;
         }
         copy_check::set(&folder).map_err(failed)?;
@@ -41,39 +42,30 @@ pub(super) fn open(folder: &Path) -> Result<Log, Error> {
     Ok(log)
 }
 
-/// Gives `state` every entry of the log.
-pub(super) fn replay(log: &LogReader, network: &Network, state: &mut WalletState) -> Result<(), Error> {
+/// Gives `payer` every entry of the log.
+pub(super) fn replay(log: &LogReader, network: &Network, payer: &mut Payer) -> Result<(), Error> {
     for number in 0..log.next() {
         let entry = wire::decode(&log.head(number)?).map_err(|_| StoreError::Corrupt { number })?;
-        let allowance = match &entry {
-            Entry::Allowed(allowance) => Some(*allowance),
-            Entry::Added(payment) | Entry::Adopted(payment) => Some(payment.terms.allowance),
-            _ => None,
-        };
         // Ids depend on the network, so this must be settled before the first payment is taken.
-        if let Some(first) = allowance.filter(|_| state.allowance().is_none())
-            && !first.signature_check(network, &state.account()).is_ok_and(|check| check.holds())
+        if let Entry::Allowed(first) = &entry && payer.allowance().is_none()
+            && !first.signature_check(network, &payer.account()).is_ok_and(|check| check.holds())
         {
             return Err(Error::WrongNetwork);
         }
-        state.replay(&entry).map_err(|InvalidEntry| StoreError::Corrupt { number })?;
+        payer.replay(&entry).map_err(|InvalidEntry| StoreError::Corrupt { number })?;
     }
     Ok(())
 }
 
-/// Makes these entries durable. A crash part-way keeps a prefix of them.
+/// Makes these records durable. A crash part-way keeps a prefix of them.
 pub(super) fn save(
     log: &mut Log,
     folder: &Path,
     network: &Network,
-    entries: &[(Entry, Option<Grounds>)],
+    records: &[Record],
 ) -> Result<(), StoreError> {
-    for (entry, grounds) in entries {
-        let proof = match grounds {
-            Some(Grounds::Fate(fate)) => fate.proof().encode(network),
-            Some(Grounds::Votes(votes)) => wire::encode(votes),
-            None => Default::default(),
-        };
+    for Record { entry, proof } in records {
+        let proof = proof.as_ref().map(|proof| proof.encode(network)).unwrap_or_default();
         log.append(&wire::encode(entry), &[&proof])?;
     }
     log.sync()?;
@@ -93,36 +85,17 @@ pub(super) fn fate(
     proof.and_then(|proof| Fate::verify(network, id, proof)).ok_or(StoreError::Corrupt { number })
 }
 
-/// The receipt that was saved with entry `number`, if there was one and it is not a cancel's.
-pub(super) fn receipt(
-    log: &LogReader,
-    network: &Network,
-    number: u64,
-) -> Result<Option<Receipt>, StoreError> {
-    Ok(match ProofFile::decode(network, &log.read(number)?.payload) {
-        Ok(ProofFile::Receipt(receipt)) if !receipt.payment().terms.is_self_payment() => Some(receipt),
-        _ => None,
-    })
+/// The receipt or the release that was saved with entry `number`, if there was one. Every archive is owed it.
+pub(super) fn owed(log: &LogReader, network: &Network, number: u64) -> Result<Option<ProofFile>, StoreError> {
+    let proof = ProofFile::decode(network, &log.read(number)?.payload).ok();
+    Ok(proof.filter(|proof| matches!(proof, ProofFile::Receipt(_) | ProofFile::Release(_))))
 }
 
-/// Saved votes, with what shows that their payment moves no money. The bank verifies them.
-pub(super) fn void_votes(
-    log: &LogReader,
-    network: &Network,
-    SavedVotes { votes, death }: SavedVotes,
-) -> Result<VoidVotes, StoreError> {
-    let saved = log.read(votes)?.payload;
-    let endorsement = match ProofFile::decode(network, &saved) {
-        Ok(ProofFile::Receipt(receipt)) => receipt.0,
-        _ => wire::decode(&saved).map_err(|_| StoreError::Corrupt { number: votes })?,
-    };
-    let rivals = |number| match ProofFile::decode(network, &log.read(number)?.payload) {
-        Ok(ProofFile::Death(proof)) => Ok(proof.rivals),
+/// The votes of the release, or of the cancel's receipt, that was saved with entry `number`. The bank verifies them.
+pub(super) fn void_votes(log: &LogReader, network: &Network, number: u64) -> Result<Vec<VoidVotes>, StoreError> {
+    match owed(log, network, number)? {
+        Some(ProofFile::Receipt(receipt)) => Ok(vec![VoidVotes::of_cancel(receipt.0)]),
+        Some(ProofFile::Release(release)) => Ok(release.voids),
         _ => Err(StoreError::Corrupt { number }),
-    };
-    Ok(VoidVotes {
-        noes: Vec::new(),
-        endorsement,
-        rivals: death.map(rivals).transpose()?.unwrap_or_default(),
-    })
+    }
 }

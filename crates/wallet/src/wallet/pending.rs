@@ -1,0 +1,151 @@
+//! A caller's hold on a task. While it lasts, a bill whose payment dies is signed again.
+
+use std::time::Duration;
+
+use tallyline_payer::{Task, Ticket};
+use tallyline_protocol::PaymentId;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::Wallet;
+use super::shared::State;
+use crate::inquiry::PATIENCE;
+use crate::{Declined, Error, Fate, POLL, Paid, PaymentState, Wait};
+
+/// What has been saved of a task.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub payment: Option<PaymentId>,
+    /// Its answer, with the receipt if the driver had that at hand.
+    pub end: Option<End>,
+}
+
+type End = (Result<Option<PaymentId>, Declined>, Option<Paid>);
+
+/// A bill that is being paid. Dropping it calls nothing off, but nothing more is signed for it.
+pub struct Pending {
+    wallet: Wallet,
+    ticket: Ticket,
+    progress: watch::Receiver<Progress>,
+    /// Whether no archive could say if the amendment that bars it is the newest.
+    pub(super) is_unchecked: bool,
+}
+
+impl Pending {
+    pub(super) fn new(wallet: &Wallet, task: Task) -> Self {
+        let (reporter, progress) = watch::channel(Progress::default());
+        let ticket = wallet.shared.tell(|state, now| {
+            let ticket = state.payer.handle_task(now, task);
+            state.callers.as_mut().map(|callers| callers.tasks.insert(ticket, reporter));
+            ticket
+        });
+        Self { wallet: wallet.clone(), ticket, progress, is_unchecked: false }
+    }
+
+    /// Waits until the bill has a saved payment. An error other than [`Error::Stopped`] means that it has none.
+    pub async fn signed(&self) -> Result<PaymentId, Error> {
+        let progress = |it: &Progress| it.payment.map(Ok).or_else(|| it.end.as_ref()?.0.clone().transpose());
+        match self.until(progress).await? {
+            Ok(id) => Ok(id),
+            Err(declined) => Err(self.explain(declined).await),
+        }
+    }
+
+    /// Waits until the bill is paid. It gives up only after [`crate::WalletOptions::patience`] without a payment.
+    pub async fn paid(&self) -> Result<Paid, Error> {
+        match self.end().await? {
+            (_, Some(paid)) => Ok(paid),
+            (id, None) => self.wallet.receipt(id.expect("a bill is answered with its payment")).await,
+        }
+    }
+
+    /// [`Self::paid`], or else [`Error::TimedOut`] if it has a payment that goes on, and [`Declined::Waiting`] if it has none.
+    /// After an error, ask the wallet for the bill anew.
+    pub async fn paid_within(&self, patience: Duration) -> Result<Paid, Error> {
+        match timeout(patience, self.paid()).await {
+            Ok(paid) => paid,
+            Err(_) => {
+                let has_ended = self.give_up(&mut self.wallet.shared.state.lock());
+                self.wallet.save().await.and(has_ended)?;
+                self.paid().await
+            }
+        }
+    }
+
+    /// What it is waiting for, unless it has ended.
+    pub fn wait(&self) -> Option<Wait> {
+        self.wallet.shared.state.lock().payer.wait(self.ticket)
+    }
+
+    /// Its open payment, if it has one.
+    pub fn payment(&self) -> Option<PaymentId> {
+        self.wallet.shared.state.lock().payer.following(self.ticket)
+    }
+
+    pub(super) async fn end(&self) -> Result<(Option<PaymentId>, Option<Paid>), Error> {
+        match self.until(|progress| progress.end.clone()).await? {
+            (Ok(id), paid) => Ok((id, paid)),
+            (Err(declined), _) => Err(self.explain(declined).await),
+        }
+    }
+
+    async fn until<T>(&self, reached: impl Fn(&Progress) -> Option<T>) -> Result<T, Error> {
+        let mut progress = self.progress.clone();
+        let mut left = self.wallet.patience;
+        loop {
+            if let Some(it) = reached(&progress.borrow_and_update()) {
+                return Ok(it);
+            }
+            match timeout(left.max(POLL), progress.changed()).await {
+                Ok(changed) => changed.map_err(|_| Error::Stopped)?,
+                Err(_) => left = self.patience_left()?,
+            }
+        }
+    }
+
+    /// Gives up if there is none. A server that has been asked always gets its time to answer.
+    fn patience_left(&self) -> Result<Duration, Error> {
+        let (mut state, patience) = (self.wallet.shared.state.lock(), self.wallet.patience);
+        let payer = &state.payer;
+        let Some(waited) = payer.unsigned_for(self.wallet.shared.now(), self.ticket) else { return Ok(patience) };
+        let is_asking = matches!(payer.wait(self.ticket), Some(Wait::Bank | Wait::History));
+        if waited >= patience && !(is_asking && waited < 2 * PATIENCE) {
+            self.give_up(&mut state)?;
+        }
+        Ok(patience.saturating_sub(waited))
+    }
+
+    /// Withdraws the task and fails with what it was waiting for, unless it has just ended.
+    fn give_up(&self, state: &mut State) -> Result<(), Error> {
+        let Some(wait) = state.payer.wait(self.ticket) else { return Ok(()) };
+        let payment = state.payer.following(self.ticket);
+        self.withdraw(state);
+        Err(payment.map_or(Declined::Waiting(wait).into(), |id| Error::TimedOut { id, state: PaymentState::Pending }))
+    }
+
+    fn withdraw(&self, state: &mut State) {
+        state.payer.handle_withdrawn(self.ticket);
+        state.callers.as_mut().map(|callers| callers.tasks.remove(&self.ticket));
+    }
+
+    async fn explain(&self, declined: Declined) -> Error {
+        let state = || self.wallet.shared.state.lock();
+        let cause = match declined {
+            Declined::Dead(id) => match self.wallet.fate(id).await {
+                Ok(Fate::Dead(proof)) => Some(Error::Dead(Box::new(proof))),
+                fate => fate.err(),
+            },
+            Declined::NoAllowance => state().bank_failure.take(),
+            Declined::NoList => state().list_failure.take(),
+            Declined::Barred(reason) => Some(crate::Barred { reason, is_unchecked: self.is_unchecked }.into()),
+            _ => None,
+        };
+        cause.unwrap_or(declined.into())
+    }
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        self.withdraw(&mut self.wallet.shared.state.lock());
+    }
+}
