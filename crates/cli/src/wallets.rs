@@ -42,9 +42,10 @@ pub struct RouteArgs {
     // See journal/bugs/Z5-hung-gateways.md.
     #[arg(long)]
     direct: bool,
-    /// How long to wait for earlier payments' votes, and then for a receipt. A payment that is signed stays saved after that
-    #[arg(long, default_value_t = DEFAULT_TIMEOUT_S)]
-    timeout_s: u64,
+    /// How long to wait for earlier payments to end, and then for a receipt. A payment that is signed stays saved after that
+    /// [default: 30, and that much beyond --within-s]
+    #[arg(long)]
+    timeout_s: Option<u64>,
 }
 
 impl WalletLocation {
@@ -95,6 +96,11 @@ impl RouteArgs {
     }
 
     pub fn patience(&self) -> Duration {
-        Duration::from_secs(self.timeout_s)
+        self.patience_beyond(Duration::ZERO)
+    }
+
+    /// By default it outlasts a deadline that is this far away.
+    pub fn patience_beyond(&self, deadline: Duration) -> Duration {
+        self.timeout_s.map_or(deadline + Duration::from_secs(DEFAULT_TIMEOUT_S), Duration::from_secs)
     }
 }

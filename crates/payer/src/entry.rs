@@ -87,6 +87,8 @@ pub struct OutgoingPayment {
     pub payment: Payment,
     /// Where it stands.
     pub state: PaymentState,
+    /// The number of the entry that added it.
+    pub entry: u64,
     /// The number of the entry that has its receipt or its proof of death. A cancel can end without either.
     pub proof: Option<u64>,
     /// Whether it was signed elsewhere.

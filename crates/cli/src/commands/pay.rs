@@ -2,15 +2,16 @@
 
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
 use tallyline_protocol::{
-    Amount, Network, PROMISED, PayBack, PaymentId, PaymentRequest, Reference, Timestamp,
+    Amount, DeathProof, MAX_LIFETIME, Network, PROMISED, PayBack, PaymentRequest, ProofFile, Reference,
 };
-use tallyline_service::{Clock, SystemClock, write_atomic};
-use tallyline_wallet::{Declined, Error, Fate, Wait, Wallet};
+use tallyline_service::write_atomic;
+use tallyline_wallet::{Bill, Declined, Error, Fate, LEAST_LIFETIME, Pending, Wait, Wallet, WalletOptions};
 
 use crate::exit::Usage;
 use crate::wallets::{RouteArgs, WalletLocation};
@@ -29,8 +30,10 @@ const LEAVE_BY: Duration = Duration::from_millis(850);
   tallyline pay --network network.toml --wallet mine --to tl1qqqj2q7x… --amount 250 --reference invoice-17
 
 With --reference or --request, running the same command again shows the same payment and never makes a second.
-A time-out is not a failure to pay: the payment is saved, and may still go through. With --json it prints `\"error\": \"timed_out\"`.
-A bill is signed only once the wallet's earlier payments have their votes. If that takes too long, it prints `\"error\": \"not_signed\"`.")]
+Without either, it pays anew, unless an equal payment is still on its way: then it finishes that one.
+A time-out is not a failure to pay: the payment is saved, and may go through until its deadline. With --json it prints `\"error\": \"timed_out\"`.
+A bill is signed only once the wallet's earlier payments have ended. If that takes too long, it prints `\"error\": \"not_signed\"`.
+A payment that misses the deadline of --within-s, or of its request, prints `\"error\": \"dead\"`, and is not made again.")]
 pub struct Args {
     /// The payee: an address such as tl1qqqj2q7x…, or the name of a devnet wallet
     #[arg(long, required_unless_present = "request", requires = "amount")]
@@ -38,12 +41,15 @@ pub struct Args {
     /// How much, in minor units
     #[arg(long, value_parser = crate::typed::amount)]
     amount: Option<u64>,
-    /// What it is for, in at most 36 bytes. Everyone can read it
+    /// What it is for, in at most 90 bytes. Everyone can read it
     #[arg(long, value_parser = name_of_a_bill)]
     reference: Option<Reference>,
     /// A till's payment request, which gives all three. It is refused once it has expired
     #[arg(long, value_name = "URI", conflicts_with_all = ["to", "amount", "reference"])]
     request: Option<String>,
+    /// The payment's deadline, from 5 to 3600. If it misses that, --receipt gets its proof of death [default: an hour]
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u64).range(LEAST_LIFETIME.as_secs()..=MAX_LIFETIME.as_secs()))]
+    within_s: Option<u64>,
     #[command(flatten)]
     paying: Paying,
 }
@@ -63,70 +69,62 @@ pub struct Paying {
     json: bool,
 }
 
-pub async fn run(Args { to, amount, reference, request, paying }: Args) -> Result<()> {
+pub async fn run(Args { to, amount, reference, request, within_s, paying }: Args) -> Result<()> {
     let network = paying.location.network()?;
     let read =
         |uri: String| PaymentRequest::from_uri(&network, &uri).map_err(|error| Usage(error.to_string()));
     let (request, payee) =
         (request.map(read).transpose()?, to.as_ref().map(|to| paying.location.account(to)).transpose()?);
-    let wallet = paying.location.open(&network, paying.sending.options(&network)).await?;
-    let began = (SystemClock.now(), Instant::now());
-    let id = match (request, payee.zip(amount)) {
-        (Some(request), _) => wallet.begin_request(&request).await,
-        (None, bill) => {
-            let (payee, amount) = bill.expect("clap requires one or the other");
-            wallet.begin(payee, Amount(amount), reference.unwrap_or(Reference::EMPTY)).await
-        }
-    };
-    if let Err(Error::Declined(Declined::Waiting(Wait::Payment(earlier)))) = id
-        && let Some(refusal) = wallet.bank_refusal(earlier).await
-    {
-        eprintln!("Validators refuse the earlier payment {earlier} for now: {refusal}.");
-    }
-    let id = id.map_err(|error| paying.not_signed(&network, error))?;
-    paying.finish(&network, &wallet, id, began, to).await
+    let bill = request.as_ref().map(Bill::from).unwrap_or_else(|| {
+        let (payee, amount) = payee.zip(amount).expect("clap requires one or the other");
+        Bill::new(payee, Amount(amount), reference.unwrap_or(Reference::EMPTY))
+    });
+    let (wallet, within) = (paying.open(&network).await?, within_s.map(Duration::from_secs));
+    let began = Instant::now();
+    let pending = wallet.start(Bill { within, finishes_equal: true, ..bill }).await;
+    paying.finish(&wallet, pending, within, began, to).await
 }
 
 impl Paying {
-    /// Reports why a payment was not begun.
-    pub fn not_signed(&self, network: &Network, error: Error) -> anyhow::Error {
-        if self.json && matches!(error, Error::Declined(Declined::Waiting(_))) {
-            println!("{}", json!({"error": "not_signed"}));
-        }
-        explain(network, error)
+    /// Opens the wallet without sending anything, so that a payment which this command repeats is still open when it is looked for.
+    pub async fn open(&self, network: &Arc<Network>) -> Result<Wallet> {
+        self.location.open(network, WalletOptions { resume: false, ..self.sending.options(network) }).await
     }
 
-    /// Waits for the receipt of a payment that has been begun, and shows it. `to` is what the user called the payee.
+    /// Waits for a bill's receipt, and shows it. `within` is its deadline, and `to` is what the user called the payee.
     pub async fn finish(
         &self,
-        network: &Network,
         wallet: &Wallet,
-        id: PaymentId,
-        (began_at, began): (Timestamp, Instant),
+        pending: Pending,
+        within: Option<Duration>,
+        began: Instant,
         to: Option<String>,
     ) -> Result<()> {
+        let network = wallet.network();
+        let paying = async {
+            pending.signed().await?;
+            pending.paid_within(self.sending.patience_beyond(within.unwrap_or_default())).await
+        };
         let paid = tokio::select! {
             biased;
-            never = warn_of_a_long_wait(id) => match never {},
-            paid = wallet.receipt_within(id, self.sending.patience()) => paid,
+            never = report_long_waits(&pending) => match never {},
+            paid = paying => paid,
         };
-        if let Err(Error::TimedOut { id, .. }) = paid
-            && let Some(refusal) = wallet.bank_refusal(id).await
-        {
-            eprintln!("Validators refuse it for now: {refusal}.");
-        }
-        if let (true, Err(Error::TimedOut { id, state })) = (self.json, &paid) {
-            println!("{}", json!({"error": "timed_out", "id": id, "state": state}));
-        }
-        let paid = paid.map_err(|error| match error {
-            Error::Dead(_) => anyhow!("payment {id} is dead: {error}"),
-            error => explain(network, error),
-        })?;
+        let is_earlier = paid.as_ref().is_ok_and(|paid| !pending.has_signed(paid.confirmation.id()));
+        drop(pending);
+        let paid = match paid {
+            Ok(paid) => paid,
+            Err(Error::Dead(proof)) => return Err(self.report_death(network, *proof, within.is_some())),
+            Err(error) => return Err(self.report_failure(wallet, error).await),
+        };
         let (id, terms, sway) =
             (paid.confirmation.id(), paid.receipt.payment().terms, paid.confirmation.sway());
         let (votes, validators) = (paid.receipt.0.votes().count(), network.quorum().validators());
         let (elapsed_ms, pay_back) =
             (began.elapsed().as_secs_f64() * 1e3, PayBack::from_reference(&terms.reference));
+        if is_earlier && terms.reference == Reference::EMPTY {
+            eprintln!("An equal payment was still on its way, so this command finished that one, and made no second.");
+        }
         if self.json {
             let mut result = json!({
                 "id": id, "state": "confirmed", "payer": terms.payer, "payee": terms.payee, "amount": terms.amount, "votes": votes,
@@ -140,7 +138,7 @@ impl Paying {
             let (amount, to) =
                 (network.currency().format(terms.amount), to.unwrap_or_else(|| terms.payee.to_string()));
             let verb = if pay_back.is_some() { "Paid back" } else { "Paid" };
-            if terms.issued_at < began_at {
+            if is_earlier {
                 println!("This bill already has its payment of {amount} to {to}. It is final.");
             } else {
                 println!("{verb} {amount} to {to} in {elapsed_ms:.0} ms. It is final.");
@@ -164,6 +162,37 @@ impl Paying {
         }
         Ok(())
     }
+
+    fn report_death(&self, network: &Network, proof: DeathProof, has_deadline: bool) -> anyhow::Error {
+        let id = proof.payment.id(network);
+        if self.json {
+            println!("{}", json!({"error": "dead", "id": id, "state": "dead"}));
+        }
+        let write = |path: &&PathBuf| write_atomic(path, ProofFile::Death(proof.clone()).encode(network)).is_ok();
+        let place = match self.receipt.as_ref().filter(|_| has_deadline).filter(write) {
+            Some(path) => format!("The proof of its death is in {}", path.display()),
+            None => "`tallyline wallet proof` writes the proof of its death".to_owned(),
+        };
+        anyhow!("payment {id} is dead: {}. {place}", Error::Dead(Box::new(proof)))
+    }
+
+    async fn report_failure(&self, wallet: &Wallet, error: Error) -> anyhow::Error {
+        if let Error::TimedOut { id, .. } | Error::Declined(Declined::Waiting(Wait::Payment(id))) = error
+            && let Some(refusal) = wallet.bank_refusal(id).await
+        {
+            eprintln!("Validators refuse payment {id} for now: {refusal}.");
+        }
+        match error {
+            Error::TimedOut { id, state } if self.json => {
+                println!("{}", json!({"error": "timed_out", "id": id, "state": state}));
+            }
+            Error::Declined(Declined::Waiting(_) | Declined::TooLate) if self.json => {
+                println!("{}", json!({"error": "not_signed"}));
+            }
+            _ => {}
+        }
+        explain(wallet.network(), error)
+    }
 }
 
 /// Shows amounts in the network's currency, and after a time-out says how to find out without paying twice.
@@ -175,7 +204,7 @@ pub fn explain(network: &Network, error: Error) -> anyhow::Error {
                 "timed out: {error}. It is saved, and `tallyline wallet resume` sends it again and tells how it ends"
             )
         }
-        Error::Declined(Declined::Waiting(Wait::Payment(_) | Wait::Postdated(_))) => {
+        Error::Declined(Declined::Waiting(Wait::Payment(_))) => {
             anyhow!("{error}. See `tallyline wallet list`, `resume` and `cancel`")
         }
         Error::Declined(Declined::Insufficient { spendable }) => {
@@ -191,12 +220,18 @@ pub fn explain(network: &Network, error: Error) -> anyhow::Error {
     }
 }
 
-async fn warn_of_a_long_wait(id: PaymentId) -> Infallible {
-    tokio::time::sleep(LONG_WAIT).await;
-    eprintln!(
-        "No receipt yet. Payment {id} is saved, and Ctrl-C does not call it off: the wallet sends it again."
-    );
-    std::future::pending().await
+async fn report_long_waits(pending: &Pending) -> Infallible {
+    let mut reported = None;
+    loop {
+        tokio::time::sleep(LONG_WAIT).await;
+        let Some(wait) = pending.wait().filter(|&wait| reported.replace(wait) != Some(wait)) else { continue };
+        match pending.payment() {
+            Some(_) => eprintln!(
+                "No receipt yet: {wait}. It is saved, and Ctrl-C does not call it off: the wallet sends it again."
+            ),
+            None => eprintln!("The bill has no payment yet: {wait}."),
+        }
+    }
 }
 
 /// A wallet takes an empty reference for none, and would pay again on every run.

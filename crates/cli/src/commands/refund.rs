@@ -4,8 +4,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use tallyline_protocol::{Amount, PayBack, PaymentId};
-use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Error, Refund, Requests, WalletOptions};
+use tallyline_wallet::{Error, Refund, Requests};
 
 use super::pay::{Paying, explain};
 
@@ -33,10 +32,8 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let network = args.paying.location.network()?;
-    // An unfinished refund must still be so when it is looked for.
-    let options = WalletOptions { resume: false, ..args.paying.sending.options(&network) };
-    let wallet = args.paying.location.open(&network, options).await?;
-    let began = (SystemClock.now(), Instant::now());
+    let wallet = args.paying.open(&network).await?;
+    let began = Instant::now();
     let original = wallet.fetch_receipt(args.payment).await?;
     let (terms, amount) = (original.receipt.payment().terms, args.amount.map(Amount));
     // Returning all of what a request has turned down is the till's own pay-back.
@@ -57,9 +54,6 @@ pub async fn run(args: Args) -> Result<()> {
         Some(pay_back) if is_all && !is_begun => Refund { amount, ..pay_back },
         _ => Refund { amount, number: args.number },
     };
-    let id = wallet
-        .begin_refund(&original, refund)
-        .await
-        .map_err(|error| args.paying.not_signed(&network, error))?;
-    args.paying.finish(&network, &wallet, id, began, None).await
+    let pending = wallet.start_pay_back(&original, refund, Vec::new()).await;
+    args.paying.finish(&wallet, pending.map_err(|error| explain(&network, error))?, None, began, None).await
 }

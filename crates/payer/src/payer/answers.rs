@@ -194,7 +194,7 @@ impl Payer {
             && !covers(&self.line.settled, payment.terms.range())
             && self.is_on_the_line(&payment.terms);
         if is_new {
-            self.allow(payment.terms.allowance);
+            self.handle_allowance(payment.terms.allowance);
             self.record(Entry::Adopted(Box::new(*payment)), None);
             self.signer.open_run = None;
         }

@@ -58,7 +58,7 @@ impl Payer {
         self.jobs.review_all();
         let BankAnswer::Account { allowance, released, horizon } = answer else { return };
         (self.bank.released, self.bank.horizon) = (Some(released), horizon);
-        self.allow(allowance);
+        self.handle_allowance(allowance);
         if self.bank.owed(self.line.released.amount()).0 == 0 {
             self.bank.handed = 0;
             return;
@@ -71,7 +71,7 @@ impl Payer {
     }
 
     /// Takes a verified allowance, if it is for this key and newer than the last.
-    pub(super) fn allow(&mut self, allowance: Allowance) {
+    pub fn handle_allowance(&mut self, allowance: Allowance) {
         let rank = |it: Allowance| (it.term, it.generation, it.limit, it.floor);
         if self.line.allowance.map(rank) < Some(rank(allowance))
             && allowance.signer.unwrap_or(self.account.key) == self.signer.key.public()

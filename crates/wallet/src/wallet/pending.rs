@@ -26,6 +26,8 @@ type End = (Result<Option<PaymentId>, Declined>, Option<Paid>);
 pub struct Pending {
     wallet: Wallet,
     ticket: Ticket,
+    /// How many entries the wallet had when this began.
+    entries: u64,
     progress: watch::Receiver<Progress>,
     /// Whether no archive could say if the amendment that bars it is the newest.
     pub(super) is_unchecked: bool,
@@ -34,12 +36,12 @@ pub struct Pending {
 impl Pending {
     pub(super) fn new(wallet: &Wallet, task: Task) -> Self {
         let (reporter, progress) = watch::channel(Progress::default());
-        let ticket = wallet.shared.tell(|state, now| {
+        let (ticket, entries) = wallet.shared.tell(|state, now| {
             let ticket = state.payer.handle_task(now, task);
             state.callers.as_mut().map(|callers| callers.tasks.insert(ticket, reporter));
-            ticket
+            (ticket, state.payer.entries())
         });
-        Self { wallet: wallet.clone(), ticket, progress, is_unchecked: false }
+        Self { wallet: wallet.clone(), ticket, entries, progress, is_unchecked: false }
     }
 
     /// Waits until the bill has a saved payment. An error other than [`Error::Stopped`] means that it has none.
@@ -75,6 +77,11 @@ impl Pending {
     /// What it is waiting for, unless it has ended.
     pub fn wait(&self) -> Option<Wait> {
         self.wallet.shared.state.lock().payer.wait(self.ticket)
+    }
+
+    /// Whether the payment `id` was signed here since this began, and so is not one that the bill already had.
+    pub fn has_signed(&self, id: PaymentId) -> bool {
+        self.wallet.payment(id).is_some_and(|it| !it.is_adopted && it.entry >= self.entries)
     }
 
     /// Its open payment, if it has one.

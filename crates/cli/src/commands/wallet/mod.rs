@@ -55,7 +55,7 @@ pub enum Args {
     },
     /// Send every unsettled payment again, wait for the outcomes, and offer the archives the receipts that they lack
     Resume(SendArgs),
-    /// Try to call off an unsettled payment. It may be paid all the same, or get stuck
+    /// Try to call off an unsettled payment. It may be paid all the same
     Cancel {
         #[command(flatten)]
         send_args: SendArgs,
@@ -155,11 +155,6 @@ async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
     for (name, amount, advice) in [
         ("in flight", balance.in_flight, "see `tallyline wallet list` and `resume`"),
         (
-            "contested",
-            balance.contested,
-            "part of what is in flight, stuck behind a split vote; ask your bank",
-        ),
-        (
             "unclaimed",
             balance.unclaimed,
             "part of what is spendable; the next payment first gets it back from your bank",
@@ -202,31 +197,16 @@ async fn proof(common: &CommonArgs, id: PaymentId, file: &std::path::Path, relea
     Ok(())
 }
 
-/// The votes in the proofs of every settled payment that claims some of the same money.
 async fn release_proof(wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
-    let (network, mut payments) = (wallet.network(), Vec::new());
-    for outgoing in wallet.payments().iter().filter(|it| {
-        matches!(it.state, PaymentState::Confirmed | PaymentState::Dead) && it.payment.terms.overlaps(terms)
-    }) {
-        match wallet.fate(outgoing.id).await? {
-            Fate::Paid(paid) => payments.push(paid.receipt.0),
-            Fate::Dead(death) => payments.extend(death.rivals),
-        }
-    }
-    let proof = ReleaseProof {
-        voids: payments
-            .into_iter()
-            .filter(|it| it.payment.terms.is_self_payment())
-            .map(tallyline_protocol::VoidVotes::of_cancel)
-            .collect(),
-    };
-    proof.verify(network).context("nothing can be shown to be due back")?;
+    let proof = wallet.release_proof(terms.range()).await?;
+    proof.verify(wallet.network()).context("nothing can be shown to be due back")?;
     Ok(ProofFile::Release(proof))
 }
 
 async fn cancel(send_args: &SendArgs, id: PaymentId) -> Result<()> {
     let wallet = send_args.open(false).await?;
     let mut race = wallet.cancel(id).await.inspect_err(|_| warn_if_behind(&wallet))?;
+    race.retain(|&cancel| cancel != id);
     race.push(id);
     send_args.see_out(&wallet, race).await?;
     match wallet.fate(id).await {
