@@ -5,32 +5,32 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{MAX_ISSUED_AHEAD, PayBack, Terms};
+use tallyline_protocol::{PayBack, RequestReference, Terms};
 use tallyline_service::api::client::CallError;
-use tallyline_service::{Clock, SystemClock};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::request_files::RequestFiles;
+use super::judging::Judgement;
+use super::order_files::OrderFiles;
 use super::store::Saved;
 use super::{Disposition, Requests};
 use crate::inquiry::PATIENCE;
 use crate::queue::WorkQueue;
 use crate::retry::PROMISED;
-use crate::{Declined, Error, Inquirer, OutgoingPayment, Paid, Refund, Wallet};
+use crate::{Declined, Error, Inquirer, Paid, Refund, Wallet};
 
 /// The queue of pay-backs. It starts from the first taking again when any process gives the till a request that an earlier payment may
 /// have named.
 pub(super) struct PayBackQueue {
-    files: Arc<RequestFiles>,
-    /// The queue, and the [mark](RequestFiles::reopened_mark) that it was started with.
+    files: Arc<OrderFiles>,
+    /// The queue, and the [mark](OrderFiles::reopened_mark) that it was started with.
     current: watch::Receiver<(String, Arc<WorkQueue>)>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl PayBackQueue {
     /// `start` is given the mark, which it must make part of the queue's seal.
-    pub fn start(files: Arc<RequestFiles>, start: impl Fn(String) -> WorkQueue + Send + 'static) -> Self {
+    pub fn start(files: Arc<OrderFiles>, start: impl Fn(String) -> WorkQueue + Send + 'static) -> Self {
         let start = move |mark: String| (mark.clone(), Arc::new(start(mark)));
         let ((replace, current), watched) = (watch::channel(start(files.reopened_mark())), files.clone());
         let task = tokio::spawn(async move {
@@ -67,14 +67,23 @@ impl PayBacks {
     /// Succeeds once nothing of the payment is owed to its payer.
     pub async fn settle(&self, saved: Saved) -> Result<(), Error> {
         let (paid, id) = (&saved.paid, saved.paid.confirmation.id());
-        // This ends its request, if that can be done.
-        if self.requests.decide(paid).await? == Disposition::Unrequested {
-            self.requests.note_unrequested(paid).await?;
+        let Terms { payer, payee, amount, reference, .. } = paid.receipt.payment().terms;
+        let mut judgement = self.requests.judge(paid, Vec::new(), false).await?;
+        if judgement.disposition == Disposition::Unrequested && RequestReference::parse(&reference).is_some()
+        {
+            self.requests.on_disk(move |files| files.note_unrequested(reference)).await?;
+            judgement = self.requests.judge(paid, Vec::new(), false).await?;
         }
-        let Some(refund) = self.requests.pay_back(paid).await? else { return Ok(()) };
+        let Some(kept) = judgement.owed else { return Ok(()) };
+        // Another till may have returned this payment, or the one that this till takes for the sale.
+        let mut returns = Vec::new();
+        for id in kept.iter().map(|terms| terms.id(self.inquirer.network())).chain([id]).collect::<Vec<_>>() {
+            returns.extend(self.requests.archives.returns(id, PROMISED).await.0);
+        }
+        let Judgement { owed, returned, .. } = self.requests.judge(paid, returns, false).await?;
+        let Some(while_kept) = owed.filter(|_| returned < Some(amount)) else { return Ok(()) };
         // The wallet checks these too, but need not be opened for them.
         self.inquirer.credit(paid).await?;
-        let Terms { payer, payee, .. } = paid.receipt.payment().terms;
         if payer.bank != payee.bank {
             // Any stranger can cause a pay-back, so the network file is not trusted to know of a suspension.
             if !self.inquirer.await_amendments().await {
@@ -83,31 +92,21 @@ impl PayBacks {
             }
             self.inquirer.clears(payee.bank, payer.bank).await?;
         }
-        let outcome = self.requests.wallet.with(|wallet| self.pay_back(wallet, paid, refund)).await;
+        let outcome = self.requests.wallet.with(|wallet| self.pay_back(wallet, paid, while_kept)).await;
         outcome.inspect_err(|error| tracing::warn!(%id, %error, "a payment is not paid back yet"))
     }
 
-    async fn pay_back(&self, wallet: Wallet, paid: &Paid, refund: Refund) -> Result<(), Error> {
-        // A merchant's refund counts against the pay-back, and may yet die.
-        let unfinished = || {
-            let is_for_it = |it: &OutgoingPayment| {
-                PayBack::from_reference(&it.payment.terms.reference)
-                    .is_some_and(|it| it.original == paid.confirmation.id())
-            };
-            wallet.payments().into_iter().find(|it| !it.state.is_settled() && is_for_it(it))
+    async fn pay_back(&self, wallet: Wallet, paid: &Paid, while_kept: Vec<Terms>) -> Result<(), Error> {
+        let refund = Refund { amount: None, number: Some(PayBack::AUTOMATIC) };
+        let pending = wallet.start_pay_back(paid, refund, while_kept).await?;
+        let paying = async {
+            pending.signed().await?;
+            pending.paid_within(PATIENCE).await
         };
-        while let Some(earlier) = unfinished() {
-            wallet.fate_within(earlier.id, PATIENCE).await?;
-        }
-        // A postdated pay-back would hold up every later bill and keep. A fresh receipt shows that the clock is not fast.
-        let now = SystemClock.now();
-        if now.since(paid.confirmation.timestamp()) > MAX_ISSUED_AHEAD && self.inquirer.is_ahead(now).await {
-            return Err(Error::FastClock);
-        }
-        match wallet.begin_refund(paid, refund).await {
+        match paying.await {
             // The merchant has refunded all of it already.
-            Err(Error::Declined(Declined::TooMuch { .. })) if unfinished().is_none() => Ok(()),
-            id => wallet.receipt_within(id?, PATIENCE).await.map(drop),
+            Err(Error::Declined(Declined::TooMuch { .. })) => Ok(()),
+            paid => paid.map(drop),
         }
     }
 }
