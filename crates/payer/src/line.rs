@@ -172,7 +172,14 @@ impl Line {
     }
 
     fn add(&mut self, id: PaymentId, payment @ Payment { terms, .. }: Payment, is_adopted: bool) {
-        let outgoing = OutgoingPayment { id, payment, state: PaymentState::Pending, entry: self.entries, proof: None, is_adopted };
+        let outgoing = OutgoingPayment {
+            id,
+            payment,
+            state: PaymentState::Pending,
+            entry: self.entries,
+            proof: None,
+            is_adopted,
+        };
         self.payments.insert(id, Box::new(outgoing));
         if terms.is_self_payment() {
             // A bill on its range would race it.

@@ -15,7 +15,9 @@ use crate::{Declined, Mark, PaymentState};
 pub enum Error {
     #[error(transparent)]
     Declined(#[from] Declined),
-    #[error("it missed its deadline, was cancelled or lost to another payment, so it paid nobody; the bill can be paid again")]
+    #[error(
+        "it missed its deadline, was cancelled or lost to another payment, so it paid nobody; the bill can be paid again"
+    )]
     Dead(Box<DeathProof>),
     /// The waiting ended, and the payment did not. It is saved, and [`crate::Wallet::fate`] tells how it ends.
     #[error("payment {id} is {state}")]
@@ -107,9 +109,7 @@ impl Error {
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
             Self::BankUnchecked(_) => Retry::Later,
-            Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => {
-                Retry::Later
-            }
+            Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => Retry::Later,
             _ => Retry::No,
         }
     }

@@ -71,7 +71,11 @@ impl Inquirer {
                     .json(&Lookup { payment: Base64(wire::encode(&payment)) }),
                 None => http.get(format!("{archive}/v1/payments/{id}?proof=true")),
             };
-            call::<PaymentStatus>(request.query(&[("wait_ms", PROMISED.as_millis() as u64)]), PROMISED + PATIENCE).await
+            call::<PaymentStatus>(
+                request.query(&[("wait_ms", PROMISED.as_millis() as u64)]),
+                PROMISED + PATIENCE,
+            )
+            .await
         };
         let mut answers: FuturesUnordered<_> = self.archives().iter().map(|it| ask(&it.http)).collect();
         while let Some(answer) = answers.next().await {
@@ -85,7 +89,12 @@ impl Inquirer {
 
     /// Reads an account's line from every archive, since one that is quick may be behind, or lie. A majority is enough, unless
     /// it `is_thorough`. Once one has finished, the others are waited for only briefly, or while they bring proofs.
-    pub(crate) async fn read_line(&self, account: Account, reader: &impl LineReader, is_thorough: bool) -> Lists {
+    pub(crate) async fn read_line(
+        &self,
+        account: Account,
+        reader: &impl LineReader,
+        is_thorough: bool,
+    ) -> Lists {
         let read = async |archive: &str| {
             self.read_settled(archive, account, reader).await?;
             self.read_list(archive, account, reader.known()).await
@@ -115,7 +124,9 @@ impl Inquirer {
             let url = format!("{archive}/v1/payments?pays_back={id}&limit={PAGE}");
             let found: History = call(self.http().await.ok()?.get(url), PATIENCE).await.ok()?;
             let mut amounts = HashMap::new();
-            for status in found.payments.iter().filter(|it| (it.payer, it.payee) == (original.payee, original.payer)) {
+            for status in
+                found.payments.iter().filter(|it| (it.payer, it.payee) == (original.payee, original.payer))
+            {
                 let terms = self.receipt(status.id).await.ok()??.receipt.payment().terms;
                 let is_back = (terms.payer, terms.payee) == (original.payee, original.payer);
                 (is_back && PayBack::from_reference(&terms.reference)?.original == id).then_some(())?;
@@ -127,7 +138,12 @@ impl Inquirer {
         answers.any(|shown| std::future::ready(shown.is_some())).await
     }
 
-    async fn read_settled(&self, archive: &str, account: Account, reader: &impl LineReader) -> Result<(), CallError> {
+    async fn read_settled(
+        &self,
+        archive: &str,
+        account: Account,
+        reader: &impl LineReader,
+    ) -> Result<(), CallError> {
         let (http, network) = (self.http().await?, self.network());
         loop {
             let from = reader.known();
@@ -140,7 +156,9 @@ impl Inquirer {
             for proof in settled.proofs {
                 let proof = ProofFile::decode(network, &proof.0).ok();
                 let settlement = proof.and_then(|proof| Settlement::verify(network, &account, proof));
-                reader.take(settlement.ok_or_else(|| lie("it gives a proof that does not hold for the account"))?);
+                reader.take(
+                    settlement.ok_or_else(|| lie("it gives a proof that does not hold for the account"))?,
+                );
                 tokio::task::coop::consume_budget().await;
             }
             if !settled.more {
@@ -153,13 +171,20 @@ impl Inquirer {
     }
 
     /// Also returns whether the archive says that it may lack something.
-    async fn read_list(&self, archive: &str, account: Account, above: Offset) -> Result<(Vec<Listed>, bool), CallError> {
-        let url = format!("{archive}/v1/accounts/{account}/payments?direction=outgoing&above={above}&limit={PAGE}");
+    async fn read_list(
+        &self,
+        archive: &str,
+        account: Account,
+        above: Offset,
+    ) -> Result<(Vec<Listed>, bool), CallError> {
+        let url =
+            format!("{archive}/v1/accounts/{account}/payments?direction=outgoing&above={above}&limit={PAGE}");
         let (http, started) = (self.http().await?, Instant::now());
         let (mut found, mut cursor) = (HashMap::<PaymentId, Listed>::new(), None::<String>);
         while started.elapsed() < PATIENCE * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32 {
             let list: History = page(|| http.get(&url).query(&[("cursor", &cursor)])).await?;
-            let payments: Result<Vec<Payment>, _> = list.payments.iter().map(|it| wire::decode(&it.payment.0)).collect();
+            let payments: Result<Vec<Payment>, _> =
+                list.payments.iter().map(|it| wire::decode(&it.payment.0)).collect();
             let payments = payments.map_err(|_| lie("it lists something that is not a payment"))?;
             let ids = Payment::verify_each(self.network(), &payments);
             for ((id, payment), status) in ids.into_iter().zip(payments).zip(&list.payments) {

@@ -9,8 +9,8 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tallyline_payer::Inquiry;
 use tallyline_protocol::{
-    Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile,
-    Receipt, ServiceInfo, Timestamp, VoidVotes, wire,
+    Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile, Receipt, ServiceInfo,
+    Timestamp, VoidVotes, wire,
 };
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Filed, PaymentStatus, Proof, State, Status};
@@ -154,7 +154,8 @@ impl Inquirer {
         let (http, majority) = (self.http().await.ok()?, self.archives().len() / 2 + 1);
         let ask =
             |archive: &ServiceInfo| call::<Status>(http.get(format!("{}/v1/status", archive.http)), PATIENCE);
-        let (mut answers, mut times): (FuturesUnordered<_>, _) = (self.archives().iter().map(ask).collect(), Vec::new());
+        let (mut answers, mut times): (FuturesUnordered<_>, _) =
+            (self.archives().iter().map(ask).collect(), Vec::new());
         while times.len() < majority {
             times.extend(answers.next().await?.ok().map(|status| status.now));
         }
@@ -206,7 +207,9 @@ impl Inquirer {
     /// Gives an archive a release.
     pub(crate) async fn hand_in_release(&self, archive: &str, release: &ProofFile) -> Result<(), CallError> {
         let proof = Proof { proof: Base64(release.encode(&self.network)) };
-        call::<Filed>(self.http().await?.post(format!("{archive}/v1/releases")).json(&proof), PATIENCE).await.map(drop)
+        call::<Filed>(self.http().await?.post(format!("{archive}/v1/releases")).json(&proof), PATIENCE)
+            .await
+            .map(drop)
     }
 
     /// The network, with the amendments that have been verified.

@@ -25,8 +25,12 @@ pub use error::Error;
 pub use identity::Identity;
 pub use inquiry::{Barred, Inquirer};
 pub use mark::{BadMark, Mark};
-pub use tallyline_payer::{Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Wait};
-pub use till::{Disposition, Events, Holdup, Inbox, Order, RequestState, Requests, Returned, Taking, Terminal, Till};
+pub use tallyline_payer::{
+    Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Wait,
+};
+pub use till::{
+    Disposition, Events, Holdup, Inbox, Order, RequestState, Requests, Returned, Taking, Terminal, Till,
+};
 pub use wallet::{Pending, Wallet, WalletOptions};
 
 /// How often to look at what cannot be waited on: another process's files, or a bank's balance. People do not notice it.

@@ -106,7 +106,12 @@ impl WorkQueue {
                     async move {
                         let (receipt, source) = match proof? {
                             Some((ProofFile::Receipt(receipt), source)) => (receipt, source),
-                            Some((release, _)) => return inquirer.hand_in_release(&url, &release).await.map_err(Error::Archive),
+                            Some((release, _)) => {
+                                return inquirer
+                                    .hand_in_release(&url, &release)
+                                    .await
+                                    .map_err(Error::Archive);
+                            }
                             None => return Ok(()),
                         };
                         let id = receipt.payment().id(inquirer.network());

@@ -123,7 +123,9 @@ impl Paying {
         let (elapsed_ms, pay_back) =
             (began.elapsed().as_secs_f64() * 1e3, PayBack::from_reference(&terms.reference));
         if is_earlier && terms.reference == Reference::EMPTY {
-            eprintln!("An equal payment was still on its way, so this command finished that one, and made no second.");
+            eprintln!(
+                "An equal payment was still on its way, so this command finished that one, and made no second."
+            );
         }
         if self.json {
             let mut result = json!({
@@ -168,7 +170,8 @@ impl Paying {
         if self.json {
             println!("{}", json!({"error": "dead", "id": id, "state": "dead"}));
         }
-        let write = |path: &&PathBuf| write_atomic(path, ProofFile::Death(proof.clone()).encode(network)).is_ok();
+        let write =
+            |path: &&PathBuf| write_atomic(path, ProofFile::Death(proof.clone()).encode(network)).is_ok();
         let place = match self.receipt.as_ref().filter(|_| has_deadline).filter(write) {
             Some(path) => format!("The proof of its death is in {}", path.display()),
             None => "`tallyline wallet proof` writes the proof of its death".to_owned(),
@@ -224,7 +227,9 @@ async fn report_long_waits(pending: &Pending) -> Infallible {
     let mut reported = None;
     loop {
         tokio::time::sleep(LONG_WAIT).await;
-        let Some(wait) = pending.wait().filter(|&wait| reported.replace(wait) != Some(wait)) else { continue };
+        let Some(wait) = pending.wait().filter(|&wait| reported.replace(wait) != Some(wait)) else {
+            continue;
+        };
         match pending.payment() {
             Some(_) => eprintln!(
                 "No receipt yet: {wait}. It is saved, and Ctrl-C does not call it off: the wallet sends it again."

@@ -64,8 +64,15 @@ impl Payer {
             return;
         }
         // It does not say which points it lacks. So the newest go first, then older ones, and after the oldest the newest again.
-        let entries: Vec<_> =
-            self.line.releases.iter().rev().skip(self.bank.handed).take(AT_ONCE).map(|&(entry, _)| entry).collect();
+        let entries: Vec<_> = self
+            .line
+            .releases
+            .iter()
+            .rev()
+            .skip(self.bank.handed)
+            .take(AT_ONCE)
+            .map(|&(entry, _)| entry)
+            .collect();
         self.bank.handed = (self.bank.handed + entries.len()) % self.line.releases.len();
         self.act(Action::HandToBank(entries));
     }

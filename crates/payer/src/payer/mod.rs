@@ -15,7 +15,8 @@ use jobs::Jobs;
 pub use signing::LEAST_LIFETIME;
 use signing::Signer;
 use tallyline_protocol::{
-    Account, Allowance, Amount, Network, Offset, PROMISED, PaymentId, ProofFile, Range, Reference, SecretKey, Terms, Timestamp,
+    Account, Allowance, Amount, Network, Offset, PROMISED, PaymentId, ProofFile, Range, Reference, SecretKey,
+    Terms, Timestamp,
 };
 
 use crate::clock::Clock;

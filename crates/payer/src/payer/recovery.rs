@@ -140,9 +140,11 @@ impl Payer {
 
     /// A cancel that is under way is seen through as well. It may expire, or turn out to need cutting.
     pub(super) fn cancel_what_is_called_off(&mut self, now: Now) {
-        let under_way = self.line.open_cancels().map(|cancel| cancel.id).filter(|id| self.tracker.sent.contains(id));
+        let under_way =
+            self.line.open_cancels().map(|cancel| cancel.id).filter(|id| self.tracker.sent.contains(id));
         let called_off = self.line.called_off.iter().copied().filter(|_| self.is_cancelling);
-        let ranges: Vec<_> = called_off.chain(under_way).map(|id| self.line.payment(id).terms.range()).collect();
+        let ranges: Vec<_> =
+            called_off.chain(under_way).map(|id| self.line.payment(id).terms.range()).collect();
         if !ranges.is_empty() && !self.cancel(now, &ranges) {
             self.list.want();
         }

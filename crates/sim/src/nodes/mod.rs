@@ -1,7 +1,6 @@
 //! The processes. Each honest one drives production state machines in the order that its real shell does.
 
 mod conduct;
-mod device;
 mod dialer;
 mod fleet;
 mod gateway;
@@ -69,7 +68,7 @@ pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
         Address::Auditor => unreachable!("the judge runs the audit"),
         Address::Rogue => Box::new(rogue::Rogue::start(context)),
         Address::Wallet => Box::new(wallet::Wallet::start(context)),
-        Address::Device(number) => Box::new(device::Device::start(context, number)?),
+        Address::Device(_) => unimplemented!("devices do not run the payer yet"),
         Address::Fleet(number) => Box::new(fleet::Fleet::start(context, number)),
         Address::Reader(_) => Box::new(reader::Reader::start(context)),
     })
@@ -79,7 +78,6 @@ pub(crate) fn create_log(scenario: &Scenario, address: Address, disk: &FaultyDis
     if address.keeper_of().is_some() {
         open_chain(scenario, address, disk).and_then(|mut chain| chain.create()).expect("a new disk works");
     } else if let Address::Device(_) = address {
-        device::Device::create(disk).expect("a new disk works");
     }
 }
 

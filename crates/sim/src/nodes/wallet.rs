@@ -7,9 +7,7 @@ use std::time::Duration;
 use tallyline_protocol::Range;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromGateway, ToGateway};
-use tallyline_wallet::{
-    Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission, retry, to_resend,
-};
+use tallyline_wallet::{Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission, retry};
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode};
@@ -105,7 +103,12 @@ impl Wallet {
         self.resends_from = context.now + retry::SILENCE;
         let sent =
             context.scenario.payments.iter().filter(|it| it.kind == Kind::Riddled && it.due <= context.now);
-        self.courier.handle_resend(route, to_resend(holes, sent.map(|it| &it.payment)));
+        self.courier.handle_resend(
+            route,
+            sent.map(|it| it.payment)
+                .filter(|it| holes.iter().any(|hole| hole.overlaps(&it.terms.range())))
+                .collect(),
+        );
     }
 
     fn handle_confirmed(&mut self, context: &mut Context, confirmed: &Confirmed) {

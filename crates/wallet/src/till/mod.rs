@@ -36,7 +36,7 @@ use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;
 use store::{Saved, TillStore};
 use stream::Stream;
-use tallyline_protocol::{ProofFile, Account, Amount, Network};
+use tallyline_protocol::{Account, Amount, Network, ProofFile};
 use tallyline_service::api::client;
 use tallyline_store::TablesError;
 pub use terminal::Terminal;
@@ -150,7 +150,9 @@ impl Till {
         let early = requests.clone();
         tasks.spawn(async move { _ = early.paid_back_until().await });
         let (saved, inquirer) = (Arc::downgrade(&store), Arc::new(Inquirer::new(network)));
-        let receipt = move |number| read(&saved, number).map(|it| Some((ProofFile::Receipt(it.paid.receipt), it.source)));
+        let receipt = move |number| {
+            read(&saved, number).map(|it| Some((ProofFile::Receipt(it.paid.receipt), it.source)))
+        };
         let forwarding = WorkQueue::forwarding(&home, &inquirer, &count, seal(&store), receipt);
         Ok(Self {
             store,

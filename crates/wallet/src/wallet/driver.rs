@@ -30,7 +30,11 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub fn new(shared: Arc<Shared>, (courier, deliveries): (Courier, Deliveries), saved: watch::Sender<u64>) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        (courier, deliveries): (Courier, Deliveries),
+        saved: watch::Sender<u64>,
+    ) -> Self {
         Self { shared, courier, deliveries, saved, verified: HashMap::new(), errands: JoinSet::new() }
     }
 
@@ -50,8 +54,10 @@ impl Driver {
             if !records.is_empty() {
                 let shared = self.shared.clone();
                 // A crash here loses only payments that nobody has seen, and proofs that can be had again.
-                let write =
-                    move || storage::save(&mut log, &shared.folder, &shared.network, &records).map(|()| (log, records));
+                let write = move || {
+                    storage::save(&mut log, &shared.folder, &shared.network, &records)
+                        .map(|()| (log, records))
+                };
                 let saved;
                 (log, saved) = spawn_blocking(write).await.map_err(std::io::Error::other)??;
                 self.shared.state.lock().payer.handle_saved(log.next());
@@ -98,7 +104,9 @@ impl Driver {
                 }
                 Action::Answered(ticket, answer) => {
                     let paid = answer.as_ref().ok().and_then(|id| receipts.get(id.as_ref()?)).cloned();
-                    tasks.remove(&ticket).inspect(|task| task.send_modify(|it| it.end = Some((answer, paid))));
+                    tasks
+                        .remove(&ticket)
+                        .inspect(|task| task.send_modify(|it| it.end = Some((answer, paid))));
                 }
                 Action::Ended(id) => _ = ends.remove(&id),
             }
@@ -121,20 +129,24 @@ impl Driver {
     }
 
     fn take_news(&mut self, news: Vec<Delivery>) {
-        let (payer, network, now) = (&mut self.shared.state.lock().payer, &self.shared.network, self.shared.now());
+        let (payer, network, now) =
+            (&mut self.shared.state.lock().payer, &self.shared.network, self.shared.now());
         for Delivery { id, outcome, .. } in news {
             match outcome {
                 // An archive may have been first, with other votes.
                 _ if payer.outgoing(id).is_some_and(|it| it.state.is_settled()) => {}
                 Outcome::Confirmed(confirmed) => {
-                    let paid = Paid { receipt: confirmed.receipt(network), confirmation: confirmed.confirmation() };
+                    let paid =
+                        Paid { receipt: confirmed.receipt(network), confirmation: confirmed.confirmation() };
                     self.verified.insert(id, paid.confirmation);
                     payer.handle_fate(now, Fate::Paid(paid));
                 }
                 Outcome::Dead(dead) => payer.handle_fate(now, Fate::Dead(dead.proof(network))),
                 Outcome::Contested | Outcome::Overlaps => payer.handle_refusal(now, id),
                 Outcome::Holes { route, holes } => payer.handle_holes(now, route, &holes),
-                Outcome::Invalid(reason) => tracing::error!(%id, %reason, "the wallet's log holds an invalid payment"),
+                Outcome::Invalid(reason) => {
+                    tracing::error!(%id, %reason, "the wallet's log holds an invalid payment")
+                }
             }
         }
     }
@@ -194,7 +206,9 @@ async fn hand_to_bank(shared: Arc<Shared>, entries: Vec<u64>) {
         };
         match hand.await {
             Ok(()) => {}
-            Err(error) if error.retry() == Retry::No => tracing::warn!(%error, "the bank cannot count a saved release"),
+            Err(error) if error.retry() == Retry::No => {
+                tracing::warn!(%error, "the bank cannot count a saved release")
+            }
             Err(_) => return,
         }
     }

@@ -17,7 +17,8 @@ pub use pending::Pending;
 use shared::{Shared, State};
 use tallyline_payer::{Entry, Payer, Task};
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, SecretKey, Terms, random, wire,
+    Account, Amount, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, SecretKey, Terms, random,
+    wire,
 };
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -117,9 +118,15 @@ impl Wallet {
         }
         let (progress, saved) = watch::channel(log.next());
         let (reader, network) = (log.reader(), shared.network.clone());
-        let owed = move |number| Ok(storage::owed(&reader, &network, number)?.map(|it| (it, Source::Network)));
-        let forwarding =
-            WorkQueue::forwarding(&shared.folder, &shared.inquirer, &saved, |done| Some(done.to_string()), owed);
+        let owed =
+            move |number| Ok(storage::owed(&reader, &network, number)?.map(|it| (it, Source::Network)));
+        let forwarding = WorkQueue::forwarding(
+            &shared.folder,
+            &shared.inquirer,
+            &saved,
+            |done| Some(done.to_string()),
+            owed,
+        );
         let driver = tokio::spawn(Driver::new(shared.clone(), courier, progress).run(log));
         Ok(Self {
             shared,

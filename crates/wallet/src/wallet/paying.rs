@@ -34,7 +34,12 @@ impl Wallet {
 
     /// Signs and saves one payment for a bill, and starts sending it. Unlike [`Self::pay`], it signs no other if that dies. An
     /// error other than [`Error::Stopped`] means that it was not signed.
-    pub async fn begin(&self, payee: Account, amount: Amount, reference: Reference) -> Result<PaymentId, Error> {
+    pub async fn begin(
+        &self,
+        payee: Account,
+        amount: Amount,
+        reference: Reference,
+    ) -> Result<PaymentId, Error> {
         self.start(Bill::new(payee, amount, reference)).await.signed().await
     }
 
@@ -49,13 +54,23 @@ impl Wallet {
     }
 
     /// As [`Self::pay`], for a pay-back. See [`Self::start_pay_back`].
-    pub async fn pay_back(&self, original: &Paid, refund: Refund, while_kept: Vec<Terms>) -> Result<Paid, Error> {
+    pub async fn pay_back(
+        &self,
+        original: &Paid,
+        refund: Refund,
+        while_kept: Vec<Terms>,
+    ) -> Result<Paid, Error> {
         self.start_pay_back(original, refund, while_kept).await?.paid().await
     }
 
     /// As [`Self::start`], for paying back all or part of a payment to this account, once the bank has credited it. If
     /// `while_kept` has any payments, it is signed only while one of those has not gone back in full.
-    pub async fn start_pay_back(&self, paid: &Paid, refund: Refund, while_kept: Vec<Terms>) -> Result<Pending, Error> {
+    pub async fn start_pay_back(
+        &self,
+        paid: &Paid,
+        refund: Refund,
+        while_kept: Vec<Terms>,
+    ) -> Result<Pending, Error> {
         let original = paid.receipt.payment().terms;
         if original.payee != self.account() || !original.can_be_paid_back() {
             return Err(Declined::NotRefundable.into());
@@ -63,7 +78,9 @@ impl Wallet {
         let credit = || self.shared.inquirer.credit(paid);
         let allowance = patiently(credit, |error| matches!(error, Error::NotCredited(_))).await?;
         self.shared.tell(|state, _| state.payer.handle_allowance(allowance));
-        Ok(self.start_task(original.payer, Task::PayBack(Box::new(Return { original, refund, while_kept }))).await)
+        Ok(self
+            .start_task(original.payer, Task::PayBack(Box::new(Return { original, refund, while_kept })))
+            .await)
     }
 
     async fn start_task(&self, payee: Account, task: Task) -> Pending {
@@ -77,12 +94,16 @@ impl Wallet {
 
     /// [`Self::receipt`], or [`Error::TimedOut`].
     pub async fn receipt_within(&self, id: PaymentId, patience: Duration) -> Result<Paid, Error> {
-        timeout(patience, self.receipt(id)).await.map_err(|_| Error::TimedOut { id, state: PaymentState::Pending })?
+        timeout(patience, self.receipt(id))
+            .await
+            .map_err(|_| Error::TimedOut { id, state: PaymentState::Pending })?
     }
 
     /// [`Self::fate`], or [`Error::TimedOut`].
     pub async fn fate_within(&self, id: PaymentId, patience: Duration) -> Result<Fate, Error> {
-        timeout(patience, self.fate(id)).await.map_err(|_| Error::TimedOut { id, state: PaymentState::Pending })?
+        timeout(patience, self.fate(id))
+            .await
+            .map_err(|_| Error::TimedOut { id, state: PaymentState::Pending })?
     }
 
     /// Waits until the bill of the payment `id` is paid, or fails with [`Error::Dead`]. It signs no other payment for the bill.

@@ -114,7 +114,9 @@ impl Pending {
     fn patience_left(&self) -> Result<Duration, Error> {
         let (mut state, patience) = (self.wallet.shared.state.lock(), self.wallet.patience);
         let payer = &state.payer;
-        let Some(waited) = payer.unsigned_for(self.wallet.shared.now(), self.ticket) else { return Ok(patience) };
+        let Some(waited) = payer.unsigned_for(self.wallet.shared.now(), self.ticket) else {
+            return Ok(patience);
+        };
         let is_asking = matches!(payer.wait(self.ticket), Some(Wait::Bank | Wait::History));
         if waited >= patience && !(is_asking && waited < 2 * PATIENCE) {
             self.give_up(&mut state)?;
@@ -127,7 +129,10 @@ impl Pending {
         let Some(wait) = state.payer.wait(self.ticket) else { return Ok(()) };
         let payment = state.payer.following(self.ticket);
         self.withdraw(state);
-        Err(payment.map_or(Declined::Waiting(wait).into(), |id| Error::TimedOut { id, state: PaymentState::Pending }))
+        Err(payment.map_or(Declined::Waiting(wait).into(), |id| Error::TimedOut {
+            id,
+            state: PaymentState::Pending,
+        }))
     }
 
     fn withdraw(&self, state: &mut State) {
@@ -144,7 +149,9 @@ impl Pending {
             },
             Declined::NoAllowance => state().bank_failure.take(),
             Declined::NoList => state().list_failure.take(),
-            Declined::Barred(reason) => Some(crate::Barred { reason, is_unchecked: self.is_unchecked }.into()),
+            Declined::Barred(reason) => {
+                Some(crate::Barred { reason, is_unchecked: self.is_unchecked }.into())
+            }
             _ => None,
         };
         cause.unwrap_or(declined.into())

@@ -49,7 +49,13 @@ pub(super) struct Callers {
 
 impl State {
     pub fn new(payer: Payer) -> Self {
-        Self { payer, callers: Some(Callers::default()), bank_failure: None, list_failure: None, is_checked: false }
+        Self {
+            payer,
+            callers: Some(Callers::default()),
+            bank_failure: None,
+            list_failure: None,
+            is_checked: false,
+        }
     }
 }
 

@@ -47,7 +47,8 @@ pub(super) fn replay(log: &LogReader, network: &Network, payer: &mut Payer) -> R
     for number in 0..log.next() {
         let entry = wire::decode(&log.head(number)?).map_err(|_| StoreError::Corrupt { number })?;
         // Ids depend on the network, so this must be settled before the first payment is taken.
-        if let Entry::Allowed(first) = &entry && payer.allowance().is_none()
+        if let Entry::Allowed(first) = &entry
+            && payer.allowance().is_none()
             && !first.signature_check(network, &payer.account()).is_ok_and(|check| check.holds())
         {
             return Err(Error::WrongNetwork);
@@ -92,7 +93,11 @@ pub(super) fn owed(log: &LogReader, network: &Network, number: u64) -> Result<Op
 }
 
 /// The votes of the release, or of the cancel's receipt, that was saved with entry `number`. The bank verifies them.
-pub(super) fn void_votes(log: &LogReader, network: &Network, number: u64) -> Result<Vec<VoidVotes>, StoreError> {
+pub(super) fn void_votes(
+    log: &LogReader,
+    network: &Network,
+    number: u64,
+) -> Result<Vec<VoidVotes>, StoreError> {
     match owed(log, network, number)? {
         Some(ProofFile::Receipt(receipt)) => Ok(vec![VoidVotes::of_cancel(receipt.0)]),
         Some(ProofFile::Release(release)) => Ok(release.voids),

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use common::CommonArgs;
 use serde_json::json;
-use tallyline_protocol::{BankIndex, PaymentId, ProofFile, ReleaseProof, SecretKey, Terms};
+use tallyline_protocol::{BankIndex, PaymentId, ProofFile, SecretKey, Terms};
 use tallyline_service::write_atomic;
-use tallyline_wallet::{Declined, Error, Fate, Mark, PaymentState, Wallet, WalletOptions};
+use tallyline_wallet::{Declined, Error, Fate, Mark, Wallet, WalletOptions};
 
 use super::pay::explain;
 use crate::exit::Usage;
