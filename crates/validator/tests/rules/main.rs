@@ -10,5 +10,6 @@ mod later_rounds;
 mod pruning;
 mod restarts;
 mod rig;
+mod speed;
 mod stamping;
 mod voter;
