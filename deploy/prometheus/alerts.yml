@@ -36,6 +36,11 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations: { summary: "A bank will soon have as many accounts as {{ $labels.instance }} keeps for one" }
+      - alert: ProposalsNearQuota
+        expr: tallyline_validator_later_quota_used_percent > 50
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "An archive's proposals have used half of the memory that {{ $labels.instance }} keeps for them" }
       - alert: DiskFilling
         expr: predict_linear(tallyline_validator_disk_free_bytes[15m], 3600) < 1e9
         for: 5m

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use tallyline_devnet::Role::{Archive, Gateway, Validator, Witness};
-use tallyline_devnet::{Node, Plan, Role};
+use tallyline_devnet::{Node, Role};
 use tallyline_protocol::ValidatorIndex;
 use tallyline_protocol::wire::{self, FromArchive, ToArchive};
 
@@ -148,8 +148,8 @@ fn an_archive_stops_a_validator_whose_disks_both_went_back() {
 }
 
 /// With no gateway to show a validator what it has forgotten.
-fn with_three_archives() -> Rig {
-    let mut rig = Rig::start(&Plan { archives: 3, banks: 0, key_only_banks: 2, ..Plan::default() });
+fn without_gateways() -> Rig {
+    let mut rig = Rig::without_banks();
     rig.kill(Gateway, 0..2);
     rig
 }
@@ -164,7 +164,7 @@ fn assert_waits(rig: &Rig) {
 
 #[test]
 fn old_disks_wait_for_a_majority_of_the_archives_though_those_are_switched_off() {
-    let mut rig = with_three_archives();
+    let mut rig = without_gateways();
     rig.kill(Archive, 2..3);
     roll_back(&mut rig, |rig| {
         vote_into_the_archives(rig, 2);
@@ -179,7 +179,7 @@ fn old_disks_wait_for_a_majority_of_the_archives_though_those_are_switched_off()
 
 #[test]
 fn the_operators_word_stands_in_for_the_archives_once() {
-    let mut rig = with_three_archives();
+    let mut rig = without_gateways();
     rig.kill(Archive, 0..2);
     for _ in 0..2 {
         [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
@@ -193,7 +193,7 @@ fn the_operators_word_stands_in_for_the_archives_once() {
 
 #[test]
 fn a_validator_that_starts_with_its_witness_waits_for_slow_archives_however_often_it_is_started() {
-    let mut rig = with_three_archives();
+    let mut rig = without_gateways();
     roll_back(&mut rig, |rig| {
         vote_into_the_archives(rig, 3);
         (0..3).for_each(|archive| rig.processes.pause(Archive.node(archive)).unwrap());

@@ -38,3 +38,4 @@ mod rig;
 mod settling;
 mod status;
 mod usage;
+mod voting;
