@@ -5,7 +5,7 @@ use tallyline_link::{Backoff, Receiver, Sender, connect};
 use tallyline_protocol::wire::{self, Answer, FromValidator, Greeting, ToValidator};
 use tallyline_protocol::{
     Account, Allowance, Amount, BankIndex, Bundle, BundleError, Confirmation, Offset, Payment, ProofFile,
-    PublicKey, Reference, SecretKey, Sequence, Terms, Verdict, sample,
+    PublicKey, Range, Run, SecretKey, Sequence, Terms, Verdict, sample,
 };
 use tallyline_service::api::BINARY;
 use tallyline_service::{Clock, Problem, SystemClock};
@@ -34,21 +34,15 @@ pub async fn dial(address: &str, node: &PublicKey, key: Option<&SecretKey>) -> (
 }
 
 impl Rig {
-    /// A payment to a new payee, so that two calls give rivals and never the same payment.
+    /// A payment to a new payee, so that two calls give rivals and never the same payment. All are of one run, so they go in any order.
     pub fn terms(&self, offset: u64, amount: u64) -> Terms {
         let (network, bank) = (self.devnet.network(), self.devnet.keys(Role::Bank.node(0)).unwrap().signing);
         let payer = Account { bank: BankIndex(0), key: payer().public() };
-        Terms {
-            network: network.tag(),
-            payer,
-            payee: Account { bank: BankIndex(1), key: SecretKey::generate().public() },
-            offset: Offset(offset),
-            amount: Amount(amount),
-            floor: Offset(0),
-            issued_at: SystemClock.now(),
-            reference: Reference::EMPTY,
-            allowance: Allowance::issue(network, &bank, &payer, Offset(LIMIT)),
-        }
+        let payee = Account { bank: BankIndex(1), key: SecretKey::generate().public() };
+        let (start, allowance) = (Offset(offset), Allowance::issue(network, &bank, &payer, Offset(LIMIT)));
+        let terms =
+            Terms::new(network, payer, payee, Range { start, end: start }, SystemClock.now(), allowance);
+        Terms { amount: Amount(amount), known: Offset(0), run: Some(Run([1; 16])), ..terms }
     }
 
     pub fn payment(&self, offset: u64, amount: u64) -> Payment {

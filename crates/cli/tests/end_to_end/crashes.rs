@@ -48,7 +48,7 @@ fn a_wallet_fails_over_between_gateways_or_does_without() {
 fn a_wallet_pays_a_bill_once_while_any_or_all_archives_are_frozen() {
     let mut rig = Rig::whole();
     let mut bills = 0;
-    for archive in 0..2 {
+    for archive in 0..3 {
         rig.processes.pause(Archive.node(archive)).unwrap();
         // A busy machine can slow any one payment. A wallet that waited for the archives would be slow every time.
         eventually("a bill is paid without waiting for the archives", || {
@@ -60,7 +60,7 @@ fn a_wallet_pays_a_bill_once_while_any_or_all_archives_are_frozen() {
             (paid["elapsed_ms"].as_f64().unwrap() < 3000.0).then_some(())
         });
     }
-    (0..2).for_each(|archive| rig.processes.resume(Archive.node(archive)).unwrap());
+    (0..3).for_each(|archive| rig.processes.resume(Archive.node(archive)).unwrap());
     rig.assert_audit(bills);
 }
 

@@ -299,7 +299,7 @@ fn extent(rig: &Rig) -> (Sequence, Sequence) {
 fn pruning_waits_for_archives_and_a_pruned_witness_restores_the_ranges() {
     let validator = toml::toml! { retention_s = 0  tuning = { segment_kib = 4, checkpoint_cycle_kib = 4 } };
     let tuning = [(Validator, validator), (Witness, toml::toml! { segment_kib = 4 })].into();
-    let mut rig = Rig::start(&Plan { banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    let mut rig = Rig::start(&Plan { archives: 2, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
     rig.kill(Archive, 1..2);
     let payment = rig.payment(0, 10);
     let stamped = rig.offer(0, &[payment]).unwrap().vote.unwrap().sequence;
@@ -325,7 +325,7 @@ fn pruning_waits_for_archives_and_a_pruned_witness_restores_the_ranges() {
 fn what_archives_said_before_they_lost_their_disks_prunes_nothing() {
     let validator = toml::toml! { retention_s = 5  tuning = { segment_kib = 1, checkpoint_cycle_kib = 4 } };
     let tuning = [(Validator, validator)].into();
-    let mut rig = Rig::start(&Plan { banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    let mut rig = Rig::start(&Plan { archives: 2, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
     let grow = |rig: &Rig, seals| {
         let end = extent(rig).1.0 + seals;
         eventually("the log has grown", || Some(extent(rig)).filter(|(_, next)| next.0 >= end)).0
@@ -361,7 +361,7 @@ fn a_full_validator_starts_without_writing_and_prunes_once_both_archives_hold_it
     let validator =
         toml::toml! { retention_s = 3600  tuning = { segment_kib = 1, checkpoint_cycle_kib = 4 } };
     let tuning = [(Validator, validator)].into();
-    let mut rig = Rig::start(&Plan { banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    let mut rig = Rig::start(&Plan { archives: 2, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
     rig.kill(Archive, 1..2);
     let stamped = rig.offer(0, &[rig.payment(0, 1)]).unwrap().vote.unwrap().sequence;
     (1..30).for_each(|offset| rig.stamp_at(0..1, rig.payment(offset, 1)));
@@ -388,7 +388,7 @@ fn a_full_validator_starts_without_writing_and_prunes_once_both_archives_hold_it
 #[test]
 fn a_full_validator_blames_the_archives_only_while_they_hold_up_pruning() {
     let tuning = [(Validator, toml::toml! { tuning = { checkpoint_cycle_kib = 4 } })].into();
-    let mut rig = Rig::start(&Plan { banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    let mut rig = Rig::start(&Plan { archives: 2, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
     rig.kill(Archive, 1..2);
     (0..5).for_each(|offset| rig.stamp_at(0..1, rig.payment(offset, 1)));
     reconfigure(&mut rig, Validator.node(0), |config| {

@@ -38,7 +38,7 @@ fn a_wallet_remembers_every_payment_that_left_it() {
     const BILLS: u64 = 20;
     let mut rig = Rig::whole();
     // With no archive to restore from, a forgotten payment would be signed again, and its twin would never confirm.
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     let (dir, power) = (rig.devnet.dir(), Power::on(&[&rig.devnet.wallet("alice")]));
     for bill in 0..BILLS {
         let line = format!("pay --dir . --from alice --to bob --amount 7 --json --reference bill-{bill}");
@@ -71,7 +71,7 @@ fn a_till_keeps_every_taking_that_it_reported() {
         drop(till);
         power.cut();
     }
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     assert_eq!(rig.wallet("bob", "watch --count 4"), reported);
 }
 
