@@ -58,20 +58,27 @@ impl Payer {
         self.jobs.review_all();
         let BankAnswer::Account { allowance, released, horizon } = answer else { return };
         (self.bank.released, self.bank.horizon) = (Some(released), horizon);
-        self.allow(allowance);
+        self.handle_allowance(allowance);
         if self.bank.owed(self.line.released.amount()).0 == 0 {
             self.bank.handed = 0;
             return;
         }
         // It does not say which points it lacks. So the newest go first, then older ones, and after the oldest the newest again.
-        let entries: Vec<_> =
-            self.line.releases.iter().rev().skip(self.bank.handed).take(AT_ONCE).copied().collect();
+        let entries: Vec<_> = self
+            .line
+            .releases
+            .iter()
+            .rev()
+            .skip(self.bank.handed)
+            .take(AT_ONCE)
+            .map(|&(entry, _)| entry)
+            .collect();
         self.bank.handed = (self.bank.handed + entries.len()) % self.line.releases.len();
         self.act(Action::HandToBank(entries));
     }
 
     /// Takes a verified allowance, if it is for this key and newer than the last.
-    pub(super) fn allow(&mut self, allowance: Allowance) {
+    pub fn handle_allowance(&mut self, allowance: Allowance) {
         let rank = |it: Allowance| (it.term, it.generation, it.limit, it.floor);
         if self.line.allowance.map(rank) < Some(rank(allowance))
             && allowance.signer.unwrap_or(self.account.key) == self.signer.key.public()

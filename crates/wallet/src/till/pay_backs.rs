@@ -5,9 +5,8 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{MAX_ISSUED_AHEAD, PayBack, RequestReference, Terms};
+use tallyline_protocol::{PayBack, RequestReference, Terms};
 use tallyline_service::api::client::CallError;
-use tallyline_service::{Clock, SystemClock};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -18,7 +17,7 @@ use super::{Disposition, Requests};
 use crate::inquiry::PATIENCE;
 use crate::queue::WorkQueue;
 use crate::retry::PROMISED;
-use crate::{Declined, Error, Inquirer, OutgoingPayment, Paid, Refund, Wallet};
+use crate::{Declined, Error, Inquirer, Paid, Refund, Wallet};
 
 /// The queue of pay-backs. It starts from the first taking again when any process gives the till a request that an earlier payment may
 /// have named.
@@ -97,28 +96,17 @@ impl PayBacks {
         outcome.inspect_err(|error| tracing::warn!(%id, %error, "a payment is not paid back yet"))
     }
 
-    async fn pay_back(&self, wallet: Wallet, paid: &Paid, _while_kept: Vec<Terms>) -> Result<(), Error> {
+    async fn pay_back(&self, wallet: Wallet, paid: &Paid, while_kept: Vec<Terms>) -> Result<(), Error> {
         let refund = Refund { amount: None, number: Some(PayBack::AUTOMATIC) };
-        // A merchant's refund counts against the pay-back, and may yet die.
-        let unfinished = || {
-            let is_for_it = |it: &OutgoingPayment| {
-                PayBack::from_reference(&it.payment.terms.reference)
-                    .is_some_and(|it| it.original == paid.confirmation.id())
-            };
-            wallet.payments().into_iter().find(|it| !it.state.is_settled() && is_for_it(it))
+        let pending = wallet.start_pay_back(paid, refund, while_kept).await?;
+        let paying = async {
+            pending.signed().await?;
+            pending.paid_within(PATIENCE).await
         };
-        while let Some(earlier) = unfinished() {
-            wallet.fate_within(earlier.id, PATIENCE).await?;
-        }
-        // A postdated pay-back would hold up every later bill and keep. A fresh receipt shows that the clock is not fast.
-        let now = SystemClock.now();
-        if now.since(paid.confirmation.timestamp()) > MAX_ISSUED_AHEAD && self.inquirer.is_ahead(now).await {
-            return Err(Error::FastClock);
-        }
-        match wallet.begin_refund(paid, refund).await {
+        match paying.await {
             // The merchant has refunded all of it already.
-            Err(Error::Declined(Declined::TooMuch { .. })) if unfinished().is_none() => Ok(()),
-            id => wallet.receipt_within(id?, PATIENCE).await.map(drop),
+            Err(Error::Declined(Declined::TooMuch { .. })) => Ok(()),
+            paid => paid.map(drop),
         }
     }
 }
