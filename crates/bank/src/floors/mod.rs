@@ -1,5 +1,8 @@
 //! Surveying accounts and raising their floors. [`crate::ledger::Floors`] decides; this file does the I/O.
 
+#[cfg(test)]
+mod tests;
+
 use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::sync::Arc;
