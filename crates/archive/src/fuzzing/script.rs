@@ -57,7 +57,7 @@ pub fn script(sample: &Sample, rng: &mut StdRng, payers: u64) -> Script {
         };
         seen.iter().filter(|&&(payer, id)| votes(payer, id) >= needed).map(|&(_, id)| id).collect()
     };
-    let dead: BTreeSet<_> = with(quorum.fatal(), false);
+    let dead: BTreeSet<_> = with(quorum.size(), false);
     let votes = chosen.iter().map(|(&(_, validator), &id)| (id, ValidatorIndex(validator)));
     Script {
         steps,

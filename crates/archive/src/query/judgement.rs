@@ -170,7 +170,7 @@ impl QueryContext<'_> {
         if *position == self.rows.rows.len()
             && let Some(next @ [payer, ..]) = self.rows.next
         {
-            let limit = (4 * *position).clamp(MIN_ROWS, MAX_PAGE_ROWS);
+            let limit = (*position / 4).clamp(MIN_ROWS, MAX_PAGE_ROWS);
             let mut page = self.store.index.outgoing.scan(
                 next..=[payer, u64::MAX, u64::MAX],
                 Direction::Ascending,

@@ -2,7 +2,7 @@
 
 use tallyline_protocol::wire::{decode, encode};
 use tallyline_protocol::{
-    Endorsement, Offset, Part, Payment, ProofFile, Receipt, Signature, Stamp, Terms, Timestamp, Verdict,
+    Endorsement, Part, Payment, ProofFile, Receipt, Signature, Stamp, Terms, Timestamp, Verdict,
 };
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{
@@ -92,12 +92,12 @@ async fn a_payment_dies_when_its_rivals_gain_votes_even_after_a_restart() {
     rig.stamp(&(0..50).map(|offset| rig.payment(0, 2, offset, 1)).collect::<Vec<_>>(), [5], &[]);
     rig.stamp(&[cancel], [0], &[]);
     assert_eq!(rig.state(&payment).await, State::Pending);
-    rig.stamp(&[cancel], [1], &[]);
-    assert_eq!(rig.state(&payment).await, State::Contested);
+    rig.stamp(&[cancel], 1..4, &[]);
+    assert_eq!(rig.state(&payment).await, State::Pending);
     archive.stop();
 
     let _archive = rig.start(0).await;
-    rig.stamp(&[cancel], 2..5, &[]);
+    rig.stamp(&[cancel], [4], &[]);
     assert_eq!((rig.state(&payment).await, rig.state(&cancel).await), (State::Dead, State::Confirmed));
     assert_eq!(rig.state(&rig.payment(0, 1, 5010, 1)).await, State::Pending, "it only touches a dead one");
     let mut bank = Bank::default();
@@ -128,8 +128,8 @@ async fn the_votes_of_a_payment_without_a_proof_can_be_verified() {
     assert_eq!((rig.state(&payment).await, voters(&payment).await), (State::Pending, 3));
     rig.stamp(&[rig.payment(5, 2, 0, 1), payment], [3], &[]);
     rig.stamp(&[rival], 4..6, &[]);
-    assert_eq!((rig.state(&payment).await, voters(&payment).await), (State::Contested, 4));
-    assert_eq!((rig.state(&rival).await, voters(&rival).await), (State::Dead, 2));
+    assert_eq!((rig.state(&payment).await, voters(&payment).await), (State::Pending, 4));
+    assert_eq!((rig.state(&rival).await, voters(&rival).await), (State::Pending, 2));
 }
 
 #[tokio::test]
@@ -206,20 +206,6 @@ async fn a_fork_whose_sides_went_to_different_archives_is_found() {
     assert_eq!(accusations(&rig, 1).await, [(5, "fork".to_owned())]);
 }
 
-#[tokio::test]
-async fn a_payment_below_too_many_floors_is_contested_and_never_dead() {
-    let rig = Rig::new().await;
-    let (sample, _archive) = (&rig.committee.sample, rig.start(0).await);
-    let [below, at_the_floor] = [rig.payment(0, 1, 0, 10), rig.payment(0, 1, 10, 10)];
-    let later =
-        Terms { floor: Offset(10), ..sample.terms(0, 1, 20, 1) }.sign(rig.network(), &sample.wallet(0));
-    rig.stamp(&[below, at_the_floor], 0..2, &[]);
-    rig.stamp(&[later], 0..3, &[]);
-    assert_eq!(rig.state(&below).await, State::Pending, "two of the three voted for it first");
-    rig.stamp(&[later], 3..6, &[]);
-    assert_eq!((rig.state(&below).await, rig.state(&at_the_floor).await), (State::Contested, State::Pending));
-}
-
 /// A receipt with the logged votes of 0 to 3, and one that validator 5 signed for this place in its log.
 fn receipt_with_a_lie(rig: &Rig, payment: Payment, sequence: u64, timestamp: Timestamp) -> Proof {
     let (bundle, sample) = (rig.stamp(&[payment], 0..4, &[]), &rig.committee.sample);
@@ -274,26 +260,13 @@ async fn a_receipt_is_on_disk_before_it_is_acknowledged() {
 }
 
 #[tokio::test]
-async fn a_floor_counts_however_many_later_payments_carry_one() {
-    let rig = Rig::new().await;
-    let (sample, _archive) = (&rig.committee.sample, rig.start(0).await);
-    let later = |offset| {
-        Terms { floor: Offset(10), ..sample.terms(0, 1, offset, 1) }.sign(rig.network(), &sample.wallet(0))
-    };
-    rig.stamp(&[rig.payment(0, 1, 0, 10)], 0..2, &[]);
-    rig.stamp(&[later(10)], 2..4, &[]);
-    rig.stamp(&(11..40).map(later).collect::<Vec<_>>(), [0], &[]);
-    assert_eq!(rig.state(&rig.payment(0, 1, 0, 10)).await, State::Contested);
-}
-
-#[tokio::test]
 async fn a_payment_dies_and_reaches_its_bank_though_thousands_of_weak_rivals_hide_the_strong_one() {
     let rig = Rig::new().await;
     let (payment, _archive) = (rig.payment(0, 1, 0, 6000), rig.start(0).await);
     let weak: Vec<_> = (0..5000).map(|offset| rig.payment(0, 2, offset, 1)).collect();
     weak.chunks(1000).for_each(|weak| _ = rig.stamp(weak, [4], &[]));
     rig.stamp(&[payment], [5], &[]);
-    rig.stamp(&[rig.payment(0, 2, 5999, 1)], 0..2, &[]);
+    rig.stamp(&[rig.payment(0, 2, 5999, 1)], 0..4, &[]);
     assert_eq!(rig.state(&payment).await, State::Dead);
     rig.follow_feed(&mut Bank::default(), |bank| bank.void == [rig.id(&payment)].into()).await;
 }

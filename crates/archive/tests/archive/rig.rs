@@ -1,6 +1,6 @@
 //! Six scripted validators, real archives, and a client that verifies all that it is served.
 //!
-//! With six, β is 1, a quorum is 5, and 3 votes for rivals kill.
+//! With six, β is 1, a quorum is 5, and support is 3.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;

@@ -198,7 +198,10 @@ async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
         ("/v1/payments?reference=", "malformed", false),
         ("/v1/payments?reference=order", "malformed", false),
         ("/v1/payments?reference=3137&amount=5", "malformed", false),
-        (&format!("/v1/payments?reference={zeros}{zeros}"), "malformed", false),
+        (&format!("/v1/payments?reference={zeros}{zeros}{zeros}"), "malformed", false),
+        ("/v1/payments?label=3137", "malformed", false),
+        (&format!("/v1/expiry?payee={}&amount=5&reference=3137", rig.account(0)), "malformed", false),
+        (&format!("/v1/accounts/{}/settled?from=-1", rig.account(0)), "malformed", false),
         ("/v1/accounts/alice/payments", "malformed", false),
         ("/v1/banks/0/feed?cursor=tomorrow", "malformed", false),
         ("/v1/banks/3/feed", "unknown_bank", false),
@@ -210,6 +213,7 @@ async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
     let junk = serde_json::json!({"proof": "AAAA", "payment": "AAAA"});
     assert_eq!(rig.post::<PaymentStatus>("/v1/receipts", &junk).await.unwrap_err().code, "invalid_receipt");
     assert_eq!(rig.post::<PaymentStatus>("/v1/payments/lookup", &junk).await.unwrap_err().code, "malformed");
+    assert_eq!(rig.post::<PaymentStatus>("/v1/releases", &junk).await.unwrap_err().code, "invalid_release");
     let document: serde_json::Value = rig.get("/openapi.json").await.unwrap();
-    assert_eq!(document["paths"].as_object().unwrap().len(), 20);
+    assert_eq!(document["paths"].as_object().unwrap().len(), 23);
 }

@@ -11,8 +11,8 @@ use rand::{RngExt, SeedableRng};
 use tallyline_audit::{Books, Cut, Fault, Log, Progress, Records, Source, Wanted};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Fate, Offset, Payment, PaymentId, Record, Sequence, Signature, Stamp, Terms,
-    Timestamp, ValidatorIndex,
+    Ballot, Body, Bundle, BundleRoot, Fate, Offset, Payment, PaymentId, Record, Round, Sequence, Signature,
+    Stamp, Terms, Timestamp, ValidatorIndex,
 };
 use tallyline_reader::{Followed, Options, View};
 use tallyline_store::FaultyDisk;
@@ -38,13 +38,18 @@ impl History {
         let (network, mut payments) = (&sample.network, Vec::new());
         for _ in 0..14 {
             let (payer, offset) = (rng.random_range(0..4), rng.random_range(0..30));
-            let floor = Offset(if rng.random_ratio(1, 6) { offset } else { 0 });
-            let terms = Terms { floor, ..sample.terms(payer, 9, offset, rng.random_range(1..7)) };
+            let (known, payee) = (
+                Offset(if rng.random_ratio(1, 6) { 0 } else { offset }),
+                if rng.random_ratio(1, 4) { payer } else { 9 },
+            );
+            let terms = Terms { known, ..sample.terms(payer, payee, offset, rng.random_range(1..7)) };
             payments.push(terms.sign(network, &sample.wallet(payer)));
         }
         let (mut bundles, mut records) = (BTreeMap::new(), Vec::new());
         let mut logs = vec![(None::<Record>, Vec::<Terms>::new()); validators.into()];
-        for _ in 0..16 {
+        // These are past their deadlines at all but two validators.
+        let doomed: Vec<_> = payments.iter().take(3).map(|payment| payment.terms).collect();
+        for round in [0; 16].into_iter().chain([1; 6]).map(Round) {
             let mut chosen: Vec<Payment> = payments.sample(rng, 3).copied().collect();
             let is_forged = rng.random_ratio(1, 3);
             chosen.iter_mut().filter(|_| is_forged).take(2).for_each(|it| it.signature = Signature([1; 64]));
@@ -54,11 +59,18 @@ impl History {
                 if (is_forged && !lies) || rng.random_ratio(1, 3) {
                     continue;
                 }
-                let mut stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
+                let mut stamp = Stamp { bundle: bundle.root(), ballot: Ballot::new(round) };
                 for (index, Payment { terms, .. }) in bundle.payments().iter().enumerate() {
-                    let is_floored = |it: &Terms| it.payer == terms.payer && terms.offset < it.floor;
-                    let is_refused = stamped.iter().any(|it| it.overlaps(terms) || is_floored(it));
-                    if if lies { rng.random_ratio(1, 3) } else { is_refused } {
+                    let is_refused = stamped.iter().any(|it| it == terms || it.is_rival(terms));
+                    if round != Round::FIRST {
+                        if terms.is_self_payment() || !doomed.contains(terms) {
+                            stamp.ballot.abstain(index)
+                        } else {
+                            stamp.ballot.say_no(index)
+                        }
+                    } else if doomed.contains(terms) && validator > 1 {
+                        stamp.ballot.say_no(index);
+                    } else if if lies { rng.random_ratio(1, 3) } else { is_refused } {
                         stamp.ballot.abstain(index);
                     } else {
                         stamped.push(*terms);
@@ -123,8 +135,8 @@ impl History {
         let mut context = QueryContext::new(&writer.store);
         let verdict = |id| {
             let known = context.find(id).unwrap()?;
-            let fate = context.judge(&known).unwrap().fate;
-            let status = context.status(&known, fate);
+            let judged = context.judge(&known).unwrap();
+            let (fate, status) = (judged.fate, context.status(&known, &judged));
             (status.votes > 0).then_some((id, (fate, status.votes, status.timestamp)))
         };
         self.ids().filter_map(verdict).collect()

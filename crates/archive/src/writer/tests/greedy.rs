@@ -6,7 +6,6 @@ use std::time::Duration;
 use tallyline_protocol::{
     BankIndex, Bundle, MAX_SEAL_STAMPS, Offset, Payment, Receipt, Signature, Stamp, Terms,
 };
-use tallyline_service::api::archive::State;
 
 use super::Bank;
 use super::incomplete::Stage;
@@ -39,7 +38,7 @@ fn a_long_search_holds_up_neither_a_confirmation_nor_another_accounts_search() {
     stage.wait();
     assert_eq!(stage.confirmed(), 1);
     assert!(stage.writer.searches.len() > 900);
-    let next = || stage.writer.searches.run_next(&stage.writer.store).unwrap().unwrap().copy.address();
+    let next = || stage.writer.searches.run_next(&stage.writer.store).unwrap().unwrap().bundle;
     assert_ne!(next(), next());
 }
 
@@ -95,8 +94,9 @@ fn anyones_copies_of_an_accounts_payments_do_not_lengthen_its_history() {
     for offset in 0..50 {
         stage.stamp_but(0..5, &[&own[..], &[stage.sample.payment(2, 1, offset, 1)]].concat(), 0..20);
     }
-    let page =
-        QueryContext::new(&stage.writer.store).outgoing(&own[0].terms.payer, Default::default(), 20).unwrap();
+    let page = QueryContext::new(&stage.writer.store)
+        .outgoing(&own[0].terms.payer, Offset(0), Default::default(), 20)
+        .unwrap();
     assert_eq!((page.payments.len(), page.next), (20, None));
 }
 
@@ -223,7 +223,10 @@ fn work_of_a_history(copies: u64) -> usize {
     stage.wait();
     stage.writer.indexer.start_checkpoint().and_then(|()| stage.writer.indexer.finish_checkpoint()).unwrap();
     let mut context = QueryContext::new(&stage.writer.store);
-    assert_eq!(context.outgoing(&own[0].terms.payer, Default::default(), 10).unwrap().payments.len(), 10);
+    assert_eq!(
+        context.outgoing(&own[0].terms.payer, Offset(0), Default::default(), 10).unwrap().payments.len(),
+        10
+    );
     context.work
 }
 
@@ -279,7 +282,7 @@ fn a_known_forgers_vote_lists_a_payment_only_once_it_is_checked_and_still_counts
         let mut context = QueryContext::new(&stage.writer.store);
         let page = context.outgoing(&own.terms.payer, Offset(0), Default::default(), limit).unwrap();
         assert_eq!(page.next, None, "forgeries are listed");
-        Vec::from_iter(page.payments.iter().map(|listed| (listed.amount, listed.state)))
+        Vec::from_iter(page.payments.iter().map(|listed| (listed.amount, listed.noes)))
     };
     stage.stamp([0], &[own]);
     // Its first forgeries are listed, and even saved, until their review convicts it.
@@ -287,13 +290,13 @@ fn a_known_forgers_vote_lists_a_payment_only_once_it_is_checked_and_still_counts
     stage = stage.restart();
     stage.wait();
     stage.stamp([5], &Vec::from_iter((100..200).map(forge).chain([rival])));
-    assert_eq!(history(&stage, 1), [(1, State::Pending)]);
+    assert_eq!(history(&stage, 1), [(1, 0)]);
     stage.stamp(1..3, &[own]);
     stage.stamp([3], &[stage.sample.payment(0, 1, 0, 3)]);
     stage.wait();
     for _ in 0..2 {
         assert_eq!(history(&stage, 3).len(), 3);
-        assert!(history(&stage, 3).contains(&(1, State::Contested)));
+        assert!(history(&stage, 3).contains(&(1, 2)));
         stage = stage.restart();
     }
 }

@@ -9,9 +9,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Bundle, Payment, Record, Stamp, Timestamp};
-use tallyline_reader::{Followed, Resend};
+use tallyline_reader::Followed;
 use tallyline_store::FaultyDisk;
 
+use super::Resend;
 use crate::address::{Bitmap, Location};
 use crate::fuzzing::script::review;
 use crate::writer::Writer;
@@ -288,7 +289,7 @@ fn play_on(writer: &mut Writer, world: &mut World, until: u32) -> usize {
         }
         writer.take(&world.step(Vec::new(), 3), world.now()).unwrap();
         while writer.review_next(world.now()).unwrap() {}
-        sent += writer.poll_resend(world.now()).unwrap().map_or(0, |resend| {
+        sent += writer.poll_resend(world.now()).map_or(0, |resend| {
             world.resend(resend);
             1
         });

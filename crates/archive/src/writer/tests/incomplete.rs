@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::{Answer, Refusal};
+use tallyline_protocol::wire::ToValidator;
 use tallyline_protocol::{
-    Bundle, Evidence, LostBody, MAX_ISSUED_AHEAD, Offset, Part, Payment, Range, Receipt, Record, Reference,
-    Stamp, Terms, Timestamp, ValidatorIndex,
+    Bundle, Evidence, LostBody, MAX_ISSUED_AHEAD, Part, Payment, Receipt, Record, Reference, Stamp, Terms,
+    Timestamp, ValidatorIndex,
 };
-use tallyline_reader::{Followed, Resend};
+use tallyline_reader::Followed;
 use tallyline_store::FaultyDisk;
 
+use super::Resend;
 use crate::config::DEFAULT_CHECKPOINT_KIB;
 use crate::disk::Search;
 use crate::query::QueryContext;
@@ -33,7 +34,7 @@ impl Stage {
     }
 
     pub fn of(validators: usize) -> Self {
-        let (sample, folder) = (Sample::new(1, validators), tempfile::tempdir().unwrap());
+        let (sample, folder) = (Sample::new(1, validators).with_archives(1), tempfile::tempdir().unwrap());
         let (network, disk) = (Arc::new(sample.network.clone()), FaultyDisk::new());
         let writer =
             Writer::open(network, Arc::new(disk.clone()), folder.path(), DEFAULT_CHECKPOINT_KIB).unwrap();
@@ -87,7 +88,7 @@ impl Stage {
     }
 
     /// A validator stamps these payments, and loses the bundle before the archive gets it.
-    fn lose(&mut self, validator: u16, payments: &[Payment]) {
+    pub fn lose(&mut self, validator: u16, payments: &[Payment]) {
         let (network, timestamp) = (self.sample.network.clone(), Sample::EPOCH + self.now);
         let bundle = Bundle::new(&network, payments.to_vec());
         let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
@@ -107,7 +108,7 @@ impl Stage {
     }
 
     /// A log goes on at `time`, after a record that the archive never gets.
-    fn skip(&mut self, validator: u16, time: Timestamp) {
+    pub fn skip(&mut self, validator: u16, time: Timestamp) {
         let [_, record] = [(); 2].map(|()| self.sign(validator, time, Vec::new()));
         self.writer.take(&[record], self.now).unwrap();
     }
@@ -139,25 +140,18 @@ impl Stage {
     fn sent_after(&mut self, wait: Duration) -> Vec<Resend> {
         self.now += wait;
         while self.writer.review_next(self.now).unwrap() {}
-        std::iter::from_fn(|| self.writer.poll_resend(self.now).unwrap()).collect()
+        std::iter::from_fn(|| self.writer.poll_resend(self.now)).collect()
     }
 
-    fn refuse(&mut self, validator: u16, (bundle, _): &Resend, holes: &[(u64, u64)]) {
-        let holes = holes.iter().map(|&(start, end)| Range { start: Offset(start), end: Offset(end) });
-        let refusals = vec![(0, Refusal::TooManyHoles(holes.collect()))];
-        let answer = Answer { bundle: bundle.root(), vote: None, earlier: Vec::new(), refusals };
-        self.writer.take(&[Followed::Answer(ValidatorIndex(validator), Box::new(answer))], self.now).unwrap();
-    }
-
-    /// A payment for an order, with the range from `offset` and this floor.
-    fn order(&self, reference: &[u8], offset: u64, floor: u64) -> Payment {
-        let (reference, floor) = (Reference::new(reference).unwrap(), Offset(floor));
-        Terms { reference, floor, ..self.sample.terms(0, 1, offset, 1) }
+    /// A payment for an order, with the range from `offset`.
+    fn order(&self, reference: &[u8], offset: u64) -> Payment {
+        let reference = Reference::new(reference).unwrap();
+        Terms { reference, ..self.sample.terms(0, 1, offset, 1) }
             .sign(&self.sample.network, &self.sample.wallet(0))
     }
 
     /// How many payments a search lists, and whether it is caught up to the present, a minute later in these logs.
-    fn search_later(&mut self, logs: std::ops::Range<u16>, reference: &[u8]) -> (usize, bool) {
+    pub fn search_later(&mut self, logs: std::ops::Range<u16>, reference: &[u8]) -> (usize, bool) {
         self.now += Duration::from_secs(60);
         let heartbeats: Vec<_> = logs.map(|it| self.sign(it, Sample::EPOCH + self.now, Vec::new())).collect();
         self.writer.take(&heartbeats, self.now).unwrap();
@@ -174,45 +168,6 @@ impl Stage {
     pub fn confirmed(&self) -> u64 {
         self.writer.store.summary.read().confirmed
     }
-}
-
-#[test]
-fn a_validator_that_refuses_a_stuck_payment_has_its_holes_filled_with_confirmed_ones() {
-    let mut stage = Stage::new();
-    let line: Vec<_> = (0..7).map(|offset| stage.sample.payment(0, 1, offset, 1)).collect();
-    stage.stamp(0..6, &[line[0], line[3]]);
-    stage.stamp(0..5, &[line[2], line[1], stage.sample.payment(2, 1, 1, 1)]);
-    stage.stamp(0..2, &[line[4]]);
-    // Validator 4 gave the payer its vote, and logs none.
-    stage.stamp(0..4, &[line[6]]);
-    let resend = stage.wait().pop().unwrap();
-    assert_eq!(resend.0.payments(), [line[4], line[6]]);
-
-    stage.refuse(5, &resend, &[(4, 6), (1, 3)]);
-    let (filling, to) = stage.sent_after(Duration::from_millis(250)).pop().expect("nothing was sent");
-    assert_eq!((filling.payments(), Vec::from_iter(to.iter())), (&line[1..3], vec![ValidatorIndex(5)]));
-    stage.stamp([5], &line[1..3]);
-    assert!(stage.wait().iter().any(|(again, _)| again.payments().contains(&line[6])));
-    stage.stamp([5], &[line[6]]);
-    assert_eq!(stage.confirmed(), 6);
-}
-
-#[test]
-fn a_liar_that_names_holes_without_end_gets_few_and_uses_up_nobody_elses() {
-    let mut stage = Stage::new();
-    stage.stamp(0..5, &[stage.sample.payment(0, 1, 0, 1)]);
-    stage.stamp(0..4, &[stage.sample.payment(0, 1, 2, 1)]);
-    let resend = stage.wait().pop().unwrap();
-    let mut recipients = Vec::new();
-    for ms in 0..1000 {
-        stage.refuse(4, &resend, &[(0, 1)]);
-        if ms == 300 {
-            stage.refuse(5, &resend, &[(0, 1)]);
-        }
-        let sent = stage.sent_after(Duration::from_millis(1));
-        recipients.extend(sent.iter().flat_map(|(_, to)| to.iter().map(|to| to.0)));
-    }
-    assert_eq!(recipients, [4, 5, 4, 4]);
 }
 
 #[test]
@@ -247,7 +202,7 @@ fn a_lost_vote_bounds_its_payment_and_counts_once_the_bundle_comes_from_another(
     let status = |stage: &Stage| {
         let mut context = QueryContext::new(&stage.writer.store);
         let known = context.with_votes(payment).unwrap();
-        context.status(&known, tallyline_protocol::Fate::Pending)
+        context.own_status(&known)
     };
     (0..2).for_each(|validator| stage.lose(validator, &[payment, companion]));
     stage.wait();
@@ -415,12 +370,24 @@ fn the_first_future_vote_is_held_against_later_ones_and_against_the_log_across_a
 }
 
 #[test]
-fn a_posted_receipt_is_let_go_once_every_other_validator_has_ruled_its_payment_out() {
+fn a_posted_cancel_is_let_go_once_every_other_validator_has_ruled_it_out() {
     let mut stage = Stage::new();
-    stage.hand_in(stage.sample.payment(0, 1, 0, 1));
+    stage.hand_in(stage.sample.payment(0, 0, 0, 1));
     stage.stamp([4], &[stage.sample.payment(0, 1, 0, 2)]);
     assert!(stage.wait().is_empty());
     assert_eq!(stage.writer.indexer.review_queue.len(), 0);
+}
+
+#[test]
+fn a_posted_receipt_that_round_0_cannot_bear_out_is_proposed() {
+    let mut stage = Stage::new();
+    stage.writer.proposer = crate::endings::Proposer::new(stage.writer.store.network.clone(), Some(0));
+    stage.hand_in(stage.sample.payment(0, 1, 0, 1));
+    stage.stamp([4], &[stage.sample.payment(0, 1, 0, 2)]);
+    let now = Duration::from_secs(1);
+    while stage.writer.review_next(now).unwrap() {}
+    let sent = stage.writer.proposer.poll_transmit(now).unwrap().message;
+    assert!(matches!(sent, ToValidator::Propose(proposal) if proposal.yes.contains(0)));
 }
 
 /// Validator 5 was away when the others voted, and validator 0 went away before the archive had read its vote.
@@ -428,10 +395,10 @@ fn a_posted_receipt_is_let_go_once_every_other_validator_has_ruled_its_payment_o
 fn a_search_is_not_caught_up_past_a_payment_whose_last_vote_is_in_a_log_that_lags() {
     for has_paid_on in [false, true] {
         let mut stage = Stage::new();
-        let payment = stage.order(b"17", 0, 0);
+        let payment = stage.order(b"17", 0);
         stage.stamp(1..5, &[payment]);
         if has_paid_on {
-            stage.stamp(1..6, &[stage.order(b"19", 1, 1)]);
+            stage.stamp(1..6, &[stage.order(b"19", 1)]);
         }
         assert_eq!(stage.search_later(1..6, b"17"), (0, false));
         assert_eq!(stage.search_later(1..6, b"18"), (0, true));
@@ -445,8 +412,8 @@ fn a_search_is_not_caught_up_past_a_payment_whose_last_vote_is_in_a_log_that_lag
 fn no_payment_that_cannot_get_a_quorum_and_no_liars_vote_holds_up_a_search() {
     for (voters, opposed) in [(0..4, 4..6), (0..2, 2..6), (0..1, 0..0)] {
         let mut stage = Stage::new();
-        stage.stamp(voters, &[stage.order(b"17", 0, 0)]);
-        stage.stamp(opposed, &[stage.order(b"a rival", 0, 0)]);
+        stage.stamp(voters, &[stage.order(b"17", 0)]);
+        stage.stamp(opposed, &[stage.order(b"a rival", 0)]);
         assert_eq!(stage.search_later(1..6, b"17"), (0, true));
     }
 }
@@ -459,7 +426,7 @@ fn a_pending_payment_holds_up_a_search_only_if_somebody_may_have_its_receipt() {
         [(1..3, 1..6, true), (1..4, 0..6, true), (1..4, 1..6, false), (1..5, 0..6, false)]
     {
         let mut stage = Stage::new();
-        stage.stamp(voters.clone(), &[stage.order(b"17", 0, 0)]);
+        stage.stamp(voters.clone(), &[stage.order(b"17", 0)]);
         assert_eq!(stage.search_later(logs.clone(), b"17"), (0, is_caught_up), "{voters:?}, {logs:?}");
     }
 }

@@ -2,9 +2,11 @@
 //! half way.
 
 mod agreement;
+mod endings;
 mod greedy;
 mod hedging;
 mod incomplete;
+mod rounds;
 mod salvage;
 mod searching;
 
@@ -20,7 +22,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    BankIndex, Bundle, Part, PaymentId, ProofFile, Record, Stamp, ValidatorIndex, Vote, wire,
+    BankIndex, Bundle, Part, PaymentId, ProofFile, Record, Stamp, ValidatorIndex, ValidatorSet, Vote, wire,
 };
 use tallyline_reader::Followed;
 use tallyline_store::drill::Snapshot;
@@ -49,6 +51,18 @@ fn open_with_no_room(sample: &Sample, disk: &FaultyDisk, folder: &Path) -> Write
     let mut writer = open(sample, disk, folder).unwrap();
     writer.indexer.review_queue.room = 0;
     writer
+}
+
+/// A bundle for round 0, and the validators that are to get it.
+type Resend = (Arc<Bundle>, ValidatorSet);
+
+impl Writer {
+    /// For a writer that is not listed, and so proposes nothing.
+    fn poll_resend(&mut self, now: Duration) -> Option<Resend> {
+        let transmit = self.proposer.poll_transmit(now)?;
+        let wire::ToValidator::Submit(_, body) = transmit.message else { panic!("{transmit:?}") };
+        Some((Arc::new(Bundle::decode(&self.store.network, body).unwrap()), transmit.to))
+    }
 }
 
 impl Bank {
@@ -228,7 +242,7 @@ fn a_bundle_that_is_crowded_off_the_review_queue_is_still_re_sent_and_its_death_
     let mut writer = open_with_no_room(&sample, &disk, folder.path());
     seal(&mut writer, 0, 10, None);
     assert!(writer.review_next(Duration::from_secs(10)).unwrap());
-    assert_eq!(writer.poll_resend(Duration::from_secs(10)).unwrap().unwrap().0.root(), loser.root());
+    assert_eq!(writer.poll_resend(Duration::from_secs(10)).unwrap().0.root(), loser.root());
     (0..5).for_each(|validator| seal(&mut writer, validator, 11, Some(&winner)));
     [12, 70]
         .into_iter()
@@ -410,7 +424,7 @@ fn queued_resends_hold_up_no_confirmation_and_are_dropped_once_decided() {
     }
     assert!(writer.review_next(Duration::ZERO).unwrap());
     assert_eq!(writer.store.summary.read().confirmed, 21);
-    assert!(writer.poll_resend(now).unwrap().is_none(), "a decided payment is still sent");
+    assert!(writer.poll_resend(now).is_none(), "a decided payment is still sent");
 }
 
 #[test]
@@ -424,7 +438,7 @@ fn a_pending_payment_is_resent_with_backoff_to_those_that_have_neither_voted_nor
     let mut sent_at_ms = Vec::new();
     for ms in (0..35_000).step_by(50) {
         while writer.review_next(Duration::from_millis(ms)).unwrap() {}
-        if let Some((bundle, to)) = writer.poll_resend(Duration::from_millis(ms)).unwrap() {
+        if let Some((bundle, to)) = writer.poll_resend(Duration::from_millis(ms)) {
             assert!(bundle.root() == pending.root() && to.iter().map(|to| to.0).eq([4, 5]));
             sent_at_ms.push(ms);
         }

@@ -1,6 +1,6 @@
 //! A stranger tries to make a till's search long with payments that move no money. Work is counted, and never timed.
 
-use tallyline_protocol::{Offset, Payment, Reference, Signature, Terms, ValidatorIndex};
+use tallyline_protocol::{Payment, Reference, Signature, Terms, ValidatorIndex};
 
 use super::incomplete::Stage;
 use crate::disk::Search;
@@ -31,9 +31,8 @@ fn review(stage: &mut Stage) {
     }
 }
 
-/// A payment of the same account that rules out all below it.
-fn floor(stage: &Stage, offset: u64) -> Payment {
-    let terms = Terms { floor: Offset(offset), ..stage.sample.terms(0, 2, offset, 1) };
+fn cancel(stage: &Stage) -> Payment {
+    let terms = Terms { reference: reference(), ..stage.sample.terms(0, 0, 0, 1) };
     terms.sign(&stage.sample.network, &stage.sample.wallet(0))
 }
 
@@ -87,7 +86,7 @@ fn forged_copies_of_payments_without_a_vote_cost_a_search_nothing() {
 fn a_payment_that_was_ruled_out_is_listed_once_it_is_confirmed_after_all() {
     for (opposed, is_same_bundle) in [(4..6, true), (4..6, false), (3..6, true), (3..6, false)] {
         let mut stage = Stage::new();
-        let (payment, other) = (pay(&stage, 0, 1), stage.sample.payment(2, 1, 0, 1));
+        let (payment, other) = (cancel(&stage), stage.sample.payment(2, 1, 0, 1));
         stage.stamp(0..opposed.start, &[payment]);
         stage.stamp(opposed.clone(), &[stage.sample.payment(0, 0, 0, 1)]);
         review(&mut stage);
@@ -101,19 +100,18 @@ fn a_payment_that_was_ruled_out_is_listed_once_it_is_confirmed_after_all() {
 }
 
 #[test]
-fn a_search_never_reads_the_long_history_above_a_contested_payment() {
+fn a_search_never_reads_the_long_history_above_a_dead_payment() {
     let mut stage = Stage::new();
-    stage.stamp(0..4, &[pay(&stage, 0, 1)]);
+    stage.stamp(0..1, &[pay(&stage, 0, 1)]);
     for thousand in 0..3 {
         let offsets = (1..1001).map(|offset| 1000 * thousand + offset);
         let padding: Vec<_> = offsets.map(|offset| stage.sample.payment(0, 2, offset, 1)).collect();
         stage.stamp_but(0..2, &padding, 1..1000);
     }
-    stage.stamp(4..6, &[floor(&stage, 5000)]);
+    stage.stamp(1..6, &[stage.sample.run_payment(0, 2, 5000, 1)]);
     stage.wait();
-    let (listed, is_held_back, work) = search(&stage);
-    assert!(work < 1500, "{work}");
-    assert_eq!((listed, is_held_back), (0, true));
+    let (listed, _, work) = search(&stage);
+    assert!(listed == 0 && (1..1500).contains(&work), "{work}");
     review(&mut stage);
     assert_eq!(search(&stage), (0, false, 0));
 }
@@ -124,13 +122,13 @@ fn forge(payment: Payment) -> Payment {
 
 /// Votes are for a payment's id, which leaves out its signature.
 #[test]
-fn a_contested_payment_is_listed_at_once_whatever_copy_a_known_forger_votes_for() {
+fn a_contested_cancel_is_listed_at_once_whatever_copy_a_known_forger_votes_for() {
     for (voters, is_forged) in [(4, true), (4, false), (3, true), (3, false)] {
         let mut stage = Stage::new();
         stage.stamp([5], &[forge(stage.sample.payment(2, 1, 0, 1))]);
-        let payment = pay(&stage, 0, 1);
+        let payment = cancel(&stage);
         stage.stamp(0..voters, &[payment]);
-        stage.stamp(4..6, &[floor(&stage, 1)]);
+        stage.stamp(4..6, &[stage.sample.payment(0, 0, 0, 1)]);
         review(&mut stage);
         assert_eq!(search(&stage), (0, false, 0));
 
