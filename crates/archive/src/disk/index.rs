@@ -392,13 +392,21 @@ impl Index {
 
     /// Takes a payment out of reviews and searches, and returns the bundles that have it. Only a new vote on it can change
     /// what they would find, and any new vote, in any copy, lists it again: by that copy's tally, or else by [`Self::list_again`].
-    pub fn rule_out(&self, reviewed: Location, terms: &Terms, id: &PaymentId) -> Result<Vec<Address>> {
+    pub fn rule_out(
+        &self,
+        quorum: Quorum,
+        reviewed: Location,
+        terms: &Terms,
+        id: &PaymentId,
+    ) -> Result<Vec<Address>> {
         let copies = self.voted(id_tag(id)).collect::<Result<Vec<_>>>()?;
         let mut valid = None;
         for copy in &copies {
             let is_valid = self.tallies.update([copy.address().0], |tally| {
                 tally.verdicts.ruled_out.insert(copy.index());
-                *copy == reviewed || tally.forged().is_some_and(|forged| !forged.contains(copy.index()))
+                tally
+                    .forged()
+                    .map_or_else(|| tally.is_vouched_for(quorum), |forged| !forged.contains(copy.index()))
             })?;
             valid = valid.or(is_valid.then_some(*copy));
         }

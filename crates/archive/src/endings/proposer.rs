@@ -131,6 +131,10 @@ impl<K: Copy + Ord> Proposer<K> {
                         self.stranded.push_back(id);
                     }
                 }
+                // A ballot with fewer payments will have room.
+                Refusal::BallotFull => {
+                    _ = self.attempts.entry(id).and_modify(|it| it.retry_after = VOTES_DUE)
+                }
                 _ => {}
             }
         }

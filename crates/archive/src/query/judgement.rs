@@ -96,7 +96,7 @@ impl QueryContext<'_> {
         !known.is_announced() && self.unheard.could_confirm(self.quorum, known)
     }
 
-    fn recorded_death(&mut self, known: &KnownPayment) -> Result<Option<Judgement>> {
+    pub fn recorded_death(&mut self, known: &KnownPayment) -> Result<Option<Judgement>> {
         for address in self.store.index.deaths(&known.id) {
             let Entry::Void(report) = self.store.journal.read(address?)? else {
                 return Err(Error::DamagedIndex);

@@ -207,6 +207,7 @@ impl Indexer {
                     let payment = contents.payments().get(index).ok_or(Error::DamagedJournal(address.0))?;
                     let id = contents.id(index, &self.store.network);
                     self.touched.extend(self.store.index.rule_out(
+                        self.store.network.quorum(),
                         bundle.location(index),
                         &payment.terms,
                         &id,

@@ -151,6 +151,9 @@ impl<'a, 'b> Review<'a, 'b> {
             // Even if this copy has been set aside, its vote has put the payment back in searches.
             if is_valid {
                 self.decide(index, Arc::new(known))?;
+            } else if self.context().recorded_death(&known)?.is_some_and(|it| it.fate == Fate::Dead) {
+                // No other copy will be reviewed.
+                self.findings.ruled_out.insert(index);
             }
         }
         Ok(())
@@ -183,7 +186,8 @@ impl<'a, 'b> Review<'a, 'b> {
     fn missing_from_logs(&mut self, location: Location, forkers: ValidatorSet) -> Result<Option<Open>> {
         let (payment, quorum) = (self.context().payment(location)?, self.context().quorum);
         let (known, kind) = (self.context().with_votes(payment)?, payment.terms.kind());
-        if kind == Kind::Old || known.logged(forkers).standing(quorum, kind).fate == Fate::Confirmed {
+        let can_be_logged = kind != Kind::Old && quorum.validators() - forkers.len() >= quorum.size();
+        if !can_be_logged || known.logged(forkers).standing(quorum, kind).fate == Fate::Confirmed {
             return Ok(None);
         }
         // Its rivals have few yeses, so a payer who has gone on paying is not worth a long search.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::ToValidator;
 use tallyline_protocol::{
-    Bundle, Evidence, LostBody, MAX_ISSUED_AHEAD, Part, Payment, Receipt, Record, Reference, Stamp, Terms,
-    Timestamp, ValidatorIndex,
+    Bundle, Endorsement, Evidence, LostBody, MAX_ISSUED_AHEAD, Part, Payment, Receipt, Record, Reference,
+    Stamp, Terms, Timestamp, ValidatorIndex, ValidatorSet,
 };
 use tallyline_reader::Followed;
 use tallyline_store::FaultyDisk;
@@ -51,10 +51,14 @@ impl Stage {
     }
 
     /// The first four validators stamp the payment, and a receipt is posted that also has the last one's hidden vote.
-    fn hand_in(&mut self, payment: Payment) {
+    fn hand_in(&mut self, payment: Payment) -> Receipt {
         self.stamp(0..4, &[payment]);
         let bundle = Bundle::new(&self.sample.network, vec![payment]);
-        self.writer.import(&Receipt(self.sample.endorsement(&bundle, 0, [0, 1, 2, 3, 5]))).unwrap();
+        let hidden = self.sample.vote(5, 1 << 40, Timestamp(u64::MAX), &Stamp::all(bundle.root()));
+        let votes = self.logs[..4].iter().flatten().map(|record| record.vote(0)).chain([hidden]).collect();
+        let receipt = Receipt(Endorsement { payment, parts: vec![Part { place: bundle.place(0), votes }] });
+        self.writer.import(&receipt).unwrap();
+        receipt
     }
 
     fn sign(&mut self, validator: u16, time: Timestamp, stamps: Vec<Stamp>) -> Followed {
@@ -139,6 +143,7 @@ impl Stage {
 
     fn sent_after(&mut self, wait: Duration) -> Vec<Resend> {
         self.now += wait;
+        self.writer.handle_live(ValidatorSet::all(self.sample.network.quorum()));
         while self.writer.review_next(self.now).unwrap() {}
         std::iter::from_fn(|| self.writer.poll_resend(self.now)).collect()
     }
@@ -241,7 +246,7 @@ fn a_payment_that_only_a_posted_receipt_confirms_is_sent_until_the_logs_confirm_
             assert_eq!(sent.len(), 1, "the validator that missed it is not sent it");
             assert_eq!(
                 (sent[0].0.payments(), Vec::from_iter(sent[0].1.iter())),
-                (&[payment][..], vec![ValidatorIndex(4)])
+                (&[payment][..], vec![ValidatorIndex(4), ValidatorIndex(5)])
             );
             stage = stage.restart();
         }
@@ -305,9 +310,7 @@ fn payments_that_need_a_forker_hold_up_no_pending_one_and_all_get_their_turn() {
 fn a_receipt_that_is_posted_again_and_again_is_journaled_and_sent_no_more_for_it() {
     let mut stage = Stage::new();
     let payment = stage.sample.payment(0, 1, 0, 1);
-    stage.hand_in(payment);
-    let bundle = Bundle::new(&stage.sample.network, vec![payment]);
-    let receipt = Receipt(stage.sample.endorsement(&bundle, 0, [0, 1, 2, 3, 5]));
+    let receipt = stage.hand_in(payment);
     let post_again = |stage: &mut Stage| {
         let end = stage.writer.appender.end();
         (0..50).for_each(|_| stage.writer.import(&receipt).unwrap());
@@ -410,7 +413,7 @@ fn a_search_is_not_caught_up_past_a_payment_whose_last_vote_is_in_a_log_that_lag
 
 #[test]
 fn no_payment_that_cannot_get_a_quorum_and_no_liars_vote_holds_up_a_search() {
-    for (voters, opposed) in [(0..4, 4..6), (0..2, 2..6), (0..1, 0..0)] {
+    for (voters, opposed) in [(0..1, 1..6), (0..2, 2..6), (0..1, 0..0)] {
         let mut stage = Stage::new();
         stage.stamp(voters, &[stage.order(b"17", 0)]);
         stage.stamp(opposed, &[stage.order(b"a rival", 0)]);

@@ -408,12 +408,13 @@ fn queued_resends_hold_up_no_confirmation_and_are_dropped_once_decided() {
         let payments = payers.iter().map(|&payer| sample.payment(payer, 1, 0, 1)).collect();
         Arc::new(Bundle::new(&sample.network, payments))
     };
-    let stuck: Vec<_> = (10..30).map(|payer| bundle(&[payer])).collect();
+    let stuck: Vec<_> = (10..310).map(|payer| bundle(&[payer])).collect();
     let stuck: Vec<_> = stuck.iter().collect();
     let first = |it| stamp_after(&mut writer, &sample, (it, None), if it < 4 { &stuck } else { &[] });
     let logs: Vec<_> = (0..5).map(first).collect();
     let now = Duration::from_secs(1);
     while writer.review_next(now).unwrap() {}
+    assert_eq!(writer.poll_resend(now).unwrap().0.ids().len(), 256, "the rest wait for their turn");
 
     // The quorum comes back: the stuck get their votes, and a hedged payment gets a quorum over two bundles.
     let halves = [bundle(&[0, 2]), bundle(&[0, 3])];
@@ -424,17 +425,20 @@ fn queued_resends_hold_up_no_confirmation_and_are_dropped_once_decided() {
     }
     assert!(writer.review_next(Duration::ZERO).unwrap());
     assert_eq!(writer.store.summary.read().confirmed, 21);
-    assert!(writer.poll_resend(now).is_none(), "a decided payment is still sent");
+    while writer.review_next(3 * now).unwrap() {}
+    assert!(writer.poll_resend(3 * now).is_none(), "a decided payment is still sent");
 }
 
 #[test]
 fn a_pending_payment_is_resent_with_backoff_to_those_that_have_neither_voted_nor_ruled_it_out() {
     let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
     let mut writer = open(&sample, &disk, folder.path()).unwrap();
-    let [pending, rival] =
-        [1, 2].map(|amount| Arc::new(Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, amount)])));
+    let pending = Arc::new(Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, 1)]));
     (0..3).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&pending]));
-    stamp_first(&mut writer, &sample, 3, &[&rival]);
+    let mut no = Stamp::all(pending.root());
+    no.ballot.say_no(0);
+    let record = sample.record(3, None, Sample::EPOCH, vec![no]).verify(&sample.network).unwrap();
+    writer.take(&[Followed::Record(Arc::new(record))], Duration::ZERO).unwrap();
     let mut sent_at_ms = Vec::new();
     for ms in (0..35_000).step_by(50) {
         while writer.review_next(Duration::from_millis(ms)).unwrap() {}

@@ -134,9 +134,9 @@ fn a_contested_cancel_is_listed_at_once_whatever_copy_a_known_forger_votes_for()
 
         stage = stage.restart();
         stage.stamp([5], &[if is_forged { forge(payment) } else { payment }]);
-        for _ in 0..3 {
+        for reviews in 0..3 {
             let (listed, _, work) = search(&stage);
-            assert!(listed == usize::from(voters == 4) && work > 0, "{voters} {is_forged}");
+            assert!(listed == usize::from(voters == 4) && (work > 0 || reviews > 0), "{voters} {is_forged}");
             review(&mut stage);
             stage = stage.restart();
         }
