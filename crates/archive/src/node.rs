@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tallyline_link::{AccessList, Listener};
-use tallyline_protocol::{Network, SecretKey};
+use tallyline_protocol::{MAX_PROOF_BYTES_PER_VOTE, Network, SecretKey, wire};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
@@ -33,6 +33,8 @@ pub const THREADS: usize = 2;
 const QUEUED_BATCHES: usize = 4;
 /// More than the proposer leaves unanswered.
 const QUEUED_TRANSMITS: usize = 1024;
+/// A proof that is handed in must fit in a frame to another archive.
+const MAX_PROOF_BYTES: usize = wire::MAX_FRAME_BYTES / 2;
 const LAST_READ_POLL: Duration = Duration::from_millis(2);
 
 /// Runs an archive until `shutdown`, after which the process must exit. The runtime must be of the multi-threaded kind.
@@ -137,7 +139,9 @@ impl Node {
         });
         let serving = async {
             let routes = http::routes(frontend.clone(), self.amendments.clone(), self.identity.clone());
-            Ok(server.serve(routes, stop.clone()).await?)
+            let proof_bytes =
+                MAX_PROOF_BYTES.min(2 * MAX_PROOF_BYTES_PER_VOTE * self.network.quorum().validators());
+            Ok(server.allowing_bodies_of(proof_bytes * 4 / 3).serve(routes, stop.clone()).await?)
         };
         let watching = async {
             stop.until(frontend.index_damaged.wait()).await.map_or(Ok(()), |()| Err(Error::DamagedIndex))

@@ -403,7 +403,10 @@ impl Index {
         let mut valid = None;
         for copy in &copies {
             let is_valid = self.tallies.update([copy.address().0], |tally| {
-                tally.verdicts.ruled_out.insert(copy.index());
+                // A known forgery is in no search, and stays open until its voters have been accused.
+                if tally.forged().is_none_or(|forged| !forged.contains(copy.index())) {
+                    tally.verdicts.ruled_out.insert(copy.index());
+                }
                 tally
                     .forged()
                     .map_or_else(|| tally.is_vouched_for(quorum), |forged| !forged.contains(copy.index()))

@@ -195,9 +195,10 @@ impl<'a, 'b> Review<'a, 'b> {
             Err(Error::LongSearch) => Vec::new(),
             judged => judged?.rivals,
         };
+        let spent = known.tally.voters(Round::FIRST, Choice::Yes) | forkers;
         let open = self.votes.open(Arc::new(known), Some(&rivals), forkers);
         let is_hopeless =
-            kind == Kind::Cancel && (open.voted(Round::FIRST) | forkers).len() == quorum.validators();
+            kind == Kind::Cancel && (open.voted(Round::FIRST) | spent).len() == quorum.validators();
         Ok((!is_hopeless).then_some(open))
     }
 

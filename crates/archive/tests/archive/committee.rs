@@ -88,12 +88,14 @@ fn configure(folder: &Path, index: usize, checkpoint_kib: u64) -> (PathBuf, Serv
     (path, ServiceInfo { name, link_key: keys.link.public(), address, http })
 }
 
-/// Below the range from which the system picks, so that nothing takes it while its archive is down, and in turn,
-/// so that no two tests share one.
+/// Below the range from which the system picks, so that nothing takes it while its archive is down, and on a loopback
+/// address of this process's own, so that no two tests share one.
 fn free_port() -> SocketAddr {
     static NEXT: LazyLock<AtomicU16> =
         LazyLock::new(|| AtomicU16::new(tallyline_protocol::random::within(10_000..30_000)));
-    let ports =
-        std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], NEXT.fetch_add(1, Ordering::Relaxed))));
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let ports = std::iter::repeat_with(|| {
+        SocketAddr::from(([127, 128 + high, middle, low], NEXT.fetch_add(1, Ordering::Relaxed)))
+    });
     ports.take(1000).find(|address| TcpListener::bind(address).is_ok()).unwrap()
 }

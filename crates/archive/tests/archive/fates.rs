@@ -2,11 +2,12 @@
 
 use tallyline_protocol::wire::{decode, encode};
 use tallyline_protocol::{
-    Endorsement, Part, Payment, ProofFile, Receipt, Signature, Stamp, Terms, Timestamp, Verdict,
+    Endorsement, Part, Payment, ProofFile, Receipt, ReleaseProof, Signature, Stamp, Timestamp, Verdict,
+    VoidVotes,
 };
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{
-    Accusation, Endorsed, History, Lookup, PaymentStatus, Positions, Proof, State, Votes,
+    Accusation, Endorsed, Filed, History, Lookup, PaymentStatus, Positions, Proof, Settled, State, Votes,
 };
 use tallyline_service::api::text::Base64;
 
@@ -269,4 +270,30 @@ async fn a_payment_dies_and_reaches_its_bank_though_thousands_of_weak_rivals_hid
     rig.stamp(&[rig.payment(0, 2, 5999, 1)], 0..4, &[]);
     assert_eq!(rig.state(&payment).await, State::Dead);
     rig.follow_feed(&mut Bank::default(), |bank| bank.void == [rig.id(&payment)].into()).await;
+}
+
+#[tokio::test]
+async fn a_release_that_is_handed_in_outlives_a_power_cut_and_then_the_archives_disk() {
+    let rig = Rig::new().await;
+    let [archive, _other] = [rig.start(0).await, rig.start(1).await];
+    let cancel = rig.stamp(&[rig.payment(0, 0, 0, 7)], 0..4, &[]);
+    let votes = VoidVotes::of_cancel(rig.committee.sample.endorsement(&cancel, 0, [0, 1, 2, 3, 5]));
+    let proof = Base64(ProofFile::Release(ReleaseProof { voids: vec![votes] }).encode(rig.network()));
+    let path = format!("/v1/accounts/{}/settled", rig.account(0));
+    assert_eq!(rig.get::<Settled>(&path).await.unwrap().to, 0);
+    rig.post::<Filed>("/v1/releases", &Proof { proof: proof.clone() }).await.unwrap();
+    drop(archive);
+    rig.lose_unsynced(0);
+
+    let (archive, whole) = (rig.start(0).await, Settled { proofs: vec![proof], to: 7, more: false });
+    let comes_to_hold = async |archive| {
+        let url = format!("{}{path}", rig.committee.url(archive));
+        eventually("it holds the release", async || {
+            rig.http.get(&url).send().await.ok()?.json::<Settled>().await.ok().filter(|page| *page == whole)
+        })
+        .await
+    };
+    comes_to_hold(1).await;
+    let _archive = rig.replace_disk(0, archive).await;
+    comes_to_hold(0).await;
 }

@@ -101,7 +101,7 @@ async fn a_death_that_needs_a_missing_log_is_not_taken_back() {
     let [payment, rival] = [70, 71].map(|amount| rig.payment(0, 1, 0, amount));
     let [archive, other] = [rig.start(0).await, rig.start(1).await];
     rig.stamp(&[payment], [0], &[]);
-    rig.stamp(&[rival], 1..4, &[]);
+    rig.stamp(&[rival], 1..6, &[]);
     assert_eq!(rig.state(&payment).await, State::Dead);
     rig.catch_up(1).await;
     other.stop();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tallyline_protocol::{ProofFile, Receipt, Timestamp, wire};
+use tallyline_protocol::{Amount, PaymentRequest, ProofFile, Receipt, Timestamp, wire};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Accusation, History, PaymentStatus, Proof, State, Status};
 use tallyline_service::api::text::Base64;
@@ -176,12 +176,15 @@ async fn an_archive_that_is_not_ready_says_so_on_every_route() {
     let routes = api["paths"].as_object().unwrap().iter();
     let routes = routes.filter(|(path, it)| it["get"].is_object() && !EXEMPT.contains(&path.as_str()));
     let (id, account) = (rig.id(&payment).to_string(), rig.account(0).to_string());
+    let request =
+        PaymentRequest::new(&[0; 32], rig.account(0), Amount(1), "order", Timestamp(1 << 40), 1).unwrap();
+    let reference = serde_json::to_value(request.reference).unwrap().as_str().unwrap().to_owned();
     let mut paths: Vec<_> = routes
         .map(|(path, _)| {
             let values =
                 [("{id}", &*id), ("{root}", &id), ("{account}", &account), ("{bank}", "1"), ("{index}", "0")];
             let path = values.iter().fold(path.clone(), |path, (name, value)| path.replace(name, value));
-            format!("{path}?wait_ms=0&reference=01")
+            format!("{path}?wait_ms=0&reference={reference}&payee={account}&amount=1")
         })
         .collect();
     assert!(paths.len() >= 15, "{paths:?}");
@@ -190,7 +193,10 @@ async fn an_archive_that_is_not_ready_says_so_on_every_route() {
     let mut wrong = Vec::new();
     for path in paths {
         let (status, body) = answer(&rig, &path).await;
-        wrong.extend((body["code"] != "catching_up").then(|| format!("{path}: {status} {body}")));
+        wrong.extend(
+            (body["code"] != "catching_up" && body["waits_for"] != "catching_up")
+                .then(|| format!("{path}: {status} {body}")),
+        );
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
     let lookup = json!({ "payment": Base64(wire::encode(&payment)) });

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, Payment, Terms, wire};
+use tallyline_protocol::{Bundle, Payment, wire};
 use tallyline_service::api::archive::{LogPage, PaymentStatus, State, Status};
 use tallyline_service::{Clock, SystemClock};
 
@@ -20,7 +20,7 @@ async fn only_copies() -> (Rig, Vec<Payment>, Bundle) {
     let rig = Rig::new().await;
     let archives = [rig.start(0).await, rig.start(1).await];
     let mut payments: Vec<_> = (0..5).flat_map(|round| pay(&rig, round)).collect();
-    let lone = Terms { issued_at: SystemClock.now(), ..rig.committee.sample.terms(77, 1, 0, 1) };
+    let lone = rig.committee.sample.terms(77, 1, 0, 1).dated(SystemClock.now());
     let lone = lone.sign(rig.network(), &rig.committee.sample.wallet(77));
     let bundle = rig.stamp(&[lone], 0..5, &[]);
     rig.catch_up(0).await;

@@ -35,6 +35,9 @@ async fn histories_page_and_a_stream_resumes_where_it_stopped() {
     assert_eq!(live.next().await.id, seen[100]);
     assert_eq!(seen, payments.iter().map(|payment| rig.id(payment)).collect::<Vec<_>>());
 
+    let above: History =
+        rig.get(&format!("/v1/accounts/{}/payments?above=99", rig.account(0))).await.unwrap();
+    assert_eq!(Vec::from_iter(above.payments.iter().map(|payment| payment.offset)), [100, 99]);
     for (account, direction) in [(0, "outgoing"), (1, "incoming")] {
         let path = format!("/v1/accounts/{}/payments?limit=30&direction={direction}", rig.account(account));
         let (mut listed, mut next) = (Vec::new(), Some(String::new()));

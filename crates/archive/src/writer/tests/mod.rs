@@ -424,7 +424,7 @@ fn queued_resends_hold_up_no_confirmation_and_are_dropped_once_decided() {
         stamp_after(&mut writer, &sample, (validator, Some(last)), &bundles);
     }
     assert!(writer.review_next(Duration::ZERO).unwrap());
-    assert_eq!(writer.store.summary.read().confirmed, 21);
+    assert_eq!(writer.store.summary.read().confirmed, 301);
     while writer.review_next(3 * now).unwrap() {}
     assert!(writer.poll_resend(3 * now).is_none(), "a decided payment is still sent");
 }
