@@ -62,10 +62,10 @@ fn no_number_of_rivals_takes_back_a_death_or_stops_a_banks_credits() {
     let mut rig = Rig::whole();
     rig.kill(Role::Bank, 0..1);
     // An archive would send the first payment on to the last validator, if it stayed pending for a second.
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     rig.offer_all(0..5, &rig.many([(0, MANY + 1)].into_iter(), false));
     rig.offer_all(5..6, &rig.many((0..MANY - 1).map(|offset| (offset, 1)), false));
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     // The last payment is what gets the bundle logged.
     let losers = rig.many([(0, MANY + 1), (0, MANY + 1), (MANY + 1, 1)].into_iter(), false);
     rig.offer_all(0..6, &losers);
@@ -83,9 +83,9 @@ fn no_number_of_rivals_takes_back_a_death_or_stops_a_banks_credits() {
     rig.restart(Role::Bank, 0..1);
     rig.assert_alice_is_credited();
     rig.assert_dead(&losers[0]);
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     std::fs::remove_dir_all(rig.node(Role::Archive.node(0)).data.join("index")).unwrap();
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     rig.assert_dead(&losers[0]);
 }
 
@@ -102,11 +102,11 @@ fn payments_that_overlap_thousands_of_cancels_have_small_proofs_and_hold_up_no_c
 #[test]
 fn a_bank_that_no_archive_feeds_says_so_and_still_serves_its_customers() {
     let mut rig = Rig::whole();
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     let reason = eventually("the bank is not ready", || rig.readiness(rig.node(Role::Bank.node(0))).err());
     assert!(reason.contains("not crediting"), "{reason}");
     rig.run("pay --dir . --from alice --to bob --amount 7").expect(0);
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     rig.wait_ready();
     rig.assert_spendable("bob", OPENING_DEPOSIT.0 + 7);
 }

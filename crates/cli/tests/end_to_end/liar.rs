@@ -30,8 +30,8 @@ impl Liar {
     pub fn start(rig: &mut Rig, to_archives: &[Bundle], to_strangers: &[Bundle]) -> Self {
         let id = Role::Validator.node(LIAR.as_usize());
         rig.processes.kill(id).unwrap();
-        rig.kill(Role::Archive, 0..2);
-        rig.wipe(Role::Archive, 0..2);
+        rig.kill(Role::Archive, 0..3);
+        rig.wipe(Role::Archive, 0..3);
         let (keys, network) = (rig.devnet.keys(id).unwrap(), rig.devnet.network().clone());
         let signer = Signer { network, index: LIAR, key: keys.signing };
         let (bodies, runtime) = (Bodies::default(), Runtime::new().unwrap());
@@ -45,7 +45,7 @@ impl Liar {
                 tokio::spawn(served[usize::from(link.peer().is_some())].clone().serve(link));
             }
         });
-        rig.restart(Role::Archive, 0..2);
+        rig.restart(Role::Archive, 0..3);
         rig.wait_ready();
         Self { signer, logs, bodies, _runtime: runtime }
     }

@@ -60,10 +60,10 @@ fn false_loss_notices_hide_no_payment_and_stop_no_archive() {
 
     let first = audit(&rig, "--cut cut.json --from archive-0").json();
     assert_eq!(first["confirmed"], markers + 1, "{cut}");
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     fs::remove_dir_all(rig.node(Role::Archive.node(0)).data.join("index")).unwrap();
     rig.wipe(Role::Archive, 1..2);
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     rig.wait_ready();
     for source in ["validators", "archive-0", "archive-1"] {
         let again = || audit(&rig, &format!("--cut cut.json --from {source}"));
@@ -82,7 +82,7 @@ fn false_loss_notices_hide_no_payment_and_stop_no_archive() {
 fn two_banks_that_were_told_differently() -> (Rig, Liar) {
     let mut rig = Rig::without_banks();
     let liar = Liar::start(&mut rig, &[], &[]);
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     let payment = rig.payment(0, 10);
     let own = Bundle::new(rig.devnet.network(), vec![payment, rig.payment(10, 1)]);
     rig.stamp_at(0..4, payment);
@@ -128,7 +128,7 @@ fn a_liars_notice_does_not_keep_a_contested_payment_pending() {
     liar.lose(&[(BundleRoot([7; 32]), vec![id], SystemClock.now())]);
     events.find(|event| event["event"] == "lost").unwrap();
     // Neither is sent on to the other side before that has voted.
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     signal(pid, Signal::STOP);
     rig.stamp_at(0..3, payment);
     rig.stamp_at(3..5, rival);

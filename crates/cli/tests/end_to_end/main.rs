@@ -36,6 +36,7 @@ mod receipts;
 mod restoring_banks;
 mod rig;
 mod settling;
+mod splits;
 mod status;
 mod usage;
 mod voting;
