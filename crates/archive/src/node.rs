@@ -38,6 +38,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let network = Arc::new(load_network(&config.network)?);
     config.check_gone(&network)?;
     let identity = NodeKeys::load(&config.keys)?.link;
+    tallyline_store::DataFolder::Archive.claim(&config.data)?;
     let server = Server::bind(config.http.clone()).await?;
     // A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.
     let validators = network.validators().map(|(_, validator)| validator.link_key);

@@ -84,6 +84,8 @@ pub enum Error {
     InconsistentStatement { number: u64, reason: &'static str },
     #[error("cannot use a temporary file (TMPDIR says where they go): {0}")]
     Scratch(std::io::Error),
+    #[error(transparent)]
+    Folder(std::io::Error),
     #[error("cannot use an index: {0}")]
     Index(#[from] tallyline_store::TablesError),
     #[error("{}: {reason}", path.display())]

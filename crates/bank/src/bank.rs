@@ -11,7 +11,7 @@ use tallyline_protocol::{
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, PARTLY_RESTORED, Recovery};
 use tallyline_service::{NodeKeys, Shutdown, load_network};
-use tallyline_store::{MirrorError, Round};
+use tallyline_store::{DataFolder, MirrorError, Round};
 use tokio::sync::{Notify, watch};
 
 use crate::database::{Database, Position, Rota};
@@ -101,6 +101,8 @@ impl Bank {
         let key = NodeKeys::load(&config.keys)?.signing;
         let index = config.index_in(&network, &key.public())?;
         config.check_apart()?;
+        DataFolder::Log.check(&config.mirror)?;
+        DataFolder::Bank.claim(&config.data)?;
         let folders = [config.mirror.clone(), config.data.join("orders")];
         let journal = Journal::open(folders, (network.id(), index))?;
         let database = Database::open(&config.data.join("books"), (network.id(), index))?;

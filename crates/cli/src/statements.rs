@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use tallyline_audit::{Books, Cut, Error, Progress, Source, Statement, json};
 use tallyline_protocol::{Network, Receipt};
-use tallyline_store::FolderLock;
+use tallyline_store::{DataFolder, FolderLock};
 
 use crate::exit::Usage;
 
@@ -32,6 +32,7 @@ impl StatementFolder {
                 (count, newest) = (count + 1, newest.max(number.parse::<u64>().ok()));
             }
         }
+        DataFolder::Audit.check(path)?;
         let shown = path.display();
         ensure!(
             newest == u64::checked_sub(count, 1),
@@ -43,6 +44,7 @@ impl StatementFolder {
     pub fn open_for_writing(path: &Path) -> Result<Self> {
         let lock =
             FolderLock::acquire(path).with_context(|| format!("cannot settle in {}", path.display()))?;
+        DataFolder::Audit.claim(path)?;
         Ok(Self { _lock: Some(lock), ..Self::open(path)? })
     }
 

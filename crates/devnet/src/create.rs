@@ -35,6 +35,7 @@ impl Devnet {
     }
 
     fn write(&self, keys: &BTreeMap<NodeId, NodeKeys>) -> Result<()> {
+        tallyline_store::DataFolder::Devnet.claim(self.dir()).map_err(at(self.dir()))?;
         let folders = ["keys", "config", "logs", "wallets"].map(|name| self.dir().join(name));
         for folder in folders.iter().chain(self.nodes().iter().map(|node| &node.data)) {
             tallyline_store::create_folder_durably(folder).map_err(at(folder))?;

@@ -28,6 +28,7 @@ impl Devnet {
     /// Opens a folder that [`Devnet::create`] made.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self> {
         let dir = std::path::absolute(&dir).map_err(at(dir.as_ref()))?;
+        tallyline_store::DataFolder::Devnet.check(&dir).map_err(at(&dir))?;
         let path = dir.join(PLAN_FILE);
         let plan: Plan = serde_json::from_slice(&fs::read(&path).map_err(at(&path))?).map_err(at(&path))?;
         let network = Arc::new(load_network(dir.join(NETWORK_FILE))?);

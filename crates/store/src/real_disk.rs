@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustix::io::Errno;
 
 use crate::name::SegmentId;
-use crate::{Disk, File, FolderLock};
+use crate::{DataFolder, Disk, File, FolderLock, format};
 
 const RESERVED_BYTES: u64 = 4 << 20;
 const DESCRIPTOR_TRIES: u32 = 5000;
@@ -26,10 +26,13 @@ pub struct RealDisk {
 }
 
 impl RealDisk {
-    /// Opens the folder, making it if need be. Fails with [`io::ErrorKind::ResourceBusy`] if it is in use.
+    /// Opens the folder, making it if need be. Fails with [`io::ErrorKind::ResourceBusy`] if it is in use, and with
+    /// [`io::ErrorKind::Unsupported`] if it is in another format.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        Ok(Self { folder: FolderLock::acquire(&path).map_err(at(&path))?, path })
+        let folder = FolderLock::acquire(&path).map_err(at(&path))?;
+        DataFolder::Log.claim_if_used(&path)?;
+        Ok(Self { folder, path })
     }
 
     /// Whether anything has been written to a log in this folder. It takes no lock, so the folder may be in use.
@@ -61,7 +64,7 @@ impl RealDisk {
 }
 
 /// A flood of connections can use up the process's descriptors for a moment. That is no failure of the disk, so it is sat out.
-fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+pub(crate) fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let is_lack =
         |error: &io::Error| matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE));
     for _ in 0..DESCRIPTOR_TRIES {
@@ -74,7 +77,7 @@ fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
 }
 
 /// Puts the path in an error. A process may have two disks, and its operator must not replace the sound one.
-fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
+pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
@@ -84,13 +87,18 @@ impl Disk for RealDisk {
         for entry in with_a_descriptor(|| fs::read_dir(path)).map_err(at(&self.path))? {
             let entry = entry.map_err(at(&self.path))?;
             if !entry.file_type()?.is_dir() {
-                names.extend(entry.file_name().into_string());
+                names.extend(
+                    entry.file_name().into_string().ok().filter(|name| format::number(name).is_none()),
+                );
             }
         }
         Ok(names)
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        if DataFolder::Log.is_data(name) {
+            DataFolder::write_number(self.checked_path()?)?;
+        }
         self.open_file(name, true)
     }
 

@@ -89,6 +89,8 @@ pub enum Error {
     NotPaid(String),
     #[error("cannot use {}: {}", .0.display(), .1)]
     File(PathBuf, #[source] std::io::Error),
+    #[error(transparent)]
+    Folder(std::io::Error),
 }
 
 impl From<tallyline_store::Error> for Error {

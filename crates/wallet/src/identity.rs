@@ -5,7 +5,7 @@ use std::path::Path;
 use serde::Deserialize;
 use tallyline_protocol::{Account, BankIndex, SecretKey};
 use tallyline_service::{ConfigError, create_private, read_private};
-use tallyline_store::create_folder_durably;
+use tallyline_store::DataFolder;
 
 const FILE_NAME: &str = "key.toml";
 
@@ -45,7 +45,8 @@ impl Identity {
         let (path, bank, secret) = (folder.join(FILE_NAME), self.bank, hex::encode(self.key.seed()));
         let text =
             format!("# Secret. Whoever has this file can spend.\nbank = {bank}\nsecret = \"{secret}\"\n");
-        create_folder_durably(folder)
+        DataFolder::Wallet
+            .claim(folder)
             .and_then(|()| create_private(&path, text))
             .map_err(|error| ConfigError::new(&path, error))
     }

@@ -25,7 +25,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Body, LossNotice, Network, Sequence, ValidatorIndex};
-use tallyline_store::FolderLock;
+use tallyline_store::{DataFolder, FolderLock};
 
 use self::bodies::Bodies;
 use self::extension::Extension;
@@ -84,6 +84,7 @@ impl Export {
 
     /// Opens an export for reading, which writes nothing in its folder.
     pub fn open(network: &Network, folder: &Path) -> Result<Self, Error> {
+        DataFolder::Audit.check(folder).map_err(Error::Folder)?;
         Self::open_with(network, folder, Index::temporary(1), None)
     }
 
@@ -91,6 +92,7 @@ impl Export {
     /// can read it and cannot extend it.
     pub fn open_or_create(network: &Network, folder: &Path) -> Result<Self, Error> {
         let lock = FolderLock::acquire(folder).map_err(Error::file(folder))?;
+        DataFolder::Audit.claim(folder).map_err(Error::Folder)?;
         std::fs::create_dir_all(folder.join("logs")).map_err(Error::file(folder))?;
         let manifest = folder.join(MANIFEST);
         if !manifest.try_exists().map_err(Error::file(&manifest))? {

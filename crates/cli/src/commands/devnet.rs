@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use tallyline_devnet::{Devnet, Error, Manifest, Plan, Processes, Role};
 use tallyline_service::Shutdown;
-use tallyline_store::FolderLock;
+use tallyline_store::{DataFolder, FolderLock};
 
 use crate::exit::Usage;
 
@@ -53,6 +53,7 @@ impl Args {
 pub async fn run(args: Args) -> Result<()> {
     let shutdown = Shutdown::on_signals()?;
     let _lock = lock(&args.dir)?;
+    DataFolder::Devnet.claim(&args.dir)?;
     let mut processes = Processes::new(std::env::current_exe()?)?;
     let is_resumed = Devnet::exists(&args.dir);
     let devnet = if is_resumed {

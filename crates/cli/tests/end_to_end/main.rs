@@ -15,6 +15,7 @@ mod disks;
 mod disputes;
 mod drafts;
 mod examples;
+mod folder_formats;
 mod following;
 mod forming;
 mod gateway;

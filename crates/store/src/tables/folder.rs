@@ -6,7 +6,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::folder::sync_folders;
+use crate::folder::{FolderLock, sync_folders};
 use crate::index::{Index, Result, TablesError};
 use crate::log::{Log, Options};
 use crate::real_disk::RealDisk;
@@ -46,7 +46,7 @@ fn is_vacant(folder: &Path) -> Result<bool> {
 
 fn create(folder: &Path, tables: u8) -> Result<()> {
     let staging = std::path::absolute(folder)?.with_extension("new");
-    let (_lock, draft) = (RealDisk::open(&staging)?, staging.join("draft"));
+    let (_lock, draft) = (FolderLock::acquire(&staging)?, staging.join("draft"));
     if draft.try_exists()? {
         fs::remove_dir_all(&draft)?;
     }

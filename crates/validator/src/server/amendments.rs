@@ -67,6 +67,7 @@ pub async fn sign_amendment(
         None => drafts.record(network, draft),
     };
 
+    tallyline_store::DataFolder::Log.check(&config.data)?;
     // The files of those in effect are only read, since the validator may be writing them.
     let in_effect = Amendments::new(Amendments::open(network, &config.data).network());
     let copies = Witnessed::new(in_effect, config, keys.link);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tallyline_protocol::{Account, Network};
 use tallyline_service::write_atomic;
-use tallyline_store::create_folder_durably;
+use tallyline_store::{DataFolder, create_folder_durably};
 
 use crate::{Error, Paid};
 
@@ -33,6 +33,9 @@ impl Inbox {
     pub fn put(&self, file: &[u8]) -> Result<Paid, Error> {
         let paid = Paid::to(&self.account, &self.network, file).map_err(Error::NotPaid)?;
         let path = self.folder.join(format!("{}.{EXTENSION}", paid.confirmation.id()));
+        DataFolder::Till
+            .claim(self.folder.parent().expect("it is in the till's folder"))
+            .map_err(Error::Folder)?;
         let saved = create_folder_durably(&self.folder).and_then(|()| write_atomic(&path, file));
         saved.map(|()| paid).map_err(|error| Error::File(path, error))
     }

@@ -90,6 +90,7 @@ impl Till {
             return Err(Error::NoArchive);
         }
         let home = home(folder.as_ref(), &network, account);
+        tallyline_store::DataFolder::Till.claim(&home).map_err(Error::Folder)?;
         let store = TillStore::open(&home.join("takings"), network.clone()).map_err(|error| match error {
             Error::Till(TablesError::InUse) => Error::InUse(folder.as_ref().to_owned()),
             error => error,

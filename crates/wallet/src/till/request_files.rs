@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use tallyline_protocol::{Reference, Timestamp, wire};
 use tallyline_service::write_atomic;
-use tallyline_store::create_folder_durably;
+use tallyline_store::{DataFolder, create_folder_durably};
 use tempfile::NamedTempFile;
 
 use super::outcome::Opened;
@@ -31,9 +31,15 @@ const REOPENED: &str = "reopened";
 pub(super) struct RequestFiles {
     /// The till's own folder.
     pub home: PathBuf,
+    /// The mirror whose format has been checked, which takes a listing of all its requests.
+    claimed_mirror: parking_lot::Mutex<PathBuf>,
 }
 
 impl RequestFiles {
+    pub fn new(home: PathBuf) -> Self {
+        Self { home, claimed_mirror: Default::default() }
+    }
+
     /// Whether there is a request whose reference has this stem. Most payments name none, and then need no lock.
     pub fn has(&self, stem: &[u8]) -> Result<bool, Error> {
         let mut found = self.folders()?.into_iter().map(|folder| path(&folder, stem));
@@ -105,11 +111,12 @@ impl RequestFiles {
         let (mirror, note) = (parent.canonicalize().map_err(at(parent))?.join(name), self.home.join(MIRROR));
         if fs::read(&note).is_ok_and(|noted| noted == mirror.as_os_str().as_bytes()) {
             // If it is not there, one made now would hide a disk that is not mounted. An empty one replaces a lost disk.
+            let is_empty =
+                fs::read_dir(&mirror).is_ok_and(|it| !it.flatten().any(|it| is_request(&it.path())));
             self.folders()?;
-            let is_empty = fs::read_dir(&mirror).map_err(at(&mirror))?.next().is_none();
             return if is_empty { self.mend() } else { Ok(()) };
         }
-        create_folder_durably(&mirror).map_err(at(&mirror))?;
+        DataFolder::Till.claim(&mirror).map_err(Error::Folder)?;
         self.lock()
             .and_then(|_lock| write_atomic(&note, mirror.as_os_str().as_bytes()).map_err(at(&note)))?;
         self.mend()
@@ -143,8 +150,7 @@ impl RequestFiles {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 entries => entries.and_then(Iterator::collect::<io::Result<Vec<_>>>).map_err(at(&folder))?,
             };
-            let paths =
-                entries.iter().map(|it| it.path()).filter(|it| it.extension() == Some(EXTENSION.as_ref()));
+            let paths = entries.iter().map(|it| it.path()).filter(|it| is_request(it));
             let stems = paths.filter_map(|path| hex::decode(path.file_stem()?.as_bytes()).ok());
             for stem in stems.filter(|stem| is_due(stem)) {
                 match self.update(&stem, |_| {}) {
@@ -167,10 +173,16 @@ impl RequestFiles {
             let advice = "the till's mirror is not there; mount its disk, or if that is lost, make this folder again or give the till another mirror";
             return Err(Error::File(mirror, io::Error::new(ErrorKind::NotFound, advice)));
         }
+        let mut claimed = self.claimed_mirror.lock();
+        if *claimed != mirror || !DataFolder::is_claimed(&mirror) {
+            DataFolder::Till.claim(&mirror).map_err(Error::Folder)?;
+            claimed.clone_from(&mirror);
+        }
         Ok(vec![own, mirror])
     }
 
     fn lock(&self) -> Result<File, Error> {
+        DataFolder::Till.claim(&self.home).map_err(Error::Folder)?;
         let folder = self.home.join("requests");
         let lock = || {
             if !folder.try_exists()? {
@@ -222,4 +234,8 @@ fn path(folder: &Path, stem: &[u8]) -> PathBuf {
 fn at(path: &Path) -> impl FnOnce(io::Error) -> Error + use<> {
     let path = path.to_owned();
     |error| Error::File(path, error)
+}
+
+fn is_request(path: &Path) -> bool {
+    path.extension() == Some(EXTENSION.as_ref())
 }

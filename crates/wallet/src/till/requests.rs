@@ -42,7 +42,7 @@ pub struct Requests {
 impl Requests {
     /// The requests of the till of `account` under `folder`.
     pub fn new(folder: impl AsRef<Path>, network: Arc<Network>, account: Account) -> Self {
-        let files = Arc::new(RequestFiles { home: super::home(folder.as_ref(), &network, account) });
+        let files = Arc::new(RequestFiles::new(super::home(folder.as_ref(), &network, account)));
         let archives = Arc::new(Archives::new(network.clone(), account));
         let inquirer = Arc::new(Inquirer::new(network.clone()));
         Self {

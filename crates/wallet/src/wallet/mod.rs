@@ -90,6 +90,7 @@ impl Wallet {
         options: WalletOptions,
     ) -> Result<Self, Error> {
         let mut state = WalletState::new(network.clone(), Identity::load(folder.as_ref())?);
+        tallyline_store::DataFolder::Wallet.claim(folder.as_ref()).map_err(Error::Folder)?;
         let log = turnstile::enter(folder.as_ref()).await?;
         storage::replay(&log.reader(), &network, &mut state)?;
         state.handle_opened();

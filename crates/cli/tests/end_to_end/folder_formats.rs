@@ -1,0 +1,77 @@
+//! Every program refuses a data folder of another format, and changes nothing in it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tallyline_devnet::Role::{Archive, Bank, Validator, Witness};
+use tallyline_service::NodeConfig;
+use tallyline_store::FORMAT;
+
+use crate::rig::Rig;
+
+fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| contents(&entry.unwrap().path())).collect(),
+        Err(_) => [(path.to_owned(), fs::read(path).unwrap())].into(),
+    }
+}
+
+/// Gives the folder another number while `refusal` runs a program and returns its last words.
+fn assert_refused(folder: &Path, mut refusal: impl FnMut() -> String) {
+    let mark = |format: u64| folder.join(format!("FORMAT-{format}"));
+    let other = FORMAT + 1;
+    fs::rename(mark(FORMAT), mark(other)).unwrap_or_else(|_| panic!("{folder:?} has no number"));
+    let before = contents(folder);
+    let said = refusal();
+    assert!(
+        said.contains(&format!("is in format {other}, and this program reads format {FORMAT}")),
+        "{said}"
+    );
+    assert!(contents(folder) == before, "{folder:?} was changed");
+    fs::rename(mark(other), mark(FORMAT)).unwrap();
+}
+
+#[test]
+fn a_folder_of_another_format_is_refused_and_left_alone() {
+    let mut rig = Rig::whole();
+    let dir = rig.devnet.dir().to_owned();
+    let only_folder_in = |path: &str| fs::read_dir(dir.join(path)).unwrap().next().unwrap().unwrap().path();
+    let pay = "pay --dir . --from alice --to bob --amount 5 --reference one";
+    let request = "request --dir . --name bob --amount 5 --reference two --mirror second-disk";
+    let settle = "settle --network network.toml --statements books";
+    let export = "audit --network network.toml --export kept";
+    fs::create_dir(dir.join("second-disk")).unwrap();
+    [pay, request, settle, export].into_iter().for_each(|line| _ = rig.run(line).expect(0));
+    for (folder, line) in [
+        (rig.devnet.wallet("alice"), pay),
+        (only_folder_in("wallets/bob/till"), request),
+        (only_folder_in("wallets/bob/till"), "wallet watch --dir . --name bob"),
+        (only_folder_in("second-disk"), request),
+        (dir.join("books"), settle),
+        (dir.join("books"), &format!("{settle} --check")),
+        (dir.join("kept"), export),
+    ] {
+        assert_refused(&folder, || {
+            let ran = rig.run(line);
+            assert_ne!(ran.code, Some(0), "{line}");
+            ran.stderr
+        });
+    }
+
+    let mirror = tallyline_bank::Config::load(&rig.node(Bank.node(0)).config).unwrap().mirror;
+    let folders = [Validator, Witness, Archive, Bank].map(|role| (role, rig.node(role.node(0)).data.clone()));
+    for (role, folder) in folders.into_iter().chain([(Bank, mirror)]) {
+        rig.kill(role, 0..1);
+        assert_refused(&folder, || {
+            rig.restart(role, 0..1);
+            rig.last_words(role.node(0))
+        });
+        rig.restart(role, 0..1);
+    }
+    rig.wait_ready();
+    rig.run("pay --dir . --from alice --to bob --amount 6").expect(0);
+
+    rig.runtime.block_on(rig.processes.stop());
+    assert_refused(&dir, || rig.run("devnet --dir .").expect(1).stderr);
+}
