@@ -240,6 +240,9 @@ impl Bank {
     /// Checks the journal's next files, if the round has any left, and returns what is left of it. Writes wait
     /// only if the files need repairing.
     pub fn scrub(&self, mut round: Round) -> Result<Option<(Condition, Round)>, Error> {
+        if self.in_turn(|journal| Ok(std::mem::take(&mut journal.has_uncounted_repair)))? {
+            return Ok(Some((Condition::Repaired, round)));
+        }
         let Some(pair) = self.in_turn(|journal| Ok(journal.next_pair(&mut round)))? else { return Ok(None) };
         let repair = |journal: &mut Journal| match journal.repair(&pair) {
             Err(MirrorError::Lost(record)) => Ok(Condition::Lost(record)),

@@ -34,13 +34,15 @@ pub struct Place {
 pub struct Journal {
     folders: [PathBuf; 2],
     log: MirroredLog,
+    /// Whether a write has repaired a copy, and the scrubber has yet to count that.
+    pub has_uncounted_repair: bool,
 }
 
 impl Journal {
     pub fn open(folders: [PathBuf; 2], owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
         let (one, other) = (RealDisk::open(&folders[0])?, RealDisk::open(&folders[1])?);
         let log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
-        let journal = Self { folders, log };
+        let journal = Self { folders, log, has_uncounted_repair: false };
         journal.report_repairing([0; 2]);
         Ok(journal)
     }
@@ -67,7 +69,10 @@ impl Journal {
     pub fn append(&mut self, news: &[News]) -> Result<Option<Place>, Error> {
         let tag = tallyline_protocol::random::value::<[u8; 16]>();
         let record = |news| Record { head: Default::default(), payload: wire::encode(&(tag, news)) };
+        let before = self.log.repaired();
         self.log.append(&news.chunks(NEWS_PER_ENTRY).map(record).collect::<Vec<_>>())?;
+        self.has_uncounted_repair |= self.log.repaired() != before;
+        self.report_repairing(before);
         Ok((!news.is_empty()).then(|| Place { entries: self.count(), tag }))
     }
 

@@ -118,9 +118,24 @@ impl History {
         Ok(entries)
     }
 
-    /// What this copy can give the other of the entries that are `damaged` there.
-    pub fn copies(&self, damaged: Range<Sequence>) -> Vec<Entry> {
-        self.run(damaged.start.max(self.first())..damaged.end).unwrap_or_default()
+    /// What this copy can give the other of the entries that are `damaged` there. The other takes what is left out for lost,
+    /// so a disk that fails a read is an error.
+    pub fn copies(&self, damaged: Range<Sequence>) -> Result<Vec<Entry>, Error> {
+        loop {
+            match self.run(damaged.start.max(self.first())..damaged.end) {
+                Err(error) if error.is_pruned() => {}
+                copies => return copies,
+            }
+        }
+    }
+
+    /// The damaged entries from `start` on, as many as one run can repair. It is empty if `start` is whole.
+    pub fn damaged_from(&self, start: Sequence) -> Result<Range<Sequence>, Error> {
+        let mut end = start;
+        while end.0 - start.0 < RUN_ENTRIES as u64 && self.is_damaged(end)? {
+            end = end.next();
+        }
+        Ok(start..end)
     }
 
     /// The last entry below `end` that was made before `time`, or the oldest retained if there is none. Damage
@@ -182,8 +197,12 @@ impl History {
     fn read<T>(&self, sequence: Sequence, read: fn(&LogReader, u64) -> store::Result<T>) -> store::Result<T> {
         match read(&self.reader, sequence.0) {
             Err(damaged @ store::Error::Corrupt { .. }) => {
-                let patch = self.patches.place_of(sequence).map(|place| read(&self.patches.reader, place));
-                patch.and_then(Result::ok).ok_or(damaged)
+                match self.patches.place_of(sequence).map(|place| read(&self.patches.reader, place)) {
+                    None | Some(Err(store::Error::Corrupt { .. } | store::Error::Pruned { .. })) => {
+                        Err(damaged)
+                    }
+                    Some(patch) => patch,
+                }
             }
             outcome => outcome,
         }

@@ -89,6 +89,10 @@ impl Disk for Suffixed {
         self.0.open(&format!("{name}{SUFFIX}"))
     }
 
+    fn len_of(&self, name: &str) -> io::Result<u64> {
+        self.0.len_of(&format!("{name}{SUFFIX}"))
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         self.0.remove(&format!("{name}{SUFFIX}"))
     }

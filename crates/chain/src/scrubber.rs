@@ -12,6 +12,9 @@ use crate::{Entry, Error, History};
 /// At two steps a second, this is more than a validator writes.
 const STEP_ENTRIES: usize = 128;
 
+/// A short log is read again at every step, but from the disk only every half a minute.
+const STEPS_BETWEEN_DISK_PASSES: u64 = 60;
+
 /// A run of missing entries may be megabytes, on the link that seals wait for. So it is asked for again only after this many
 /// polls, in case that link was lost.
 const POLLS_BETWEEN_ASKS: u32 = 20;
@@ -26,6 +29,9 @@ pub struct Scrubber {
 struct State {
     /// What is left of this pass over the log.
     unread: Range<u64>,
+    /// Whether this pass goes past the cache, and how long ago the last such pass began.
+    reads_disk: bool,
+    steps_since_disk_pass: u64,
     /// Where a read has met damage, and whether the last step looked there. Such places get every other step, so
     /// one that cannot be repaired does not hold up the pass.
     noted: Option<Sequence>,
@@ -73,21 +79,23 @@ impl Scrubber {
         self.oldest_missing().is_some()
     }
 
-    /// Reads some more of the log, and stops at the first damage. It fails if a file was removed, which the next start repairs.
+    /// Fails if a file of the copy was removed, replaced or cut short, which the next start repairs.
+    pub fn check_files(&self) -> Result<(), Error> {
+        self.history.reader.check_files()?;
+        Ok(self.history.patches.reader.check_files()?)
+    }
+
+    /// [Checks the files](Self::check_files), reads some more of the log, and stops at the first damage.
     pub fn step(&self) -> Result<(), Error> {
-        self.history.reader.check_open_files()?;
-        if let mut state = self.state.lock()
-            && state.unread.is_empty()
-        {
-            state.unread = 0..self.history.next().0;
-        }
+        self.check_files()?;
+        let reads_disk = self.continue_pass()?;
         let unread = std::iter::from_fn(|| self.take_unread()).take(STEP_ENTRIES);
         for sequence in self.take_noted().into_iter().chain(unread) {
-            if self.history.is_damaged(sequence)? {
-                let mut end = sequence.next();
-                while end.0 - sequence.0 < RUN_ENTRIES as u64 && self.history.is_damaged(end)? {
-                    end = end.next();
-                }
+            if reads_disk {
+                self.history.reader.uncache_ahead(sequence.0)?;
+            }
+            let end = self.history.damaged_from(sequence)?.end;
+            if sequence < end {
                 let mut state = self.state.lock();
                 // The pass goes on after the stretch, whether or not that can be repaired.
                 if (sequence.0..end.0).contains(&state.unread.start) {
@@ -145,6 +153,26 @@ impl Scrubber {
     pub fn lost_until(&self, error: &Error) -> Option<Sequence> {
         let sequence = error.damaged()?;
         self.state.lock().lost.range(..=sequence).map(|(_, &end)| end).max().filter(|&end| sequence < end)
+    }
+
+    /// Begins a pass if the last has ended. Says whether the pass goes past the cache.
+    fn continue_pass(&self) -> Result<bool, Error> {
+        let mut state = self.state.lock();
+        state.steps_since_disk_pass += 1;
+        if !state.unread.is_empty() {
+            return Ok(state.reads_disk);
+        }
+        state.unread = 0..self.history.next().0;
+        state.reads_disk = state.steps_since_disk_pass >= STEPS_BETWEEN_DISK_PASSES;
+        if !state.reads_disk {
+            return Ok(false);
+        }
+        state.steps_since_disk_pass = 0;
+        drop(state);
+        // Patches are not read in the order of their files.
+        let patches = &self.history.patches.reader;
+        (patches.first()..patches.next()).try_for_each(|number| patches.uncache_ahead(number))?;
+        Ok(true)
     }
 
     fn oldest_missing(&self) -> Option<Range<Sequence>> {

@@ -104,8 +104,8 @@ impl Catalog {
     }
 
     /// The segments whose files are open.
-    pub fn held(&self) -> Vec<SegmentId> {
-        self.indexed.iter().chain([&self.last]).map(|segment| segment.id).collect()
+    pub fn held(&self) -> Vec<Arc<Segment>> {
+        self.indexed.iter().chain([&self.last]).cloned().collect()
     }
 
     pub fn remember(&mut self, segment: Arc<Segment>) {

@@ -6,7 +6,11 @@
 
 use std::io;
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::sync::Arc;
+
+/// The kernel caches a file in aligned pieces of up to this size, and drops only whole ones.
+const CACHE_WINDOW_BYTES: u64 = 2 << 20;
 
 /// One folder of files.
 pub trait Disk: Send + Sync {
@@ -16,6 +20,10 @@ pub trait Disk: Send + Sync {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Opens an existing file to read and write.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// The length of an existing file.
+    fn len_of(&self, name: &str) -> io::Result<u64> {
+        self.open(name)?.len()
+    }
     /// Removes a name. Handles that are already open keep working.
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes every earlier `create` and `remove` durable.
@@ -39,6 +47,24 @@ pub trait File: Send + Sync {
     fn len(&self) -> io::Result<u64>;
     /// Sets the length.
     fn truncate(&self, len: u64) -> io::Result<()>;
-    /// Makes the contents and the length durable.
+    /// Makes the contents and the length durable. It fails if the file is [displaced](Self::check_in_place).
     fn sync(&self) -> io::Result<()>;
+    /// Fails with [`io::ErrorKind::NotFound`] if the file was removed, or another has taken its name. What is written to it
+    /// then still reads back, but would not outlast the process.
+    fn check_in_place(&self) -> io::Result<()> {
+        Ok(())
+    }
+    /// Drops these bytes from the operating system's cache, if they have been synced.
+    fn uncache(&self, _bytes: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl dyn File {
+    /// For a scrubber, which reads a file from its start and must see the disk, since a cached page hides rot until the next
+    /// boot. Drops each window of the cache that begins within the `next` bytes, and says whether there was one.
+    pub fn uncache_ahead(&self, next: Range<u64>) -> io::Result<bool> {
+        let [start, end] = [next.start, next.end].map(|edge| edge.next_multiple_of(CACHE_WINDOW_BYTES));
+        if start < end { self.uncache(start..end).map(|()| true) } else { Ok(false) }
+    }
 }

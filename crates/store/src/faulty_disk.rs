@@ -350,6 +350,14 @@ impl File for Handle {
         self.contents.file.truncate(len)
     }
 
+    fn check_in_place(&self) -> io::Result<()> {
+        self.contents.file.check_in_place()
+    }
+
+    fn uncache(&self, bytes: std::ops::Range<u64>) -> io::Result<()> {
+        self.contents.file.uncache(bytes)
+    }
+
     /// Only changes made before the sync began are safe, and only once it has ended.
     fn sync(&self) -> io::Result<()> {
         let began = self.disk.folder(self.boot)?.change()?;

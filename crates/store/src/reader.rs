@@ -1,14 +1,14 @@
 //! Reading a log while it is being written.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::catalog::{Location, Shared};
+use crate::catalog::{Closed, Location, Shared};
 use crate::segment::Segment;
-use crate::{Record, Result};
+use crate::{Error, Record, Result};
 
 /// Reads a log from any thread. It sees only records that have been synced, and never waits for a sync.
 #[derive(Clone)]
@@ -43,14 +43,29 @@ impl LogReader {
         self.segment_of(number)?.read(number)
     }
 
-    /// Fails if a file that is open has been removed. Its records still read back, but would not outlast the process.
-    pub fn check_open_files(&self) -> Result<()> {
+    /// For a scrubber, before each record that it reads in order: has the record come from the disk, and not from a cache.
+    pub fn uncache_ahead(&self, number: u64) -> Result<()> {
+        let _numbering = self.0.numbering.read();
+        match self.segment_of(number) {
+            Err(Error::Pruned { .. } | Error::NotYet { .. }) => Ok(()),
+            segment => segment?.uncache_ahead(number),
+        }
+    }
+
+    /// Fails if any file of the log has been removed or cut short, or another has taken the name of one that is open.
+    pub fn check_files(&self) -> Result<()> {
         let (_numbering, _pruning) = (self.0.numbering.read(), self.0.start.lock());
-        let held = self.0.catalog.lock().held();
-        let mut errors = held.iter().filter_map(|id| self.0.disk.open(&id.name()).err());
-        // A replaced folder is `Other`. A lack of descriptors, which strangers can cause, says nothing of the file.
-        let is_gone = |error: &io::Error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Other);
-        errors.find(is_gone).map_or(Ok(()), |error| Err(error.into()))
+        let catalog = self.0.catalog.lock();
+        let (held, mut files) = (catalog.held(), catalog.closed.clone());
+        files.push_back(Closed { id: catalog.last.id, bytes: catalog.last.start_of(catalog.synced) });
+        drop(catalog);
+        held.iter().try_for_each(|segment| segment.file.check_in_place())?;
+        for Closed { id, bytes } in files {
+            if self.0.disk.len_of(&id.name())? < bytes {
+                return Err(io::Error::other(format!("{} was cut short while in use", id.name())).into());
+            }
+        }
+        Ok(())
     }
 
     /// The records that lie between the end of one file and the start of the next, oldest first. It reads the end of each file.

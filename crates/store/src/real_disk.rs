@@ -15,6 +15,8 @@ use crate::name::SegmentId;
 use crate::{DataFolder, Disk, File, FolderLock, format};
 
 const RESERVED_BYTES: u64 = 4 << 20;
+#[cfg(target_os = "linux")]
+const PAGE_BYTES: u64 = 4096;
 const DESCRIPTOR_TRIES: u32 = 5000;
 const DESCRIPTOR_PAUSE: Duration = Duration::from_millis(2);
 
@@ -45,9 +47,8 @@ impl RealDisk {
 
     /// The path, if it still leads to the folder that is held. Under a disk that was unmounted lies a folder on another disk.
     fn checked_path(&self) -> io::Result<&Path> {
-        let identity =
-            |it: io::Result<fs::Metadata>| it.map(|it| (it.dev(), it.ino())).map_err(at(&self.path));
-        if identity(fs::metadata(&self.path))? != identity(self.folder.0.metadata())? {
+        let found = identity(fs::metadata(&self.path)).map_err(at(&self.path))?;
+        if found != identity(self.folder.0.metadata()).map_err(at(&self.path))? {
             return Err(at(&self.path)(io::Error::other(
                 "the folder was unmounted or replaced while in use",
             )));
@@ -59,8 +60,13 @@ impl RealDisk {
         let path = self.checked_path()?.join(name);
         let open = || OpenOptions::new().read(true).write(true).create_new(create).open(&path);
         let file = with_a_descriptor(open).map_err(at(&path))?;
-        Ok(Arc::new(RealFile { file, path, reserved: AtomicU64::new(0) }))
+        let identity = identity(file.metadata()).map_err(at(&path))?;
+        Ok(Arc::new(RealFile { file, path, identity, reserved: AtomicU64::new(0) }))
     }
+}
+
+fn identity(file: io::Result<fs::Metadata>) -> io::Result<(u64, u64)> {
+    file.map(|it| (it.dev(), it.ino()))
 }
 
 /// A flood of connections can use up the process's descriptors for a moment. That is no failure of the disk, so it is sat out.
@@ -106,6 +112,12 @@ impl Disk for RealDisk {
         self.open_file(name, false)
     }
 
+    /// It needs no descriptor, of which strangers can cause a lack.
+    fn len_of(&self, name: &str) -> io::Result<u64> {
+        let path = self.path.join(name);
+        Ok(fs::metadata(&path).map_err(at(&path))?.len())
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.checked_path()?.join(name)).map_err(at(&self.path))
     }
@@ -123,6 +135,8 @@ impl Disk for RealDisk {
 struct RealFile {
     file: fs::File,
     path: PathBuf,
+    /// Its device and inode.
+    identity: (u64, u64),
     /// How far blocks have been asked for.
     reserved: AtomicU64,
 }
@@ -166,6 +180,27 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().map_err(at(&self.path))
+        self.file.sync_data().map_err(at(&self.path))?;
+        self.check_in_place()
+    }
+
+    fn check_in_place(&self) -> io::Result<()> {
+        match identity(fs::metadata(&self.path)) {
+            Ok(found) if found == self.identity => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => {
+                Err(io::Error::new(io::ErrorKind::NotFound, "the file was removed or replaced while in use"))
+            }
+        }
+        .map_err(at(&self.path))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uncache(&self, bytes: Range<u64>) -> io::Result<()> {
+        // The last page stays, or the next append would wait for it to be read.
+        let end = bytes.end.min(self.len()? / PAGE_BYTES * PAGE_BYTES);
+        let Some(len) = std::num::NonZeroU64::new(end.saturating_sub(bytes.start)) else { return Ok(()) };
+        rustix::fs::fadvise(&self.file, bytes.start, Some(len), rustix::fs::Advice::DontNeed)
+            .map_err(|error| at(&self.path)(error.into()))
     }
 }

@@ -123,6 +123,11 @@ impl Segment {
         self.edges.read().last().copied().unwrap_or(0)
     }
 
+    /// Where record `next` starts, or would.
+    pub fn start_of(&self, next: u64) -> u64 {
+        self.edges.read()[(next - self.id.first) as usize]
+    }
+
     /// Indexes one more record.
     pub fn push(&self, record_bytes: u64) {
         let end = self.end() + record_bytes;
@@ -165,9 +170,14 @@ impl Segment {
         self.part(number, head.len + payload.len, attachment)
     }
 
+    /// Has a scrubber's read of this record come from the disk. One that is not indexed has no bytes.
+    pub fn uncache_ahead(&self, number: u64) -> Result<()> {
+        Ok(self.file.uncache_ahead(self.extent(number).unwrap_or_default()).map(drop)?)
+    }
+
     /// The file up to where record `next` starts, unchecked.
     pub fn bytes_before(&self, next: u64) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; self.edges.read()[(next - self.id.first) as usize] as usize];
+        let mut bytes = vec![0; self.start_of(next) as usize];
         Ok(self.file.read_at(0, &mut bytes).map(|()| bytes)?)
     }
 

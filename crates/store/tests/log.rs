@@ -188,6 +188,9 @@ fn lost_oldest_files_read_as_damaged_and_not_as_pruned() {
 struct Crammed(FaultyDisk, AtomicBool, Mutex<Vec<(String, Weak<dyn File>)>>);
 
 impl Disk for Crammed {
+    fn len_of(&self, name: &str) -> std::io::Result<u64> {
+        self.0.len_of(name)
+    }
     fn list(&self) -> io::Result<Vec<String>> {
         self.0.list()
     }
@@ -258,7 +261,7 @@ fn a_lack_of_descriptors_does_not_pass_for_a_removed_file() {
     let disk = Arc::new(Crammed(FaultyDisk::new(), AtomicBool::new(false), Mutex::default()));
     let log = Log::open_past_damage(disk.clone(), OPTIONS).unwrap();
     disk.1.store(true, Ordering::Relaxed);
-    log.reader().check_open_files().unwrap();
+    log.reader().check_files().unwrap();
 }
 
 /// A disk that is unmounted leaves such a folder, on the disk below it.

@@ -1,9 +1,10 @@
 //! The witness's process: one link, one disk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;
-use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES};
+use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES, Scrubber};
 use tallyline_link::{AccessList, Listener, Sender};
 use tallyline_protocol::{Network, ValidatorIndex};
 use tallyline_service::amendments::Amendments;
@@ -16,6 +17,8 @@ use crate::config::Config;
 use crate::readiness::Readiness;
 use crate::requests::Requests;
 use crate::witness::{Session, Witness};
+
+const CHECK_FILES_EVERY: Duration = Duration::from_millis(500);
 
 /// Why a witness stopped.
 #[derive(Debug, thiserror::Error)]
@@ -77,9 +80,22 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
         _ => format!("waiting for validator {index}, to compare logs"),
     });
     tracing::info!(listen = %config.listen, extent = ?server.witness.chain().extent(), "witness is listening");
+    let scrubber = server.witness.chain().scrubber().clone();
     tokio::select! {
+        failure = watch_files(scrubber) => failure,
         failure = server.serve() => failure,
         stopped = http.serve(monitor.router(), shutdown) => Ok(stopped?),
+    }
+}
+
+/// The scrubber steps only when the validator says so, and a witness stays ready while its validator is stopped.
+async fn watch_files(scrubber: Arc<Scrubber>) -> Result<(), Error> {
+    loop {
+        tokio::time::sleep(CHECK_FILES_EVERY).await;
+        let scrubber = scrubber.clone();
+        tokio::task::spawn_blocking(move || scrubber.check_files())
+            .await
+            .map_err(std::io::Error::other)??;
     }
 }
 

@@ -78,7 +78,7 @@ impl Witness {
                 Ok(FromWitness::Saved { through: None, status: self.status(now) })
             }
             ToWitness::Copy(wanted) => {
-                Ok(FromWitness::Copy(wanted.clone(), self.chain.history().copies(wanted)))
+                Ok(FromWitness::Copy(wanted.clone(), self.chain.history().copies(wanted)?))
             }
             ToWitness::Repair(copies) => match self.chain.scrubber().repair(&copies) {
                 Err(Error::Unlinked(sequence)) => Ok(FromWitness::Rejected(sequence)),

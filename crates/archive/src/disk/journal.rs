@@ -222,11 +222,35 @@ impl Journal {
         Ok(Appender { journal: self.clone(), file_bytes, written: end.0, buffer: Vec::new() })
     }
 
-    /// Lets go of open files that have been removed. They would read as whole, though they cannot outlast the process.
-    pub fn close_removed_files(&self) {
+    /// Lets go of open files that have been removed or replaced. They would read as whole, though they cannot outlast the
+    /// process. The newest is kept while another has its name, so that its next sync fails: that other may lack its end.
+    pub fn close_displaced_files(&self) {
         let is_removed =
-            |start| self.disk.open(&name(start)).is_err_and(|error| error.kind() == ErrorKind::NotFound);
-        self.files.lock().open.retain(|&start, _| !is_removed(start));
+            |start| self.disk.len_of(&name(start)).is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        let Files { starts, open } = &mut *self.files.lock();
+        open.retain(|start, file| {
+            !is_removed(*start) && (starts.last() == Some(start) || file.check_in_place().is_ok())
+        });
+    }
+
+    /// The addresses of each file that ends before the next begins. A lost file gets an empty one in its place, to be mended.
+    pub fn short_files(&self) -> Result<Vec<Range<Address>>> {
+        self.close_displaced_files();
+        let (starts, mut lost) = (Vec::from_iter(self.files.lock().starts.iter().copied()), Vec::new());
+        for &[start, next] in starts.array_windows() {
+            let length = match self.disk.len_of(&name(start)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => self.begin_file(start).map(|()| 0)?,
+                length => length?,
+            };
+            lost.extend((start + length < next).then_some(Address(start)..Address(next)));
+        }
+        Ok(lost)
+    }
+
+    /// Has the scrubber read these addresses from the disk. Says whether what it has just read there may have been cached.
+    pub fn uncache_ahead(&self, next: Range<Address>) -> Result<bool> {
+        let (start, file) = self.file_of(next.start.0)?;
+        Ok(file.uncache_ahead(next.start.0 - start..next.end.0 - start)?)
     }
 
     fn file_of(&self, address: u64) -> Result<(u64, Arc<dyn File>)> {

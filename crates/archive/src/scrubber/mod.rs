@@ -104,6 +104,9 @@ impl Scrubber<'_> {
 
     async fn keep_mending(&self) -> Result<()> {
         loop {
+            if let Err(error) = self.note_lost_files() {
+                tracing::error!(%error, "cannot look for the journal's files");
+            }
             if !self.damage().is_empty()
                 && let Err(error) = self.mend().await
             {
@@ -111,6 +114,20 @@ impl Scrubber<'_> {
             }
             self.rest(POLL).await;
         }
+    }
+
+    /// A round could take hours to come to a lost file, and validators would prune what was in it meanwhile.
+    fn note_lost_files(&self) -> Result<()> {
+        for file in self.store.journal.short_files()? {
+            if self.end_of_damage(Address(file.end.0 - 1)).is_none() {
+                tracing::error!(
+                    from = file.start.0,
+                    "a file of the journal is lost or cut short; asking the other archives"
+                );
+                self.change_damage(|damage| damage.note(file.start, file.end));
+            }
+        }
+        Ok(())
     }
 
     /// The last run may have stopped before it found where some damage ends.
@@ -123,10 +140,10 @@ impl Scrubber<'_> {
 
     /// Reads up to where the journal ends now.
     async fn read_from(&self, mut at: Address) {
-        self.store.journal.close_removed_files();
+        self.store.journal.close_displaced_files();
         let end = self.store.journal.written();
         while at < end {
-            at = match self.end_of_damage(at).or_else(|| self.after(at)) {
+            at = match self.end_of_damage(at).or_else(|| self.after_on_disk(at)) {
                 Some(next) => next,
                 None => self.note_damage(at, Address(at.0 + 1)).await,
             };
@@ -211,6 +228,12 @@ impl Scrubber<'_> {
     /// The address after the entry at `address`, if that is whole. One that the disk fails to read is not.
     fn after(&self, address: Address) -> Option<Address> {
         self.store.journal.read_if_whole(address).ok()?.map(|(_, next)| next)
+    }
+
+    /// [`Self::after`], for a reader that goes through the journal in order, and must not be answered by the cache.
+    fn after_on_disk(&self, address: Address) -> Option<Address> {
+        let next = self.after(address)?;
+        if self.store.journal.uncache_ahead(address..next).ok()? { self.after(address) } else { Some(next) }
     }
 
     fn end_of_damage(&self, address: Address) -> Option<Address> {

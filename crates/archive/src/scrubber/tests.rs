@@ -86,6 +86,33 @@ async fn a_file_that_is_removed_while_it_is_open_raises_the_alarm() {
 }
 
 #[tokio::test]
+async fn a_closed_file_that_is_lost_raises_the_alarm_before_a_round_comes_to_it() {
+    let archive = Archive::new();
+    let first = archive.store.journal.read(Address(0)).unwrap();
+    let end = archive.store.journal.written();
+    archive.disk.create(&format!("{:016x}.journal", end.0)).and_then(|_| archive.disk.sync()).unwrap();
+    let archive = archive.restart();
+    archive.scrubber().note_lost_files().unwrap();
+    assert_eq!(archive.metrics.damaged.get(), 0);
+
+    archive.disk.remove(FILE).unwrap();
+    archive.scrubber().note_lost_files().unwrap();
+    assert!(archive.is_known_damaged(0) && archive.is_known_damaged(99));
+    archive.store.journal.write_back(Address(0)..end, &first).unwrap();
+    assert!(archive.scrubber().after(Address(0)).is_some(), "it cannot be mended");
+}
+
+#[tokio::test]
+async fn a_round_finds_rot_that_the_cache_hides() {
+    let archive = Archive::new();
+    // Backwards, so that no read fails until the cache is dropped.
+    *archive.disk.1.lock() = u64::MAX..archive.bundles[99].0;
+    assert!(archive.scrubber().after(archive.bundles[50]).is_some());
+    archive.scrubber().read_from(Address(0)).await;
+    assert!(archive.is_known_damaged(50));
+}
+
+#[tokio::test]
 async fn the_alarm_outlasts_a_restart_until_all_the_damage_is_gone() {
     let mut archive = Archive::new();
     [10, 11].into_iter().for_each(|bundle| archive.flip(bundle));
@@ -151,6 +178,13 @@ impl Disk for Failing<FaultyDisk> {
 }
 
 impl File for Failing<Arc<dyn File>> {
+    fn uncache(&self, bytes: Range<u64>) -> io::Result<()> {
+        let mut bad = self.1.lock();
+        if bad.start == u64::MAX {
+            bad.start = bytes.start;
+        }
+        Ok(())
+    }
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.0.write_at(offset, bytes)
     }

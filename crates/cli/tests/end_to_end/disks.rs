@@ -2,8 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::Read;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use tallyline_devnet::Role::{Archive, Validator, Witness};
 use tallyline_devnet::{NodeId, Plan};
@@ -165,6 +169,79 @@ fn a_node_that_starts_without_some_files_is_ready_once_it_has_all_that_the_other
     [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
     rig.wait_ready();
     assert_eq!(rig.offer(0, &[rig.payment(20, 2)]).unwrap().vote, None);
+}
+
+#[test]
+fn a_node_whose_open_file_is_replaced_stops_and_loses_nothing() {
+    let mut rig = Rig::bare();
+    for (role, offset) in [(Witness, 0), (Validator, 1)] {
+        rig.stamp_at(0..6, rig.payment(offset, 1));
+        let file = newest_segment(&rig.node(role.node(0)).data);
+        let copy = file.with_extension("copy");
+        fs::copy(&file, &copy).and_then(|_| fs::rename(&copy, &file)).unwrap();
+        assert!(rig.last_words(role.node(0)).contains("removed or replaced"));
+        rig.restart(role, 0..1);
+        rig.wait_ready();
+        rig.assert_taken(offset, 2);
+    }
+
+    // A witness stays ready without its validator, so it must notice by itself.
+    rig.kill(Validator, 0..1);
+    fs::remove_file(newest_segment(&rig.node(Witness.node(0)).data)).unwrap();
+    assert!(rig.last_words(Witness.node(0)).contains("removed or replaced"));
+}
+
+/// Stamps 60 payments at validator 0, stops it, and zeroes most of its log.
+fn with_a_long_stretch_damaged() -> Rig {
+    let mut rig = Rig::bare();
+    (0..60).for_each(|offset| rig.stamp_at(0..6, rig.payment(offset, 1)));
+    rig.kill(Validator, 0..1);
+    let file = File::options().write(true).open(newest_segment(&rig.node(Validator.node(0)).data)).unwrap();
+    let tenth = file.metadata().unwrap().len() / 10;
+    file.write_all_at(&vec![0; 7 * tenth as usize], tenth).unwrap();
+    rig
+}
+
+#[test]
+fn a_stretch_that_votes_depend_on_is_copied_in_one_round_trip() {
+    let mut rig = with_a_long_stretch_damaged();
+    rig.restart(Validator, 0..1);
+    rig.wait_ready();
+    let said = fs::read_to_string(&rig.node(Validator.node(0)).log).unwrap();
+    assert_eq!(said.matches("took damaged or missing").count(), 1);
+    rig.assert_taken(30, 2);
+}
+
+#[test]
+fn a_link_to_the_witness_that_is_lost_during_a_repair_does_not_stop_the_validator() {
+    /// More than a comparison of logs takes, and less than the copies.
+    const CUT_AFTER_BYTES: u64 = 8000;
+    let mut rig = with_a_long_stretch_damaged();
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let path = &rig.node(Validator.node(0)).config;
+    let mut config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+    let witness =
+        std::mem::replace(&mut config["witness"]["address"], proxy.local_addr().unwrap().to_string().into());
+    fs::write(path, config.to_string()).unwrap();
+    static WAS_CUT: AtomicBool = AtomicBool::new(false);
+    let pass = |from: &TcpStream, to: &TcpStream, most: u64| {
+        let (from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+        std::thread::spawn(move || {
+            WAS_CUT.fetch_or(std::io::copy(&mut from.take(most), &mut to).is_ok_and(|it| it == most), SeqCst);
+            let _ = to.shutdown(Shutdown::Both);
+        });
+    };
+    std::thread::spawn(move || {
+        for validator in proxy.incoming().flatten() {
+            let Ok(witness) = TcpStream::connect(witness.as_str().unwrap()) else { return };
+            pass(&validator, &witness, u64::MAX);
+            pass(&witness, &validator, if WAS_CUT.load(SeqCst) { u64::MAX } else { CUT_AFTER_BYTES });
+        }
+    });
+    rig.restart(Validator, 0..1);
+    rig.wait_ready();
+    assert!(WAS_CUT.load(SeqCst));
+    rig.assert_taken(30, 2);
 }
 
 #[test]

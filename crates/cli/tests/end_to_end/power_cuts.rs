@@ -106,7 +106,8 @@ fn a_bank_keeps_every_deposit_that_it_answered_and_credits_each_payment_once() {
         if round % 4 == 2 {
             std::fs::read_dir(&bank.data)
                 .unwrap()
-                .for_each(|it| std::fs::remove_dir_all(it.unwrap().path()).unwrap());
+                .map(|it| it.unwrap().path())
+                .for_each(|it| std::fs::remove_file(&it).or_else(|_| std::fs::remove_dir_all(&it)).unwrap());
         }
         rig.restart(Role::Bank, 1..2);
     }

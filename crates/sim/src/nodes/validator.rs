@@ -152,7 +152,7 @@ impl Validator {
                 }
                 FromWitness::Copy(_, copies) => drop(self.chain.scrubber().repair(&copies)?),
                 FromWitness::Damaged(entries) => {
-                    let copies = self.chain.history().copies(entries);
+                    let copies = self.chain.history().copies(entries)?;
                     self.witness.send(context, 0, &ToWitness::Repair(copies));
                 }
                 FromWitness::Rejected(_) => return Err(Exit::Fenced),

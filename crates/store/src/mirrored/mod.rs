@@ -9,6 +9,7 @@
 mod pair;
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 pub use self::pair::Pair;
@@ -83,9 +84,19 @@ impl MirroredLog {
 
     /// Makes records durable in both copies. A crash part-way keeps a prefix of them.
     pub fn append(&mut self, records: &[Record]) -> Result<()> {
+        let (end, mut is_one_displaced) = (self.next() + records.len() as u64, false);
         for log in &mut self.logs {
-            records.iter().try_for_each(|record| log.append(&record.head, &[&record.payload]).map(drop))?;
-            log.sync()?;
+            let appended = records.iter().try_for_each(|it| log.append(&it.head, &[&it.payload]).map(drop));
+            match appended.and_then(|()| log.sync()) {
+                // Its file was removed or replaced, which is no failure of the disk. The other copy refills it.
+                Err(Error::Io(error)) if error.kind() == ErrorKind::NotFound && !is_one_displaced => {
+                    is_one_displaced = true;
+                }
+                synced => synced?,
+            }
+        }
+        if is_one_displaced {
+            self.reopen(end)?;
         }
         self.note_length()
     }
@@ -127,10 +138,15 @@ impl MirroredLog {
         // The files may have grown since they were checked.
         let lost = self.pair_at(pair.id.first).expect("the record exists").repair(&mut self.repaired)?;
         // A log that is opened without one of its files would not know of it, and so never have it repaired.
-        let files = [files_in(&self.disks[0].list()?), files_in(&self.disks[1].list()?)];
-        even_out(&self.disks, files, self.next(), &mut self.repaired)?;
-        self.logs = open_logs(&self.disks, self.options)?;
+        self.reopen(self.next())?;
         lost.map_or(Ok(()), |number| Err(MirrorError::Lost(number)))
+    }
+
+    fn reopen(&mut self, length: u64) -> Result<()> {
+        let files = [files_in(&self.disks[0].list()?), files_in(&self.disks[1].list()?)];
+        even_out(&self.disks, files, length, &mut self.repaired)?;
+        self.logs = open_logs(&self.disks, self.options)?;
+        Ok(())
     }
 
     fn note_length(&mut self) -> Result<()> {

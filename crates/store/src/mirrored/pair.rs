@@ -24,10 +24,11 @@ pub struct Pair {
 struct Half(Option<Segment>);
 
 impl Pair {
-    /// Whether every record reads back from both files, opened afresh.
+    /// Whether every record reads back from both files, opened afresh and read from their disks.
     pub fn is_whole(&self) -> Result<bool> {
         let [one, other] = self.halves()?;
         for number in self.id.first..self.end {
+            one.0.iter().chain(&other.0).try_for_each(|segment| segment.uncache_ahead(number))?;
             let record = one.read(number)?;
             if record.is_none() || record != other.read(number)? {
                 return Ok(false);

@@ -36,7 +36,7 @@ enum Finished {
     Pruned(Result<Pruned, Error>),
     Repaired(Result<bool, tallyline_chain::Error>),
     /// The entries that the witness asked for, and a run of them from the first that can be read.
-    Copied(Range<Sequence>, Vec<Entry>),
+    Copied(Range<Sequence>, Result<Vec<Entry>, tallyline_chain::Error>),
 }
 
 /// What start-up hands over.
@@ -245,6 +245,7 @@ impl Node {
             }
             Finished::Repaired(outcome) => drop(outcome?),
             Finished::Copied(asked, copies) => {
+                let copies = copies?;
                 let Some(witness) = &self.witness else { return Ok(()) };
                 let lacked = asked.start..copies.first().map_or(asked.end, Entry::sequence);
                 if !lacked.is_empty() {

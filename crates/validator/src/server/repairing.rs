@@ -7,8 +7,8 @@ use tallyline_chain::{Entry, Error, FromWitness, History, Scrubber, ToWitness};
 use tallyline_protocol::Sequence;
 
 use super::blocking;
-use super::witness::WitnessLink;
-use crate::rules::{Identity, Memory, Pace};
+use super::witness::{WitnessDialer, WitnessLink};
+use crate::rules::{Identity, Memory, Pace, Phase, ReconcileError};
 
 /// Says whether any entry was repaired. It blocks on the disk.
 pub(super) fn repair(scrubber: &Scrubber, asked: Range<Sequence>, copies: &[Entry]) -> Result<bool, Error> {
@@ -27,21 +27,48 @@ pub(super) async fn replay(
     pace: Pace,
     history: &History,
     scrubber: &Arc<Scrubber>,
-    witness: &mut WitnessLink,
-) -> Result<Memory, Error> {
+    (dialer, witness): (&WitnessDialer, &mut WitnessLink),
+) -> Result<Memory, super::Error> {
     loop {
         let (replayer, log) = (identity.clone(), history.clone());
         let outcome = blocking(move || Memory::replay(&replayer, &pace, &log)).await;
-        let Some(mut sequence) = outcome.as_ref().err().and_then(Error::damaged) else { return outcome };
+        let Some(mut next) = outcome.as_ref().err().and_then(Error::damaged) else { return Ok(outcome?) };
         // Damage comes in stretches, and a replay takes seconds, so the whole stretch is repaired first.
-        while history.is_damaged(sequence)? {
-            witness.send(&ToWitness::Copy(sequence..sequence.next()));
-            let Ok(FromWitness::Copy(asked, copies)) = witness.reply().await else { return outcome };
-            let scrubber = scrubber.clone();
-            if !blocking(move || repair(&scrubber, asked, &copies)).await? {
-                return outcome;
+        loop {
+            let log = history.clone();
+            let damaged = blocking(move || log.damaged_from(next)).await?;
+            if damaged.is_empty() {
+                break;
             }
-            sequence = sequence.next();
+            dialer
+                .health
+                .monitor
+                .set_not_ready("copying damaged entries from the witness; votes depend on them");
+            let (copies, scrubber) = (fetch(damaged.clone(), dialer, witness).await?, scrubber.clone());
+            let is_given = copies.first().is_some_and(|first| first.sequence() == next);
+            next = Sequence(next.0 + copies.len() as u64);
+            if !(blocking(move || repair(&scrubber, damaged, &copies)).await? && is_given) {
+                return Ok(outcome?);
+            }
         }
+    }
+}
+
+/// What the witness can give of these entries. A lost link says nothing about its copy, so it is asked again.
+async fn fetch(
+    entries: Range<Sequence>,
+    dialer: &WitnessDialer,
+    witness: &mut WitnessLink,
+) -> Result<Vec<Entry>, ReconcileError> {
+    loop {
+        witness.send(&ToWitness::Copy(entries.clone()));
+        if let Ok(FromWitness::Copy(_, copies)) = witness.reply().await {
+            return Ok(copies);
+        }
+        // Others are already being shown this log, so it may not change. The status stays that of the first comparison,
+        // whose time the caller has noted.
+        let status = witness.status;
+        *witness = dialer.reconcile(Phase::Running).await?;
+        witness.status = status;
     }
 }

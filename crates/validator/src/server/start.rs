@@ -118,7 +118,7 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     let pace = config.tuning.pace();
     let asking = Asking::start(&feed, &link_key, &events);
     let (memory, ..) = tokio::join!(
-        repairing::replay(&identity, pace, &history, &scrubber, &mut witness),
+        repairing::replay(&identity, pace, &history, &scrubber, (&dialer, &mut witness)),
         asking.wait(2 * listening_time()),
         // A bank may have been suspended since its disk was written, or while it was away.
         witnessed.compared(),

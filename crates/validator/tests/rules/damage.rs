@@ -50,7 +50,7 @@ fn scrub(site: &mut Site, running: &Running) {
             scrubber.repair(&copies).unwrap();
         }
         if let FromWitness::Damaged(entries) = site.tell_witness(running, ToWitness::Prune(Sequence(0))) {
-            site.tell_witness(running, ToWitness::Repair(history.copies(entries)));
+            site.tell_witness(running, ToWitness::Repair(history.copies(entries).unwrap()));
         }
     }
 }
