@@ -30,7 +30,7 @@ pub enum DataFolder {
     Bank,
     /// A wallet's.
     Wallet,
-    /// A till's, or its mirror.
+    /// A till's.
     Till,
     /// An auditor's export, or a folder of statements with their books.
     Audit,
@@ -64,7 +64,7 @@ impl DataFolder {
     }
 
     /// Whether the folder has this program's number, which one that was emptied does not. It does not list the folder.
-    pub fn is_claimed(folder: &Path) -> bool {
+    fn is_claimed(folder: &Path) -> bool {
         mark(folder).exists()
     }
 
@@ -108,7 +108,7 @@ impl DataFolder {
             Self::Bank => matches!(name, "orders" | "books"),
             Self::Wallet => name == "log",
             Self::Till => {
-                matches!(name, "takings" | "requests") || ends_in(&[".request"]) || Self::Log.is_data(name)
+                matches!(name, "takings" | "requests" | "account-open") || ends_in(&[".request"]) || Self::Log.is_data(name)
             }
             Self::Audit => matches!(name, "export.json" | "log"),
             Self::Devnet => name == "plan.json",

@@ -4,8 +4,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use tallyline_protocol::{Amount, PayBack, PaymentId};
-use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Error, Refund, Requests, WalletOptions};
+use tallyline_wallet::{Refund, Requests};
 
 use super::pay::{Paying, explain};
 
@@ -33,33 +32,23 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let network = args.paying.location.network()?;
-    // An unfinished refund must still be so when it is looked for.
-    let options = WalletOptions { resume: false, ..args.paying.sending.options(&network) };
-    let wallet = args.paying.location.open(&network, options).await?;
-    let began = (SystemClock.now(), Instant::now());
+    let wallet = args.paying.open(&network).await?;
+    let began = Instant::now();
     let original = wallet.fetch_receipt(args.payment).await?;
     let (terms, amount) = (original.receipt.payment().terms, args.amount.map(Amount));
     // Returning all of what a request has turned down is the till's own pay-back.
     let (requests, shared) =
         (Requests::new(args.paying.location.till(), network.clone(), wallet.account()), wallet.clone());
     requests.use_wallet(move || std::future::ready(Ok(shared.clone())));
-    requests.disposition(&original).await?;
     let is_all = amount.is_none_or(|amount| amount == terms.amount);
     // A refund that was made while the request was open keeps its number.
     let reference = args.number.map(|number| PayBack { original: args.payment, number }.reference());
     let is_begun = wallet.payments().iter().any(|it| Some(it.payment.terms.reference) == reference);
-    let owed = match requests.pay_back(&original).await {
-        // The wallet keeps no payment that it has refunded, so the request need not end first.
-        Err(Error::Undecided(_)) => None,
-        owed => owed.map_err(|error| explain(&network, error))?,
-    };
+    let owed = requests.pay_back(&original).await.map_err(|error| explain(&network, error))?;
     let refund = match owed {
         Some(pay_back) if is_all && !is_begun => Refund { amount, ..pay_back },
         _ => Refund { amount, number: args.number },
     };
-    let id = wallet
-        .begin_refund(&original, refund)
-        .await
-        .map_err(|error| args.paying.not_signed(&network, error))?;
-    args.paying.finish(&network, &wallet, id, began, None).await
+    let pending = wallet.start_pay_back(&original, refund, Vec::new()).await;
+    args.paying.finish(&wallet, pending.map_err(|error| explain(&network, error))?, None, began, None).await
 }

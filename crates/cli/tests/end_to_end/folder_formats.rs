@@ -38,16 +38,14 @@ fn a_folder_of_another_format_is_refused_and_left_alone() {
     let dir = rig.devnet.dir().to_owned();
     let only_folder_in = |path: &str| fs::read_dir(dir.join(path)).unwrap().next().unwrap().unwrap().path();
     let pay = "pay --dir . --from alice --to bob --amount 5 --reference one";
-    let request = "request --dir . --name bob --amount 5 --reference two --mirror second-disk";
+    let request = "request --dir . --name bob --amount 5 --reference two";
     let settle = "settle --network network.toml --statements books";
     let export = "audit --network network.toml --export kept";
-    fs::create_dir(dir.join("second-disk")).unwrap();
     [pay, request, settle, export].into_iter().for_each(|line| _ = rig.run(line).expect(0));
     for (folder, line) in [
         (rig.devnet.wallet("alice"), pay),
         (only_folder_in("wallets/bob/till"), request),
         (only_folder_in("wallets/bob/till"), "wallet watch --dir . --name bob"),
-        (only_folder_in("second-disk"), request),
         (dir.join("books"), settle),
         (dir.join("books"), &format!("{settle} --check")),
         (dir.join("kept"), export),

@@ -39,3 +39,4 @@ mod rig;
 mod settling;
 mod status;
 mod usage;
+mod voting;

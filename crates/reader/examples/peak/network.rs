@@ -231,7 +231,10 @@ impl Model {
             let (is_frozen, arrives) = (self.is_frozen(index, now), now + self.one_way(index));
             let arriving = &mut self.validators[usize::from(index)].arriving;
             if !is_frozen || arriving.len() < BUFFERED_BUNDLES {
-                arriving.push_back((arrives, Stamp { bundle: bundle.root(), exclusions }));
+                arriving.push_back((
+                    arrives,
+                    Stamp { bundle: bundle.root(), ballot: tallyline_protocol::Positions::into(exclusions) },
+                ));
             }
         }
         self.bodies.insert(bundle.root(), bundle.body().clone());

@@ -52,12 +52,13 @@ impl Cast {
     pub(super) const SHOWN_BYTES: usize = size_of::<Vote>() + 160;
 
     pub(super) fn logged(record: &Arc<Kept>, stamp: usize) -> Self {
-        let (timestamp, whole) = (record.header().timestamp, record.stamps[stamp].exclusions.is_empty());
+        let (timestamp, whole) =
+            (record.header().timestamp, record.stamps[stamp].ballot.exclusions().is_empty());
         Self { origin: Origin::Log(record.clone(), stamp as u16), timestamp, whole }
     }
 
     pub(super) fn copied(vote: Vote) -> Self {
-        let (timestamp, whole) = (vote.timestamp, vote.exclusions.is_empty());
+        let (timestamp, whole) = (vote.timestamp, vote.ballot.exclusions().is_empty());
         Self { origin: Origin::Copy(Arc::new(vote)), timestamp, whole }
     }
 
@@ -73,7 +74,7 @@ impl Cast {
 
     /// A vote from a receipt, for a tally of its whole bundle or of the receipt's payment `alone`.
     pub(super) fn shown(vote: &Vote, alone: bool) -> Self {
-        let (timestamp, whole) = (vote.timestamp, alone || vote.exclusions.is_empty());
+        let (timestamp, whole) = (vote.timestamp, alone || vote.ballot.exclusions().is_empty());
         Self { origin: Origin::Receipt(Arc::new(vote.clone())), timestamp, whole }
     }
 
@@ -90,8 +91,8 @@ impl Cast {
 
     pub(super) fn exclusions(&self) -> &Exclusions {
         match &self.origin {
-            Origin::Log(record, stamp) => &record.stamps[usize::from(*stamp)].exclusions,
-            Origin::Copy(vote) | Origin::Receipt(vote) => &vote.exclusions,
+            Origin::Log(record, stamp) => record.stamps[usize::from(*stamp)].ballot.exclusions(),
+            Origin::Copy(vote) | Origin::Receipt(vote) => vote.ballot.exclusions(),
         }
     }
 

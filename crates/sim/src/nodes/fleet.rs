@@ -85,7 +85,7 @@ impl Fleet {
         let (terms, key) = self
             .payers
             .entry(payer)
-            .or_insert_with(|| (sample.terms(payer, 0, offset, 1), sample.wallet(payer)));
+            .or_insert_with(|| (sample.run_payment(payer, 0, offset, 1).terms, sample.wallet(payer)));
         let payment = terms.sign(&sample.network, key);
         terms.offset.0 += 1;
         payment
@@ -136,7 +136,7 @@ impl Fleet {
                 context.meter().work(now).busy += busy.count() as u64;
                 self.courier.handle_failures(context.steady(), route, failures)
             }
-            FromGateway::Alive => self.courier.handle_alive(route),
+            FromGateway::Alive | FromGateway::Deaths(_) => self.courier.handle_alive(route),
             FromGateway::Receipts(batch) => match batch.verify(&context.scenario.network) {
                 Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
                 Err(error) => context.judge().require(false, Promise::P1, || format!("bad receipt: {error}")),

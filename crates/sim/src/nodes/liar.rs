@@ -1,5 +1,6 @@
 //! Scripted validators whose script the seed writes. They keep no ranges, so they vote for double spends, for
-//! invalid payments and for the same payment twice. After a restart they begin their logs again.
+//! invalid payments and for the same payment twice, and both ways in any round.
+//! After a restart they begin their logs again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,8 +9,8 @@ use tallyline_protocol::wire::{
     Answer, FromValidator, PlacesFound, PlacesWanted, Refusal, Start, ToValidator,
 };
 use tallyline_protocol::{
-    Body, Bundle, BundleError, BundleRoot, LostBody, MAX_BUNDLE_PAYMENTS, SealHash, Sequence, Signature,
-    Stamp, Timestamp, ValidatorIndex, VoteProof,
+    Ballot, Body, Bundle, BundleError, BundleRoot, LostBody, MAX_BUNDLE_PAYMENTS, Round, SealHash, Sequence,
+    Signature, Stamp, Term, Timestamp, ValidatorIndex, VoteProof,
 };
 use tallyline_stand_in::{Cursor, Validator};
 
@@ -39,6 +40,8 @@ struct Habits {
     wanders: bool,
     is_silent: bool,
     omits: u64,
+    says_no: u64,
+    invents_rounds: u64,
     withholds_bodies: u64,
     invents_bundles: u64,
     corrupts: u64,
@@ -53,11 +56,28 @@ impl Face {
             wanders: dice.percent(15),
             is_silent: dice.percent(15),
             omits: dice.pick(&[0, 0, 0, 40]),
+            says_no: dice.pick(&[0, 0, 40, 100]),
+            invents_rounds: dice.pick(&[0, 0, 30]),
             withholds_bodies: dice.pick(&[0, 0, 50, 100]),
             invents_bundles: dice.pick(&[0, 0, 0, 0, 10]),
             corrupts: dice.pick(&[0, 0, 0, 20]),
         };
         Self { validator: Validator::new(context.signer(index)), habits }
+    }
+
+    /// It pays no heed to what was proposed, and gives a later yes any date.
+    fn ballot(&self, context: &mut Context, round: Round, count: usize) -> Ballot {
+        let (mut ballot, now, dice) = (Ballot::new(round), context.wall(), context.dice());
+        for index in 0..=count {
+            if dice.percent(self.habits.omits) {
+                ballot.abstain(index);
+            } else if dice.percent(self.habits.says_no) {
+                ballot.say_no(index);
+            } else if round != Round::FIRST {
+                ballot.date_yes(index, dice.pick(&[now, now, Timestamp::ZERO, Timestamp(u64::MAX)]));
+            }
+        }
+        ballot
     }
 
     fn seal(&mut self, context: &mut Context, mut stamps: Vec<Stamp>) {
@@ -66,7 +86,7 @@ impl Face {
         let timestamp = Timestamp(context.wall().0.saturating_add_signed(habits.offset_us) - wander);
         if context.dice().percent(habits.invents_bundles) {
             let bundle = BundleRoot([validator.next() as u8; 32]);
-            stamps.push(Stamp { bundle, exclusions: Default::default() });
+            stamps.push(Stamp { bundle, ballot: Default::default() });
         }
         if context.dice().percent(habits.corrupts / 4) {
             validator.seal_with(timestamp, stamps, |header| header.previous = SealHash([1; 32]));
@@ -84,18 +104,23 @@ impl Liar {
     }
 
     /// Every face stamps the bundle in its own way, and the sender is answered by the one that it knows.
-    fn stamp(&mut self, context: &mut Context, link: LinkId, root: BundleRoot, body: Body) {
+    fn stamp(&mut self, context: &mut Context, link: LinkId, root: BundleRoot, body: Body, round: Round) {
         let count = body.claimed_count();
         self.bodies.insert(root, body);
         for face in &mut self.faces {
-            let exclusions = (0..=count).filter(|_| context.dice().percent(face.habits.omits)).collect();
-            face.seal(context, vec![Stamp { bundle: root, exclusions }]);
+            let mut stamps = vec![Stamp { bundle: root, ballot: face.ballot(context, round, count) }];
+            if context.dice().percent(face.habits.invents_rounds) {
+                let round = Round(context.dice().pick(&[0, 1, 1, 2, 3, u32::MAX]));
+                stamps.push(Stamp { bundle: root, ballot: face.ballot(context, round, count) });
+            }
+            face.seal(context, stamps);
         }
         let face = &self.faces[self.clients[&link].0];
         let record = face.validator.log.last().expect("it has just sealed");
         let (header, sample) = (record.seal.header, &context.scenario.sample);
         let mut vote = sample.vote(self.index.0, header.sequence.0, header.timestamp, &record.stamps[0]);
-        let refusals = vote.exclusions.iter().map(|index| (index as u16, Refusal::Overlaps)).collect();
+        let refusals =
+            vote.ballot.exclusions().iter().map(|index| (index as u16, Refusal::Overlaps)).collect();
         let mut earlier = Vec::new();
         match context.dice().percent(face.habits.corrupts).then(|| context.dice().roll(0..=4)) {
             None => {}
@@ -105,8 +130,13 @@ impl Liar {
             Some(3) => earlier.extend(self.bodies.keys().map(|&other| (other, vote.clone()))),
             Some(_) => return context.send(link, &FromValidator::Rejected(root, BundleError::Malformed)),
         }
-        let answer = Answer { bundle: root, vote: Some(vote), earlier, refusals };
-        context.send(link, &FromValidator::Answer(Box::new(answer)));
+        let answer = Box::new(Answer { bundle: root, vote: Some(vote), earlier, refusals });
+        let answer = if round == Round::FIRST {
+            FromValidator::Answer(answer)
+        } else {
+            FromValidator::Voted(round, answer)
+        };
+        context.send(link, &answer);
     }
 
     fn send_body(&self, context: &mut Context, link: LinkId, (sequence, root): (Sequence, BundleRoot)) {
@@ -135,7 +165,7 @@ impl Liar {
             if let Some(Ok(bundle)) =
                 self.bodies.get(&root).map(|body| Bundle::decode(&context.scenario.network, body.clone()))
             {
-                found.search(&Stamp { bundle: root, exclusions: Default::default() }, &bundle);
+                found.search(&Stamp { bundle: root, ballot: Default::default() }, &bundle);
             }
         }
         context.send(link, &found.finish());
@@ -149,7 +179,7 @@ impl Liar {
         let times = [Timestamp::ZERO, context.wall(), Timestamp(u64::MAX)];
         let timestamp = context.dice().pick(&times);
         let validator = ValidatorIndex(self.index.0 ^ u16::from(context.dice().percent(20)));
-        let notice = LostBody { validator, sequence, timestamp, bundle, ids }
+        let notice = LostBody { validator, term: Term::FIRST, sequence, timestamp, bundle, ids }
             .sign(&scenario.network, &scenario.sample.validators[self.index.as_usize()]);
         context.judge().count("false loss notices");
         context.send(link, &FromValidator::Lost(Box::new(notice)));
@@ -170,7 +200,8 @@ impl Node for Liar {
         let Face { validator, habits } = &mut self.faces[*face];
         match request {
             _ if habits.is_silent && !matches!(request, ToValidator::Greeting(_)) => {}
-            ToValidator::Submit(root, body) => self.stamp(context, link, root, body),
+            ToValidator::Submit(root, body) => self.stamp(context, link, root, body, Round::FIRST),
+            ToValidator::Propose(it) => self.stamp(context, link, it.bundle, it.body, it.round),
             ToValidator::Follow(Start::Before(_) | Start::Newest) => {
                 *sent = Some(context.dice().index(validator.log.len() + 1));
             }

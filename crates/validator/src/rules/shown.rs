@@ -45,6 +45,8 @@ pub fn check_shown(
         SealOrVote::Seal(seal) => {
             (seal.header.validator, seal.header.sequence, seal.verify(&identity.network).is_ok())
         }
+        // Anyone can get one of these, and no log has it.
+        SealOrVote::Vote(_, vote) if !vote.is_logged() => return Ok(None),
         SealOrVote::Vote(bundle, vote) => {
             (vote.validator, vote.sequence, vote.verify(&identity.network, bundle).is_ok())
         }
@@ -60,10 +62,7 @@ pub fn check_shown(
         SealOrVote::Seal(seal) => seal.header == head.header,
         SealOrVote::Vote(bundle, vote) => {
             vote.timestamp == head.header.timestamp
-                && head
-                    .stamps
-                    .iter()
-                    .any(|stamp| stamp.bundle == *bundle && stamp.exclusions == vote.exclusions)
+                && head.stamps.iter().any(|stamp| stamp.bundle == *bundle && stamp.ballot == vote.ballot)
         }
     };
     Ok((!remembered).then_some(Amnesia(sequence)))

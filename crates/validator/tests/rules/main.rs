@@ -2,9 +2,14 @@
 
 mod clocks;
 mod damage;
+mod filling;
+mod first_round;
 mod holes;
 mod intake;
+mod later_rounds;
 mod pruning;
 mod restarts;
 mod rig;
+mod speed;
 mod stamping;
+mod voter;

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use common::CommonArgs;
 use serde_json::json;
-use tallyline_protocol::{BankIndex, PaymentId, ProofFile, ReleaseProof, SecretKey, Terms};
+use tallyline_protocol::{BankIndex, PaymentId, ProofFile, SecretKey, Terms};
 use tallyline_service::write_atomic;
-use tallyline_wallet::{Declined, Error, Fate, Mark, PaymentState, Wallet, WalletOptions};
+use tallyline_wallet::{Declined, Error, Fate, Mark, Wallet, WalletOptions};
 
 use super::pay::explain;
 use crate::exit::Usage;
@@ -21,11 +21,11 @@ pub const EXAMPLES: &str = "Examples:
   tallyline wallet balance --dir net --name bob
   tallyline wallet watch --dir net --name bob
   tallyline wallet accept --dir net --name bob paid.receipt
+  tallyline wallet terminal --dir net --name bob --out net/wallets/counter-1
   tallyline wallet create --network network.toml --wallet mine --bank 0
   tallyline wallet cancel --network network.toml --wallet mine 5f1c…
 
-A wallet is a folder. Back up its key.toml: alone in an empty folder, that file restores the rest.
-Only the till's requests need more: give `tallyline request` a --mirror.";
+A wallet is a folder. Back up its key.toml: alone in an empty folder, that file restores the rest.";
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -55,7 +55,7 @@ pub enum Args {
     },
     /// Send every unsettled payment again, wait for the outcomes, and offer the archives the receipts that they lack
     Resume(SendArgs),
-    /// Try to call off an unsettled payment. It may be paid all the same, or get stuck
+    /// Try to call off an unsettled payment. It may be paid all the same
     Cancel {
         #[command(flatten)]
         send_args: SendArgs,
@@ -75,6 +75,14 @@ pub enum Args {
         /// How long to wait for the archives. After that, `watch` or the next `accept` hands it to them
         #[arg(long, default_value_t = 10)]
         timeout_s: u64,
+    },
+    /// Make a terminal: a folder that `request`, `watch` and `accept` take for the wallet's, and that cannot spend
+    Terminal {
+        #[command(flatten)]
+        common: CommonArgs,
+        /// The folder to make
+        #[arg(long, value_name = "FOLDER")]
+        out: PathBuf,
     },
     /// Run the till until Ctrl-C: print each payment received, decide requests, and pay back what they do not want
     Watch {
@@ -131,6 +139,7 @@ pub async fn run(args: Args) -> Result<()> {
             send_args.see_out(&wallet, unsettled(&wallet)).await?;
             balance(&send_args.common, &wallet).await
         }
+        Args::Terminal { common, out } => till::terminal(&common, &out).await,
         Args::Accept { common, file, timeout_s } => {
             till::accept(&common, &file, Duration::from_secs(timeout_s)).await
         }
@@ -154,11 +163,6 @@ async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
     let mut text = format!("account    {account}\nspendable  {}", money(balance.spendable));
     for (name, amount, advice) in [
         ("in flight", balance.in_flight, "see `tallyline wallet list` and `resume`"),
-        (
-            "contested",
-            balance.contested,
-            "part of what is in flight, stuck behind a split vote; ask your bank",
-        ),
         (
             "unclaimed",
             balance.unclaimed,
@@ -202,25 +206,16 @@ async fn proof(common: &CommonArgs, id: PaymentId, file: &std::path::Path, relea
     Ok(())
 }
 
-/// The votes in the proofs of every settled payment that claims some of the same money.
 async fn release_proof(wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
-    let (network, mut payments) = (wallet.network(), Vec::new());
-    for outgoing in wallet.payments().iter().filter(|it| {
-        matches!(it.state, PaymentState::Confirmed | PaymentState::Dead) && it.payment.terms.overlaps(terms)
-    }) {
-        match wallet.fate(outgoing.id).await? {
-            Fate::Paid(paid) => payments.push(paid.receipt.0),
-            Fate::Dead(death) => payments.extend(death.rivals),
-        }
-    }
-    let proof = ReleaseProof::new(network, payments);
-    proof.verify(network).context("nothing can be shown to be due back")?;
+    let proof = wallet.release_proof(terms.range()).await?;
+    proof.verify(wallet.network()).context("nothing can be shown to be due back")?;
     Ok(ProofFile::Release(proof))
 }
 
 async fn cancel(send_args: &SendArgs, id: PaymentId) -> Result<()> {
     let wallet = send_args.open(false).await?;
     let mut race = wallet.cancel(id).await.inspect_err(|_| warn_if_behind(&wallet))?;
+    race.retain(|&cancel| cancel != id);
     race.push(id);
     send_args.see_out(&wallet, race).await?;
     match wallet.fate(id).await {
