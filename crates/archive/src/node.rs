@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tallyline_link::{AccessList, Listener};
-use tallyline_protocol::{Network, SecretKey};
+use tallyline_protocol::{MAX_PROOF_BYTES_PER_VOTE, Network, SecretKey, wire};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
@@ -33,6 +33,8 @@ pub const THREADS: usize = 2;
 const QUEUED_BATCHES: usize = 4;
 /// More than the proposer leaves unanswered.
 const QUEUED_TRANSMITS: usize = 1024;
+/// A proof that is handed in must fit in a frame to another archive.
+const MAX_PROOF_BYTES: usize = wire::MAX_FRAME_BYTES / 2;
 const LAST_READ_POLL: Duration = Duration::from_millis(2);
 
 /// Runs an archive until `shutdown`, after which the process must exit. The runtime must be of the multi-threaded kind.
@@ -40,6 +42,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let network = Arc::new(load_network(&config.network)?);
     config.check_gone(&network)?;
     let identity = NodeKeys::load(&config.keys)?.link;
+    tallyline_store::DataFolder::Archive.claim(&config.data)?;
     let server = Server::bind(config.http.clone()).await?;
     // A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.
     let validators = network.validators().map(|(_, validator)| validator.link_key);
@@ -137,7 +140,9 @@ impl Node {
         });
         let serving = async {
             let routes = http::routes(frontend.clone(), self.amendments.clone(), self.identity.clone());
-            Ok(server.serve(routes, stop.clone()).await?)
+            let proof_bytes =
+                MAX_PROOF_BYTES.min(2 * MAX_PROOF_BYTES_PER_VOTE * self.network.quorum().validators());
+            Ok(server.allowing_bodies_of(proof_bytes * 4 / 3).serve(routes, stop.clone()).await?)
         };
         let watching = async {
             stop.until(frontend.index_damaged.wait()).await.map_or(Ok(()), |()| Err(Error::DamagedIndex))

@@ -12,9 +12,11 @@ use std::time::Duration;
 use rustix::io::Errno;
 
 use crate::name::SegmentId;
-use crate::{Disk, File, FolderLock};
+use crate::{DataFolder, Disk, File, FolderLock, format};
 
 const RESERVED_BYTES: u64 = 4 << 20;
+#[cfg(target_os = "linux")]
+const PAGE_BYTES: u64 = 4096;
 const DESCRIPTOR_TRIES: u32 = 5000;
 const DESCRIPTOR_PAUSE: Duration = Duration::from_millis(2);
 
@@ -26,10 +28,13 @@ pub struct RealDisk {
 }
 
 impl RealDisk {
-    /// Opens the folder, making it if need be. Fails with [`io::ErrorKind::ResourceBusy`] if it is in use.
+    /// Opens the folder, making it if need be. Fails with [`io::ErrorKind::ResourceBusy`] if it is in use, and with
+    /// [`io::ErrorKind::Unsupported`] if it is in another format.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        Ok(Self { folder: FolderLock::acquire(&path).map_err(at(&path))?, path })
+        let folder = FolderLock::acquire(&path).map_err(at(&path))?;
+        DataFolder::Log.claim_if_used(&path)?;
+        Ok(Self { folder, path })
     }
 
     /// Whether anything has been written to a log in this folder. It takes no lock, so the folder may be in use.
@@ -42,9 +47,8 @@ impl RealDisk {
 
     /// The path, if it still leads to the folder that is held. Under a disk that was unmounted lies a folder on another disk.
     fn checked_path(&self) -> io::Result<&Path> {
-        let identity =
-            |it: io::Result<fs::Metadata>| it.map(|it| (it.dev(), it.ino())).map_err(at(&self.path));
-        if identity(fs::metadata(&self.path))? != identity(self.folder.0.metadata())? {
+        let found = identity(fs::metadata(&self.path)).map_err(at(&self.path))?;
+        if found != identity(self.folder.0.metadata()).map_err(at(&self.path))? {
             return Err(at(&self.path)(io::Error::other(
                 "the folder was unmounted or replaced while in use",
             )));
@@ -56,12 +60,17 @@ impl RealDisk {
         let path = self.checked_path()?.join(name);
         let open = || OpenOptions::new().read(true).write(true).create_new(create).open(&path);
         let file = with_a_descriptor(open).map_err(at(&path))?;
-        Ok(Arc::new(RealFile { file, path, reserved: AtomicU64::new(0) }))
+        let identity = identity(file.metadata()).map_err(at(&path))?;
+        Ok(Arc::new(RealFile { file, path, identity, reserved: AtomicU64::new(0) }))
     }
 }
 
+fn identity(file: io::Result<fs::Metadata>) -> io::Result<(u64, u64)> {
+    file.map(|it| (it.dev(), it.ino()))
+}
+
 /// A flood of connections can use up the process's descriptors for a moment. That is no failure of the disk, so it is sat out.
-fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+pub(crate) fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let is_lack =
         |error: &io::Error| matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE));
     for _ in 0..DESCRIPTOR_TRIES {
@@ -74,7 +83,7 @@ fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
 }
 
 /// Puts the path in an error. A process may have two disks, and its operator must not replace the sound one.
-fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
+pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
@@ -84,18 +93,29 @@ impl Disk for RealDisk {
         for entry in with_a_descriptor(|| fs::read_dir(path)).map_err(at(&self.path))? {
             let entry = entry.map_err(at(&self.path))?;
             if !entry.file_type()?.is_dir() {
-                names.extend(entry.file_name().into_string());
+                names.extend(
+                    entry.file_name().into_string().ok().filter(|name| format::number(name).is_none()),
+                );
             }
         }
         Ok(names)
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        if DataFolder::Log.is_data(name) {
+            DataFolder::write_number(self.checked_path()?)?;
+        }
         self.open_file(name, true)
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.open_file(name, false)
+    }
+
+    /// It needs no descriptor, of which strangers can cause a lack.
+    fn len_of(&self, name: &str) -> io::Result<u64> {
+        let path = self.path.join(name);
+        Ok(fs::metadata(&path).map_err(at(&path))?.len())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -115,6 +135,8 @@ impl Disk for RealDisk {
 struct RealFile {
     file: fs::File,
     path: PathBuf,
+    /// Its device and inode.
+    identity: (u64, u64),
     /// How far blocks have been asked for.
     reserved: AtomicU64,
 }
@@ -158,6 +180,27 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().map_err(at(&self.path))
+        self.file.sync_data().map_err(at(&self.path))?;
+        self.check_in_place()
+    }
+
+    fn check_in_place(&self) -> io::Result<()> {
+        match identity(fs::metadata(&self.path)) {
+            Ok(found) if found == self.identity => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => {
+                Err(io::Error::new(io::ErrorKind::NotFound, "the file was removed or replaced while in use"))
+            }
+        }
+        .map_err(at(&self.path))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uncache(&self, bytes: Range<u64>) -> io::Result<()> {
+        // The last page stays, or the next append would wait for it to be read.
+        let end = bytes.end.min(self.len()? / PAGE_BYTES * PAGE_BYTES);
+        let Some(len) = std::num::NonZeroU64::new(end.saturating_sub(bytes.start)) else { return Ok(()) };
+        rustix::fs::fadvise(&self.file, bytes.start, Some(len), rustix::fs::Advice::DontNeed)
+            .map_err(|error| at(&self.path)(error.into()))
     }
 }
