@@ -21,12 +21,12 @@ struct InTime(Entry);
 /// Writes one JSON object for each payment, one to a line, with the same names as the columns of [`csv`].
 pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
     for entry in in_order(log).map_err(io::Error::other)?.iter() {
-        let Entry { id, payer, payee, range, state, votes, timestamp, sway } =
+        let Entry { id, payer, payee, range, state, round, votes, timestamp, sway } =
             entry.map_err(io::Error::other)?.0;
         let row = json!({
             "id": id, "state": state, "payer": payer.to_string(), "payee": payee.to_string(),
             "offset": range.start, "amount": range.amount(), "votes": votes,
-            "timestamp": timestamp, "min": sway.min, "max": sway.max,
+            "timestamp": timestamp, "min": sway.min, "max": sway.max, "round": round,
         });
         writeln!(out, "{row}")?;
     }
@@ -36,16 +36,20 @@ pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
 
 /// Writes a header and one row for each payment. An empty `max` is unbounded. No field needs quoting.
 pub fn csv(log: &Log, out: &mut impl Write) -> io::Result<()> {
-    writeln!(out, "id,state,payer,payee,offset,amount,votes,timestamp,min,max")?;
+    writeln!(out, "id,state,payer,payee,offset,amount,votes,timestamp,min,max,round")?;
     for entry in in_order(log).map_err(io::Error::other)?.iter() {
-        let Entry { id, payer, payee, range, state, votes, timestamp, sway } =
+        let Entry { id, payer, payee, range, state, round, votes, timestamp, sway } =
             entry.map_err(io::Error::other)?.0;
         let [timestamp, max] =
             [timestamp, sway.max].map(|time| time.map_or(String::new(), |t| t.to_string()));
         let (state, offset, amount, min) = (name(state), range.start, range.amount(), sway.min);
-        writeln!(out, "{id},{state},{payer},{payee},{offset},{amount},{votes},{timestamp},{min},{max}")?;
+        writeln!(
+            out,
+            "{id},{state},{payer},{payee},{offset},{amount},{votes},{timestamp},{min},{max},{}",
+            round.0
+        )?;
     }
-    log.lost().iter().try_for_each(|id| writeln!(out, "{id},lost,,,,,,,,"))?;
+    log.lost().iter().try_for_each(|id| writeln!(out, "{id},lost,,,,,,,,,"))?;
     out.flush()
 }
 

@@ -12,7 +12,7 @@ use tallyline_protocol::{
 pub enum Event {
     /// The reader began in mid-log, and its promises are about the payments first stamped after this time.
     Start(Timestamp),
-    /// A valid payment has a vote. This comes before any [`Event::PastPerfect`] above a timestamp that the payment can
+    /// A valid payment has a yes. This comes before any [`Event::PastPerfect`] above a timestamp that the payment can
     /// get, however old it is, and before the payment's other events except [`Event::Dead`].
     Pending {
         /// The payment.
@@ -23,17 +23,16 @@ pub enum Event {
     /// A validator says that it voted for a payment in a bundle that it has lost, and that nobody has given the reader. For
     /// [`Event::PastPerfect`] this lists the payment, which is pending in the usual way if it ever turns up. A liar's may not exist.
     Lost(PaymentId, ValidatorIndex),
-    /// A payment has a quorum. It comes once, and only [`Event::Narrowed`] follows. A reader that is started anew says it anew.
+    /// A payment has a quorum of yeses of one round. It comes once, and only [`Event::Narrowed`] follows. A reader that is started anew says it anew.
     Confirmed(Seen, Timing),
     /// In place of [`Event::Confirmed`]: the payment is final, but it was first stamped before [`Event::Start`], and its place
     /// is in the part of the log that this reader has not read. Its timestamp is below a past-perfect time already reported.
     Earlier(Seen, Timing),
     /// A confirmed payment's range has narrowed. A busy reader reports this late or never: the wider range stays true.
     Narrowed(Seen, Timing),
-    /// Too many validators have ruled a payment out for it to be confirmed, yet it is not dead. This is no
-    /// proof: if some of them lied, it may still be confirmed.
+    /// A cancel has too many noes for a receipt, and too few for a proof of death. It has no later rounds, so it may stay so.
     Contested(Seen),
-    /// A payment can never be confirmed.
+    /// A payment has a quorum of noes of one round, where a yes for a rival counts as a no. It can never be confirmed.
     Dead(Seen, Death),
     /// No payment that is not yet listed will ever have a timestamp below this.
     PastPerfect(Timestamp),
@@ -62,7 +61,7 @@ pub struct Seen {
 /// When a confirmed payment happened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
-    /// The median of the votes held. It may move, and differs between readers; only `sway` binds.
+    /// The median of the first yeses of those that confirmed it. It may move, and differs between readers; only `sway` binds.
     pub timestamp: Timestamp,
     /// Where every honest reader's timestamp lies.
     pub sway: Sway,
@@ -71,7 +70,7 @@ pub struct Timing {
 }
 
 impl Death {
-    /// The payment, and one vote for a rival from each validator that is known to have cast one.
+    /// The payment, and a no or a yes for a rival from each of a quorum.
     pub fn proof(&self) -> DeathProof {
         self.0()
     }

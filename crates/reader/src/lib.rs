@@ -38,7 +38,7 @@ pub use event::{Death, Event, Seen, Timing};
 pub use follow::{Followed, Follower, Progress};
 pub use line::Line;
 pub use options::{Begin, Options};
-pub use resend::{Backoff, PaymentStore, Resend, Resender};
+pub use resend::{Backoff, Resend};
 pub use shell::{Links, Reader};
 pub use view::{ScratchError, Status, View};
 

@@ -1,8 +1,8 @@
-//! Sending pending payments again: the one rule of readers and archives.
+//! Sending pending payments again.
 //!
 //! A gateway may die in mid-broadcast, and a payer's receipt may rest on votes that liars hide from everyone else. Only
 //! new honest votes can then get the payee paid. So a payment that stays pending goes, at the times that a [`Backoff`]
-//! gives, to the validators that have neither voted for it nor ruled it out.
+//! gives, to the validators that have not voted for or against it.
 //!
 //! A [`Resender`] sends one small bundle at a time, a few times a second, and [`crate::Follower::submit`] gives a
 //! validator none until it has answered the last. What it adds to an overload therefore does not grow with the overload.
@@ -15,8 +15,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::wire::{Answer, Refusal};
-use tallyline_protocol::{Account, Bundle, Network, Payment, Range, Timestamp, ValidatorIndex, ValidatorSet};
+use tallyline_protocol::{Bundle, Network, Payment, Timestamp, ValidatorIndex, ValidatorSet};
 
 use crate::timing::{CONFIRMATION_DEADLINE, MAX_ROUND_TRIP};
 
@@ -30,34 +29,12 @@ const MAX_QUEUED: usize = 1 << 16;
 const MAX_DOUBTFUL: usize = 4096;
 /// For each bundle. After an outage nearly all of the queue has been decided meanwhile.
 const MAX_LOOKUPS: usize = MAX_QUEUED / 8;
-/// An answer is understood if it is to one of so many latest bundles.
-const MAX_SENT: usize = 32;
 
 /// When a pending payment is due to be sent again: after a second, and then at twice its age, up to every eight seconds.
 #[derive(Clone, Copy, Debug)]
 pub struct Backoff {
     since: Timestamp,
     due: Timestamp,
-}
-
-/// Where a [`Resender`] finds the payments that it sends.
-pub trait PaymentStore {
-    /// Names a payment.
-    type Key: Copy + Ord;
-    /// Why the store could not be read.
-    type Error;
-
-    /// The payment, unless it has been decided or forgotten.
-    fn pending(&mut self, key: Self::Key) -> Result<Option<Payment>, Self::Error>;
-
-    /// At most `limit` confirmed payments of `payer` that lie in `holes`, from the lowest up, since a payment in the
-    /// middle of a hole would make two. Any liar can ask for this, so the work must be bounded.
-    fn confirmed_in(
-        &mut self,
-        payer: &Account,
-        holes: &[Range],
-        limit: usize,
-    ) -> Result<Vec<Payment>, Self::Error>;
 }
 
 /// A bundle, and the validators that are to get it.
@@ -73,11 +50,6 @@ pub struct Resender<K> {
     /// The validators that each queued payment is for, and whether it is in `queue`.
     recipients: BTreeMap<K, (ValidatorSet, bool)>,
     send_at: Timestamp,
-    sent: VecDeque<Arc<Bundle>>,
-    /// For each validator that refused a payment for them, an account and its holes.
-    holes: BTreeMap<ValidatorIndex, (Account, Vec<Range>)>,
-    filled_last: Option<ValidatorIndex>,
-    fills: usize,
     ready: VecDeque<Resend>,
 }
 
@@ -105,9 +77,9 @@ impl Backoff {
 
 impl<K> Default for Resender<K> {
     fn default() -> Self {
-        let (queue, recipients, send_at, sent, holes, filled_last, fills, ready) = Default::default();
+        let (queue, recipients, send_at, ready) = Default::default();
         let (doubtful, served_last) = Default::default();
-        Self { queue, doubtful, served_last, recipients, send_at, sent, holes, filled_last, fills, ready }
+        Self { queue, doubtful, served_last, recipients, send_at, ready }
     }
 }
 
@@ -132,61 +104,36 @@ impl<K: Copy + Ord> Resender<K> {
         }
     }
 
-    /// Whether [`Self::add_doubtful`] would find room.
-    pub fn has_room_for_doubtful(&self, voters: ValidatorSet) -> bool {
-        self.voter_with_room(voters).is_some()
-    }
-
     fn voter_with_room(&self, voters: ValidatorSet) -> Option<ValidatorIndex> {
         let waiting = |voter: &ValidatorIndex| self.doubtful.get(voter).map_or(0, VecDeque::len);
         voters.iter().min_by_key(waiting).filter(|voter| waiting(voter) < MAX_DOUBTFUL)
     }
 
-    /// Votes come in the log. All that matters here is a refusal for too many holes.
-    pub fn handle_answer(&mut self, validator: ValidatorIndex, answer: &Answer) {
-        let Some(sent) = self.sent.iter().find(|sent| sent.root() == answer.bundle) else { return };
-        let refused = answer.refusals.iter().filter_map(|(position, refusal)| {
-            let Refusal::TooManyHoles(holes) = refusal else { return None };
-            Some((sent.payments().get(usize::from(*position))?.terms.payer, holes))
-        });
-        // A different one each time, so that an account whose holes cannot be filled holds up no other.
-        let refused: Vec<_> = refused.collect();
-        if let Some(turn) = self.fills.checked_rem(refused.len()) {
-            let (payer, holes) = refused[turn];
-            self.holes.insert(validator, (payer, holes.clone()));
-        }
-    }
-
-    /// Makes the next bundles, if their time has come.
-    pub fn handle_timeout<S: PaymentStore<Key = K>>(
+    /// Makes the next bundle, if its time has come. `pending` gives a payment, unless there is no more use in sending it.
+    pub fn handle_timeout(
         &mut self,
         network: &Network,
-        store: &mut S,
+        pending: impl Fn(K) -> Option<Payment>,
         now: Timestamp,
-    ) -> Result<(), S::Error> {
-        if now < self.send_at || (self.queue.is_empty() && self.doubtful.is_empty() && self.holes.is_empty())
-        {
-            return Ok(());
+    ) {
+        if now < self.send_at || (self.queue.is_empty() && self.doubtful.is_empty()) {
+            return;
         }
         self.send_at = now + MAX_ROUND_TRIP;
-        self.fill_holes(network, store)?;
         // In one order, so that readers that agree send the same bundle, and a payer's payments open few holes.
         let (mut payments, mut to) = (BTreeMap::new(), ValidatorSet::default());
         for _ in 0..MAX_LOOKUPS {
             let Some(key) = (payments.len() < BUNDLE_PAYMENTS).then(|| self.pop()).flatten() else { break };
             let Some((recipients, _)) = self.recipients.remove(&key) else { continue };
-            if let Some(payment) = store.pending(key)? {
+            if let Some(payment) = pending(key) {
                 payments.insert((payment.terms.offset, payment.id(network)), payment);
                 to |= recipients;
             }
         }
         if !payments.is_empty() {
             let bundle = Arc::new(Bundle::new(network, payments.into_values().collect()));
-            self.sent.truncate(MAX_SENT - 1);
-            self.sent.push_front(bundle.clone());
             self.ready.push_back((bundle, to));
         }
-        Ok(())
     }
 
     /// The next bundle to submit.
@@ -205,45 +152,17 @@ impl<K: Copy + Ord> Resender<K> {
             key
         })
     }
-
-    /// Filling holes is the payer's job, but one whose receipt rests on hidden votes has no reason to do it. Any liar can
-    /// name holes, so one validator is served at a time, in turn.
-    fn fill_holes<S: PaymentStore>(&mut self, network: &Network, store: &mut S) -> Result<(), S::Error> {
-        let next = self.holes.keys().find(|&&other| Some(other) > self.filled_last);
-        let Some(&validator) = next.or(self.holes.keys().next()) else { return Ok(()) };
-        let (payer, holes) = self.holes.remove(&validator).expect("it was just found");
-        (self.filled_last, self.fills) = (Some(validator), self.fills + 1);
-        let payments = store.confirmed_in(&payer, &holes, BUNDLE_PAYMENTS)?;
-        if !payments.is_empty() {
-            self.ready
-                .push_back((Arc::new(Bundle::new(network, payments)), [validator].into_iter().collect()));
-        }
-        Ok(())
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::convert::Infallible;
-
     use tallyline_protocol::sample::Sample;
 
     use super::*;
 
     /// A payment's key is its offset, and those below the number given are decided.
-    struct Line<'a>(&'a Sample, u64);
-
-    impl PaymentStore for Line<'_> {
-        type Key = u64;
-        type Error = Infallible;
-
-        fn pending(&mut self, offset: u64) -> Result<Option<Payment>, Infallible> {
-            Ok((offset >= self.1).then(|| self.0.payment(0, 1, offset, 1)))
-        }
-
-        fn confirmed_in(&mut self, _: &Account, _: &[Range], _: usize) -> Result<Vec<Payment>, Infallible> {
-            Ok(Vec::new())
-        }
+    fn line(sample: &Sample, decided: u64) -> impl Fn(u64) -> Option<Payment> {
+        move |offset| (offset >= decided).then(|| sample.payment(0, 1, offset, 1))
     }
 
     /// The offsets that are sent in two seconds, during which a million payments are offered twice.
@@ -252,7 +171,7 @@ mod tests {
         let all = ValidatorSet::all(sample.network.quorum());
         (0..2_000_000).for_each(|offer| resender.add(offer / 2, all));
         for now in (0..2000).map(|ms| Sample::EPOCH + Duration::from_millis(ms)) {
-            let Ok(()) = resender.handle_timeout(&sample.network, &mut Line(&sample, decided), now);
+            resender.handle_timeout(&sample.network, line(&sample, decided), now);
             while let Some((bundle, _)) = resender.poll() {
                 sent.extend(bundle.payments().iter().map(|payment| payment.terms.offset.0));
             }
@@ -279,7 +198,7 @@ mod tests {
         (2..100_000).for_each(|offset| resender.add_doubtful(offset, all, only(0)));
         resender.add_doubtful(0, all, only(0) | only(1));
         resender.add(4000, all);
-        let Ok(()) = resender.handle_timeout(&sample.network, &mut Line(&sample, 0), Sample::EPOCH);
+        resender.handle_timeout(&sample.network, line(&sample, 0), Sample::EPOCH);
         let offsets: Vec<_> =
             resender.poll().unwrap().0.payments().iter().map(|it| it.terms.offset.0).collect();
         assert!(offsets.contains(&0) && offsets.contains(&4000));

@@ -1,7 +1,7 @@
 //! The number that says which format a data folder is in.
 //!
 //! A log that is read in the wrong format looks torn, and recovery would erase it. So the number is checked before anything in
-//! the folder is read or written. It is the name of an empty file, such as `FORMAT-1`, which cannot be torn or rot, and it is
+//! the folder is read or written. It is the name of an empty file, such as `FORMAT-2`, which cannot be torn or rot, and it is
 //! durable before the folder's first data is made. Every folder of a log or a journal has one too, so that a part which is
 //! restored by itself brings its number along.
 
@@ -14,7 +14,7 @@ use crate::name::SegmentId;
 use crate::real_disk::{at, with_a_descriptor};
 
 /// The format that this program reads and writes.
-pub const FORMAT: u64 = 1;
+pub const FORMAT: u64 = 2;
 /// The format of data that has no number.
 const UNNUMBERED: u64 = 1;
 const PREFIX: &str = "FORMAT-";
@@ -73,8 +73,15 @@ impl DataFolder {
         let Some(found) = self.formats(folder)?.into_iter().filter(|&it| it != FORMAT).max() else {
             return Ok(());
         };
+        let advice = if found > FORMAT {
+            "use a newer Tallyline".to_owned()
+        } else {
+            format!(
+                "use the Tallyline that wrote it. (Data with no `{PREFIX}` file counts as format {UNNUMBERED}, so restore that file with a backup.)"
+            )
+        };
         let why = format!(
-            "the folder is in format {found}, and this program reads format {FORMAT}; use a newer Tallyline. Nothing was changed"
+            "the folder is in format {found}, and this program reads format {FORMAT}, so it has changed nothing; {advice}"
         );
         Err(at(folder)(io::Error::new(ErrorKind::Unsupported, why)))
     }
@@ -108,7 +115,9 @@ impl DataFolder {
             Self::Bank => matches!(name, "orders" | "books"),
             Self::Wallet => name == "log",
             Self::Till => {
-                matches!(name, "takings" | "requests" | "account-open") || ends_in(&[".request"]) || Self::Log.is_data(name)
+                matches!(name, "takings" | "requests" | "account-open")
+                    || ends_in(&[".request"])
+                    || Self::Log.is_data(name)
             }
             Self::Audit => matches!(name, "export.json" | "log"),
             Self::Devnet => name == "plan.json",

@@ -37,8 +37,10 @@ fn data_with_no_number_is_of_format_1() {
     let folder = tempfile::tempdir().unwrap();
     write_log(folder.path());
     fs::remove_file(mark(folder.path(), FORMAT)).unwrap();
+    assert!(RealDisk::open(folder.path()).unwrap_err().to_string().contains("is in format 1"));
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    File::create(mark(folder.path(), FORMAT)).unwrap();
     assert_eq!(open(folder.path()).next(), 1);
-    assert!(mark(folder.path(), 1).exists());
 }
 
 #[test]

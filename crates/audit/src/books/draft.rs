@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Network, PaymentId, Quorum, Receipt, Timestamp, ValidatorIndex, ValidatorSet};
+use tallyline_protocol::{
+    Choice, Fate, Kind, Network, PaymentId, Quorum, Receipt, Round, Tally, Timestamp, ValidatorIndex,
+    ValidatorSet,
+};
 
-use super::register::{Change, Notices, Register, Transfer, Votes, Watch};
+use super::register::{Change, Gathered, Notices, Register, Transfer, Votes, Watch};
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::progress::Progress;
@@ -14,7 +17,8 @@ use crate::scratch::{Item, Merge, Sorted, Sorter};
 use crate::source::Source;
 use crate::statement::Positions;
 use crate::votes::bundles::{self, Checked};
-use crate::votes::stamps::{self, Stamped};
+use crate::votes::stamped::{Stamped, USUAL_ROUNDS};
+use crate::votes::stamps;
 
 /// A payment that has waited this long at a cut is not merely on its way into the next.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
@@ -64,14 +68,15 @@ pub(super) fn claims(
 ) -> Result<Sorter<Claim>, Error> {
     let (claims, quorum) = (Sorter::new(), network.quorum());
     let visit = |stamped: &Stamped, payments: &[Checked]| {
-        let votes = |index| stamped.votes(quorum.validators(), index);
-        let shared = stamped.is_whole().then(|| counted(quorum, votes(0)));
+        let votes = gatherer(quorum, stamped);
+        // A payment's kind has no bearing on yeses.
+        let shared = stamped.is_whole().then(|| counted(quorum, Kind::Transfer, votes(0)));
         payments.iter().filter(|it| it.is_voted).try_for_each(
             |&Checked { index, id, terms, valid, .. }| {
                 let votes = match &shared {
                     _ if !valid => Votes::Unproven(votes(index)),
                     Some(shared) => shared.clone(),
-                    None => counted(quorum, votes(index)),
+                    None => counted(quorum, terms.kind(), votes(index)),
                 };
                 claims.push(Claim::Voted(Transfer::new(id, terms), votes))
             },
@@ -133,9 +138,12 @@ impl Count<'_> {
             let News { id, transfer, .. } = news;
             let known = transfer.map(|transfer| self.register.votes(&transfer)).transpose()?.flatten();
             let was_unproven = matches!(known, None | Some(Votes::Unproven(_)));
-            let votes = known.iter().fold(news.votes, |votes, known| merged(quorum, votes, known));
-            let was_lost_by = match votes {
+            let kind = transfer.map_or(Kind::Transfer, |it| it.kind);
+            let votes = known.iter().fold(news.votes, |votes, known| merged(quorum, kind, votes, known));
+            let was_lost_by = match &votes {
                 Votes::Quorum => None,
+                // Nobody need be asked about it.
+                Votes::Short(votes) if votes.tally.standing(quorum, kind).fate == Fate::Dead => None,
                 _ => self.add_notices(id, news.lost_by)?,
             };
             // A receipt has more than β honest votes, so if the logs show none of them, more than β notices name it.
@@ -179,7 +187,7 @@ impl Count<'_> {
         let quorum = self.network.quorum();
         let waited = |votes| quorum.past_perfect(&self.heads).since(quorum.sway(votes, &self.heads).min);
         match votes {
-            Votes::Short(votes) if !is_lost && waited(votes) < OVERDUE_AFTER => Ok(()),
+            Votes::Short(votes) if !is_lost && waited(&votes.first_yeses) < OVERDUE_AFTER => Ok(()),
             _ => self.overdue.push(watch),
         }
     }
@@ -188,12 +196,14 @@ impl Count<'_> {
 impl News {
     fn next(quorum: Quorum, shard: &mut Merge<Claim>) -> Result<Option<Self>, Error> {
         let Some(first) = shard.next().transpose()? else { return Ok(None) };
-        let (id, votes, lost_by) = (*first.id(), Votes::Unproven(Vec::new()), ValidatorSet::default());
+        let (id, votes, lost_by) =
+            (*first.id(), Votes::Unproven(Gathered::default()), ValidatorSet::default());
         let (mut news, mut next) = (Self { id, transfer: None, votes, lost_by, watch: None }, Some(first));
         while let Some(claim) = next {
             match claim {
                 Claim::Voted(transfer, more) => {
-                    (news.transfer, news.votes) = (Some(transfer), merged(quorum, news.votes, &more));
+                    (news.transfer, news.votes) =
+                        (Some(transfer), merged(quorum, transfer.kind, news.votes, &more));
                 }
                 Claim::Lost(_, validator) => _ = news.lost_by.insert(validator),
                 Claim::Due(watch) => {
@@ -206,21 +216,57 @@ impl News {
     }
 }
 
-fn counted(quorum: Quorum, votes: Vec<Option<Timestamp>>) -> Votes {
-    if votes.iter().flatten().count() >= quorum.size() { Votes::Quorum } else { Votes::Short(votes) }
+/// Gives the votes on each payment of a bundle. Stamps that say the same are counted together.
+fn gatherer(quorum: Quorum, stamped: &Stamped) -> impl Fn(u16) -> Gathered {
+    let mut alike = foldhash::HashMap::<_, ValidatorSet>::default();
+    for run in stamped.casts.chunk_by(|a, b| a.ballot == b.ballot) {
+        let ballot = &run[0].ballot;
+        *alike.entry((ballot.round(), ballot.exclusions(), ballot.noes())).or_default() |=
+            run.iter().map(|cast| cast.validator).collect();
+    }
+    let mut stampers = BTreeMap::<Round, ValidatorSet>::new();
+    alike.iter().for_each(|((round, ..), &voters)| *stampers.entry(*round).or_default() |= voters);
+    // Every round stays in the register for ever, so liars alone may not add any that they like.
+    alike.retain(|(round, ..), _| *round < USUAL_ROUNDS || stampers[round].len() > quorum.byzantine());
+    move |index| {
+        let mut tally = Tally::default();
+        for (&(round, exclusions, noes), &voters) in &alike {
+            if !exclusions.contains(index.into()) {
+                tally.add(round, Choice::Yes, voters);
+            } else if noes.contains(index.into()) {
+                tally.add(round, Choice::No, voters);
+            }
+        }
+        Gathered { tally, first_yeses: stamped.first_yeses(quorum.validators(), index) }
+    }
 }
 
-/// A validator that votes twice counts once.
-fn merged(quorum: Quorum, votes: Votes, more: &Votes) -> Votes {
+fn counted(quorum: Quorum, kind: Kind, votes: Gathered) -> Votes {
+    if votes.tally.standing(quorum, kind).fate == Fate::Confirmed {
+        Votes::Quorum
+    } else {
+        Votes::Short(votes)
+    }
+}
+
+/// A validator that votes twice in a round counts once.
+fn merged(quorum: Quorum, kind: Kind, votes: Votes, more: &Votes) -> Votes {
     let is_unproven = matches!((&votes, more), (Votes::Unproven(_), Votes::Unproven(_)));
     let (Votes::Short(mut votes) | Votes::Unproven(mut votes), Votes::Short(more) | Votes::Unproven(more)) =
         (votes, more)
     else {
         return Votes::Quorum;
     };
-    votes.resize(quorum.validators(), None);
-    votes.iter_mut().zip(more).for_each(|(vote, other)| *vote = vote.iter().chain(other).min().copied());
-    if is_unproven { Votes::Unproven(votes) } else { counted(quorum, votes) }
+    votes.first_yeses.resize(quorum.validators(), None);
+    for (first, other) in votes.first_yeses.iter_mut().zip(&more.first_yeses) {
+        *first = first.iter().chain(other).min().copied();
+    }
+    for round in more.tally.counts().map(|count| count.round) {
+        for choice in [Choice::No, Choice::Yes] {
+            votes.tally.add(round, choice, more.tally.voters(round, choice));
+        }
+    }
+    if is_unproven { Votes::Unproven(votes) } else { counted(quorum, kind, votes) }
 }
 
 impl Claim {

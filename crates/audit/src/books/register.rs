@@ -17,13 +17,14 @@ use std::path::Path;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Amount, BankIndex, Digest, Network, PaymentId, Terms, Timestamp, ValidatorSet, wire,
+    Amount, BankIndex, Digest, Kind, Network, PaymentId, Tally, Terms, Timestamp, ValidatorSet, wire,
 };
 
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::index::Index;
 use crate::scratch::{Item, Sorted};
+use crate::votes::tally_bytes;
 
 const PAYMENT: u8 = 0;
 const WATCHED: u8 = 1;
@@ -52,6 +53,7 @@ pub(super) struct Transfer {
     /// The payer's, and the payee's.
     pub banks: (BankIndex, BankIndex),
     pub amount: Amount,
+    pub kind: Kind,
 }
 
 /// A payment that may have a receipt which the log does not bear out.
@@ -71,10 +73,19 @@ pub(super) struct Watch {
 pub(super) enum Votes {
     /// Enough. In the register, this means that a statement holds the payment.
     Quorum,
+    /// Not enough in any round.
+    Short(Gathered),
+    /// The same, while every copy that has a yes is forged. They count once a valid one has.
+    Unproven(Gathered),
+}
+
+/// The votes so far.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Gathered {
+    /// Its own, without the yeses for its rivals.
+    pub tally: Tally,
     /// By validator, and possibly fewer than there are validators.
-    Short(Vec<Option<Timestamp>>),
-    /// The same, while every copy that has a vote is forged. They count once a valid one has.
-    Unproven(Vec<Option<Timestamp>>),
+    pub first_yeses: Vec<Option<Timestamp>>,
 }
 
 /// Of two changes to one key, a quorum beats votes, a receipt beats notices, and to stop watching beats to start.
@@ -165,6 +176,7 @@ impl Transfer {
             issued_at: terms.issued_at,
             banks: (terms.payer.bank, terms.payee.bank),
             amount: terms.amount,
+            kind: terms.kind(),
         }
     }
 }
@@ -190,7 +202,11 @@ impl Item for Watch {
 
 impl Votes {
     pub fn heap_bytes(&self) -> usize {
-        if let Self::Short(votes) | Self::Unproven(votes) = self { size_of_val(&votes[..]) } else { 0 }
+        if let Self::Short(votes) | Self::Unproven(votes) = self {
+            size_of_val(&votes.first_yeses[..]) + tally_bytes(&votes.tally)
+        } else {
+            0
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use foldhash::HashMap;
-use tallyline_protocol::{MAX_ISSUED_AHEAD, PaymentId, Timestamp, ValidatorIndex, ValidatorSet};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, PaymentId, Timestamp, ValidatorIndex};
 
 use crate::cut::{Cut, Hole};
 
@@ -33,11 +33,6 @@ impl Heads {
     /// Whether the payment may have a vote under the heads that the log does not show.
     pub fn has_lost_vote(&self, id: &PaymentId, issued_at: Timestamp) -> bool {
         self.lost.contains_key(id) || self.holes_since(issued_at).next().is_some()
-    }
-
-    /// The validators whose vote for a payment issued then may lie in a hole.
-    pub fn with_holes_since(&self, issued_at: Timestamp) -> ValidatorSet {
-        self.holes_since(issued_at).map(Hole::validator).collect()
     }
 
     /// How far each log is whole.

@@ -8,11 +8,13 @@
 //! result. None holds more than a buffer for each thread, and the log itself stays on disk.
 
 mod fate;
+mod frontier;
 mod heads;
 mod line;
 mod offence;
 mod sightings;
 mod summary;
+mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -21,8 +23,8 @@ use std::time::Duration;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Digest, Domain, Evidence, Fate, Gap, Network, Order, PaymentId, Quorum, Range, Receipt, Sway,
-    Timestamp, ValidatorIndex, ValidatorSet,
+    Account, Digest, Domain, Evidence, Fate, Gap, Network, Order, PaymentId, Quorum, Range, Receipt, Round,
+    Sway, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use self::heads::Heads;
@@ -54,7 +56,7 @@ pub struct Log {
     evidence: Vec<Evidence>,
 }
 
-/// A valid payment that has at least one vote.
+/// A valid payment that has a yes, or that has a no and is dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// Its id.
@@ -67,9 +69,11 @@ pub struct Entry {
     pub range: Range,
     /// What became of it.
     pub state: Fate,
-    /// How many validators voted for it.
+    /// The round that ended it, or else the highest that has a vote for or against it.
+    pub round: Round,
+    /// How many validators voted yes for it, in any round.
     pub votes: u16,
-    /// The median of those votes, if it is confirmed.
+    /// The median of the first yeses of those that confirmed it.
     pub timestamp: Option<Timestamp>,
     /// Where every honest reader's timestamp for it lies.
     pub sway: Sway,
@@ -84,6 +88,7 @@ impl Entry {
             payee: terms.payee,
             range: terms.range(),
             state: Fate::Confirmed,
+            round: confirmation.round(),
             votes: receipt.0.votes().map(|vote| vote.validator).collect::<ValidatorSet>().len() as u16,
             timestamp: Some(confirmation.timestamp()),
             sway: confirmation.sway(),

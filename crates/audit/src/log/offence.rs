@@ -8,16 +8,17 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tallyline_protocol::{
-    BankIndex, CastVote, Evidence, Network, PaymentVote, Sequence, Timestamp, ValidatorIndex,
+    BankIndex, CastVote, Choice, Evidence, Network, PaymentVote, Round, Sequence, Timestamp, ValidatorIndex,
 };
 
 use crate::error::{Fault, Flaw};
 use crate::source::{Source, Wanted};
-use crate::votes::stamps::{Cast, Stamped};
+use crate::votes::stamped::Stamped;
+use crate::votes::stamps::Cast;
 
-/// A stamp, as a vote for the payment at `index` of its bundle.
+/// A stamp, as a vote on the payment at `index` of its bundle.
 #[derive(Clone, Debug)]
-pub(super) struct Ballot {
+pub(super) struct PlacedVote {
     pub stamped: Arc<Stamped>,
     /// Which of the bundle's stamps.
     pub cast: usize,
@@ -27,10 +28,12 @@ pub(super) struct Ballot {
 /// Each is proved by the [`Evidence`] of the same name.
 #[derive(Clone, Debug)]
 pub(super) enum Offence {
-    DoubleVote(Ballot, Ballot),
-    OverlappingVotes(Ballot, Ballot),
-    InvalidVote(Ballot),
-    ForgedAllowance(Ballot, BankIndex),
+    DoubleVote(PlacedVote, PlacedVote),
+    OverlappingVotes(PlacedVote, PlacedVote),
+    InvalidVote(PlacedVote),
+    ForgedAllowance(PlacedVote, BankIndex),
+    YesAndNo(PlacedVote, PlacedVote),
+    TwoFirstYeses(PlacedVote, PlacedVote),
 }
 
 /// The earliest offence of each validator and kind.
@@ -39,7 +42,7 @@ pub(super) struct Offences(BTreeMap<(ValidatorIndex, u8), Offence>);
 
 type Place = ((Sequence, u16), u16);
 
-impl CastVote for Ballot {
+impl CastVote for PlacedVote {
     fn validator(&self) -> ValidatorIndex {
         self.cast().validator
     }
@@ -49,13 +52,21 @@ impl CastVote for Ballot {
     }
 
     fn timestamp(&self) -> Timestamp {
-        self.cast().timestamp
+        self.cast().first_yes(self.index)
     }
 }
 
-impl Ballot {
+impl PlacedVote {
     pub fn cast(&self) -> &Cast {
         &self.stamped.casts[self.cast]
+    }
+
+    pub fn round(&self) -> Round {
+        self.cast().ballot.round()
+    }
+
+    pub fn choice(&self) -> Option<Choice> {
+        self.cast().ballot.choice(self.index.into())
     }
 
     /// Orders one validator's votes.
@@ -84,12 +95,14 @@ impl Ballot {
 }
 
 impl Offence {
-    fn parts(&self) -> (u8, &Ballot, &Ballot) {
+    fn parts(&self) -> (u8, &PlacedVote, &PlacedVote) {
         match self {
             Self::DoubleVote(first, second) => (0, first, second),
             Self::OverlappingVotes(first, second) => (1, first, second),
             Self::InvalidVote(only) => (2, only, only),
             Self::ForgedAllowance(only, _) => (3, only, only),
+            Self::YesAndNo(yes, no) => (4, yes, no),
+            Self::TwoFirstYeses(first, second) => (5, first, second),
         }
     }
 
@@ -99,12 +112,14 @@ impl Offence {
     }
 
     fn prove(&self, network: &Network, source: &dyn Source) -> Result<Evidence, Flaw> {
-        let prove = |ballot: &Ballot| ballot.prove(network, source);
+        let prove = |vote: &PlacedVote| vote.prove(network, source);
         let evidence = match self {
             Self::DoubleVote(first, second) => Evidence::DoubleVote(prove(first)?, prove(second)?),
             Self::OverlappingVotes(first, second) => {
                 Evidence::OverlappingVotes(prove(first)?, prove(second)?)
             }
+            Self::YesAndNo(yes, no) => Evidence::YesAndNo(prove(yes)?, prove(no)?),
+            Self::TwoFirstYeses(first, second) => Evidence::TwoFirstYeses(prove(first)?, prove(second)?),
             Self::InvalidVote(only) => Evidence::InvalidVote(prove(only)?),
             Self::ForgedAllowance(only, bank) => Evidence::ForgedAllowance(
                 prove(only)?,

@@ -4,52 +4,73 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Fate, Network, Offset, PaymentId, Range, Timestamp};
+use tallyline_protocol::{
+    Account, Claim, Count, Fate, Network, PaymentId, Round, Sequence, Standing, Timestamp, ValidatorIndex,
+    ValidatorSet,
+};
 
 use super::Entry;
 use super::heads::Heads;
-use super::offence::Ballot;
+use super::offence::PlacedVote;
 use super::summary::VoteSummary;
 use crate::error::Error;
 use crate::progress::Progress;
 use crate::scratch::{Address, Item, Sorted, Sorter, Spool};
 use crate::source::Source;
 use crate::votes::bundles::{self, Checked};
-use crate::votes::stamps::{Stamped, Stamps};
+use crate::votes::stamped::Stamped;
+use crate::votes::stamps::Stamps;
 
 /// One payment at one place in one bundle.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Sighting {
     pub valid: bool,
     /// Whether its allowance is known to be forged, which leaves it valid if its bank was added.
     pub is_forged: bool,
     pub payer: Account,
-    pub range: Range,
+    pub claim: Claim,
     pub id: PaymentId,
     pub payee: Account,
-    pub floor: Offset,
     pub issued_at: Timestamp,
     /// Where the bundle's stamps were put aside.
     pub stamped: Address,
+    /// The first of them, which puts copies in the same order at every audit.
+    first_stamp: (ValidatorIndex, (Sequence, u16)),
     pub index: u16,
-    /// What this bundle's stamps make of it, if they confirm it and no validator has two of them. Nearly always
-    /// there is no more to say, and the stamps are not read again.
-    pub alone: Option<VoteSummary>,
+    /// What this bundle's stamps make of it, and who voted yes, if they confirm it in round 0 and no validator has two of them.
+    /// Nearly always there is no more to say, and the stamps are not read again.
+    pub alone: Option<(VoteSummary, Voters)>,
+}
+
+/// A [`ValidatorSet`] that takes only the room that the network needs, since every payment's is sorted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Voters(Vec<u64>);
+
+impl Voters {
+    fn of(votes: &[Option<Timestamp>]) -> Self {
+        let word = |votes: &[Option<Timestamp>]| {
+            votes.iter().rfold(0, |word, vote| word << 1 | u64::from(vote.is_some()))
+        };
+        Self(votes.chunks(64).map(word).collect())
+    }
+
+    pub fn set(&self) -> ValidatorSet {
+        ValidatorSet::from_words(self.0.iter().copied())
+    }
 }
 
 impl Sighting {
-    /// The votes for the payment at this place.
-    pub fn ballots(&self, shelf: &Spool) -> Result<impl Iterator<Item = Ballot> + use<>, Error> {
+    /// The votes on the payment at this place.
+    pub fn votes(&self, shelf: &Spool) -> Result<impl Iterator<Item = PlacedVote> + use<>, Error> {
         let (stamped, index) = (Arc::new(shelf.get::<Stamped>(self.stamped)?), self.index);
-        let all = (0..stamped.casts.len()).map(move |cast| Ballot { stamped: stamped.clone(), cast, index });
-        Ok(all.filter(move |ballot| ballot.cast().covers(index)))
+        let all =
+            (0..stamped.casts.len()).map(move |cast| PlacedVote { stamped: stamped.clone(), cast, index });
+        Ok(all.filter(|vote| vote.choice().is_some()))
     }
 
-    /// A payment that is not confirmed is pending, until its rivals have been counted.
-    pub fn entry(&self, VoteSummary { votes, timestamp, sway }: VoteSummary) -> Entry {
-        let &Self { id, payer, payee, range, .. } = self;
-        let state = if timestamp.is_some() { Fate::Confirmed } else { Fate::Pending };
-        Entry { id, payer, payee, range, state, votes, timestamp, sway }
+    pub fn entry(&self, VoteSummary { votes, timestamp, sway }: VoteSummary, standing: Standing) -> Entry {
+        let &Self { id, payer, payee, claim: Claim { range, .. }, .. } = self;
+        Entry { id, payer, payee, range, state: standing.fate, round: standing.round, votes, timestamp, sway }
     }
 }
 
@@ -60,7 +81,11 @@ impl Item for Sighting {
     }
 
     fn key(&self) -> impl Ord {
-        (&self.payer, self.range, &self.id, !self.valid)
+        (&self.payer, self.claim.range, &self.id, !self.valid, self.first_stamp, self.index)
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.alone.as_ref().map_or(0, |(_, voters)| size_of_val(&voters.0[..]))
     }
 }
 
@@ -73,37 +98,40 @@ pub(super) fn read(
 ) -> Result<(Sorted<Sighting>, Spool), Error> {
     let (sorter, shelf, quorum) = (Sorter::new(), Mutex::new(Spool::default()), network.quorum());
     let visit = |stamped: &Stamped, payments: &[Checked]| {
-        let (address, once_each) = (shelf.lock().push(stamped)?, stamped.is_once_each());
+        let (address, is_simple) = (shelf.lock().push(stamped)?, stamped.is_one_first_round());
         let is_piecemeal = stamped.is_piecemeal();
         let summary = |index| {
-            let summary =
-                || VoteSummary::of(quorum, &stamped.votes(quorum.validators(), index), &heads.times);
-            once_each.then(summary).filter(|summary| summary.timestamp.is_some())
+            let votes = is_simple.then(|| stamped.first_yeses(quorum.validators(), index))?;
+            let voters = Voters::of(&votes);
+            Some((VoteSummary::of(quorum, votes, voters.set(), &heads.times), voters))
         };
         let shared = stamped.is_whole().then(|| summary(0));
-        let mut telling = payments.iter().filter(|it| it.valid || it.is_voted);
+        let has_a_no =
+            |index: u16| stamped.casts.iter().any(|cast| cast.ballot.noes().contains(index.into()));
+        let mut telling = payments.iter().filter(|it| it.valid || it.is_voted || has_a_no(it.index));
         telling.try_for_each(|&Checked { index, id, terms, valid, .. }| {
-            let (payer, payee, range, floor) =
-                (terms.payer, terms.payee, terms.range(), terms.allowance.floor);
-            let alone = shared
-                .unwrap_or_else(|| summary(index))
-                .filter(|_| !heads.has_lost_vote(&id, terms.issued_at));
+            let (payer, payee, claim) = (terms.payer, terms.payee, terms.claim());
+            let alone = shared.clone().unwrap_or_else(|| summary(index)).filter(|(summary, _)| {
+                let count = Count { round: Round::FIRST, yes: summary.votes.into(), no: 0 };
+                Standing::of(quorum, claim.kind, [count]).fate == Fate::Confirmed
+                    && !heads.has_lost_vote(&id, terms.issued_at)
+            });
             // Honest validators have checked the allowance of a payment that has a quorum.
             let is_forged = alone.is_none()
                 && !network.is_founder(payer.bank)
-                && terms.allowance.signature_check(network, &payer).is_ok_and(|check| !check.holds());
+                && terms.allowance_check(network).is_ok_and(|check| !check.holds());
             // The stamps are read again for each payment, so it gets its own if they are many.
             let address = if is_piecemeal { shelf.lock().push(&stamped.about(index))? } else { address };
             sorter.push(Sighting {
                 valid,
                 is_forged,
                 payer,
-                range,
+                claim,
                 id,
                 payee,
-                floor,
                 issued_at: terms.issued_at,
                 stamped: address,
+                first_stamp: (stamped.casts[0].validator, stamped.casts[0].place()),
                 index,
                 alone,
             })

@@ -1,7 +1,7 @@
 //! What the votes for one payment come to: how many they are, and what they say about time.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Quorum, Sway, Timestamp};
+use tallyline_protocol::{Quorum, Sway, Timestamp, ValidatorSet};
 
 /// What a payment's votes come to.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -12,8 +12,15 @@ pub(super) struct VoteSummary {
 }
 
 impl VoteSummary {
-    pub fn of(quorum: Quorum, votes: &[Option<Timestamp>], heads: &[Timestamp]) -> Self {
-        let count = votes.iter().flatten().count() as u16;
-        Self { votes: count, timestamp: quorum.confirmed(votes), sway: quorum.sway(votes, heads) }
+    /// The range rests on all the `first_yeses`, and the timestamp on those of the `deciding` round's voters.
+    pub fn of(
+        quorum: Quorum,
+        mut first_yeses: Vec<Option<Timestamp>>,
+        deciding: ValidatorSet,
+        heads: &[Timestamp],
+    ) -> Self {
+        let (votes, sway) = (first_yeses.iter().flatten().count() as u16, quorum.sway(&first_yeses, heads));
+        (ValidatorSet::all(quorum) - deciding).iter().for_each(|other| first_yeses[other.as_usize()] = None);
+        Self { votes, timestamp: quorum.confirmed(&first_yeses), sway }
     }
 }

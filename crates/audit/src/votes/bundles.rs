@@ -5,7 +5,8 @@
 
 use tallyline_protocol::{Network, Payment, PaymentId, Terms};
 
-use super::stamps::{Stamped, Stamps};
+use super::stamped::Stamped;
+use super::stamps::Stamps;
 use crate::error::{Error, Flaw};
 use crate::progress::Progress;
 use crate::source::Source;
@@ -23,7 +24,7 @@ pub(crate) struct Checked<'a> {
     pub terms: &'a Terms,
     /// Whether this copy is.
     pub valid: bool,
-    /// Whether any stamp covers it.
+    /// Whether any stamp says yes to it.
     pub is_voted: bool,
 }
 

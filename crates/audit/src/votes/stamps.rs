@@ -3,16 +3,15 @@
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    BundleRoot, Evidence, Exclusions, Gap, MAX_BUNDLE_PAYMENTS, Network, Record, Seal, SealOrVote, Sequence,
-    Timestamp, ValidatorIndex,
+    Ballot, BundleRoot, Evidence, Gap, Network, Record, Seal, SealOrVote, Sequence, Timestamp, ValidatorIndex,
 };
 
 use crate::chain::Chain;
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::progress::Progress;
-use crate::scratch::{Item, Merge, Sorted, Sorter};
-use crate::source::{Source, Wanted};
+use crate::scratch::{Item, Sorted, Sorter};
+use crate::source::Source;
 
 /// A stamp, and where it stands in its validator's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,14 +20,7 @@ pub(crate) struct Cast {
     pub sequence: Sequence,
     pub position: u16,
     pub timestamp: Timestamp,
-    pub exclusions: Exclusions,
-}
-
-/// A bundle and its stamps, by validator and then by place in the log. There is at least one.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Stamped {
-    pub bundle: BundleRoot,
-    pub casts: Vec<Cast>,
+    pub ballot: Ballot,
 }
 
 pub(crate) type Stamps = Sorted<(BundleRoot, Cast)>;
@@ -87,10 +79,7 @@ fn casts(Record { seal, stamps }: Record) -> impl Iterator<Item = (BundleRoot, C
     let (validator, sequence, timestamp) =
         (seal.header.validator, seal.header.sequence, seal.header.timestamp);
     (0..).zip(stamps).map(move |(position, stamp)| {
-        (
-            stamp.bundle,
-            Cast { validator, sequence, position, timestamp, exclusions: stamp.ballot.exclusions().clone() },
-        )
+        (stamp.bundle, Cast { validator, sequence, position, timestamp, ballot: stamp.ballot })
     })
 }
 
@@ -116,72 +105,7 @@ impl Item for (BundleRoot, Cast) {
     }
 
     fn heap_bytes(&self) -> usize {
-        if self.1.exclusions.is_empty() { 0 } else { MAX_BUNDLE_PAYMENTS / 8 }
-    }
-}
-
-impl Stamped {
-    /// The next bundle of a shard.
-    ///
-    /// A liar can stamp one bundle without end. Its first vote for a payment counts and its second convicts it,
-    /// so a stamp that casts neither for any payment is dropped.
-    pub fn next(shard: &mut Merge<(BundleRoot, Cast)>) -> Result<Option<Self>, Error> {
-        let Some((bundle, first)) = shard.next().transpose()? else { return Ok(None) };
-        let (mut casts, mut votes) = (vec![first], Vec::new());
-        while let Some((_, cast)) = shard.next_if(|(root, _)| *root == bundle)? {
-            let last = &casts[casts.len() - 1];
-            if last.validator != cast.validator {
-                votes.clear();
-                casts.push(cast);
-                continue;
-            }
-            if votes.is_empty() {
-                votes.resize(MAX_BUNDLE_PAYMENTS, 0);
-                last.count(&mut votes);
-            }
-            let in_seal =
-                |other: &&Cast| (other.validator, other.sequence) == (cast.validator, cast.sequence);
-            let repeats =
-                casts.iter().rev().take_while(in_seal).any(|other| other.exclusions == cast.exclusions);
-            if !repeats && cast.count(&mut votes) {
-                casts.push(cast);
-            }
-        }
-        Ok(Some(Self { bundle, casts }))
-    }
-
-    /// Each validator's first vote for the payment at `index`.
-    pub fn votes(&self, validators: usize, index: u16) -> Vec<Option<Timestamp>> {
-        let mut votes = vec![None; validators];
-        for cast in self.casts.iter().filter(|cast| cast.covers(index)) {
-            votes[cast.validator.as_usize()].get_or_insert(cast.timestamp);
-        }
-        votes
-    }
-
-    /// Whether a liar has cast its votes a few at a time, so that most stamps say nothing of any one payment.
-    pub fn is_piecemeal(&self) -> bool {
-        self.casts.len() > 2 * self.casts.chunk_by(|a, b| a.validator == b.validator).count()
-    }
-
-    /// Only each validator's first two votes for the payment at `index`.
-    pub fn about(&self, index: u16) -> Self {
-        let each = self.casts.chunk_by(|a, b| a.validator == b.validator);
-        let casts = each.flat_map(|casts| casts.iter().filter(|cast| cast.covers(index)).take(2));
-        Self { bundle: self.bundle, casts: casts.cloned().collect() }
-    }
-
-    pub fn is_once_each(&self) -> bool {
-        self.casts.is_sorted_by(|a, b| a.validator < b.validator)
-    }
-
-    /// Whether all its payments have the same votes.
-    pub fn is_whole(&self) -> bool {
-        self.casts.iter().all(|cast| cast.exclusions.is_empty())
-    }
-
-    pub fn wanted(&self, cast: &Cast) -> Wanted {
-        Wanted { validator: cast.validator, sequence: cast.sequence, bundle: self.bundle }
+        2 * self.1.ballot.bytes() + if self.1.ballot.is_plain() { 0 } else { 2 * size_of::<Ballot>() }
     }
 }
 
@@ -191,13 +115,13 @@ impl Cast {
         (self.sequence, self.position)
     }
 
+    /// Whether it says yes to the payment at `index`.
     pub fn covers(&self, index: u16) -> bool {
-        !self.exclusions.contains(usize::from(index))
+        !self.ballot.exclusions().contains(index.into())
     }
 
-    /// Adds itself to the number of votes at each index, up to two, and says whether any changed.
-    fn count(&self, votes: &mut [u8]) -> bool {
-        let open = (0..).zip(votes).filter(|(index, votes)| **votes < 2 && self.covers(*index));
-        open.map(|(_, votes)| *votes += 1).count() > 0
+    /// When its validator first voted yes for a payment that it covers.
+    pub fn first_yes(&self, index: u16) -> Timestamp {
+        self.ballot.first_yes(index.into(), self.timestamp)
     }
 }

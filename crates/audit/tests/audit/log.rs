@@ -2,7 +2,7 @@
 
 use tallyline_audit::{Error, Fault, listing};
 use tallyline_protocol::{
-    Evidence, Fate, Gap, Offset, Order, Payment, PaymentId, ProofError, Sequence, Terms, Timestamp,
+    Evidence, Fate, Gap, Grant, Offset, Order, Payment, PaymentId, ProofError, Sequence, Timestamp,
     ValidatorIndex,
 };
 
@@ -32,26 +32,33 @@ fn votes_merge_across_bundles_and_exclusions_count() {
 }
 
 #[test]
-fn a_payment_is_contested_before_it_is_dead() {
-    let mut transcript = Transcript::new(6);
-    let (payment, rival) = (transcript.sample.payment(0, 1, 0, 10), transcript.sample.payment(0, 2, 9, 5));
-    transcript.submit(&[payment], 0..2);
-    for (voter, expected) in [(2, Fate::Pending), (3, Fate::Contested), (4, Fate::Dead)] {
-        transcript.submit(&[rival], [voter]);
-        assert_eq!(state(&transcript, &payment), Some(expected));
+fn only_a_cancel_is_contested_before_it_is_dead() {
+    for (payee, split) in [(0, Fate::Contested), (1, Fate::Pending)] {
+        let mut transcript = Transcript::new(6);
+        let (payment, rival) =
+            (transcript.sample.payment(0, payee, 0, 10), transcript.sample.payment(0, 2, 9, 5));
+        transcript.submit(&[payment], [0]);
+        for (voter, expected) in (1..).zip([Fate::Pending, split, split, split, Fate::Dead]) {
+            transcript.submit(&[rival], [voter]);
+            assert_eq!(state(&transcript, &payment), Some(expected));
+        }
     }
 }
 
 #[test]
-fn a_floor_contests_but_never_kills() {
+fn a_floor_never_kills() {
     let mut transcript = Transcript::new(6);
     let sample = transcript.sample.clone();
-    let stuck = sample.payment(0, 1, 0, 10);
-    let later =
-        Terms { floor: Offset(10), ..sample.terms(0, 1, 10, 1) }.sign(&sample.network, &sample.wallet(0));
+    let (stuck, mut later) = (sample.payment(0, 1, 0, 10), sample.terms(0, 1, 10, 1));
+    let grant = Grant { floor: Offset(10), ..later.allowance.grant() };
+    later.allowance = grant.sign(&sample.network, &sample.bank_key(later.payer.bank), &later.payer);
+    let later = later.sign(&sample.network, &sample.wallet(0));
     transcript.submit(&[stuck], [0]);
     transcript.submit(&[later], 0..6);
-    assert_eq!(state(&transcript, &stuck), Some(Fate::Contested));
+    assert_eq!(
+        [stuck, later].map(|it| state(&transcript, &it)),
+        [Some(Fate::Pending), Some(Fate::Confirmed)]
+    );
 }
 
 #[test]

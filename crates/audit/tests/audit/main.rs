@@ -8,5 +8,6 @@ mod model;
 mod money;
 mod patchy;
 mod remote;
+mod rounds;
 mod statements;
 mod transcript;

@@ -17,19 +17,23 @@ fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     }
 }
 
-/// Gives the folder another number while `refusal` runs a program and returns its last words.
+/// Gives the folder other numbers, and then none, while `refusal` runs a program and returns its last words.
 fn assert_refused(folder: &Path, mut refusal: impl FnMut() -> String) {
+    let mut assert_taken_for = |other: u64| {
+        let (before, said) = (contents(folder), refusal());
+        assert!(said.contains(&format!("is in format {other}, and this program reads format {FORMAT}")), "{said}");
+        assert!(contents(folder) == before, "{folder:?} was changed");
+    };
     let mark = |format: u64| folder.join(format!("FORMAT-{format}"));
-    let other = FORMAT + 1;
-    fs::rename(mark(FORMAT), mark(other)).unwrap_or_else(|_| panic!("{folder:?} has no number"));
-    let before = contents(folder);
-    let said = refusal();
-    assert!(
-        said.contains(&format!("is in format {other}, and this program reads format {FORMAT}")),
-        "{said}"
-    );
-    assert!(contents(folder) == before, "{folder:?} was changed");
-    fs::rename(mark(other), mark(FORMAT)).unwrap();
+    for other in [FORMAT + 1, FORMAT - 1] {
+        fs::rename(mark(FORMAT), mark(other)).unwrap_or_else(|_| panic!("{folder:?} has no number"));
+        assert_taken_for(other);
+        fs::rename(mark(other), mark(FORMAT)).unwrap();
+    }
+    let marks: Vec<_> = contents(folder).into_keys().filter(|it| it.ends_with(format!("FORMAT-{FORMAT}"))).collect();
+    marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
+    assert_taken_for(1);
+    marks.iter().for_each(|mark| fs::write(mark, []).unwrap());
 }
 
 #[test]

@@ -89,7 +89,7 @@ fn weight(record: &Record) -> usize {
 }
 
 fn stamp_bytes(record: &Record) -> usize {
-    record.stamps.iter().map(|stamp| size_of::<BundleRoot>() + stamp.ballot.exclusions().bytes()).sum()
+    record.stamps.iter().map(|stamp| size_of::<BundleRoot>() + stamp.ballot.bytes()).sum()
 }
 
 impl Chain {

@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
-use tallyline_protocol::{Account, Bundle, Offset, Range};
+use tallyline_protocol::{Account, Bundle, Claim, Kind, Range};
 
 use super::index::{BundleKey, Key};
 
@@ -17,10 +17,9 @@ const FILTER_BITS: usize = 1 << 18;
 /// A keyed hash of an account.
 pub(super) type Payer = u32;
 
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Claim {
-    pub(super) range: Range,
-    pub(super) floor: Offset,
+/// The part of the line that a claim's signer did not know, up to the claim's end. The spans of two rivals overlap.
+pub(super) fn span(claim: &Claim) -> Range {
+    if claim.kind == Kind::Transfer { Range { start: claim.known, ..claim.range } } else { claim.range }
 }
 
 #[derive(Debug, Default)]
@@ -33,9 +32,7 @@ pub(super) struct Claims {
 impl Claims {
     pub(super) fn insert(&mut self, key: BundleKey, bundle: &Bundle) {
         let terms = bundle.payments().iter().map(|payment| &payment.terms);
-        let columns = terms
-            .map(|it| (self.payer(&it.payer), Claim { range: it.range(), floor: it.allowance.floor }))
-            .unzip();
+        let columns = terms.map(|it| (self.payer(&it.payer), it.claim())).unzip();
         self.bundles.insert(key, columns);
     }
 
@@ -47,7 +44,7 @@ impl Claims {
         &self.bundles[&key].0
     }
 
-    /// For each of `searches`, in order of arrival, the claims that overlap its range or have a floor above its start.
+    /// For each of `searches`, in order of arrival, the claims whose spans overlap its range.
     /// Two accounts may share a hash, so `is_of` has the last word.
     pub(super) fn search(
         &self,
@@ -68,7 +65,7 @@ impl Claims {
                 for &search in wanted.get(payer).into_iter().flatten() {
                     let ((account, range), claim) = (searches[search], claims[index]);
                     let key = Key { bundle, position: index as u16 };
-                    if (claim.range.overlaps(&range) || claim.floor > range.start) && is_of(key, account) {
+                    if span(&claim).overlaps(&range) && is_of(key, account) {
                         found[search].push((key, claim));
                     }
                 }

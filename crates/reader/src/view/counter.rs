@@ -10,16 +10,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Bundle, Evidence, Fate, Network, PaymentId, Place, Timestamp, ValidatorIndex, ValidatorSet,
+    Bundle, Evidence, Fate, MAX_ISSUED_AHEAD, Network, PaymentId, Place, Standing, Timestamp, ValidatorSet,
 };
 
+use super::cast::Cast;
 use super::coverage::Coverage;
 use super::disputes::Dispute;
 use super::index::{BundleKey, Key};
 use super::past::Past;
 use super::report::Report;
+use super::rounds::Filing;
 use super::store::Store;
-use super::tally::Cast;
 use super::validity::{self, Unchecked};
 use super::{accuse, proofs};
 use crate::event::{Event, Timing};
@@ -53,23 +54,23 @@ impl Counter {
         *self.arrived.push_mut(self.store.insert(bundle, shown_place))
     }
 
-    pub(super) fn handle_stamp(
-        &mut self,
-        bundle: BundleKey,
-        validator: ValidatorIndex,
-        cast: &Cast,
-        now: Timestamp,
-    ) {
-        let (byzantine, remembered) = (self.store.quorum.byzantine(), &mut self.store[bundle]);
-        let (stampers, later_votes) = (remembered.tally.stampers(), remembered.tally.later_votes());
-        let second_vote = remembered.tally.add(validator, cast);
+    pub(super) fn handle_stamp(&mut self, bundle: BundleKey, cast: &Cast, now: Timestamp) {
+        let (quorum, validator, remembered) = (self.store.quorum, cast.validator, &mut self.store[bundle]);
+        let (stampers, later_votes) = (remembered.stamps.stampers(), remembered.stamps.later_votes());
+        let second_vote = remembered.stamps.add(cast);
+        let filing = (!cast.plain).then(|| remembered.stamps.add_to_rounds(quorum, cast));
+        if filing == Some(Filing::NoRoom) {
+            // Its head must not stand in for a yes that was dropped.
+            self.coverage.heads.set_aside(validator, cast.timestamp + MAX_ISSUED_AHEAD);
+        }
         if !std::mem::replace(&mut remembered.is_changed, true) {
             self.changed.push(bundle);
         }
-        let more_later_votes = remembered.tally.later_votes() - later_votes;
-        let is_kept = more_later_votes > 0 || remembered.tally.stampers() > stampers;
+        let more_later_votes =
+            remembered.stamps.later_votes() - later_votes + usize::from(filing == Some(Filing::Kept));
+        let is_kept = more_later_votes > 0 || remembered.stamps.stampers() > stampers;
         match &remembered.invalid {
-            None if remembered.tally.stampers() > byzantine => {
+            None if remembered.stamps.stampers() > quorum.byzantine() => {
                 remembered.invalid = Some(Vec::new());
                 self.unchecked.remove(bundle);
             }
@@ -121,17 +122,13 @@ impl Counter {
     pub(super) fn judge(&mut self, dispute @ &Dispute { key, .. }: &Dispute) {
         let evidence = dispute.evidence(&self.store, self.report.convicted("overlapping_votes"));
         evidence.into_iter().for_each(|evidence| self.report.accuse(evidence));
-        let (store, reported, fate) =
-            (&self.store, self.store.entry(key).fate, dispute.fate(self.store.quorum));
+        let (store, reported) = (&self.store, self.store.entry(key).fate);
+        let Standing { fate, round } = dispute.tally.standing(store.quorum, store.terms(key).kind());
         let event = match fate {
             Fate::Dead if reported != Some(fate) => {
-                Event::Dead(store.seen(key), proofs::death(store, key, &dispute.rivals))
+                Event::Dead(store.seen(key), proofs::death(store, dispute, round))
             }
-            Fate::Contested
-                if reported == Some(Fate::Pending) && self.coverage.is_surely_contested(store, dispute) =>
-            {
-                Event::Contested(store.seen(key))
-            }
+            Fate::Contested if reported == Some(Fate::Pending) => Event::Contested(store.seen(key)),
             _ => return,
         };
         self.store.entry_mut(key).fate = Some(fate);
@@ -188,9 +185,12 @@ impl Counter {
     /// valid all the same, and a receipt would count their votes.
     fn check(&mut self, bundle: BundleKey) -> usize {
         let (invalid, checked) = validity::check(&self.network, &self.store[bundle]);
-        let tally = &self.store[bundle].tally;
-        let casts: Vec<_> =
-            invalid.iter().flat_map(|&position| tally.casts(position.into())).cloned().collect();
+        let stamps = &self.store[bundle].stamps;
+        let casts: Vec<_> = invalid
+            .iter()
+            .flat_map(|&position| stamps.yeses(position.into()))
+            .map(|yes| yes.0.clone())
+            .collect();
         self.store[bundle].invalid = Some(invalid);
         self.unchecked.remove(bundle);
         casts.iter().for_each(|cast| accuse::if_invalid(&self.store, &mut self.report, bundle, cast));
@@ -239,7 +239,7 @@ impl Counter {
         let remembered = &self.store[bundle];
         // Most turns bring a bundle some more stamps that neither make it valid nor complete a quorum.
         let has_no_news = !remembered.is_copied
-            && remembered.tally.stampers() < self.store.quorum.size()
+            && remembered.stamps.stampers() < self.store.quorum.size()
             && (remembered.is_listed || remembered.invalid.is_none());
         if has_no_news || remembered.open.is_empty() {
             return;

@@ -1,8 +1,7 @@
 //! Which votes the reader may lack although it has read past them, and so where a head may stand in for a vote.
 
-use tallyline_protocol::{Fate, LostBody, Quorum, Timestamp, ValidatorIndex, ValidatorSet};
+use tallyline_protocol::{LostBody, Quorum, Timestamp, ValidatorIndex, ValidatorSet};
 
-use super::disputes::Dispute;
 use super::heads::Heads;
 use super::index::{BundleKey, Key};
 use super::lost_votes::LostVotes;
@@ -36,14 +35,6 @@ impl Coverage {
     fn unseen_voters(&self, store: &Store, key: Key) -> Option<ValidatorSet> {
         let lost = || self.lost_votes.get(&store.id(key)).map(|lost| lost.voters);
         self.is_historical(store, key).then(|| ValidatorSet::all(store.quorum)).or_else(lost)
-    }
-
-    /// Those who seem to have ruled out a payment may have voted for it first, unseen. A notice casts that doubt on its signer alone.
-    pub(super) fn is_surely_contested(&self, store: &Store, dispute: &Dispute) -> bool {
-        let voters = dispute.voters
-            | self.lost_votes.get(&store.id(dispute.key)).map(|it| it.voters).unwrap_or_default();
-        !self.is_historical(store, dispute.key)
-            && Fate::of(store.quorum, voters, &dispute.opposition) == Fate::Contested
     }
 
     /// Whether someone else may hold a receipt, with votes that liars hide or that the reader has missed.

@@ -1,39 +1,44 @@
 //! What stands against the payments that are not confirmed.
 //!
-//! Two payments that overlap are never both confirmed. So every conflict is found by starting from the few payments that
-//! are still without a quorum when they are reviewed, and all the others cost nothing.
+//! Two rivals are never both confirmed. So every conflict is found by starting from the few payments that are still without a
+//! quorum when they are reviewed, and all the others cost nothing.
 
 use std::collections::BTreeMap;
 
-use tallyline_protocol::{Account, Evidence, Fate, Opposition, Quorum, Range, ValidatorSet};
+use tallyline_protocol::{Account, Choice, Claim, Evidence, Range, Round, Tally, ValidatorSet};
 
+use super::claims::span;
 use super::index::Key;
-use super::proofs::{casts, quote};
-use super::rivals::Rivals;
+use super::proofs::quote;
+use super::rivals;
 use super::store::Store;
 
 /// One payment, and the votes for and against it.
 #[derive(Debug)]
 pub(super) struct Dispute {
     pub(super) key: Key,
-    pub(super) voters: ValidatorSet,
-    pub(super) opposition: Opposition,
-    /// A rival for each validator in `opposition.rivals`.
-    pub(super) rivals: Vec<(Key, ValidatorSet)>,
+    /// With the yeses for its rivals as noes.
+    pub(super) tally: Tally,
+    /// In each round, one rival for each validator that voted for any.
+    pub(super) rivals: Vec<(Round, Key, ValidatorSet)>,
 }
 
 impl Dispute {
-    pub(super) fn fate(&self, quorum: Quorum) -> Fate {
-        Fate::of(quorum, self.voters, &self.opposition)
+    /// Those that voted yes in round 0.
+    pub(super) fn first_voters(&self) -> ValidatorSet {
+        self.tally.voters(Round::FIRST, Choice::Yes)
     }
 
-    /// Evidence against the validators, other than `ignored`, that voted both for the payment and for a rival.
-    pub(super) fn evidence(&self, store: &Store, ignored: ValidatorSet) -> Vec<Evidence> {
+    /// Evidence against the validators, other than `ignored`, that voted in one round both for the payment and for a rival.
+    pub(super) fn evidence(&self, store: &Store, mut ignored: ValidatorSet) -> Vec<Evidence> {
         let mut evidence = Vec::new();
-        for &(rival, voters) in &self.rivals {
-            for voter in ((voters & self.voters) - ignored).iter() {
+        for &(round, rival, voters) in &self.rivals {
+            for voter in
+                (voters & self.tally.voters(round, Choice::Yes)).iter().filter(|&it| ignored.insert(it))
+            {
                 let [first, second] = [self.key, rival].map(|key| {
-                    let (copy, cast) = casts(store, store.places(key), voter).next().expect("it voted");
+                    let (copy, cast) =
+                        store.find(store.places(key), voter, (round, Choice::Yes)).expect("it voted");
                     quote(store, copy, cast)
                 });
                 evidence.push(Evidence::OverlappingVotes(first, second));
@@ -43,41 +48,54 @@ impl Dispute {
     }
 }
 
-/// Examines valid payments. Floors count only from `whole_logs`. Also returns how many claims were looked at.
-pub(super) fn examine(store: &Store, payments: &[Key], whole_logs: ValidatorSet) -> (Vec<Dispute>, usize) {
-    let mut by_payer: BTreeMap<Account, Vec<Key>> = BTreeMap::new();
-    payments.iter().for_each(|&key| by_payer.entry(store.terms(key).payer).or_default().push(key));
-    let hull = |keys: &[Key]| {
-        let ranges = keys.iter().map(|&key| store.terms(key).range());
-        ranges.reduce(|all, one| Range { start: all.start.min(one.start), end: all.end.max(one.end) })
+/// Examines valid payments. Also returns how many claims were looked at.
+pub(super) fn examine(store: &Store, payments: &[Key]) -> (Vec<Dispute>, usize) {
+    let mut by_payer: BTreeMap<Account, Vec<(Key, Claim)>> = BTreeMap::new();
+    for (&key, terms) in payments.iter().map(|key| (key, store.terms(*key))) {
+        by_payer.entry(terms.payer).or_default().push((key, terms.claim()));
+    }
+    let hull = |payments: &[(Key, Claim)]| {
+        let spans = payments.iter().map(|(_, claim)| span(claim));
+        spans.reduce(|all, one| Range { start: all.start.min(one.start), end: all.end.max(one.end) })
     };
-    let searches: Vec<_> = by_payer.iter().filter_map(|(&payer, keys)| Some((payer, hull(keys)?))).collect();
+    let searches: Vec<_> = by_payer.iter().filter_map(|(&payer, it)| Some((payer, hull(it)?))).collect();
     let (mut disputes, mut work) = (Vec::with_capacity(payments.len()), 0);
-    for (keys, found) in by_payer.into_values().zip(store.claims_on(&searches)) {
+    for (payments, found) in by_payer.into_values().zip(store.claims_on(&searches)) {
+        let first = disputes.len();
+        disputes.extend(payments.iter().map(|&(key, _)| Dispute {
+            key,
+            tally: store.tally(key),
+            rivals: Vec::new(),
+        }));
         work += found.len();
-        let (mut claims, mut floors) = (Vec::new(), Vec::new());
+        // A payment always finds itself.
+        if found.len() < 2 {
+            continue;
+        }
+        let mut backed = BTreeMap::<Round, Vec<_>>::new();
         for (key, claim) in found {
-            let voters = store.voters(key);
-            claims.push((key, claim.range, voters));
-            // A receipt may be ahead of the log, and of an earlier vote in it.
-            if claim.floor.0 > 0
-                && !store.places(key).any(|copy| store[copy.bundle].tally.has_receipt_votes())
-            {
-                floors.push((claim.floor, voters & whole_logs));
+            let tally = store.tally(key);
+            for round in tally.counts().filter(|count| count.yes > 0).map(|count| count.round) {
+                backed.entry(round).or_default().push((key, claim, tally.voters(round, Choice::Yes)));
             }
         }
-        let account = Rivals::new(claims, floors);
-        disputes.extend(keys.into_iter().map(|key| {
-            let range = store.terms(key).range();
-            let (rivals, floors) = (account.of(key, range), account.floors_above(range.start));
-            let against = rivals.iter().fold(ValidatorSet::default(), |all, &(_, voters)| all | voters);
-            Dispute {
-                key,
-                voters: store.voters(key),
-                opposition: Opposition { rivals: against, floors },
-                rivals,
+        work += backed.len().saturating_sub(1) * payments.len();
+        for (round, backed) in backed {
+            // Liars can name any number of rounds. Their yeses matter only to a payment that has votes of that round.
+            let voters = backed.iter().fold(ValidatorSet::default(), |all, it| all | it.2);
+            let is_vouched = round == Round::FIRST || voters.len() > store.quorum.byzantine();
+            let (concerned, payments): (Vec<_>, Vec<_>) = (disputes[first..]
+                .iter_mut()
+                .zip(payments.iter().copied()))
+            .filter(|(dispute, _)| is_vouched || dispute.tally.counts().any(|count| count.round == round))
+            .unzip();
+            for (dispute, rivals) in concerned.into_iter().zip(rivals::of(&payments, &backed)) {
+                for (rival, voters) in rivals {
+                    dispute.tally.add(round, Choice::No, voters);
+                    dispute.rivals.push((round, rival, voters));
+                }
             }
-        }));
+        }
     }
     (disputes, work)
 }

@@ -7,9 +7,7 @@
 //! The reader cannot see when a payment was first stamped. But no honest validator stamps one more than 30 s before its
 //! `issued_at`, so heads narrow the ranges only of payments issued more than 30 s after the start.
 
-use tallyline_protocol::{
-    MAX_ISSUED_AHEAD, Quorum, SealHeader, Sequence, Timestamp, ValidatorIndex, ValidatorSet,
-};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, Quorum, SealHeader, Sequence, Timestamp, ValidatorIndex};
 
 #[derive(Debug)]
 pub(super) struct Heads {
@@ -79,12 +77,6 @@ impl Heads {
     /// The heads for a payment issued above the horizon.
     pub(super) fn usable(&self) -> &[Timestamp] {
         &self.usable
-    }
-
-    /// The validators of which no vote for such a payment was missed.
-    pub(super) fn whole_logs(&self) -> ValidatorSet {
-        let heads = (0..).map(ValidatorIndex).zip(&self.usable);
-        heads.filter_map(|(validator, &head)| (head > Timestamp::ZERO).then_some(validator)).collect()
     }
 
     /// The past-perfect point, once every payment with a vote has been listed.

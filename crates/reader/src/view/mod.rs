@@ -3,13 +3,14 @@
 //! Each turn goes through the same steps, whose order is what keeps the promises:
 //!
 //! 1. Bundles that too few validators vouch for are checked.
-//! 2. Every valid payment with a vote is listed, however old it is, and those with a quorum are confirmed.
+//! 2. Every valid payment with a yes is listed, however old it is, and those with a quorum are confirmed.
 //! 3. Only then is a past-perfect time reported, and never one above the minimum of a payment that awaits step 1.
 //! 4. Then comes the work that can wait: narrower ranges, disputes, stuck payments, and forgetting.
 //!
 //! The [`Counter`] does the first three, and decides every fate. [`Reviews`], [`Recovery`] and [`Retention`] plan the fourth.
 
 mod accuse;
+mod cast;
 mod claims;
 mod counter;
 mod coverage;
@@ -29,18 +30,20 @@ mod report;
 mod retention;
 mod reviews;
 mod rivals;
+mod rounds;
+mod stamps;
 mod store;
-mod tally;
 mod validity;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Confirmation, DeathProof, Fate, LostBody, Network, PaymentId, ProofError,
-    Receipt, Seal, SealOrVote, Sway, Timestamp, ValidatorSet, VerifiedRecord,
+    Body, Bundle, BundleRoot, Choice, Confirmation, DeathProof, Fate, LostBody, Network, PaymentId,
+    ProofError, Receipt, Seal, SealOrVote, Standing, Sway, Tally, Timestamp, VerifiedRecord,
 };
 
+use self::cast::Cast;
 use self::counter::Counter;
 use self::crosscheck::Crosscheck;
 use self::disputes::Dispute;
@@ -52,7 +55,6 @@ use self::records::Records;
 use self::recovery::Recovery;
 use self::retention::Retention;
 use self::reviews::{Review, Reviews};
-use self::tally::Cast;
 use crate::event::Event;
 use crate::follow::Followed;
 use crate::options::Options;
@@ -88,7 +90,7 @@ pub struct Status {
     pub timestamp: Option<Timestamp>,
     /// Where its timestamp lies, or would if it were confirmed.
     pub sway: Sway,
-    /// How many validators have voted for it.
+    /// How many validators have voted yes for it, in any round.
     pub votes: usize,
 }
 
@@ -124,15 +126,9 @@ impl View {
             Followed::Lost(notice) => self.take_loss(&notice.lost, now),
             Followed::Record(record) => self.take_record(&record, now),
             Followed::Evidence(evidence) => self.counter.report.accuse(*evidence),
-            Followed::Answer(validator, answer) => {
-                self.recovery
-                    .resender
-                    .iter_mut()
-                    .for_each(|resender| resender.handle_answer(validator, &answer));
-            }
             Followed::Heads(seals) => seals.into_iter().for_each(|seal| self.handle_seal(seal)),
             Followed::Receipts(receipts, bodies) => self.take_inquiry_answer(&receipts, bodies, now),
-            Followed::Pruned(..) => {}
+            Followed::Pruned(..) | Followed::Answer(..) => {}
         }
     }
 
@@ -163,7 +159,7 @@ impl View {
         self.counter.arrived.drain(..).for_each(|bundle| self.retention.handle_arrival(bundle, now));
         for bundle in self.counter.counted.drain(..) {
             let Some(remembered) = self.counter.store.get(bundle) else { continue };
-            if remembered.tally.stampers() > 0 {
+            if remembered.stamps.stampers() > 0 {
                 self.retention.handle_first_stamp(bundle, now);
             }
             self.reviews.handle_votes(bundle, now);
@@ -176,9 +172,7 @@ impl View {
         {
             self.counter.report_bounds(bundle, self.counter.store[bundle].confirmed());
         }
-        if let Some(resender) = &mut self.recovery.resender {
-            let Ok(()) = resender.handle_timeout(&self.network, &mut &self.counter.store, now);
-        }
+        self.recovery.handle_timeout(&self.network, &self.counter, now);
         while let Some(bundle) = self.retention.poll(&self.counter.store, now) {
             self.forget(bundle, now);
         }
@@ -226,31 +220,39 @@ impl View {
 
 /// Questions about remembered payments. `None` means only that this reader cannot say, never that a payment does not exist.
 impl View {
-    /// The status of a payment that has a vote or is dead.
+    /// The status of a payment that has a yes or is dead.
     pub fn status(&self, id: &PaymentId) -> Option<Status> {
         let (Counter { store, coverage, .. }, key) = (&self.counter, self.counter.reported(id)?);
         let (_, (timestamp, sway)) = coverage.bounds(store, key.bundle, vec![key.position])[0];
         Some(Status { fate: store.entry(key).fate?, timestamp, sway, votes: store.voters(key).len() })
     }
 
-    /// The time of each validator's first vote for a payment.
+    /// The time of each validator's first yes for a payment.
     pub fn votes(&self, id: &PaymentId) -> Option<Vec<Option<Timestamp>>> {
         self.counter.reported(id).map(|key| self.counter.store.votes(key))
+    }
+
+    /// A payment's own votes by round, without the yeses for its rivals.
+    pub fn tally(&self, id: &PaymentId) -> Option<Tally> {
+        self.counter.reported(id).map(|key| self.counter.store.tally(key))
     }
 
     /// The receipt of a confirmed payment.
     pub fn receipt(&self, id: &PaymentId) -> Option<Receipt> {
         let (store, key) = (&self.counter.store, self.counter.reported(id)?);
-        let voters: ValidatorSet = store.voters(key).iter().take(store.quorum.size()).collect();
-        (voters.len() == store.quorum.size()).then(|| Receipt(Backing::new(store, key, voters).endorsement()))
+        let tally = store.tally(key);
+        let Standing { fate, round } = tally.standing(store.quorum, store.terms(key).kind());
+        let voters = tally.voters(round, Choice::Yes).iter().take(store.quorum.size()).collect();
+        (fate == Fate::Confirmed).then(|| Receipt(Backing::new(store, key, round, voters).endorsement()))
     }
 
     /// The proof that a payment is dead.
     #[doc(hidden)]
     pub fn death_proof(&self, id: &PaymentId) -> Option<DeathProof> {
         let (store, key) = (&self.counter.store, self.counter.reported(id)?);
-        let dispute = disputes::examine(store, &[key], ValidatorSet::default()).0.remove(0);
-        dispute.opposition.is_fatal(store.quorum).then(|| proofs::death(store, key, &dispute.rivals).proof())
+        let dispute = disputes::examine(store, &[key]).0.remove(0);
+        let Standing { fate, round } = dispute.tally.standing(store.quorum, store.terms(key).kind());
+        (fate == Fate::Dead).then(|| proofs::death(store, &dispute, round).proof())
     }
 
     /// The last past-perfect time reported.
@@ -278,12 +280,7 @@ impl View {
         }
         let key = self.counter.handle_bundle(bundle, None);
         for (record, index) in self.counter.coverage.lost_votes.take_passed(bundle.root()) {
-            self.counter.handle_stamp(
-                key,
-                record.header().validator,
-                &self.records.casts(&record)(index),
-                now,
-            );
+            self.counter.handle_stamp(key, &self.records.casts(&record)(index), now);
         }
     }
 
@@ -292,7 +289,7 @@ impl View {
         let cast = self.records.casts(record);
         for (index, stamp) in record.stamps.iter().enumerate() {
             if let Some(bundle) = counter.store.key_of(&stamp.bundle) {
-                counter.handle_stamp(bundle, header.validator, &cast(index), now);
+                counter.handle_stamp(bundle, &cast(index), now);
                 self.recovery.last_stamped[header.validator.as_usize()] = bundle;
             } else {
                 counter.coverage.lost_votes.handle_passed(record, index);
@@ -328,7 +325,7 @@ impl View {
             }
             counter.store.charge(bundle, part.votes.len() * Cast::SHOWN_BYTES);
             for vote in &part.votes {
-                counter.handle_stamp(bundle, vote.validator, &Cast::shown(vote, whole.is_none()), now);
+                counter.handle_stamp(bundle, &Cast::shown(vote, whole.is_none()), now);
                 self.crosscheck
                     .handle_seal_or_vote(SealOrVote::Vote(root, vote.clone()), &mut counter.report);
             }
@@ -348,14 +345,14 @@ impl View {
     }
 
     fn review(&mut self, round: &[Review], now: Timestamp) {
-        let Counter { store, coverage, report, .. } = &mut self.counter;
+        let Counter { store, report, .. } = &mut self.counter;
         for review in round.iter().filter(|review| review.has_new_votes) {
-            accuse::double_voters(store, report, review.bundle);
+            accuse::contradictions(store, report, review.bundle);
             self.to_narrow.insert(review.bundle);
         }
-        let open = round.iter().flat_map(|review| store.open(review.bundle));
+        let open = round.iter().flat_map(|review| store.disputable(review.bundle));
         let open: Vec<_> = open.filter(|&key| store.is_valid(key)).collect();
-        let (mut disputes, claims) = disputes::examine(store, &open, coverage.heads.whole_logs());
+        let (mut disputes, claims) = disputes::examine(store, &open);
         self.reviews.end_round(claims, now);
         disputes.iter().for_each(|dispute| self.counter.judge(dispute));
 
@@ -385,7 +382,7 @@ impl View {
         waiting.into_iter().for_each(|key| self.recovery.handle_forgotten(&mut self.counter, key, now));
         let store = &self.counter.store;
         // Later stamps on it can be ignored only if they can change nothing.
-        self.released.extend(store.undecided(bundle).next().map(|_| store[bundle].tally.bundle.root()));
+        self.released.extend(store.undecided(bundle).next().map(|_| store[bundle].stamps.bundle.root()));
         self.counter.forget(bundle);
         self.reviews.remove(bundle);
         self.to_narrow.remove(&bundle);

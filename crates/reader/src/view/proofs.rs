@@ -1,109 +1,74 @@
-//! Turning remembered votes into proofs that stand alone: receipts, proofs of death, and evidence.
+//! Turning remembered votes into proofs that stand alone: receipts, proofs of death, and the votes that evidence quotes.
 
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    CastVote, DeathProof, Endorsement, Evidence, FirstVotes, Part, Payment, PaymentVote, Place, Timestamp,
-    ValidatorIndex, ValidatorSet,
+    Choice, DeathProof, Endorsement, Part, Payment, PaymentVote, Place, Round, ValidatorSet,
 };
 
+use super::cast::Cast;
+use super::disputes::Dispute;
 use super::index::Key;
 use super::store::Store;
-use super::tally::Cast;
 use crate::event::Death;
 
-/// A payment and votes for it.
+/// A payment and yeses of one round for it.
 #[derive(Clone, Debug)]
 pub(super) struct Backing {
     payment: Payment,
-    votes: Vec<PlacedVote>,
+    parts: Vec<(Place, Vec<Cast>)>,
 }
 
-#[derive(Clone, Debug)]
-struct PlacedVote {
-    place: Arc<Place>,
-    cast: Cast,
-}
-
-impl CastVote for PlacedVote {
-    fn validator(&self) -> ValidatorIndex {
-        (&self.cast).validator()
-    }
-
-    fn position(&self) -> impl Ord {
-        self.cast.sequence()
-    }
-
-    fn timestamp(&self) -> Timestamp {
-        self.cast.timestamp
-    }
-}
-
-/// `rivals` are payments that overlap the one at `key`, each with the voters that it is to speak for.
-pub(super) fn death(store: &Store, key: Key, rivals: &[(Key, ValidatorSet)]) -> Death {
-    let rivals: Vec<_> = rivals.iter().map(|&(rival, voters)| Backing::new(store, rival, voters)).collect();
-    let payment = *store.seen(key).payment();
-    Death(Arc::new(move || DeathProof::new(payment, rivals.iter().map(Backing::endorsement).collect())))
+/// For a payment that has a quorum of noes in `round`.
+pub(super) fn death(store: &Store, dispute: &Dispute, round: Round) -> Death {
+    let said_no = store.tally(dispute.key).voters(round, Choice::No);
+    let rivals = dispute.rivals.iter().filter(|it| it.0 == round && said_no.len() < store.quorum.size());
+    let rivals: Vec<_> =
+        rivals.map(|&(_, rival, voters)| Backing::new(store, rival, round, voters - said_no)).collect();
+    let stamps_on = |copy: Key| {
+        let stamps = &store[copy.bundle].stamps;
+        Some((stamps.rounds()?.casts_in(round)?.clone(), stamps.place(copy.index())))
+    };
+    let stamps: Vec<_> = store.places(dispute.key).filter_map(stamps_on).collect();
+    let payment = *store.seen(dispute.key).payment();
+    Death(Arc::new(move || {
+        let noes = stamps.iter().map(|(casts, place)| {
+            let noes = casts.iter().filter(|cast| cast.ballot().choice(place.index()) == Some(Choice::No));
+            Part { place: place.clone(), votes: noes.map(Cast::vote).collect() }
+        });
+        DeathProof::with_noes(payment, noes.collect(), rivals.iter().map(Backing::endorsement).collect())
+    }))
 }
 
 impl Backing {
-    /// A valid payment with the first vote of each of `voters`.
-    pub(super) fn new(store: &Store, key: Key, voters: ValidatorSet) -> Self {
-        let mut votes = FirstVotes::new(store.quorum);
+    /// A valid payment with one yes of `round` from each of `voters`.
+    pub(super) fn new(store: &Store, key: Key, round: Round, mut voters: ValidatorSet) -> Self {
+        let mut parts = Vec::new();
         for copy in store.places(key) {
-            let tally = &store[copy.bundle].tally;
-            let place = Arc::new(tally.place(copy.index()));
-            for cast in voters.iter().filter_map(|voter| tally.cast(copy.index(), voter)) {
-                votes.add(PlacedVote { place: place.clone(), cast: cast.clone() });
-            }
+            let stamps = &store[copy.bundle].stamps;
+            let yes = |voter| stamps.find(copy.index(), voter, round, Choice::Yes).cloned();
+            let casts: Vec<_> = voters.iter().filter_map(yes).collect();
+            voters = voters - casts.iter().map(|cast| cast.validator).collect();
+            parts.extend((!casts.is_empty()).then(|| (stamps.place(copy.index()), casts)));
         }
-        let votes = votes.by_validator().iter().flatten().cloned().collect();
-        Self { payment: *store.seen(key).payment(), votes }
+        Self { payment: *store.seen(key).payment(), parts }
     }
 
     pub(super) fn endorsement(&self) -> Endorsement {
-        let mut parts: Vec<Part> = Vec::new();
-        for PlacedVote { place, cast } in &self.votes {
-            match parts.iter_mut().find(|part| part.place == **place) {
-                Some(part) => part.votes.push(cast.vote()),
-                None => parts.push(Part { place: Place::clone(place), votes: vec![cast.vote()] }),
-            }
-        }
-        Endorsement { payment: self.payment, parts }
+        let part = |(place, casts): &(Place, Vec<Cast>)| Part {
+            place: place.clone(),
+            votes: casts.iter().map(Cast::vote).collect(),
+        };
+        Endorsement { payment: self.payment, parts: self.parts.iter().map(part).collect() }
     }
 }
 
 /// A vote on one copy of a payment, as evidence quotes it.
 pub(super) fn quote(store: &Store, copy: Key, cast: &Cast) -> PaymentVote {
-    let place = store[copy.bundle].tally.place(copy.index());
+    let stamps = &store[copy.bundle].stamps;
     PaymentVote {
-        payment: store[copy.bundle].tally.bundle.payments()[copy.index()],
-        place,
+        payment: stamps.bundle.payments()[copy.index()],
+        place: stamps.place(copy.index()),
         vote: cast.vote(),
     }
-}
-
-/// `voter`'s votes on some copies of a payment.
-pub(super) fn casts(
-    store: &Store,
-    copies: impl Iterator<Item = Key>,
-    voter: ValidatorIndex,
-) -> impl Iterator<Item = (Key, &Cast)> {
-    copies.filter_map(move |copy| Some((copy, store[copy.bundle].tally.cast(copy.index(), voter)?)))
-}
-
-/// The validators, other than `ignored`, that voted on two of these copies of one payment.
-pub(super) fn double_votes(store: &Store, copies: &[Key], ignored: ValidatorSet) -> Vec<Evidence> {
-    let (mut once, mut twice) = <(ValidatorSet, ValidatorSet)>::default();
-    for voters in copies.iter().map(|copy| store[copy.bundle].tally.voters(copy.index())) {
-        (once, twice) = (once | voters, twice | (once & voters));
-    }
-    let place = |copy: Key| store[copy.bundle].tally.place(copy.index());
-    let evidence = |voter| {
-        let mut casts = casts(store, copies.iter().copied(), voter);
-        let first = casts.next()?;
-        let second = casts.find(|other| !other.1.repeats(first.1) || place(other.0) != place(first.0))?;
-        Some(Evidence::DoubleVote(quote(store, first.0, first.1), quote(store, second.0, second.1)))
-    };
-    (twice - ignored).iter().filter_map(evidence).collect()
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tallyline_protocol::{Quorum, VerifiedRecord};
 
-use super::tally::Cast;
+use super::cast::Cast;
 
 #[derive(Debug)]
 pub(super) struct Records {
@@ -62,6 +62,6 @@ impl Drop for Kept {
 }
 
 fn record_bytes(record: &VerifiedRecord) -> usize {
-    let exclusions: usize = record.stamps.iter().map(|stamp| stamp.ballot.exclusions().bytes()).sum();
-    size_of::<VerifiedRecord>() + size_of_val(&record.stamps[..]) + exclusions
+    let ballots: usize = record.stamps.iter().map(|stamp| stamp.ballot.bytes()).sum();
+    size_of::<VerifiedRecord>() + size_of_val(&record.stamps[..]) + ballots
 }

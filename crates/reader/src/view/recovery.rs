@@ -1,9 +1,7 @@
 //! Getting the votes that a pending payment lacks: from validators, by sending it again, and from archives, as a receipt.
 
-use std::convert::Infallible;
-
 use tallyline_protocol::{
-    Account, Fate, Network, Payment, PaymentId, Quorum, Range, Timestamp, ValidatorIndex, ValidatorSet,
+    Choice, Network, Payment, PaymentId, Quorum, Round, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use super::counter::Counter;
@@ -11,9 +9,8 @@ use super::coverage::is_quorum_with_liars;
 use super::disputes::Dispute;
 use super::index::{BundleKey, Key};
 use super::inquiries::{Inquiries, Priority};
-use super::store::Store;
 use crate::options::Options;
-use crate::resend::{PaymentStore, Resender};
+use crate::resend::Resender;
 use crate::timing::CONFIRMATION_DEADLINE;
 
 #[derive(Debug)]
@@ -44,7 +41,7 @@ impl Recovery {
     /// overload every payment looks like that, so this is done only if no other has for a second.
     pub(super) fn handle_late<'a>(&mut self, pending: impl Iterator<Item = &'a Dispute>, now: Timestamp) {
         let (quorum, is_isolated) = (self.quorum, now.since(self.late_at) >= CONFIRMATION_DEADLINE);
-        for late in pending.filter(|it| is_quorum_with_liars(quorum, it.voters)) {
+        for late in pending.filter(|it| is_quorum_with_liars(quorum, it.first_voters())) {
             self.late_at = now;
             if is_isolated {
                 let has_passed = |it: &ValidatorIndex| self.last_stamped[it.as_usize()] > late.key.bundle;
@@ -59,7 +56,7 @@ impl Recovery {
         if counter.coverage.may_be_final(&counter.store, stuck.key) {
             let id = counter.store.id(stuck.key);
             let _else_at_its_next_review =
-                self.inquiries.add(id, self.priority(counter, &id, stuck.voters), now);
+                self.inquiries.add(id, self.priority(counter, &id, counter.store.voters(stuck.key)), now);
         }
     }
 
@@ -87,43 +84,25 @@ impl Recovery {
         if (voters | lost).len() > self.quorum.byzantine() { Priority::Vouched } else { Priority::Doubtful }
     }
 
-    fn resend(&mut self, Dispute { key, voters, opposition, .. }: &Dispute, among: ValidatorSet) {
-        if let Some(resender) = &mut self.resender {
-            let to = opposition.undecided(self.quorum, *voters) & among;
-            if voters.len() > self.quorum.byzantine() {
-                resender.add(*key, to)
-            } else {
-                resender.add_doubtful(*key, to, *voters)
-            }
+    fn resend(&mut self, dispute: &Dispute, among: ValidatorSet) {
+        let Some(resender) = &mut self.resender else { return };
+        let voters = dispute.first_voters();
+        let to = among - voters - dispute.tally.voters(Round::FIRST, Choice::No);
+        if voters.len() > self.quorum.byzantine() {
+            resender.add(dispute.key, to);
+        } else {
+            resender.add_doubtful(dispute.key, to, voters);
         }
     }
-}
 
-impl PaymentStore for &Store {
-    type Key = Key;
-    type Error = Infallible;
-
-    fn pending(&mut self, key: Key) -> Result<Option<Payment>, Infallible> {
-        let is_pending = self.get(key.bundle).is_some() && self.entry(key).is_waiting();
-        Ok(is_pending.then(|| *self.seen(key).payment()))
-    }
-
-    fn confirmed_in(
-        &mut self,
-        payer: &Account,
-        holes: &[Range],
-        limit: usize,
-    ) -> Result<Vec<Payment>, Infallible> {
-        let starts = holes.iter().map(|hole| hole.start).min();
-        let Some((start, end)) = starts.zip(holes.iter().map(|hole| hole.end).max()) else {
-            return Ok(Vec::new());
+    /// Makes the next bundle to send, if its time has come. A payment past its deadline would only get noes, which are logged
+    /// for an archive alone.
+    pub(super) fn handle_timeout(&mut self, network: &Network, counter: &Counter, now: Timestamp) {
+        let (store, clock) = (&counter.store, counter.coverage.heads.reachable());
+        let pending = |key: Key| -> Option<Payment> {
+            let is_pending = store.get(key.bundle).is_some() && store.entry(key).is_waiting();
+            is_pending.then(|| *store.seen(key).payment()).filter(|it| clock <= it.terms.deadline)
         };
-        let mut found = self.claims_on(&[(*payer, Range { start, end })]).remove(0);
-        found.retain(|&(key, claim)| {
-            holes.iter().any(|hole| (hole.start..hole.end).contains(&claim.range.start))
-                && self.entry(key).fate == Some(Fate::Confirmed)
-        });
-        found.sort_by_key(|(_, claim)| claim.range.start);
-        Ok(found.iter().take(limit).map(|&(key, _)| *self.seen(key).payment()).collect())
+        self.resender.iter_mut().for_each(|resender| resender.handle_timeout(network, pending, now));
     }
 }

@@ -3,13 +3,13 @@
 use tallyline_protocol::{Fate, Sway, Timestamp};
 
 use super::index::Key;
-use super::tally::Tally;
+use super::stamps::Stamps;
 use crate::event::Seen;
 
 /// A bundle, its stamps, and what has been reported of its payments.
 #[derive(Debug)]
 pub(super) struct Remembered {
-    pub(super) tally: Tally,
+    pub(super) stamps: Stamps,
     pub(super) slots: Box<[Slot]>,
     /// The positions of the entries that are not confirmed.
     pub(super) open: Vec<u16>,
@@ -82,13 +82,13 @@ impl Entry {
 }
 
 impl Remembered {
-    pub(super) fn new(tally: Tally, slots: Box<[Slot]>) -> Self {
+    pub(super) fn new(stamps: Stamps, slots: Box<[Slot]>) -> Self {
         let positions =
             |is_it: fn(&Slot) -> bool| (0..).zip(&slots).filter(|it| is_it(it.1)).map(|it| it.0).collect();
         let open = positions(|slot| matches!(slot, Slot::Entry(_)));
         let copies = positions(|slot| matches!(slot, Slot::CopyOf(_)));
         let (is_copied, is_listed, invalid, is_changed, bytes) = Default::default();
-        Self { tally, slots, open, copies, is_copied, is_listed, invalid, is_changed, bytes }
+        Self { stamps, slots, open, copies, is_copied, is_listed, invalid, is_changed, bytes }
     }
 
     /// The positions of the entries that are confirmed.
@@ -108,6 +108,6 @@ impl Remembered {
     }
 
     pub(super) fn seen(&self, position: u16) -> Seen {
-        Seen { bundle: self.tally.bundle.clone(), index: usize::from(position) }
+        Seen { bundle: self.stamps.bundle.clone(), index: usize::from(position) }
     }
 }

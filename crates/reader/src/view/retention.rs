@@ -106,7 +106,7 @@ impl Retention {
                 return Some(bundle);
             }
             let has_neighbour = self.is_held_over(BundleKey(bundle.0.wrapping_sub(1)));
-            let record_bytes = if has_neighbour { 0 } else { store[bundle].tally.stampers() * RECORD_BYTES };
+            let record_bytes = if has_neighbour { 0 } else { store[bundle].stamps.stampers() * RECORD_BYTES };
             self.held_bytes += store[bundle].bytes;
             self.held_record_bytes += record_bytes;
             self.held_over.insert(bundle, HeldOver { arrived, bytes: store[bundle].bytes, record_bytes });

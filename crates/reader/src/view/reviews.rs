@@ -34,6 +34,8 @@ struct Schedule {
     rivals_at: Option<Timestamp>,
     /// Those of the payments that were not confirmed at its last review.
     payers: Vec<Payer>,
+    /// Whether any of those was not dead either.
+    is_undecided: bool,
 }
 
 /// A bundle whose turn has come.
@@ -48,8 +50,13 @@ pub(super) struct Review {
 
 impl Reviews {
     pub(super) fn handle_votes(&mut self, bundle: BundleKey, now: Timestamp) {
-        let new =
-            Schedule { backoff: Backoff::new(now), votes_at: None, rivals_at: None, payers: Vec::new() };
+        let new = Schedule {
+            backoff: Backoff::new(now),
+            votes_at: None,
+            rivals_at: None,
+            payers: Vec::new(),
+            is_undecided: true,
+        };
         self.bundles.entry(bundle).or_insert(new).votes_at.get_or_insert(now + MAX_ROUND_TRIP);
     }
 
@@ -65,7 +72,8 @@ impl Reviews {
         self.notice_rivals(store, now);
         let mut due = Vec::new();
         for (&bundle, schedule) in &self.bundles {
-            let times = [schedule.votes_at, schedule.rivals_at, may_resend.then(|| schedule.backoff.due())];
+            let resend_at = (may_resend && schedule.is_undecided).then(|| schedule.backoff.due());
+            let times = [schedule.votes_at, schedule.rivals_at, resend_at];
             due.extend(times.into_iter().flatten().min().filter(|&at| at <= now).map(|at| (at, bundle)));
         }
         due.sort_unstable();
@@ -79,8 +87,9 @@ impl Reviews {
                 schedule.backoff.handle_sent(now);
             }
             let unconfirmed =
-                store.open(bundle).chain(store.undecided(bundle).filter(|key| key.bundle != bundle));
+                store.disputable(bundle).chain(store.undecided(bundle).filter(|key| key.bundle != bundle));
             schedule.payers = unconfirmed.map(|key| store.claims.payers(key.bundle)[key.index()]).collect();
+            schedule.is_undecided = store.undecided(bundle).next().is_some();
             (schedule.rivals_at, payments) = (None, payments + 1 + schedule.payers.len());
             if schedule.payers.is_empty() && schedule.votes_at.is_none() {
                 self.bundles.remove(&bundle);

@@ -1,67 +1,124 @@
-//! Who has voted against a payment, among all that its payer has claimed.
+//! Who has voted yes for a rival of a payment, among all that its payer has claimed.
 //!
-//! A payer can make thousands of payments that each overlap thousands of others, so they are never compared in pairs.
-//! The claims are the leaves of an interval tree whose nodes also know who voted below them. A search enters a node only
-//! for a validator that it has not met, so it finds at most n rivals and misses no validator.
+//! A payer can make thousands of payments that are each rivals of thousands of others, so they are never compared in pairs.
+//! Each way of being rivals is an overlap of two stretches of the line. The payments are taken in the order of their ends, and
+//! meet the claims that start before that. Of those, each validator needs only the one that reaches furthest, and the furthest
+//! of another run.
 
-use tallyline_protocol::{Offset, Range, ValidatorSet};
+use tallyline_protocol::{Claim, Kind, Offset, Range, Run, ValidatorSet};
 
-/// One account's payments that have votes. `K` names a payment.
-#[derive(Debug)]
-pub(super) struct Rivals<K> {
-    /// By ascending start.
-    claims: Vec<(K, Range)>,
-    /// A heap-ordered tree over `claims`: the greatest end, and all the voters, below each node.
-    nodes: Vec<(Offset, ValidatorSet)>,
-    /// By descending floor, with all who voted for that floor or a higher one.
-    floors: Vec<(Offset, ValidatorSet)>,
+use super::claims::span;
+
+/// A claim's stretch for one way of being rivals, and the run whose other payments are no rivals in that way.
+type Way = fn(&Claim) -> Option<(Range, Option<Run>)>;
+
+/// Together they are [`Claim::is_rival`].
+const WAYS: [Way; 3] = [
+    |claim| (claim.kind != Kind::Old).then_some((claim.range, None)),
+    |claim| (claim.kind == Kind::Transfer).then_some((span(claim), claim.run)),
+    |claim| (claim.kind == Kind::Old).then_some((claim.range, None)),
+];
+
+/// For each of `payments`, its rivals among the `backed` claims of the same account, each with those of its voters that no
+/// earlier one has. `K` names a payment.
+pub(super) fn of<K: Copy + PartialEq>(
+    payments: &[(K, Claim)],
+    backed: &[(K, Claim, ValidatorSet)],
+) -> Vec<Vec<(K, ValidatorSet)>> {
+    let voters = backed.iter().fold(ValidatorSet::default(), |all, it| all | it.2);
+    let mut rivals: Vec<Vec<(K, ValidatorSet)>> = vec![Vec::new(); payments.len()];
+    for way in WAYS {
+        let mut asked: Vec<_> =
+            payments.iter().zip(&mut rivals).filter_map(|(it, to)| Some((way(&it.1)?, it.0, to))).collect();
+        let mut claims: Vec<_> = backed.iter().filter_map(|it| Some((way(&it.1)?, it.0, &it.2))).collect();
+        if asked.is_empty() || claims.is_empty() {
+            continue;
+        }
+        asked.sort_by_key(|((range, _), ..)| range.end);
+        claims.sort_by_key(|((range, _), ..)| range.start);
+        let mut claims = claims.into_iter().peekable();
+        let mut furthest = vec![Furthest([None; 2]); voters.iter().last().map_or(0, |it| it.as_usize() + 1)];
+        for ((range, run), key, found) in asked {
+            while let Some(((range, run), key, voters)) = claims.next_if(|((it, _), ..)| it.start < range.end)
+            {
+                voters
+                    .iter()
+                    .for_each(|voter| furthest[voter.as_usize()].add(Reach { end: range.end, key, run }));
+            }
+            let own = Reach { end: range.end, key, run };
+            for voter in found.iter().fold(voters, |unmet, it| unmet - it.1).iter() {
+                let other = furthest[voter.as_usize()].0.iter().flatten().find(|it| !it.goes_with(&own));
+                let Some(rival) = other.filter(|it| range.start < it.end) else { continue };
+                match found.iter_mut().rfind(|it| it.0 == rival.key) {
+                    Some((_, voters)) => _ = voters.insert(voter),
+                    None => found.push((rival.key, ValidatorSet::from_iter([voter]))),
+                }
+            }
+        }
+    }
+    rivals
 }
 
-impl<K: Copy + PartialEq> Rivals<K> {
-    pub(super) fn new(
-        mut claims: Vec<(K, Range, ValidatorSet)>,
-        mut floors: Vec<(Offset, ValidatorSet)>,
-    ) -> Self {
-        claims.sort_by_key(|(_, range, _)| range.start);
-        let leaves = claims.len().next_power_of_two();
-        let mut nodes = vec![(Offset(0), ValidatorSet::default()); 2 * leaves];
-        for (node, &(_, range, voters)) in nodes[leaves..].iter_mut().zip(&claims) {
-            *node = (range.end, voters);
+#[derive(Clone, Copy)]
+struct Reach<K> {
+    end: Offset,
+    key: K,
+    run: Option<Run>,
+}
+
+/// The claim that reaches furthest, and the furthest that does not go with it.
+#[derive(Clone)]
+struct Furthest<K>([Option<Reach<K>>; 2]);
+
+impl<K: PartialEq> Reach<K> {
+    fn goes_with(&self, other: &Self) -> bool {
+        self.key == other.key || Run::same(self.run, other.run)
+    }
+}
+
+impl<K: Copy + PartialEq> Furthest<K> {
+    fn add(&mut self, mut new: Reach<K>) {
+        let [first, second] = &mut self.0;
+        let first = first.get_or_insert(new);
+        if first.end < new.end {
+            std::mem::swap(first, &mut new);
         }
-        for node in (1..leaves).rev() {
-            let (left, right) = (nodes[2 * node], nodes[2 * node + 1]);
-            nodes[node] = (left.0.max(right.0), left.1 | right.1);
+        if !new.goes_with(first) && second.is_none_or(|it| it.end <= new.end) {
+            *second = Some(new);
         }
-        floors.sort_by_key(|&(floor, _)| std::cmp::Reverse(floor));
-        for at in 1..floors.len() {
-            floors[at].1 = floors[at].1 | floors[at - 1].1;
-        }
-        Self { claims: claims.into_iter().map(|(key, range, _)| (key, range)).collect(), nodes, floors }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn claim() -> impl Strategy<Value = Claim> {
+        let kind = prop_oneof![4 => Just(Kind::Transfer), 1 => Just(Kind::Cancel), 1 => Just(Kind::Old)];
+        (0..12u64, 0..6u64, 1..4u64, proptest::option::of(0..3u8), kind).prop_map(
+            |(known, gap, amount, run, kind)| {
+                let range = Range { start: Offset(known + gap), end: Offset(known + gap + amount) };
+                Claim { range, known: Offset(known), run: run.map(|it| Run([it; 16])), kind }
+            },
+        )
     }
 
-    /// Payments that overlap `own`, each with those of its voters that no earlier one has.
-    pub(super) fn of(&self, own: K, range: Range) -> Vec<(K, ValidatorSet)> {
-        let leaves = self.nodes.len() / 2;
-        let candidates = self.claims.partition_point(|(_, other)| other.start < range.end);
-        let (mut rivals, mut met, mut stack) = (Vec::new(), ValidatorSet::default(), vec![(1, 0, leaves)]);
-        while let Some((node, first, count)) = stack.pop() {
-            let (end, unmet) = (self.nodes[node].0, self.nodes[node].1 - met);
-            if first >= candidates || end <= range.start || unmet.is_empty() {
-                continue;
-            }
-            if count > 1 {
-                stack.extend([(2 * node + 1, first + count / 2, count / 2), (2 * node, first, count / 2)]);
-            } else if self.claims[first].0 != own {
-                rivals.push((self.claims[first].0, unmet));
-                met |= unmet;
+    proptest! {
+        #[test]
+        fn it_finds_what_comparing_every_pair_finds(claims in prop::collection::vec((claim(), 0..16u64), 1..12)) {
+            let backed: Vec<_> = (0..).zip(claims).map(|(key, it)| (key, it.0, ValidatorSet::from_words([it.1]))).collect();
+            let payments: Vec<(usize, _)> = backed.iter().map(|it| (it.0, it.1)).collect();
+            for (&(key, claim), found) in payments.iter().zip(of(&payments, &backed)) {
+                let rivals = backed.iter().filter(|it| it.0 != key && it.1.is_rival(&claim));
+                let mut against = rivals.clone().fold(ValidatorSet::default(), |all, it| all | it.2);
+                for (rival, voters) in found {
+                    prop_assert!(rivals.clone().any(|it| it.0 == rival && it.2 & against & voters == voters));
+                    against = against - voters;
+                }
+                prop_assert!(against.is_empty());
             }
         }
-        rivals
-    }
-
-    /// Who voted for a floor above `start`.
-    pub(super) fn floors_above(&self, start: Offset) -> ValidatorSet {
-        let above = self.floors.partition_point(|&(floor, _)| floor > start);
-        self.floors[..above].last().map_or_else(ValidatorSet::default, |&(_, voters)| voters)
     }
 }

@@ -1,22 +1,23 @@
 //! The bundles that a reader remembers, and each payment's votes across them.
 //!
 //! A payment's [`Entry`] is at its first copy. A later copy points there, and is listed in the entry once it has a vote
-//! that counts. So a payment has at most one listed copy for each validator, however many bundles carry it.
+//! that counts. So a payment has a few listed copies for each validator at most, however many bundles liars put it in.
 
 use std::ops::{Index as Indexing, IndexMut};
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Bundle, BundleRoot, CastVote, Fate, FirstVotes, Payment, PaymentId, Place, Quorum, Range, Terms,
-    Timestamp, ValidatorSet,
+    Account, Bundle, BundleRoot, Choice, Claim, Fate, FirstVotes, Payment, PaymentId, Place, Quorum, Range,
+    Round, Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
-use super::claims::{Claim, Claims};
+use super::cast::Cast;
+use super::claims::Claims;
 use super::index::{BundleKey, Found, Index, Key};
 use super::past::Past;
 use super::remembered::{Entry, Rare, Remembered, Slot};
-use super::tally::{Cast, Tally};
+use super::stamps::Stamps;
 use crate::event::Seen;
 
 /// What a payment takes beside its encoded form: decoded, its id, its share of the Merkle tree, and its row in the index.
@@ -65,8 +66,8 @@ impl Store {
         let slots = payments
             .map(|(position, (id, it))| self.resolve(id, &it.terms, Key { bundle: key, position }))
             .collect();
-        let tally = Tally::new(bundle.clone(), shown_place, validators);
-        self.bundles.insert(key, Box::new(Remembered::new(tally, slots)));
+        let stamps = Stamps::new(bundle.clone(), shown_place, validators);
+        self.bundles.insert(key, Box::new(Remembered::new(stamps, slots)));
         self.claims.insert(key, bundle);
         let fixed = size_of::<Remembered>() + validators * size_of::<Option<Cast>>();
         self.charge(key, fixed + bundle.body().0.len() + bundle.ids().len() * PAYMENT_BYTES);
@@ -103,7 +104,7 @@ impl Store {
             }
         }
         let remembered = self.bundles.remove(&key).expect("it is remembered");
-        let bundle = &remembered.tally.bundle;
+        let bundle = &remembered.stamps.bundle;
         for ((slot, id), payment) in remembered.slots.iter().zip(bundle.ids()).zip(bundle.payments()) {
             let (Slot::Entry(entry), issued_at) = (slot, payment.terms.issued_at) else { continue };
             // A payment that was never listed has no votes, or only liars' on forged copies.
@@ -139,7 +140,7 @@ impl Store {
 
     /// Looks again at each copy in a bundle whose first copy has been forgotten. It may get an entry of its own.
     pub(super) fn resolve_copies(&mut self, key: BundleKey) {
-        let (mut copies, bundle) = (std::mem::take(&mut self[key].copies), self[key].tally.bundle.clone());
+        let (mut copies, bundle) = (std::mem::take(&mut self[key].copies), self[key].stamps.bundle.clone());
         copies.retain(|&position| {
             let (copy, index) = (Key { bundle: key, position }, usize::from(position));
             if self.first_copy(copy).is_some() {
@@ -174,16 +175,12 @@ impl Store {
             self.entry_mut(first).rare.get_or_insert_default().valid_copy =
                 Some(self[copy.bundle].seen(copy.position));
         }
-        let tally = &self[copy.bundle].tally;
-        if tally.votes_for(copy.index()) == 0 {
+        let stamps = &self[copy.bundle].stamps;
+        if stamps.votes_for(copy.index()) == 0 && !stamps.is_disputed(copy.index()) {
             return proves_valid;
         }
         if !self.entry(first).copies().contains(&copy) {
-            let comes_first = |cast: &Cast| {
-                let held = |place: Key| self[place.bundle].tally.cast(place.index(), cast.validator());
-                self.places(first).filter_map(held).all(|held| cast.displaces(&held))
-            };
-            if !tally.casts(copy.index()).any(comes_first) {
+            if !self.has_a_vote_that_counts(first, copy) {
                 return proves_valid;
             }
             self.entry_mut(first).rare.get_or_insert_default().copies.push(copy);
@@ -191,6 +188,24 @@ impl Store {
             self.charge(first.bundle, size_of::<Rare>());
         }
         true
+    }
+
+    fn has_a_vote_that_counts(&self, first: Key, copy: Key) -> bool {
+        let stamps = &self[copy.bundle].stamps;
+        let comes_first = |cast: &Cast| {
+            let held = |place: Key| self[place.bundle].stamps.cast(place.index(), cast.validator);
+            self.places(first).filter_map(held).all(|held| cast.precedes(held))
+        };
+        // Noes and later votes may honestly be repeated, so liars can make any number of copies that have some.
+        let has_room = stamps.stampers() > self.quorum.byzantine()
+            || stamps.has_receipt_votes()
+            || self.entry(first).copies().len() < self.quorum.validators();
+        let has_a_first_yes = || {
+            let voters = self.voters(first);
+            stamps.yeses(copy.index()).any(|yes| !voters.contains(yes.0.validator))
+        };
+        stamps.casts(copy.index()).any(comes_first)
+            || (stamps.is_disputed(copy.index()) && (has_room || has_a_first_yes()))
     }
 
     pub(super) fn entry(&self, key: Key) -> &Entry {
@@ -214,6 +229,11 @@ impl Store {
         self[bundle].open.iter().map(move |&position| Key { bundle, position })
     }
 
+    /// Those of them that may yet die, or that have a yes which may convict its voter.
+    pub(super) fn disputable(&self, bundle: BundleKey) -> impl Iterator<Item = Key> {
+        self.open(bundle).filter(|&key| !self.entry(key).is_decided() || self.votes_at_most(key) > 0)
+    }
+
     /// The entries of a bundle that are listed and have no verdict.
     pub(super) fn waiting(&self, bundle: BundleKey) -> impl Iterator<Item = Key> {
         self.open(bundle).filter(|&key| self.entry(key).is_waiting())
@@ -232,11 +252,11 @@ impl Store {
     }
 
     pub(super) fn id(&self, key: Key) -> PaymentId {
-        self[key.bundle].tally.bundle.ids()[key.index()]
+        self[key.bundle].stamps.bundle.ids()[key.index()]
     }
 
     pub(super) fn terms(&self, key: Key) -> &Terms {
-        &self[key.bundle].tally.bundle.payments()[key.index()].terms
+        &self[key.bundle].stamps.bundle.payments()[key.index()].terms
     }
 
     pub(super) fn is_valid(&self, key: Key) -> bool {
@@ -257,21 +277,49 @@ impl Store {
         std::iter::once(key).chain(self.entry(key).copies().iter().copied())
     }
 
-    /// At least the number of validators that voted for the payment, and zero only if none did.
+    /// At least the number of validators that voted yes for the payment, and zero only if none did.
     pub(super) fn votes_at_most(&self, key: Key) -> usize {
-        self.places(key).map(|place| self[place.bundle].tally.votes_for(place.index())).sum()
+        let at = |place: Key| {
+            let stamps = &self[place.bundle].stamps;
+            stamps.votes_for(place.index()) + stamps.later_backers_at_most(place.index())
+        };
+        self.places(key).map(at).sum()
     }
 
+    /// The payment's own votes, without the yeses for its rivals.
+    pub(super) fn tally(&self, key: Key) -> Tally {
+        self.tally_of(self.places(key))
+    }
+
+    pub(super) fn tally_of(&self, copies: impl Iterator<Item = Key>) -> Tally {
+        let mut tally = Tally::default();
+        copies.for_each(|copy| self[copy.bundle].stamps.count(copy.index(), &mut tally));
+        tally
+    }
+
+    /// The validators that have voted yes for the payment, in any round.
     pub(super) fn voters(&self, key: Key) -> ValidatorSet {
-        let voters = self.places(key).map(|place| self[place.bundle].tally.voters(place.index()));
-        voters.fold(ValidatorSet::default(), |all, more| all | more)
+        let tally = self.tally(key);
+        tally
+            .counts()
+            .fold(ValidatorSet::default(), |all, count| all | tally.voters(count.round, Choice::Yes))
     }
 
-    /// The time of each validator's first vote for the payment.
+    /// One of `copies` on which `validator` has voted so, and the stamp.
+    pub(super) fn find(
+        &self,
+        mut copies: impl Iterator<Item = Key>,
+        validator: ValidatorIndex,
+        (round, choice): (Round, Choice),
+    ) -> Option<(Key, &Cast)> {
+        copies.find_map(|it| Some((it, self[it.bundle].stamps.find(it.index(), validator, round, choice)?)))
+    }
+
+    /// The time of each validator's first yes for the payment.
     pub(super) fn votes(&self, key: Key) -> Vec<Option<Timestamp>> {
         let mut votes = FirstVotes::new(self.quorum);
         for place in self.places(key) {
-            self[place.bundle].tally.casts(place.index()).for_each(|cast| _ = votes.add(cast));
+            self[place.bundle].stamps.yeses(place.index()).for_each(|yes| _ = votes.add(yes));
         }
         votes.timestamps()
     }

@@ -101,12 +101,12 @@ impl Unchecked {
 
 /// Whether anyone but `forgers` has stamped the bundle.
 pub(super) fn is_vouched_for(remembered: &Remembered, forgers: ValidatorSet) -> bool {
-    !(remembered.tally.stamped_by() - forgers).is_empty()
+    !(remembered.stamps.stamped_by() - forgers).is_empty()
 }
 
 /// Returns the positions of the invalid payments, among those that still matter, and how many were checked.
 pub(super) fn check(network: &Network, remembered: &Remembered) -> (Vec<u16>, usize) {
-    let payments = (0..).zip(remembered.tally.bundle.payments()).zip(&remembered.slots);
+    let payments = (0..).zip(remembered.stamps.bundle.payments()).zip(&remembered.slots);
     let (positions, payments): (Vec<u16>, Vec<Payment>) = payments
         .filter(|(_, slot)| !matches!(slot, Slot::Decided))
         .map(|((at, payment), _)| (at, *payment))

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, Refusal};
-use tallyline_protocol::{Bundle, BundleRoot, Offset, PaymentId, Range, Signature, Terms, ValidatorIndex};
-use tallyline_reader::{Event, Followed, Options};
+use tallyline_protocol::{Bundle, Grant, Offset, PaymentId, Signature, ValidatorIndex};
+use tallyline_reader::{Event, Followed};
 
-use crate::stage::{Stage, at, stamp};
+use crate::stage::{Stage, at, no, stamp};
 
 /// Runs for `seconds`, and returns what was re-sent to whom, and in which second.
 fn resends(stage: &mut Stage, seconds: u64) -> Vec<(u64, Vec<PaymentId>, Vec<u16>)> {
@@ -23,18 +23,21 @@ fn resends(stage: &mut Stage, seconds: u64) -> Vec<(u64, Vec<PaymentId>, Vec<u16
 }
 
 #[test]
-fn a_split_vote_is_contested_and_then_dead_with_a_proof() {
+fn a_cancel_whose_vote_is_split_is_contested_and_then_dead_with_a_proof() {
     let mut stage = Stage::new();
-    let loser = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
+    let loser = stage.bundle(&[stage.sample.payment(1, 1, 0, 10)]);
     let rivals = stage.bundle(&[stage.sample.payment(1, 3, 0, 5), stage.sample.payment(1, 3, 9, 5)]);
     let id = loser.ids()[0];
-    stage.seal(0..4, at(1), &[stamp(&loser, &[])]);
+    stage.seal(0..2, at(1), &[stamp(&loser, &[])]);
     stage.seal(4..6, at(1), &[stamp(&rivals, &[1])]);
     stage.settle();
     assert_eq!(stage.story(id), ["pending"]);
     stage.seal(6..8, at(1), &[stamp(&rivals, &[0])]);
     stage.settle();
     assert_eq!((stage.story(id), stage.view.death_proof(&id)), (vec!["pending", "contested"], None));
+    stage.seal([2, 3, 8, 9], at(1), &[no(&loser, 0)]);
+    stage.settle();
+    assert_eq!(stage.story(id), ["pending", "contested"]);
     stage.seal([10], at(1), &[stamp(&rivals, &[])]);
     stage.settle();
     let Some(Event::Dead(_, death)) = stage.events.iter().find(|event| matches!(event, Event::Dead(..)))
@@ -64,81 +67,14 @@ fn a_stuck_payment_is_resent_with_backoff_to_those_who_have_not_spoken() {
     assert_eq!(resends(&mut stage, 30), []);
 }
 
-/// Lets a re-send go out, has each of `validators` refuse it for these holes, and returns what is sent to fill them.
-fn refuse(stage: &mut Stage, validators: &[u16], holes: &[(u64, u64)]) -> Vec<(Vec<PaymentId>, Vec<u16>)> {
-    let stuck = loop {
-        stage.turn(Duration::from_millis(250));
-        if let Some((bundle, _)) = stage.view.poll_resend() {
-            break bundle;
-        }
-    };
-    let holes: Vec<_> =
-        holes.iter().map(|&(start, end)| Range { start: Offset(start), end: Offset(end) }).collect();
-    for &validator in validators {
-        let refusals = vec![(0, Refusal::TooManyHoles(holes.clone()))];
-        let answer = Answer { bundle: stuck.root(), vote: None, earlier: vec![], refusals };
-        stage.view.handle_followed(Followed::Answer(ValidatorIndex(validator), Box::new(answer)), stage.now);
-    }
-    resends(stage, 1).into_iter().filter(|sent| sent.1 != stuck.ids()).map(|(_, ids, to)| (ids, to)).collect()
-}
-
 #[test]
-fn a_validator_with_too_many_holes_is_sent_the_confirmed_payments_in_them_once_for_each_resend() {
+fn a_payment_is_not_resent_after_its_deadline() {
     let mut stage = Stage::new();
-    let pay = |stage: &Stage, payer, offsets: std::ops::Range<u64>| -> Vec<_> {
-        offsets.map(|offset| stage.sample.payment(payer, 2, offset, 1)).collect()
-    };
-    let confirmed = stage.bundle(&[pay(&stage, 1, 0..300), pay(&stage, 3, 0..5)].concat());
-    let stuck = stage.bundle(&pay(&stage, 1, 400..401));
-    stage.seal(0..9, at(1), &[stamp(&confirmed, &[])]);
-    stage.seal(0..7, at(2), &[stamp(&stuck, &[])]);
-    let filling = |count, to| (confirmed.ids()[2..count].to_vec(), vec![to]);
-    assert_eq!(refuse(&mut stage, &[9], &[(2, 4), (2, 3), (9, 8), (350, 500)]), [filling(4, 9)]);
-    // A liar that asks again and again gets no more, and does not stand in an honest validator's way.
-    assert_eq!(refuse(&mut stage, &[7, 7, 7, 7, 7, 10, 7], &[(2, 300)]), [filling(258, 10), filling(258, 7)]);
-}
-
-/// One payer has `count` confirmed payments in bundles of 1,000, and then one that is stuck and has been re-sent.
-fn stuck_after(count: u64) -> (Stage, BundleRoot) {
-    let mut stage = Stage::with(&Options { retention: Duration::from_secs(3600), ..Options::default() });
-    let payments: Vec<_> = (0..=count).map(|offset| stage.sample.payment(1, 2, offset, 1)).collect();
-    for (at_s, payments) in (1..).zip(payments.chunks(1000)) {
-        let bundle = stage.bundle(payments);
-        stage.seal(if payments.len() > 1 { 2..11 } else { 2..9 }, at(at_s), &[stamp(&bundle, &[])]);
-    }
-    let [(_, ids, _)] = &resends(&mut stage, 1)[..] else { panic!("one is stuck") };
-    assert_eq!(ids.len(), 1);
-    let stuck = Bundle::new(&stage.sample.network, payments[count as usize..].to_vec()).root();
-    (stage, stuck)
-}
-
-/// How many payments a validator is sent when it names these points as holes, and 300 ms or no time then passes.
-fn refilled(stage: &mut Stage, stuck: BundleRoot, validator: u16, points: &[u64], waits: bool) -> usize {
-    let holes = points.iter().map(|&at| Range { start: Offset(at), end: Offset(at + 1) }).collect();
-    let refusals = vec![(0, Refusal::TooManyHoles(holes))];
-    let answer = Answer { bundle: stuck, vote: None, earlier: vec![], refusals };
-    stage.view.handle_followed(Followed::Answer(ValidatorIndex(validator), Box::new(answer)), stage.now);
-    stage.turn(Duration::from_millis(if waits { 300 } else { 0 }));
-    let sent = std::iter::from_fn(|| stage.view.poll_resend()).filter(|(bundle, _)| bundle.root() != stuck);
-    sent.map(|(bundle, _)| bundle.ids().len()).sum()
-}
-
-/// A filling costs one search of memory, wherever its payments are. Nothing has to be decoded.
-#[test]
-fn a_liar_cannot_have_memory_searched_as_often_as_it_asks() {
-    let (mut stage, stuck) = stuck_after(16_000);
-    let one_in_each = |round: u64| (0..16).map(|bundle| 1000 * bundle + round).collect::<Vec<_>>();
-    let sent = (0..16).map(|round| refilled(&mut stage, stuck, 0, &one_in_each(round), round == 0));
-    assert_eq!(sent.sum::<usize>(), 16);
-}
-
-#[test]
-fn refills_for_liars_do_not_make_the_reader_deaf_to_an_honest_validator() {
-    let (mut stage, stuck) = stuck_after(5000);
-    for point in 0..5000 {
-        assert_eq!(refilled(&mut stage, stuck, point as u16 % 2, &[point], true), 1, "{point}");
-    }
-    assert_eq!(refilled(&mut stage, stuck, 10, &[0], true), 1);
+    let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
+    stage.seal(0..6, at(1), &[stamp(&bundle, &[])]);
+    assert_eq!(resends(&mut stage, 1).len(), 1);
+    stage.seal(0..11, at(3601), &[]);
+    assert_eq!(resends(&mut stage, 10), []);
 }
 
 #[test]
@@ -161,15 +97,18 @@ fn refusals_are_not_signed_and_make_no_payment_contested() {
 }
 
 #[test]
-fn a_floor_contests_but_never_kills() {
+fn a_floor_never_kills() {
     let mut stage = Stage::new();
     let stuck = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
-    let later = Terms { floor: Offset(10), ..stage.sample.terms(1, 2, 10, 1) };
+    let mut later = stage.sample.terms(1, 2, 10, 1);
+    let grant = Grant { floor: Offset(10), ..later.allowance.grant() };
+    later.allowance =
+        grant.sign(&stage.sample.network, &stage.sample.bank_key(later.payer.bank), &later.payer);
     let later = stage.bundle(&[later.sign(&stage.sample.network, &stage.sample.wallet(1))]);
     stage.seal(0..4, at(1), &[stamp(&stuck, &[])]);
     stage.seal(0..11, at(2), &[stamp(&later, &[])]);
     assert_eq!(resends(&mut stage, 10), []);
-    assert_eq!(stage.story(stuck.ids()[0]), ["pending", "contested"]);
+    assert_eq!(stage.story(stuck.ids()[0]), ["pending"]);
 }
 
 /// One validator stamps thousands of small rivals. The one rival that kills must be found among them.
@@ -183,15 +122,15 @@ fn no_number_of_rivals_hides_a_death_or_swells_its_proof() {
     }
     let losers: Vec<_> = (10..310).map(|payee| stage.sample.payment(1, payee, 0, 6000)).collect();
     let (losers, winner) = (stage.bundle(&losers), stage.bundle(&[stage.sample.payment(1, 3, 5500, 1)]));
-    stage.seal(0..3, at(1), &[stamp(&losers, &Vec::from_iter(1..300))]);
-    stage.seal(3..7, at(1), &[stamp(&winner, &[])]);
+    stage.seal(0..2, at(1), &[stamp(&losers, &Vec::from_iter(1..300))]);
+    stage.seal(2..10, at(1), &[stamp(&winner, &[])]);
     stage.settle();
     for id in losers.ids() {
         assert_eq!(stage.story(*id).last(), Some(&"dead"));
     }
     let proof = stage.view.death_proof(&losers.ids()[0]).unwrap();
     proof.verify(&stage.sample.network).unwrap();
-    assert_eq!(proof.rivals.iter().flat_map(|rival| rival.votes()).count(), 5);
+    assert_eq!(proof.rivals.iter().flat_map(|rival| rival.votes()).count(), 9);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod missed;
 mod model;
 mod narrow;
 mod rig;
+mod rounds;
 mod slow;
 mod stage;
 mod world;

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use rand::RngExt;
-use tallyline_protocol::{Fate, PaymentId, Sway, Timestamp};
+use tallyline_protocol::{Choice, Fate, Kind, PaymentId, Round, Sway, Timestamp};
 use tallyline_reader::{Event, Followed, Options};
 
 use crate::stage::Stage;
 use crate::world::{Naive, World};
+
+const ROUNDS: [Round; 3] = [Round(0), Round(1), Round(2)];
 
 fn listed(stage: &Stage) -> BTreeSet<PaymentId> {
     let listing = |event: &&Event| matches!(event, Event::Pending { .. } | Event::Dead(..));
@@ -38,8 +40,8 @@ fn assert_agreement(stage: &Stage, naive: &Naive, floors: &BTreeMap<PaymentId, T
     assert_eq!(stage.view.past_perfect(), quorum.past_perfect(&naive.heads));
     for (id, votes) in &naive.votes {
         let (status, count) = (stage.view.status(id), votes.iter().flatten().count());
-        let against = if naive.valid.contains_key(id) { naive.against(id) } else { Vec::new() };
-        let is_dead = against.iter().filter(|&&against| against).count() >= quorum.fatal();
+        let noes = |round| (&naive.voters(id, round, Choice::No) | &naive.for_rivals(id, round)).len();
+        let is_dead = ROUNDS.into_iter().any(|round| noes(round) >= quorum.size());
         assert_eq!(status.is_some(), naive.valid.contains_key(id) && (count > 0 || is_dead));
         let Some(status) = status else { continue };
         assert_eq!(stage.view.votes(id).as_ref(), Some(votes));
@@ -48,18 +50,22 @@ fn assert_agreement(stage: &Stage, naive: &Naive, floors: &BTreeMap<PaymentId, T
             continue;
         }
         let sway = quorum.sway(votes, &naive.heads).narrowed_by(&Sway { min: floors[id], max: None });
-        let ruled_out =
-            against.iter().zip(votes).filter(|&(&against, vote)| against && vote.is_none()).count();
-        let expected = match quorum.confirmed(votes) {
+        let deciding = ROUNDS
+            .into_iter()
+            .map(|it| naive.voters(id, it, Choice::Yes))
+            .find(|it| it.len() >= quorum.size());
+        let timestamp = deciding.and_then(|voters| {
+            quorum.confirmed(&Vec::from_iter(
+                (0..).zip(votes).map(|(voter, vote)| vote.filter(|_| voters.contains(&voter))),
+            ))
+        });
+        let is_cancel = naive.valid[id].kind() == Kind::Cancel;
+        let expected = match timestamp {
             Some(_) => Fate::Confirmed,
-            None if ruled_out > quorum.validators() - quorum.size() => Fate::Contested,
-            // A liar that voted for a rival may have voted for this one too since.
-            None if status.fate == Fate::Contested && stage.story(*id).contains(&"contested") => {
-                Fate::Contested
-            }
+            None if is_cancel && noes(Round::FIRST) > quorum.validators() - quorum.size() => Fate::Contested,
             None => Fate::Pending,
         };
-        assert_eq!((status.fate, status.timestamp, status.sway), (expected, quorum.confirmed(votes), sway));
+        assert_eq!((status.fate, status.timestamp, status.sway), (expected, timestamp, sway));
     }
 }
 
@@ -99,11 +105,12 @@ fn assert_exactly_the_guilty_are_convicted(stage: &Stage, naive: &Naive) {
         convictions.iter().all(|&(liar, _)| usize::from(liar) < stage.sample.network.quorum().byzantine())
     );
     for id in naive.valid.keys() {
-        for (voter, (against, vote)) in (0..).zip(naive.against(id).into_iter().zip(&naive.votes[id])) {
-            assert!(!(against && vote.is_some()) || convictions.contains(&(voter, "overlapping_votes")));
+        for round in ROUNDS {
+            let both = &naive.voters(id, round, Choice::Yes) & &naive.for_rivals(id, round);
+            assert!(both.into_iter().all(|voter| convictions.contains(&(voter, "overlapping_votes"))));
         }
     }
-    assert!(naive.double_voters.iter().all(|&voter| convictions.contains(&(voter, "double_vote"))));
+    naive.offences.iter().for_each(|offence| assert!(convictions.contains(offence), "{offence:?}"));
 }
 
 proptest! {

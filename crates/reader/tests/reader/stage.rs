@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, BundleRoot, Payment, PaymentId, Record, Stamp, Terms, Timestamp};
+use tallyline_protocol::{Ballot, Bundle, BundleRoot, Payment, PaymentId, Record, Round, Stamp, Timestamp};
 use tallyline_reader::{Event, Followed, Line, Options, Timing, View};
 
-/// With 11 validators β = 2 and α = 9, five votes for rivals kill, and a minimum is the third smallest value.
+/// With 11 validators β = 2 and α = 9, and a minimum is the third smallest value.
 pub const VALIDATORS: u16 = 11;
 
 /// Seconds after the time at which sample payments are issued.
@@ -18,6 +18,20 @@ pub fn at(seconds: u64) -> Timestamp {
 
 pub fn stamp(bundle: &Bundle, left_out: &[usize]) -> Stamp {
     Stamp { bundle: bundle.root(), ballot: left_out.iter().copied().collect() }
+}
+
+/// A no for the whole bundle.
+pub fn no(bundle: &Bundle, round: u32) -> Stamp {
+    let mut ballot = Ballot::new(Round(round));
+    (0..bundle.ids().len()).for_each(|index| ballot.say_no(index));
+    Stamp { bundle: bundle.root(), ballot }
+}
+
+/// A yes of a later round for the whole bundle.
+pub fn later_yes(bundle: &Bundle, round: u32, first_yes: Timestamp) -> Stamp {
+    let mut ballot = Ballot::new(Round(round));
+    ballot.date_yes(0, first_yes);
+    Stamp { bundle: bundle.root(), ballot }
 }
 
 pub struct Stage {
@@ -48,7 +62,7 @@ impl Stage {
     }
 
     pub fn payment_at(&self, payer: u64, issued_at: Timestamp) -> Payment {
-        let terms = Terms { issued_at, ..self.sample.terms(payer, 0, 0, 10) };
+        let terms = self.sample.terms(payer, 0, 0, 10).dated(issued_at);
         terms.sign(&self.sample.network, &self.sample.wallet(payer))
     }
 
@@ -144,6 +158,16 @@ impl Stage {
         let mut convictions: Vec<_> = self.events.iter().filter_map(conviction).collect();
         convictions.sort_unstable();
         convictions
+    }
+
+    /// The round of the proof that came with a payment's death. The proof is checked here.
+    pub fn round_of_death(&self, id: PaymentId) -> Option<u32> {
+        self.events.iter().find_map(|event| match event {
+            Event::Dead(seen, death) if seen.id() == id => {
+                Some(death.proof().verify(&self.sample.network).unwrap().round().0)
+            }
+            _ => None,
+        })
     }
 
     pub fn lines(&self) -> Vec<Line> {

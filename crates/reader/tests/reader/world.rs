@@ -1,6 +1,6 @@
 //! Random logs, and the plainest possible reading of them: one payment and one vote at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,12 +8,15 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::{
-    Bundle, MAX_ISSUED_AHEAD, Network, Payment, PaymentId, Record, Signature, Stamp, Terms, Timestamp,
+    Ballot, Bundle, Choice, MAX_ISSUED_AHEAD, Network, Offset, Payment, PaymentId, Record, Round, Run,
+    Signature, Stamp, Terms, Timestamp,
 };
 
 use crate::stage::{Stage, at};
 
 const BUNDLES: usize = 14;
+/// Too few validators vote on these payers in round 0, so that later rounds are free to end their payments either way.
+const LATE_PAYERS: [u64; 2] = [4, 5];
 
 pub struct World {
     pub random: SmallRng,
@@ -48,10 +51,15 @@ impl World {
         let mut payment =
             pool.choose(random).copied().filter(|_| random.random_ratio(1, 4)).unwrap_or_else(|| {
                 let payer = random.random_range(0..6);
-                let terms =
-                    stage.sample.terms(payer, 9, random.random_range(0..30), random.random_range(1..8));
+                let (payee, offset) =
+                    (if random.random_ratio(1, 5) { payer } else { 9 }, random.random_range(0..30));
+                let mut terms = stage.sample.terms(payer, payee, offset, random.random_range(1..8));
+                if random.random_ratio(1, 3) {
+                    terms.known = Offset(random.random_range(0..=offset));
+                    terms.run = Some(Run([random.random_range(0..2); 16]));
+                }
                 let issued_at = at(seconds + 50) - Duration::from_secs(random.random_range(0..70));
-                Terms { issued_at, ..terms }.sign(&stage.sample.network, &stage.sample.wallet(payer))
+                terms.dated(issued_at).sign(&stage.sample.network, &stage.sample.wallet(payer))
             });
         pool.push(payment);
         self.payments.insert(payment.id(&stage.sample.network), payment);
@@ -63,6 +71,12 @@ impl World {
 
     fn write_log(&mut self, stage: &mut Stage, validator: u16, lies: bool, valid: &[bool]) {
         let (mut stamped, mut now): (Vec<Terms>, _) = (Vec::new(), Timestamp::ZERO);
+        let (mut first_yeses, late_payers) =
+            (BTreeMap::new(), LATE_PAYERS.map(|it| stage.sample.account(it)));
+        let misses_late_payers = usize::from(validator) + 1 >= stage.sample.network.quorum().size();
+        let wins = |id: &PaymentId| {
+            !self.payments.range(..id).any(|(_, it)| it.terms.is_rival(&self.payments[id].terms))
+        };
         for round in 0..BUNDLES + 2 {
             now = now.max(at(20 * round as u64 + self.random.random_range(0..if lies { 90 } else { 25 })));
             let mut stamps = Vec::new();
@@ -74,19 +88,40 @@ impl World {
                     continue;
                 }
                 let bundle = &self.bundles[number];
-                let mut leaves_out = |terms: &Terms| {
-                    let refused = terms.issued_at > now + MAX_ISSUED_AHEAD
-                        || stamped.iter().any(|it| it.overlaps(terms));
-                    stamped.extend((!refused).then_some(*terms));
-                    if lies { self.random.random_ratio(1, 3) } else { refused }
-                };
-                let positions = bundle.payments().iter().enumerate();
-                let exclusions =
-                    positions.filter(|(_, it)| leaves_out(&it.terms)).map(|(index, _)| index).collect();
-                stamps.push(Stamp {
-                    bundle: bundle.root(),
-                    ballot: tallyline_protocol::Positions::into(exclusions),
-                });
+                let later = (1..3).filter(|_| self.random.random_ratio(4, 5)).map(Round);
+                for round in [Round::FIRST].into_iter().chain(later).collect::<Vec<_>>() {
+                    let mut ballot = Ballot::new(round);
+                    for (index, (Payment { terms, .. }, id)) in
+                        bundle.payments().iter().zip(bundle.ids()).enumerate()
+                    {
+                        let is_late = late_payers.contains(&terms.payer);
+                        let choice = if lies {
+                            *[None, Some(Choice::No), Some(Choice::Yes), Some(Choice::Yes)]
+                                .choose(&mut self.random)
+                                .unwrap()
+                        } else if terms.issued_at > now + MAX_ISSUED_AHEAD {
+                            None
+                        } else if round != Round::FIRST {
+                            is_late.then(|| if wins(id) { Choice::Yes } else { Choice::No })
+                        } else if first_yeses.contains_key(id) || (is_late && misses_late_payers) {
+                            None
+                        } else if stamped.iter().any(|it| it.is_rival(terms)) {
+                            self.random.random_ratio(1, 2).then_some(Choice::No)
+                        } else {
+                            stamped.push(*terms);
+                            Some(Choice::Yes)
+                        };
+                        match choice {
+                            None => ballot.abstain(index),
+                            Some(Choice::No) => ballot.say_no(index),
+                            Some(Choice::Yes) if round == Round::FIRST => _ = first_yeses.insert(*id, now),
+                            Some(Choice::Yes) => {
+                                ballot.date_yes(index, *first_yeses.entry(*id).or_insert(now))
+                            }
+                        }
+                    }
+                    stamps.push(Stamp { bundle: bundle.root(), ballot });
+                }
             }
             stage.sign(validator, now, stamps);
         }
@@ -112,16 +147,19 @@ impl World {
 /// The protocol's definitions, word for word.
 pub struct Naive {
     pub heads: Vec<Timestamp>,
+    /// Who has voted how.
+    pub choices: BTreeMap<(PaymentId, Round, Choice), BTreeSet<u16>>,
+    /// The first yeses.
     pub votes: BTreeMap<PaymentId, Vec<Option<Timestamp>>>,
     /// The payments of which a valid copy has been seen, with or without a vote.
     pub valid: BTreeMap<PaymentId, Terms>,
-    pub double_voters: Vec<u16>,
+    pub offences: Vec<(u16, &'static str)>,
 }
 
 impl Naive {
     pub fn new(validators: usize) -> Self {
-        let (votes, valid, double_voters) = Default::default();
-        Self { heads: vec![Timestamp::ZERO; validators], votes, valid, double_voters }
+        let (choices, votes, valid, offences) = Default::default();
+        Self { heads: vec![Timestamp::ZERO; validators], choices, votes, valid, offences }
     }
 
     pub fn take(&mut self, network: &Network, world: &World, record: &Record) {
@@ -131,10 +169,24 @@ impl Naive {
             for (index, payment) in bundle.payments().iter().enumerate() {
                 let id = payment.id(network);
                 let votes = self.votes.entry(id).or_insert_with(|| vec![None; self.heads.len()]);
-                match &mut votes[header.validator.as_usize()] {
-                    _ if stamp.ballot.exclusions().contains(index) => {}
-                    Some(_) => self.double_voters.push(header.validator.0),
-                    first => *first = Some(header.timestamp),
+                if let Some(choice) = stamp.ballot.choice(index) {
+                    let (voter, round) = (header.validator.0, stamp.ballot.round());
+                    let is_new = self.choices.entry((id, round, choice)).or_default().insert(voter);
+                    let date = stamp.ballot.first_yes(index, header.timestamp);
+                    if choice == Choice::Yes {
+                        let first = *votes[usize::from(voter)].get_or_insert(date);
+                        self.offences
+                            .extend((round == Round::FIRST && !is_new).then_some((voter, "double_vote")));
+                        self.offences.extend(
+                            (round != Round::FIRST && first != date).then_some((voter, "two_first_yeses")),
+                        );
+                    }
+                    if [Choice::No, Choice::Yes]
+                        .iter()
+                        .all(|&it| self.voters(&id, round, it).contains(&voter))
+                    {
+                        self.offences.push((voter, "yes_and_no"));
+                    }
                 }
                 if world.payments[&id] == *payment {
                     self.valid.insert(id, payment.terms);
@@ -144,12 +196,14 @@ impl Naive {
         self.heads[header.validator.as_usize()] = header.timestamp;
     }
 
-    /// For each validator, whether it voted for a rival of the payment.
-    pub fn against(&self, id: &PaymentId) -> Vec<bool> {
+    pub fn voters(&self, id: &PaymentId, round: Round, choice: Choice) -> BTreeSet<u16> {
+        self.choices.get(&(*id, round, choice)).cloned().unwrap_or_default()
+    }
+
+    /// Those that voted yes for a rival of the payment.
+    pub fn for_rivals(&self, id: &PaymentId, round: Round) -> BTreeSet<u16> {
         let rivals =
-            || self.valid.iter().filter(|(other, terms)| *other != id && terms.overlaps(&self.valid[id]));
-        (0..self.heads.len())
-            .map(|voter| rivals().any(|(rival, _)| self.votes[rival][voter].is_some()))
-            .collect()
+            self.valid.iter().filter(|(_, terms)| self.valid.get(id).is_some_and(|own| own.is_rival(terms)));
+        rivals.flat_map(|(rival, _)| self.voters(rival, round, Choice::Yes)).collect()
     }
 }
