@@ -99,8 +99,9 @@ impl Ballot {
     pub const WEIGHT_BYTES: usize = 2048;
 
     pub fn weight_of(record: &Record) -> u8 {
-        let bytes =
-            |stamp: &Stamp| 34 + if stamp.exclusions.is_empty() { 0 } else { MAX_BUNDLE_PAYMENTS / 8 };
+        let bytes = |stamp: &Stamp| {
+            34 + if stamp.ballot.exclusions().is_empty() { 0 } else { MAX_BUNDLE_PAYMENTS / 8 }
+        };
         (record.stamps.iter().map(bytes).sum::<usize>() / Self::WEIGHT_BYTES).try_into().unwrap_or(u8::MAX)
     }
 

@@ -34,7 +34,8 @@ fn the_longest_payment_fits_its_limit() {
     let mut payment = Sample::new(1, 6).payment(1, 2, u64::MAX, u64::MAX);
     let terms = &mut payment.terms;
     (terms.payer.bank, terms.payee.bank) = (BankIndex(u16::MAX), BankIndex(u16::MAX));
-    (terms.floor, terms.allowance.limit, terms.issued_at) = (terms.offset, terms.offset, Timestamp(u64::MAX));
+    (terms.allowance.floor, terms.allowance.limit, terms.issued_at) =
+        (terms.offset, terms.offset, Timestamp(u64::MAX));
     terms.reference = Reference::new(&[1; Reference::MAX_BYTES]).unwrap();
     assert!(wire::encode(&payment).len() <= MAX_PAYMENT_BYTES);
 }

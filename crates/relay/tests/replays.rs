@@ -76,7 +76,7 @@ impl Scene {
     /// Has `voters` cite a bundle of these payments when the first of them comes again.
     fn stamp(&mut self, payments: Vec<Payment>, voters: std::ops::Range<u16>) {
         let bundle = Bundle::new(&self.sample.network, payments);
-        let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+        let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
         let votes = voters.map(|voter| (bundle.root(), self.sample.vote(voter, 0, Sample::EPOCH, &stamp)));
         self.votes.entry(bundle.ids()[0]).or_default().extend(votes);
         self.earlier.insert(bundle.root(), bundle.body().clone());
@@ -84,7 +84,7 @@ impl Scene {
 
     /// Has `voters` cite, for each payment, another bundle that never comes. Their votes are never checked.
     fn keep_open(&mut self, payments: &[Payment], voters: std::ops::Range<u16>) {
-        let stamp = Stamp { bundle: BundleRoot([0; 32]), exclusions: Default::default() };
+        let stamp = Stamp { bundle: BundleRoot([0; 32]), ballot: Default::default() };
         let votes: Vec<_> = voters.map(|voter| self.sample.vote(voter, 0, Sample::EPOCH, &stamp)).collect();
         for id in payments.iter().map(|payment| payment.id(&self.sample.network)) {
             self.votes.insert(id, votes.iter().map(|vote| (BundleRoot(id.0), vote.clone())).collect());
@@ -291,7 +291,7 @@ fn a_liars_places_do_not_call_off_the_fetch_that_an_honest_vote_waits_for() {
     scene.stamp(vec![victim, scene.sample.payment(2, 0, 0, 1)], 0..2);
     let (shared, forged) = &mut scene.votes.get_mut(&victim.id(&scene.sample.network)).unwrap()[1];
     forged.sequence = forged.sequence.next();
-    let stamp = (forged.sequence, Stamp { bundle: *shared, exclusions: Default::default() });
+    let stamp = (forged.sequence, Stamp { bundle: *shared, ballot: Default::default() });
     scene.split(victim, 2..6);
     scene.split(other, 0..6);
 

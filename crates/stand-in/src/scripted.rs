@@ -2,7 +2,8 @@
 
 use tallyline_protocol::wire::{FromValidator, Start, ToValidator};
 use tallyline_protocol::{
-    Body, BundleRoot, Gap, LossNotice, LostBody, Record, SealHash, SealHeader, Sequence, Stamp, Timestamp,
+    Body, BundleRoot, Gap, LossNotice, LostBody, Proposal, Record, SealHash, SealHeader, Sequence, Stamp,
+    Term, Timestamp,
 };
 
 use crate::Signer;
@@ -22,6 +23,8 @@ pub struct Validator {
     pub losses: Vec<LossNotice>,
     /// It answers none of these.
     pub submitted: Vec<BundleRoot>,
+    /// Nor any of these.
+    pub proposed: Vec<Proposal>,
     /// How many bodies it has been asked for.
     pub bodies_asked: usize,
     /// The highest acknowledgement from any archive.
@@ -31,8 +34,8 @@ pub struct Validator {
 impl Validator {
     /// One with an empty log.
     pub fn new(signer: Signer) -> Self {
-        let (log, first, losses, submitted, bodies_asked, archived) = Default::default();
-        Self { signer, log, first, losses, submitted, bodies_asked, archived }
+        let (log, first, losses, submitted, proposed, bodies_asked, archived) = Default::default();
+        Self { signer, log, first, losses, submitted, proposed, bodies_asked, archived }
     }
 
     /// The sequence number of its next record.
@@ -67,6 +70,7 @@ impl Validator {
         let Signer { network, index, key } = &self.signer;
         let mut header = SealHeader {
             validator: *index,
+            term: Term::FIRST,
             sequence: Sequence(self.next()),
             timestamp,
             previous: self.log.last().map_or(SealHash::GENESIS, |last| last.seal.header.hash(network)),
@@ -120,6 +124,7 @@ impl Validator {
                 }
             }
             ToValidator::Submit(root, _) => self.submitted.push(root),
+            ToValidator::Propose(proposal) => self.proposed.push(*proposal),
             ToValidator::Archived(next) => self.archived = self.archived.max(next.0),
             ToValidator::Follow(Start::Newest)
             | ToValidator::Describe

@@ -2,9 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::batch::DeathBatch;
 use crate::bundle::Body;
+use crate::death::DeathProof;
 use crate::encoding::at_most;
 use crate::evidence::Evidence;
+use crate::file::ProofFile;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::lost::LossNotice;
 use crate::network::MAX_VALIDATORS;
@@ -40,6 +43,8 @@ pub enum ToArchive {
     Imported(String),
     /// Asks, for each validator in turn, which is the first record that the archive holds from this sequence number on.
     FirstHeld(Vec<Sequence>),
+    /// Asks for one [`FromArchive::Deaths`], about at most [`MAX_RECEIPT_REQUESTS`] payments.
+    Deaths(Vec<PaymentId>),
 }
 
 /// From an archive, which may lie.
@@ -69,9 +74,14 @@ pub enum FromArchive {
         /// Evidence against validators.
         #[serde(deserialize_with = "at_most::<MAX_IMPORTED, _, _>")]
         evidence: Vec<Evidence>,
+        /// Releases that it took as votes.
+        #[serde(deserialize_with = "at_most::<MAX_IMPORTED, _, _>")]
+        proofs: Vec<ProofFile>,
         /// Where the next page starts. At the end it is the one that was asked with.
         cursor: String,
     },
     /// The answer to [`ToArchive::FirstHeld`].
     FirstHeld(Vec<Option<Sequence>>),
+    /// Proofs of death for some of the payments asked for: by the bundle where noes suffice, and singly where rivals are needed.
+    Deaths(DeathBatch, Vec<DeathProof>),
 }

@@ -93,7 +93,7 @@ pub fn bad() -> Vec<Value> {
         }),
         changed("a signed time changed", "bad_signature", signed, |part| part.votes[9].timestamp.0 += 1),
         changed("a sealed time changed", "bad_signature", sealed, |part| part.votes[9].timestamp.0 += 1),
-        changed("exclusions changed", "bad_signature", signed, |part| part.votes[9].exclusions.insert(0)),
+        changed("exclusions changed", "bad_signature", signed, |part| part.votes[9].ballot.abstain(0)),
         changed("another position", "bad_signature", signed, |part| part.place.path.index += 1),
         changed("another leaf count", "bad_signature", signed, |part| part.place.path.count += 1),
         changed("a sibling short", "bad_path", signed, |part| part.place.path.siblings.truncate(3)),

@@ -155,7 +155,14 @@ fn pay_and_lose(rig: &mut Rig, number: u64, size: u64, stampers: std::ops::Range
         let record = rig.validators[stamper].log.last().unwrap();
         let (validator, sequence) = (record.seal.header.validator, record.seal.header.sequence);
         votes.push(record.vote(0));
-        let lost = LostBody { validator, sequence, timestamp, bundle: stamp.bundle, ids: ids.clone() };
+        let lost = LostBody {
+            validator,
+            term: tallyline_protocol::Term::FIRST,
+            sequence,
+            timestamp,
+            bundle: stamp.bundle,
+            ids: ids.clone(),
+        };
         rig.validators[stamper].lose(lost);
     }
     let mut receipt = rig.sample.receipt(&bundle, 0);

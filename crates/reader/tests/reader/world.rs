@@ -83,7 +83,10 @@ impl World {
                 let positions = bundle.payments().iter().enumerate();
                 let exclusions =
                     positions.filter(|(_, it)| leaves_out(&it.terms)).map(|(index, _)| index).collect();
-                stamps.push(Stamp { bundle: bundle.root(), exclusions });
+                stamps.push(Stamp {
+                    bundle: bundle.root(),
+                    ballot: tallyline_protocol::Positions::into(exclusions),
+                });
             }
             stage.sign(validator, now, stamps);
         }
@@ -129,7 +132,7 @@ impl Naive {
                 let id = payment.id(network);
                 let votes = self.votes.entry(id).or_insert_with(|| vec![None; self.heads.len()]);
                 match &mut votes[header.validator.as_usize()] {
-                    _ if stamp.exclusions.contains(index) => {}
+                    _ if stamp.ballot.exclusions().contains(index) => {}
                     Some(_) => self.double_voters.push(header.validator.0),
                     first => *first = Some(header.timestamp),
                 }

@@ -83,7 +83,7 @@ impl Relay {
         match tokio::time::timeout(TIMEOUT, replies.next()).await.map_err(|_| Failure::NoQuorum)? {
             Some(FromGateway::Receipts(batch)) => Ok(batch),
             Some(FromGateway::Failed(mut failed)) => Err(failed.swap_remove(0).1),
-            Some(FromGateway::Alive) | None => Err(Failure::NoQuorum),
+            Some(FromGateway::Alive | FromGateway::Deaths(_)) | None => Err(Failure::NoQuorum),
         }
     }
 

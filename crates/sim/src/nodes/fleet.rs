@@ -136,7 +136,7 @@ impl Fleet {
                 context.meter().work(now).busy += busy.count() as u64;
                 self.courier.handle_failures(context.steady(), route, failures)
             }
-            FromGateway::Alive => self.courier.handle_alive(route),
+            FromGateway::Alive | FromGateway::Deaths(_) => self.courier.handle_alive(route),
             FromGateway::Receipts(batch) => match batch.verify(&context.scenario.network) {
                 Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
                 Err(error) => context.judge().require(false, Promise::P1, || format!("bad receipt: {error}")),

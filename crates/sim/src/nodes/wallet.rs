@@ -51,7 +51,7 @@ impl Wallet {
     fn handle_reply(&mut self, context: &mut Context, route: usize, reply: FromGateway) {
         match reply {
             FromGateway::Failed(failures) => self.courier.handle_failures(context.steady(), route, failures),
-            FromGateway::Alive => self.courier.handle_alive(route),
+            FromGateway::Alive | FromGateway::Deaths(_) => self.courier.handle_alive(route),
             FromGateway::Receipts(batch) => match batch.verify(&context.scenario.network) {
                 Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
                 Err(error) => {

@@ -133,7 +133,11 @@ impl Memory {
             }
         }
         if !outcome.claims.is_empty() {
-            let logged = Logged::new(Stamp { bundle: bundle.root(), exclusions }, sequence, timestamp);
+            let logged = Logged::new(
+                Stamp { bundle: bundle.root(), ballot: tallyline_protocol::Positions::into(exclusions) },
+                sequence,
+                timestamp,
+            );
             self.recent.insert(&logged, &outcome.claims);
             outcome.stamp = Some(logged);
         }

@@ -84,8 +84,7 @@ impl WalletState {
         else {
             return;
         };
-        let mut copies = votes.parts.iter().map(|part| Payment { signature: part.place.signature, ..own });
-        if copies.any(|copy| copy != own && copy.verify(&self.network).is_ok()) {
+        if votes.parts.iter().any(|part| part.place.signature_hash != own.signature_hash()) {
             self.batch.take_if(|batch| batch.leader == id);
             if reach(&own.terms) > self.next {
                 self.record(Entry::Skipped(reach(&own.terms)), None);

@@ -39,7 +39,7 @@ fn receipts(world: &World) -> Vec<Paid> {
     let receipt = |(payer, amount, early): (u64, u64, u16)| {
         let terms = Terms { reference: world.sale().reference, ..sample.terms(payer, 0, 0, amount) };
         let bundle = Bundle::new(network, vec![terms.sign(network, &sample.wallet(payer))]);
-        let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+        let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
         let at = |voter| if voter < early { Sample::EPOCH } else { EXPIRY };
         let votes = (0..5).map(|voter| sample.vote(voter, 0, at(voter), &stamp)).collect();
         let parts = vec![Part { place: bundle.place(0), votes }];

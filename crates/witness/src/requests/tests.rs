@@ -8,6 +8,7 @@ fn append(sequences: std::ops::Range<u64>) -> ToWitness {
     let entry = |sequence| {
         let header = SealHeader {
             validator: ValidatorIndex(0),
+            term: tallyline_protocol::Term::FIRST,
             sequence: Sequence(sequence),
             timestamp: Timestamp::ZERO,
             previous: SealHash([0; 32]),

@@ -54,12 +54,12 @@ impl History {
                 if (is_forged && !lies) || rng.random_ratio(1, 3) {
                     continue;
                 }
-                let mut stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+                let mut stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
                 for (index, Payment { terms, .. }) in bundle.payments().iter().enumerate() {
                     let is_floored = |it: &Terms| it.payer == terms.payer && terms.offset < it.floor;
                     let is_refused = stamped.iter().any(|it| it.overlaps(terms) || is_floored(it));
                     if if lies { rng.random_ratio(1, 3) } else { is_refused } {
-                        stamp.exclusions.insert(index);
+                        stamp.ballot.abstain(index);
                     } else {
                         stamped.push(*terms);
                     }

@@ -135,7 +135,10 @@ impl<'a> World<'a> {
                 }
                 voters.insert(validator.into());
             }
-            stamps.push(Stamp { bundle: bundle.root(), exclusions });
+            stamps.push(Stamp {
+                bundle: bundle.root(),
+                ballot: tallyline_protocol::Positions::into(exclusions),
+            });
         }
         let (last, lateness) = &mut self.logs[usize::from(validator)];
         let record = self.sample.record(validator, last.as_ref(), time, stamps);
@@ -177,7 +180,9 @@ impl<'a> World<'a> {
         for (record, bundles) in self.to_archive.remove(&self.tick).unwrap_or_default() {
             for (stamp, (bundle, numbers)) in record.stamps.iter().zip(bundles.iter().map(|it| &**it)) {
                 batch.push(Followed::Bundle(bundle.clone()));
-                for (_, &number) in numbers.iter().enumerate().filter(|it| !stamp.exclusions.contains(it.0)) {
+                for (_, &number) in
+                    numbers.iter().enumerate().filter(|it| !stamp.ballot.exclusions().contains(it.0))
+                {
                     self.shown[number] += 1;
                     self.quorums_shown += u64::from(self.shown[number] == network.quorum().size());
                 }
