@@ -26,11 +26,11 @@ pub enum Heard {
 
 /// Whether a validator whose two disks may both have gone back has heard enough to sign.
 ///
-/// Time does not decide it, since an archive that is slow may hold the proof. Half of those in reach must answer, so that
-/// one which hangs on purpose keeps nobody down while another works.
+/// That takes answers from a majority of the archives, as pruning does. Neither time nor a refused connection decides it, since
+/// an archive that is slow or switched off may hold the proof.
 pub fn has_heard_enough(archives: &[Heard]) -> bool {
-    let count = |wanted| archives.iter().filter(|&&heard| heard == wanted).count();
-    count(Heard::Answer) >= count(Heard::Silence)
+    archives.is_empty()
+        || 2 * archives.iter().filter(|&&heard| heard == Heard::Answer).count() > archives.len()
 }
 
 /// Compares something said to be signed by this validator with its log, whose seals below `released` are all
@@ -45,6 +45,8 @@ pub fn check_shown(
         SealOrVote::Seal(seal) => {
             (seal.header.validator, seal.header.sequence, seal.verify(&identity.network).is_ok())
         }
+        // Anyone can get one of these, and no log has it.
+        SealOrVote::Vote(_, vote) if !vote.is_logged() => return Ok(None),
         SealOrVote::Vote(bundle, vote) => {
             (vote.validator, vote.sequence, vote.verify(&identity.network, bundle).is_ok())
         }

@@ -8,6 +8,10 @@ use crate::rules::Stamper;
 pub(super) struct Metrics {
     pub(super) monitor: Monitor,
     pub(super) payments: Counter,
+    pub(super) noes: Counter,
+    pub(super) proposals: Counter,
+    pub(super) later_votes: Gauge,
+    pub(super) later_quota_used_percent: Gauge,
     pub(super) stamps: Counter,
     pub(super) seals: Counter,
     pub(super) gaps: Counter,
@@ -33,7 +37,15 @@ impl Metrics {
     pub(super) fn new(monitor: &Monitor) -> Self {
         Self {
             monitor: monitor.clone(),
-            payments: monitor.counter("validator_payments", "Payments stamped"),
+            payments: monitor.counter("validator_payments", "Payments that got a yes in round 0"),
+            noes: monitor.counter("validator_noes", "Noes signed in round 0, logged or not"),
+            proposals: monitor.counter("validator_proposals", "Proposals answered"),
+            later_votes: monitor
+                .gauge("validator_later_votes", "Votes of later rounds that no floor has passed"),
+            later_quota_used_percent: monitor.gauge(
+                "validator_later_quota_used_percent",
+                "How much of its part of `later_votes` the fullest archive or bank has",
+            ),
             stamps: monitor.counter("validator_stamps", "Bundles stamped"),
             seals: monitor.counter("validator_seals", "Seals released, heartbeats included"),
             gaps: monitor.counter("validator_gaps", "Seals that declared a gap"),
@@ -54,8 +66,10 @@ impl Metrics {
                 .gauge("validator_quota_used_percent", "How much of `ranges_a_bank` the fullest bank has"),
             clients: monitor.gauge("validator_clients", "Connected clients"),
             free_bytes: monitor.gauge("validator_disk_free_bytes", "Room left on the log's disk"),
-            clock_alarm: monitor
-                .gauge("validator_clock_alarm", "1 while the wall clock has leapt and is ignored"),
+            clock_alarm: monitor.gauge(
+                "validator_clock_alarm",
+                "1 while the wall clock has leapt or drifted, and is ignored",
+            ),
             witness_connected: monitor.gauge("validator_witness_connected", "1 while the witness is in step"),
             verify_seconds: monitor.histogram("validator_verify_seconds", "Checking one batch of bundles"),
             sync_seconds: monitor
@@ -68,11 +82,13 @@ impl Metrics {
     pub(super) fn show(&self, stamper: &Stamper) {
         if self.clock_alarm.set(i64::from(stamper.clock_alarm())) == 0 && stamper.clock_alarm() {
             tracing::error!(
-                "the wall clock has leapt and the witness's has not; seals ignore it until they agree"
+                "the wall clock has leapt or drifted away from the witness's; seals ignore it until they agree"
             );
         }
         self.next_sequence.set(stamper.released().0 as i64);
         self.accounts.set(stamper.memory().accounts() as i64);
+        self.later_votes.set(stamper.memory().later_votes() as i64);
+        self.later_quota_used_percent.set(stamper.memory().later_quota_used_percent() as i64);
         self.busy_holes.set(stamper.memory().busy_holes() as i64);
         self.quota_used_percent.set(stamper.memory().quota_used_percent() as i64);
     }
