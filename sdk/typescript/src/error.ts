@@ -20,7 +20,7 @@ export function ensure(holds: unknown, code: string, message: string): asserts h
   if (!holds) throw new TallylineError(code, message);
 }
 
-/** The waiting ended, and the payment did not: it is saved, and may still go through. */
+/** The waiting ended, and the payment did not: it is saved, and may still go through until its deadline. */
 export class TimedOut extends TallylineError {
   constructor(
     /** The payment. `wallet.fate(id)` tells how it ends. */
@@ -29,5 +29,16 @@ export class TimedOut extends TallylineError {
     const advice =
       "so do not pay the bill another way: `wallet.fate(id)`, or the same call again, tells how it ends";
     super("timed_out", `payment ${id} has no receipt yet and may still go through, ${advice}`, true);
+  }
+}
+
+/** The bill's payment can never be confirmed, and the wallet will not sign it again unasked. */
+export class Died extends TallylineError {
+  constructor(
+    readonly id: string,
+    /** The proof of death, which `verifyProof` checks. */
+    readonly proof: Uint8Array,
+  ) {
+    super("dead", `payment ${id} can never be confirmed`);
   }
 }

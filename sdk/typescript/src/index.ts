@@ -1,46 +1,35 @@
-// `protocol/` verifies and does no I/O. `client/` talks to servers, and keeps its state in a `journal/`.
+// `protocol/` verifies and does no I/O. `client/` talks to servers. `wallet/` and `till/` use both, and keep their state in a `journal/`.
 
 export { fetchAmendments } from "./client/amendments.js";
 export { type BankAllowance, BankOperator, fetchAllowance } from "./client/bank.js";
 export { Courier, type CourierOptions, type DeliveryOptions } from "./client/courier.js";
 export { call, fromBase64, refusesCursor } from "./client/http.js";
-export type { Disposition, Holdup, Outcome } from "./client/outcome.js";
-export type { Order } from "./client/requests.js";
-export { type Bill, NotSigned, type OutgoingPayment, type Refund, type Wait } from "./client/state.js";
-export { type Taking, Till, type TillOptions, watchIncoming } from "./client/till.js";
 export type { Waiting } from "./client/time.js";
-export { Wallet, type WalletOptions } from "./client/wallet.js";
-export { TallylineError, TimedOut } from "./error.js";
+export { Died, TallylineError, TimedOut } from "./error.js";
 export { BrowserJournal } from "./journal/browser.js";
 export type { Journal } from "./journal/journal.js";
+export { type Account, accountOf, parseAccount, parseAddress } from "./protocol/account.js";
+export type { Allowance } from "./protocol/allowance.js";
 export { type Amendment, type SignedAmendment, verifyAmendment } from "./protocol/amendment.js";
+export { choiceAt } from "./protocol/ballot.js";
 export { order, Quorum, type Sway, type Votes } from "./protocol/bounds.js";
 export { decode, encode, type Hex } from "./protocol/codec.js";
+export { diedOfDeadline } from "./protocol/death.js";
 export { type Currency, Network, type NetworkFile } from "./protocol/network.js";
 export { parseId } from "./protocol/pasted.js";
 export { type PayBack, payBackOf } from "./protocol/payback.js";
-export {
-  type Account,
-  type Allowance,
-  accountOf,
-  Body,
-  Payment,
-  parseAccount,
-  parseAddress,
-  paymentId,
-  signPayment,
-  type Terms,
-  verifyPayment,
-} from "./protocol/payment.js";
+export { Body, Payment, paymentId, signPayment, type Terms, verifyPayment } from "./protocol/payment.js";
 export { type Fate, type Paid, type Verdict, verifyFate, verifyProof } from "./protocol/proof.js";
 export { showReference } from "./protocol/reference.js";
-export {
-  type PaymentRequest,
-  parseRequest,
-  qrCode,
-  referenceFor,
-  requestUri,
-  timeliness,
-} from "./protocol/request.js";
+export { type PaymentRequest, parseRequest, qrCode, requestUri } from "./protocol/request.js";
 export { SecretKey } from "./protocol/signature.js";
 export { LogRecord } from "./protocol/vote.js";
+export type { Holdup } from "./till/findings.js";
+export type { Disposition } from "./till/order.js";
+export type { Order } from "./till/requests.js";
+export { type Outcome, type Taking, Till, type TillOptions, watchIncoming } from "./till/till.js";
+export type { Bill } from "./wallet/bills.js";
+export type { OutgoingPayment } from "./wallet/ledger.js";
+export type { Refund } from "./wallet/refunds.js";
+export { NotSigned, type Wait } from "./wallet/wait.js";
+export { Wallet, type WalletOptions } from "./wallet/wallet.js";

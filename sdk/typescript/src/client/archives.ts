@@ -5,10 +5,12 @@ import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { type Paid, verifyFate } from "../protocol/proof.js";
 import { call, fromBase64 } from "./http.js";
-import { MAX_ISSUED_AHEAD_MS } from "./state.js";
+import { backoffMs, pause, Scope } from "./time.js";
 
 /** An archive that takes longer than this over a page has not answered. */
 export const PATIENCE_MS = 3000;
+/** What an archive gets when its answer is useful, but not needed. */
+export const GLANCE_MS = 1000;
 
 /** A payment's receipt, unless every archive says that it has none. It throws `no_archive` if that is not known. */
 export async function fetchReceipt(
@@ -30,51 +32,75 @@ export async function fetchReceipt(
   });
 }
 
-/** Whether some archive has a proof of the payment's death. */
-export function isProvedDead(
-  network: Network,
+/** Asks every archive, until a majority have answered or all have ended. Returns how many answered. */
+export async function hearMost(
   archives: readonly string[],
-  id: Hex,
-  signal?: AbortSignal,
-): Promise<boolean> {
-  const prove = async (archive: string) => {
-    const { proof } = await call<{ proof: string }>(archive, `/v1/payments/${id}/death`, { signal });
-    ensure(verifyFate(network, id, fromBase64(proof)).verdict === "dead", "malformed", "it is another proof");
-    return true;
+  signal: AbortSignal,
+  ask: (archive: string, signal: AbortSignal) => Promise<unknown>,
+): Promise<number> {
+  const scope = new Scope(signal);
+  let heard = 0;
+  const hear = async (archive: string) => {
+    await ask(archive, scope.signal);
+    if (2 * ++heard > archives.length) scope.end();
   };
-  return Promise.any(archives.map(prove)).catch(() => false);
+  await Promise.allSettled(archives.map(hear));
+  scope.end();
+  return heard;
 }
 
-/** Whether the archives say that validators would refuse this date. Nothing proves it, so it takes two, and none that disagrees. */
-export function isAhead(archives: readonly string[], nowMs: number, signal?: AbortSignal): Promise<boolean> {
-  let agreeing = 0;
-  const disagrees = async (archive: string) => {
-    const { now } = await call<{ now: number }>(archive, "/v1/status", { signal, withinMs: PATIENCE_MS });
-    ensure(Number.isFinite(now), "malformed", `${archive} gives no time`);
-    if (nowMs - now / 1000 <= MAX_ISSUED_AHEAD_MS) return false;
-    agreeing++;
-    throw new TallylineError("fast_clock", `the clock is ahead of ${archive}`);
-  };
-  return Promise.any(archives.map(disagrees)).catch(() => agreeing >= 2);
+/** Whether so many archives include an honest one, if most are honest. */
+export const isMost = (heard: number, archives: readonly string[]): boolean => 2 * heard >= archives.length;
+
+/** As `call`, but it waits for an archive that is busy. */
+export async function callWhenFree<T>(
+  archive: string,
+  path: string,
+  signal: AbortSignal,
+  withinMs?: number,
+): Promise<T> {
+  for (let failures = 0; ; await pause(backoffMs(failures++), signal)) {
+    try {
+      return await call<T>(archive, path, { signal, withinMs });
+    } catch (error) {
+      if (!(error instanceof TallylineError && ["busy", "rate_limited"].includes(error.code))) throw error;
+    }
+  }
 }
 
-export interface SavedReceipt {
-  id: Hex;
+/** A time that a majority of the archives say they have not passed, if so many answer. */
+export async function fetchTime(
+  archives: readonly string[],
+  signal: AbortSignal,
+): Promise<bigint | undefined> {
+  const times: bigint[] = [];
+  const ask = async (archive: string) =>
+    times.push(
+      BigInt((await call<{ now: number }>(archive, "/v1/status", { signal, withinMs: GLANCE_MS })).now),
+    );
+  await Promise.allSettled(archives.map(ask));
+  return times.sort((a, b) => Number(a - b))[archives.length >> 1];
+}
+
+/** A receipt, or with no `id` a release. */
+export interface SavedProof {
+  id?: Hex;
   proof: string;
   /** It came from its payer, and not from a gateway or an archive. */
   handed?: boolean;
 }
 
 /**
- * Makes sure that an archive has a payment as confirmed: a liar's vote in its receipt may be in no log. A receipt that was
+ * Makes sure that an archive has a release, or a payment as confirmed: a liar's vote in the proof may be in no log. A receipt that was
  * handed over goes to the archive in any case, since such a vote is evidence.
  */
 export async function forward(
   archive: string,
-  { id, proof, handed }: SavedReceipt,
+  { id, proof, handed }: SavedProof,
   signal: AbortSignal,
 ): Promise<void> {
   type Status = { state?: string } | null;
+  if (!id) return void (await call(archive, "/v1/releases", { body: { proof }, signal }));
   if (!handed) {
     const known = await call<Status>(archive, `/v1/payments/${id}`, { signal }).catch((error) => {
       if (error.code === "unreachable") throw error;

@@ -2,17 +2,12 @@
 
 import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
+import { type Account, parseAccount, parseAddress } from "../protocol/account.js";
+import { type Allowance, verifyAllowance } from "../protocol/allowance.js";
 import { encode } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import {
-  type Account,
-  type Allowance,
-  parseAccount,
-  parseAddress,
-  verifyAllowance,
-} from "../protocol/payment.js";
 import type { Paid } from "../protocol/proof.js";
-import { VoidVotes } from "../protocol/receipt.js";
+import { VoidVotes } from "../protocol/release.js";
 import { call, type Request } from "./http.js";
 import { backoffMs } from "./time.js";
 
@@ -120,15 +115,29 @@ async function askTotals(
   ensure(http, "no_bank_api", `the network file gives no address for ${name}`);
   const answer = await call<{
     limit: string;
+    floor: string;
+    signer?: string;
+    generation: string;
+    term: number;
     signature: string;
     released: string;
     horizon?: number;
     paid_back_until?: number;
   }>(http, `/v1/accounts/${parseAddress(account)}${path}`, request);
-  const shaped = /^[0-9]{1,20}$/.test(answer?.limit) && /^[0-9a-f]{128}$/.test(answer.signature);
+  const shaped =
+    [answer?.limit, answer?.floor, answer?.generation, answer?.term].every((number) =>
+      /^[0-9]{1,20}$/.test(String(number)),
+    ) && /^[0-9a-f]{128}$/.test(answer.signature);
   ensure(shaped, "malformed", "the bank's answer is not an allowance");
-  const allowance = { limit: BigInt(answer.limit), signature: answer.signature };
-  verifyAllowance(network, account, allowance);
+  const allowance = {
+    limit: BigInt(answer.limit),
+    floor: BigInt(answer.floor),
+    signer: answer.signer ?? null,
+    generation: BigInt(answer.generation),
+    term: answer.term,
+    signature: answer.signature,
+  };
+  verifyAllowance(network, { payer: account, allowance, format: 2 });
   const released = /^[0-9]{1,39}$/.test(answer.released) ? BigInt(answer.released) : 0n;
   const horizon = answer.horizon ?? undefined;
   ensure(horizon === undefined || Number.isInteger(horizon), "malformed", "the bank's horizon is not a time");

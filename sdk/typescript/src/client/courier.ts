@@ -7,11 +7,9 @@ import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { encode } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { isCancel, Payment, verifyPayment } from "../protocol/payment.js";
+import { Payment, verifyPayment } from "../protocol/payment.js";
 import { type Fate, verifyFate } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
-import { type Endorsement, votersIn } from "../protocol/receipt.js";
-import { fetchVotes } from "./history.js";
 import { call, fromBase64, post } from "./http.js";
 import { type Attempt, attemptAt, backlogGateway, FIRST_DEADLINE_MS, patienceMs, pauseMs } from "./retry.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
@@ -31,9 +29,9 @@ export interface DeliveryOptions {
   withheld?: () => boolean;
   /** It has probably ended long ago, so the archives are asked before it is sent. */
   isOld?: boolean;
-  /** Told of verified votes for the payment while it has no proof, if they are enough to matter. */
-  onVotes?: (votes: Endorsement) => void;
-  /** Sends again the payments in the holes that validators complain of, through the gateway that told of them. */
+  /** How long ago its bill was first sent, if that was as another payment. */
+  ageMs?: number;
+  /** Fills the holes that validators complain of, through the gateway that told of them. */
   fill?: (holes: Range[], gateway: string) => Promise<unknown>;
 }
 
@@ -42,11 +40,17 @@ interface Delivery extends DeliveryOptions {
   id: string;
   /** The payment, encoded. */
   body: Uint8Array;
-  isCancel: boolean;
+  /** Ends early if the gateways can give no proof, so that the archives are asked at once. */
+  headStart: Scope;
   signal: AbortSignal;
 }
 
-type Status = { state: string; votes?: number; proof?: string };
+type Status = { proof?: string };
+
+/** How long an archive is asked to wait for a payment's end. A browser has few connections to each. */
+const LONG_POLL_MS = 1000;
+/** No honest refusal names more. */
+const MAX_HOLES = 16;
 
 export class Courier {
   readonly archives: readonly string[];
@@ -63,24 +67,16 @@ export class Courier {
     ensure(this.#gateways.length > 0, "no_gateway", "there is no gateway to pay through");
   }
 
-  /**
-   * Tries until there is a proof or the signal aborts. It throws `contested` if every archive says that the vote is
-   * split. Neither error means that the payment will not be confirmed.
-   */
+  /** Tries until there is a proof or the signal aborts. Every payment to another account gets one. A cancel may not. */
   async deliver(payment: Payment, options: DeliveryOptions = {}): Promise<Fate> {
     const id = verifyPayment(this.network, payment);
     const scope = new Scope(options.signal);
-    const delivery = {
-      ...options,
-      id,
-      body: encode(Payment, payment),
-      isCancel: isCancel(payment.terms),
-      signal: scope.signal,
-    };
-    const contested = new Set<string>();
+    const headStart = new Scope(scope.signal);
+    if (options.isOld) headStart.end();
+    const delivery = { ...options, id, body: encode(Payment, payment), headStart, signal: scope.signal };
     const attempts = [
       this.#send(delivery),
-      ...this.archives.map((archive) => this.#inquire(delivery, archive, contested)),
+      ...this.archives.map((archive) => this.#inquire(delivery, archive)),
     ];
     try {
       return await until(Promise.race(attempts), options.signal);
@@ -97,7 +93,7 @@ export class Courier {
 
   /** Follows the retry rule. Earlier copies may still bring the proof. */
   #send(delivery: Delivery): Promise<Fate> {
-    const [gateways, started] = [this.#gateways, performance.now()];
+    const [gateways, started] = [this.#gateways, performance.now() - (delivery.ageMs ?? 0)];
     const age = () => performance.now() - started;
     let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
     let [turn, cutOff, wasBusy, wasLost, isUnanswered] = [-1, 0, false, false, false];
@@ -113,7 +109,7 @@ export class Courier {
         const copy = copies++;
         isUnanswered = true;
         const isAsNew = cutOff === copy && copy < gateways.length;
-        const attempt = copy === 0 ? "first" : attemptAt(age(), wasLost, isAsNew);
+        const attempt = copy === 0 && delivery.isOld ? "first" : attemptAt(age(), wasLost, isAsNew);
         [turn, wasBusy] = [attempt === "backlog" && wasBusy ? backlogGateway() : turn + 1, false];
         const gateway = gateways[turn % gateways.length] ?? "";
         try {
@@ -137,64 +133,48 @@ export class Courier {
     });
   }
 
-  async #submit({ body, signal, fill }: Delivery, gateway: string, attempt: Attempt): Promise<Uint8Array> {
+  async #submit(
+    { body, signal, fill, headStart }: Delivery,
+    gateway: string,
+    attempt: Attempt,
+  ): Promise<Uint8Array> {
     try {
       return await post(gateway, `/v1/payments?attempt=${attempt}`, body, signal);
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;
       if (error.members.code === "dead") return fromBase64(error.members.proof);
+      if (error.code === "overlaps" || error.code === "split") headStart.end();
       if (error.code === "too_many_holes") {
         const holes = error.members.holes as { start: string; end: string }[];
-        const ranges = holes.map(({ start, end }) => ({ start: BigInt(start), end: BigInt(end) }));
+        const ranges = holes
+          .slice(0, MAX_HOLES)
+          .map(({ start, end }) => ({ start: BigInt(start), end: BigInt(end) }));
         await fill?.(ranges, gateway);
       }
       throw error;
     }
   }
 
-  async #inquire(delivery: Delivery, archive: string, contested: Set<string>): Promise<Fate> {
-    const { id, signal, onVotes } = delivery;
-    if (!delivery.isOld) await pause(FIRST_DEADLINE_MS, signal);
-    // Fewer than a fatal number take nothing, unless they are a cancel's, which add up with others.
-    let wanted = delivery.isCancel ? 1 : this.network.quorum.fatal;
+  async #inquire(delivery: Delivery, archive: string): Promise<Fate> {
+    const { id, body, signal, withheld, headStart } = delivery;
+    await pause(FIRST_DEADLINE_MS, headStart.signal);
     for (let attempts = 0; ; attempts++) {
       signal.throwIfAborted();
+      // It runs meanwhile, so an archive that has waited as it was asked to is asked again at once.
+      const paused = pause(Math.min(backoffMs(attempts), LONG_POLL_MS), signal);
       try {
-        const answer = await this.#lookUp(delivery, archive);
-        if (answer.proof) return verifyFate(this.network, id, fromBase64(answer.proof));
-        if (onVotes && (answer.state === "catching_up" || (answer.votes ?? 0) >= wanted)) {
-          const votes = await fetchVotes(this.network, archive, id, signal);
-          wanted = Math.max(wanted, votersIn(votes).length + 1);
-          onVotes(votes);
-        }
-        if (answer.state === "contested") contested.add(archive);
-        else contested.delete(archive);
+        const { proof } = await (withheld?.()
+          ? call<Status>(archive, `/v1/payments/${id}?proof=true&wait_ms=${LONG_POLL_MS}`, { signal })
+          : call<Status>(archive, `/v1/payments/lookup?wait_ms=${LONG_POLL_MS}`, {
+              body: { payment: base64.encode(body) },
+              signal,
+            }));
+        if (proof) return verifyFate(this.network, id, fromBase64(proof));
       } catch (error) {
         this.#setback(delivery, archive, error);
       }
-      // A race looks split while its last votes are on their way, so the first few answers do not count.
-      if (attempts >= 5 && contested.size === this.archives.length) {
-        throw new TallylineError("contested", `the votes for payment ${id} and its rivals are split`, true);
-      }
-      await pause(backoffMs(attempts), signal);
+      await paused;
     }
-  }
-
-  async #lookUp({ id, body, signal, withheld }: Delivery, archive: string): Promise<Status> {
-    const asked = withheld?.()
-      ? call<Status>(archive, `/v1/payments/${id}`, { signal })
-      : call<Status>(archive, "/v1/payments/lookup", { body: { payment: base64.encode(body) }, signal });
-    const status = await asked.catch((error): Status => {
-      // It cannot say where the payment stands, but the votes that it has are good.
-      if (error.code === "catching_up") return { state: error.code };
-      throw error;
-    });
-    if (status.proof || (status.state !== "confirmed" && status.state !== "dead")) return status;
-    const kind = status.state === "dead" ? "death" : "receipt";
-    return {
-      ...status,
-      ...(await call<{ proof: string }>(archive, `/v1/payments/${id}/${kind}`, { signal })),
-    };
   }
 
   #setback({ signal }: Delivery, server: string, error: unknown): void {

@@ -25,7 +25,7 @@ export type Recall<Entry> = () => Promise<Entry>;
 
 const CHECKSUM_DIGITS = 16;
 /** What this release writes. A journal that names no format is of format 1. */
-const FORMAT = 1;
+const FORMAT = 2;
 /** Every format begins the line that names it in this way, whatever else it changes. */
 const NAMES_FORMAT = /^\S+ \{"format":(\d+)/;
 
@@ -60,6 +60,9 @@ export class JournalWriter<Entry> {
       ensure(format <= FORMAT, "newer_format", `${newer}: upgrade the SDK. Nothing was changed`);
       this.#lines += 1;
       if (!line.startsWith(this.#chain(json))) throw damaged(`line ${this.#lines} fails its checksum`);
+      const older = `the journal is of format ${format || 1}, which this SDK cannot open. Nothing was changed`;
+      const isCurrent = this.#lines > 1 || this.owner === undefined || format === FORMAT;
+      ensure(isCurrent, "older_format", `${older}: keep it, since it has the receipts of its time`);
       const entry = JSON.parse(json);
       if (entry.owner === undefined || this.owner === undefined) return visit(entry);
       const whose = `the journal belongs to ${entry.owner}, and not to ${this.owner}`;

@@ -5,7 +5,9 @@ import { ensure } from "../error.js";
 import {
   bool,
   bytes,
+  constant,
   type Decoded,
+  followedBy,
   type Hex,
   hash,
   list,
@@ -13,6 +15,7 @@ import {
   signature,
   struct,
   u16,
+  u32,
   u64,
 } from "./codec.js";
 import { digest, isWeak, signatureHolds } from "./signature.js";
@@ -33,7 +36,7 @@ export interface Amendment {
 
 export interface SignedAmendment {
   amendment: Amendment;
-  signatures: { validator: number; signature: Hex }[];
+  signatures: { validator: number; term?: number; signature: Hex }[];
 }
 
 /** What an amendment is checked against. */
@@ -44,18 +47,20 @@ interface Signers {
   findBank(index: number): { key: Hex } | undefined;
 }
 
-const Signed = struct({
-  network: hash,
-  bank: u16,
-  version: u64,
-  suspended: bool,
-  key: hash,
-  name: bytes,
-  http: optional(bytes),
-});
+/** A subject from 65,536 on is a key or a seat, with a term and a number. None of those is in use yet. */
+const Signed = followedBy(struct({ network: hash, bank: u32 }), ({ bank }) =>
+  struct({
+    change: bank < 65_536 ? constant<unknown>(null) : struct({ term: u16, from: u64 }),
+    version: u64,
+    suspended: bool,
+    key: hash,
+    name: bytes,
+    http: optional(bytes),
+  }),
+);
 
 /** As evidence carries it. */
-export const Carried = struct({ amendment: Signed, signatures: list(struct({ validator: u16, signature })) });
+export const Carried = struct({ amendment: Signed, signatures: list(struct({ validator: u32, signature })) });
 
 export function fromCarried({ amendment, signatures }: Decoded<typeof Carried>): SignedAmendment {
   const text = (bytes: Uint8Array) => new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
@@ -80,6 +85,8 @@ export function verifyAmendment(network: Signers, signed: SignedAmendment): Hex 
   const { amendment, signatures } = signed;
   const { bank, version, suspended, key, name, http = null } = amendment;
   ensure(amendment.network === network.id, "wrong_network", "the amendment is for another network");
+  const isOtherSubject = ["bank_key", "validator_key", "seat"].some((subject) => subject in amendment);
+  ensure(!isOtherSubject, "unsupported_subject", "this release takes only amendments about a bank");
   const shaped =
     isWithin(bank, 0, MAX_BANKS) &&
     isWithin(version, 1, 2 ** 32) &&
@@ -96,8 +103,9 @@ export function verifyAmendment(network: Signers, signed: SignedAmendment): Hex 
 
   const seen = new Set<number>();
   for (const consent of signatures) {
-    const { validator, signature } = consent ?? {};
+    const { validator, term = 0, signature } = consent ?? {};
     ensure(Number.isInteger(validator) && isHex(signature, 64), "malformed", "a signature is malformed");
+    ensure(term === 0 && validator < 65_536, "unknown_validator", `validator ${validator} has no such key`);
     network.validatorKey(validator);
     ensure(
       !seen.has(validator),
@@ -107,7 +115,12 @@ export function verifyAmendment(network: Signers, signed: SignedAmendment): Hex 
     seen.add(validator);
   }
   const texts = { name: utf8ToBytes(name), http: http === null ? null : utf8ToBytes(http) };
-  const hashed = digest("tl/amendment", Signed, { ...amendment, version: BigInt(version), ...texts });
+  const hashed = digest("tl/amendment", Signed, {
+    ...amendment,
+    version: BigInt(version),
+    change: null,
+    ...texts,
+  });
   for (const { validator, signature } of signatures) {
     const holds = signatureHolds(network.validatorKey(validator), "tl/amendment", hashed, signature);
     ensure(holds, "bad_signature", `the signature of validator ${validator} on the amendment does not hold`);

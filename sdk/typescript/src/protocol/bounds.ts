@@ -12,10 +12,10 @@ export interface Sway {
 }
 
 export class Quorum {
-  /** The votes that confirm a payment. */
+  /** The votes of one round that confirm a payment, or prove it dead. */
   readonly size: number;
-  /** The votes for rivals that kill one. */
-  readonly fatal: number;
+  /** The votes for a verdict that let an archive propose it in the next round. */
+  readonly support: number;
 
   constructor(
     readonly validators: number,
@@ -26,7 +26,7 @@ export class Quorum {
     ensure(counts, "malformed", "the fault limits are not counts");
     ensure(validators > 5 * byzantine + 3 * omission, "quorum", "n ≥ 5β + 3γ + 1 must hold");
     this.size = validators - byzantine - omission;
-    this.fatal = validators - this.size + byzantine + 1;
+    this.support = validators - this.size + byzantine + 1;
   }
 
   /** The median of the votes, if they are a quorum. */

@@ -27,7 +27,7 @@ class Input {
   }
 }
 
-export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
+export function encode<T>(codec: Pick<Codec<T>, "write">, value: T): Uint8Array {
   const out: number[] = [];
   codec.write(value, out);
   return Uint8Array.from(out);
@@ -79,6 +79,7 @@ const leb128: Codec<bigint> = {
 export const u64 = limited(leb128, (value) => value >= 0n && value <= U64_MAX, "an integer is out of range");
 const count = mapped(u64, Number, BigInt);
 export const u16 = limited(count, (value) => value <= 0xffff, "an index is out of range");
+export const u32 = limited(count, (value) => value <= 0xffff_ffff, "a number is out of range");
 
 const flag = limited(count, (value) => value <= 1, "a flag is neither 0 nor 1");
 export const bool = mapped(flag, Boolean, Number);
@@ -139,6 +140,28 @@ export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
     },
     read: (input) =>
       Object.fromEntries(entries.map(([name, field]) => [name, field.read(input)])) as Struct<F>,
+  };
+}
+
+/** A value that takes no bytes. */
+export function constant<T>(value: T): Codec<T> {
+  return { write: () => {}, read: () => value };
+}
+
+/** Some fields, and then others whose encoding depends on the first. */
+export function followedBy<A extends object, B extends object>(
+  first: Codec<A>,
+  rest: (first: A) => Codec<B>,
+): Codec<A & B> {
+  return {
+    write(value, out) {
+      first.write(value, out);
+      rest(value).write(value, out);
+    },
+    read(input) {
+      const value = first.read(input);
+      return { ...value, ...rest(value).read(input) };
+    },
   };
 }
 

@@ -1,14 +1,18 @@
 // Evidence (protocol §8): things that one validator signed, and that no honest validator signs together.
 
 import { ensure, TallylineError } from "../error.js";
+import { parseAccount } from "./account.js";
+import { verifyAllowance } from "./allowance.js";
 import { Carried, fromCarried, verifyAmendment } from "./amendment.js";
-import { type Decoded, type Hex, hash, struct, variants } from "./codec.js";
+import { firstYesAt } from "./ballot.js";
+import { constant, type Decoded, fixed, followedBy, type Hex, hash, struct, variants } from "./codec.js";
 import { Path } from "./merkle.js";
 import type { Network } from "./network.js";
-import { compete, Payment, parseAccount, paymentId, verifyAllowance, verifyPayment } from "./payment.js";
+import { Payment, paymentId, signatureHash, verifyPayment } from "./payment.js";
+import { areRivals } from "./rivals.js";
 import {
   bundleRoot,
-  ensureCovers,
+  ensureChoice,
   LogRecord,
   Seal,
   sameStamp,
@@ -19,7 +23,14 @@ import {
 } from "./vote.js";
 
 const SealOrVote = variants({ seal: { seal: Seal }, vote: { bundle: hash, vote: Vote } });
-const PaymentVote = struct({ payment: Payment, path: Path, vote: Vote });
+/** In format 1 the place was always that of the payment's own signature. */
+const PaymentVote = followedBy(struct({ payment: Payment }), ({ payment }) =>
+  struct({
+    signatureHash: payment.terms.format === 1 ? constant(payment.signature) : fixed(64),
+    path: Path,
+    vote: Vote,
+  }),
+);
 
 export const Evidence = variants({
   fork: { first: SealOrVote, second: SealOrVote },
@@ -30,6 +41,8 @@ export const Evidence = variants({
   invalid_vote: { only: PaymentVote },
   unlogged_vote: { record: LogRecord, bundle: hash, vote: Vote },
   forged_allowance: { only: PaymentVote, signed: Carried },
+  yes_and_no: { yes: PaymentVote, no: PaymentVote },
+  two_first_yeses: { first: PaymentVote, second: PaymentVote },
 });
 type Evidence = Decoded<typeof Evidence>;
 
@@ -74,42 +87,69 @@ function examine(network: Network, evidence: Evidence): Finding {
       const [a, b] = [cast(network, evidence.first), cast(network, evidence.second)];
       const sameVote =
         sameStamp(a, b) && a.sequence === b.sequence && a.timestamp === b.timestamp && a.index === b.index;
-      return [a.id === b.id && !sameVote, a, b];
+      return [a.id === b.id && a.round === 0 && b.round === 0 && !sameVote, a, b];
     }
     case "overlapping_votes": {
       const [a, b] = [cast(network, evidence.first), cast(network, evidence.second)];
-      return [a.id !== b.id && compete(a.terms, b.terms), a, b];
+      return [a.id !== b.id && a.round === b.round && areRivals(a.terms, b.terms), a, b];
     }
-    case "invalid_vote":
-      return [fails(() => verifyPayment(network, evidence.only.payment)), cast(network, evidence.only)];
+    case "invalid_vote": {
+      const { payment, signatureHash: asVoted } = evidence.only;
+      return [
+        asVoted === signatureHash(payment) && fails(() => verifyPayment(network, payment)),
+        cast(network, evidence.only),
+      ];
+    }
+    case "yes_and_no": {
+      const [a, b] = [cast(network, evidence.yes), cast(network, evidence.no, "no")];
+      return [a.id === b.id && a.round === b.round, a, b];
+    }
+    case "two_first_yeses": {
+      const [a, b] = [cast(network, evidence.first), cast(network, evidence.second)];
+      return [a.id === b.id && a.firstYes !== b.firstYes, a, b];
+    }
     case "unlogged_vote": {
       const { record, bundle, vote } = evidence;
       verifyRecord(network, record);
       verifyVote(network, bundle, vote);
-      const logged = record.stamps.some((stamp) => sameStamp(stamp, { bundle, exclusions: vote.exclusions }));
-      return [record.seal.header.sequence === vote.sequence && !logged, record.seal.header, vote];
+      const logged = record.stamps.some((stamp) => sameStamp(stamp, { bundle, ballot: vote.ballot }));
+      return [
+        vote.proof.kind !== "unlogged" && record.seal.header.sequence === vote.sequence && !logged,
+        record.seal.header,
+        vote,
+      ];
     }
     case "forged_allowance": {
       const [vote, signed] = [cast(network, evidence.only), fromCarried(evidence.signed)];
       const [{ payer, allowance }, { bank, key }] = [vote.terms, signed.amendment];
       const givesKey = parseAccount(payer).bank === bank && !fails(() => verifyAmendment(network, signed));
-      return [givesKey && fails(() => verifyAllowance(network, payer, allowance, key)), vote];
+      return [
+        givesKey && allowance.term === 0 && fails(() => verifyAllowance(network, vote.terms, key)),
+        vote,
+      ];
     }
   }
 }
 
 function verified(network: Network, said: Decoded<typeof SealOrVote>) {
+  const namesASeal = said.kind === "seal" || said.vote.proof.kind !== "unlogged";
+  ensure(namesASeal, "no_contradiction", "a vote that is in no log contradicts no seal");
   const sealHash: Hex | null =
     said.kind === "seal" ? verifySeal(network, said.seal) : verifyVote(network, said.bundle, said.vote);
   return { ...(said.kind === "seal" ? said.seal.header : said.vote), sealHash };
 }
 
-function cast(network: Network, { payment, path, vote }: Decoded<typeof PaymentVote>) {
-  const id = paymentId(network, payment.terms);
-  const bundle = bundleRoot(id, payment.signature, path);
+function cast(
+  network: Network,
+  { payment, vote, ...place }: Decoded<typeof PaymentVote>,
+  choice: "yes" | "no" = "yes",
+) {
+  const [id, { index }] = [paymentId(network, payment.terms), place.path];
+  const bundle = bundleRoot(id, place);
   verifyVote(network, bundle, vote);
-  ensureCovers(vote, path.index);
-  return { ...vote, id, bundle, index: path.index, terms: payment.terms };
+  ensureChoice(vote, index, choice);
+  const firstYes = firstYesAt(vote.ballot, index) ?? vote.timestamp;
+  return { ...vote, id, bundle, index, firstYes, round: vote.ballot.round, terms: payment.terms };
 }
 
 function fails(check: () => unknown): boolean {

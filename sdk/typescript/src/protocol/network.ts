@@ -123,9 +123,12 @@ export class Network {
     return `${decimals > 0 ? `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}` : digits} ${code}`;
   }
 
-  validatorKey(index: number): Hex {
+  /** What a validator signs names it as its index plus 65,536 times its term. So far each has only term 0. */
+  validatorKey(signer: number): Hex {
+    const index = signer % 65_536;
     const validator = this.validators[index];
     ensure(validator, "unknown_validator", `validator ${index} is not in the network`);
+    ensure(signer === index, "unknown_term", `validator ${index} has no such key`);
     return validator.key;
   }
 

@@ -1,18 +1,19 @@
 // Packed receipts (protocol §8): sealed votes that share their seals' leaves.
 
 import { ensure } from "../error.js";
-import { type Decoded, hash, list, signature, struct, U64_MAX, u16, u64 } from "./codec.js";
+import { Ballot } from "./ballot.js";
+import { type Decoded, hash, list, signature, struct, U64_MAX, u32, u64 } from "./codec.js";
 import { treePath } from "./merkle.js";
 import type { Network } from "./network.js";
-import { Payment, verifyPayment } from "./payment.js";
-import { type Endorsement, Place } from "./receipt.js";
-import { bundleRoot, exclusions, gap, MAX_SEAL_STAMPS, stampLeaf, type Vote } from "./vote.js";
+import { Payment, paymentId } from "./payment.js";
+import type { Endorsement } from "./receipt.js";
+import { bundleRoot, gap, MAX_SEAL_STAMPS, Place, stampLeaf, type Vote } from "./vote.js";
 
 const PackedVote = struct({
-  validator: u16,
+  validator: u32,
   sequence: u64,
   delay: u64,
-  exclusions,
+  ballot: Ballot,
   previous: hash,
   gap,
   before: list(u64),
@@ -44,11 +45,11 @@ export function unpack(network: Network, packed: Decoded<typeof PackedReceipt>):
     ensure(found, "bad_packing", WHY);
     return found;
   };
-  const id = verifyPayment(network, payment);
+  const id = paymentId(network, payment.terms);
   const parts = packed.parts.map(({ place, votes }) => {
-    const bundle = bundleRoot(id, place.signature, place.path);
+    const bundle = bundleRoot(id, place);
     const unpacked = votes.map(({ delay, before, after, previous, gap, signature, ...vote }): Vote => {
-      const own = stampLeaf({ bundle, exclusions: vote.exclusions });
+      const own = stampLeaf({ bundle, ballot: vote.ballot });
       const path = treePath([...before.map(leaf), own, ...after.map(leaf)], before.length);
       ensure(earliest + delay <= U64_MAX, "bad_packing", WHY);
       return {

@@ -22,6 +22,9 @@ export function trimmed(pasted: string): string {
 /** A code, such as an address or an id, which may also have been wrapped over lines or written in groups. */
 export const pastedCode = (text: string): string => trimmed(text).replace(BLANK, "");
 
+/** An order's label without the blanks around it, and with its accents stored in one way. */
+export const pastedLabel = (text: string): string => withoutMargins(text).normalize("NFC");
+
 /** Only ASCII changes, since the lower case of some other letters is in ASCII. */
 export const lowerCase = (text: string): string => text.replace(/[A-Z]+/g, (run) => run.toLowerCase());
 

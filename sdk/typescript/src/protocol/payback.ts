@@ -4,7 +4,6 @@ import { hex } from "@scure/base";
 import { ensure } from "../error.js";
 import type { Hex } from "./codec.js";
 import { isCancel, type Terms } from "./payment.js";
-import { NONCE } from "./request.js";
 
 export interface PayBack {
   /** The payment that is returned, whole or in part. */
@@ -33,26 +32,4 @@ export function payBackOf({ reference }: Pick<Terms, "reference">): PayBack | un
 
 export function canBePaidBack(terms: Terms): boolean {
   return !isCancel(terms) && !payBackOf(terms);
-}
-
-/**
- * The reference of a *keep*: a cancel of one unit, by which a till has the validators record that the request with this
- * reference is paid by `sale`, or has expired. It holds the request's nonce, and as much of the id as fits, or zeros.
- */
-export function keepReference(sale: Hex | undefined, request: Uint8Array): Hex {
-  return `fd${hex.encode(request.slice(-NONCE))}${sale ?? "00".repeat(32)}`.slice(0, 72);
-}
-
-/** Whether a keep says that its request is paid by `sale`, or, given none, that it has expired. */
-export function keepNames(keep: Hex, sale: Hex | undefined): boolean {
-  return (sale ?? "00".repeat(32)).startsWith(keep.slice(2 + 2 * NONCE));
-}
-
-export function isKeep(terms: Terms): boolean {
-  return isCancel(terms) && terms.reference.length === 36 && terms.reference[0] === 0xfd;
-}
-
-/** Whether a payment is a keep for the same request as the one with the reference `keep`. */
-export function isKeepLike(terms: Terms, keep: Hex): boolean {
-  return isKeep(terms) && hex.encode(terms.reference).startsWith(keep.slice(0, 2 + 2 * NONCE));
 }

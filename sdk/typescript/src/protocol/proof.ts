@@ -1,12 +1,17 @@
 // Proof files (protocol §8): what `tallyline verify` reads and the HTTP API serves.
 
 import { ensure } from "../error.js";
-import { type Decoded, decode, encode, hash, variants } from "./codec.js";
+import { type Decoded, decode, encode, hash, list, variants } from "./codec.js";
+import { type Dead, DeathProof, verifyDeath } from "./death.js";
 import { type Convicted, Evidence, verifyEvidence } from "./evidence.js";
 import type { Network } from "./network.js";
 import { PackedReceipt, unpack } from "./packed.js";
 import { parseId, proofBytes } from "./pasted.js";
-import { type Confirmed, type Dead, DeathProof, Endorsement, verifyDeath, verifyReceipt } from "./receipt.js";
+import { type Payment, paymentId } from "./payment.js";
+import { type Confirmed, Endorsement, verifyReceipt } from "./receipt.js";
+import { type Released, VoidVotes, verifyRelease } from "./release.js";
+import { areRivals } from "./rivals.js";
+import type { Vote } from "./vote.js";
 
 const MAGIC = "TLY1";
 
@@ -14,19 +19,22 @@ const Proof = variants({
   receipt: { receipt: Endorsement },
   death: { death: DeathProof },
   evidence: { evidence: Evidence },
-  release: {},
+  old_release: { payments: list(Endorsement) },
   packed: { packed: PackedReceipt },
+  release: { voids: list(VoidVotes) },
 });
 
 /** What a file proved, and the file, to keep or to show to someone else. */
-export type Verdict = (Confirmed | Dead | Convicted) & { proof: Uint8Array };
+export type Verdict = (Confirmed | Dead | Released | Convicted) & { proof: Uint8Array };
 /** How a payment ended. */
 export type Fate = Extract<Verdict, Confirmed | Dead>;
+/** What shows that some points of a line are spent or released. */
+export type Settlement = Extract<Verdict, Confirmed | Released>;
 /** A payment that is final. */
 export type Paid = Extract<Verdict, Confirmed>;
 
 /**
- * Checks a receipt, a proof of death or evidence, with nothing but the network file. Throws if it proves nothing. The proof may be
+ * Checks a receipt, a proof of death, a release or evidence, with nothing but the network file. Throws if it proves nothing. The proof may be
  * binary, hex, base64 or the API's JSON answer.
  */
 export function verifyProof(network: Network, saved: Uint8Array | string): Verdict {
@@ -39,7 +47,7 @@ export function verifyProof(network: Network, saved: Uint8Array | string): Verdi
   const id = decode(hash, proof.subarray(4, 36));
   ensure(id === network.id, "wrong_network", `the proof is for another network, ${id}`);
   const content = decode(Proof, proof.subarray(36));
-  ensure(content.kind !== "release", "malformed", "only `tallyline verify` reads a proof of a release");
+  ensure(content.kind !== "old_release", "old_format", "a release of format 1 counts for nothing");
   switch (content.kind) {
     case "receipt":
       return { ...verifyReceipt(network, content.receipt), proof };
@@ -47,6 +55,8 @@ export function verifyProof(network: Network, saved: Uint8Array | string): Verdi
       return { ...verifyReceipt(network, unpack(network, content.packed)), proof };
     case "death":
       return { ...verifyDeath(network, content.death), proof };
+    case "release":
+      return { ...verifyRelease(network, content.voids), proof };
     case "evidence":
       return { ...verifyEvidence(network, content.evidence), proof };
   }
@@ -56,22 +66,40 @@ export function verifyProof(network: Network, saved: Uint8Array | string): Verdi
 export function verifyFate(network: Network, id: string, proof: Uint8Array | string): Fate {
   const verdict = verifyProof(network, proof);
   ensure(
-    verdict.verdict !== "convicted" && verdict.id === parseId(id),
+    "id" in verdict && verdict.id === parseId(id),
     "wrong_payment",
     "the proof is not about this payment",
   );
   return verdict;
 }
 
-/** The votes in a payment's proof: its own if it is confirmed, and otherwise its rivals'. */
-export function endorsementsIn(network: Network, { proof }: Pick<Fate, "proof">): Endorsement[] {
+/** The proof of death that a verified receipt gives for its rival, or a verified release for a payment on its points. */
+export function deathBy(network: Network, payment: Payment, settlement: Settlement): Fate {
+  const [id, voids] = [paymentId(network, payment.terms), voidsIn(network, settlement.proof)];
+  const own = voids.find(({ endorsement }) => paymentId(network, endorsement.payment.terms) === id);
+  const counted = new Set<number>();
+  const isNew = ({ validator }: Vote) => !counted.has(validator) && counted.add(validator);
+  const rivals = voids
+    .map(({ endorsement }) => endorsement)
+    .filter((rival) => areRivals(rival.payment.terms, payment.terms))
+    .map(({ payment, parts }) => ({
+      payment,
+      parts: parts
+        .map(({ place, votes }) => ({ place, votes: votes.filter(isNew) }))
+        .filter(({ votes }) => votes.length > 0),
+    }))
+    .filter(({ parts }) => parts.length > 0);
+  const death = { payment, rivals: own?.rivals ?? rivals, noes: own?.noes ?? [] };
+  return { ...countDeath(network, id, death), proof: proofFile(network, { kind: "death", death }) };
+}
+
+/** The yeses in a release or a receipt, unverified, in the form in which a bank takes them. */
+export function voidsIn(network: Network, proof: Uint8Array): VoidVotes[] {
   const content = decode(Proof, proof.subarray(36));
-  if (content.kind === "packed") return [unpack(network, content.packed)];
-  return content.kind === "receipt"
-    ? [content.receipt]
-    : content.kind === "death"
-      ? content.death.rivals
-      : [];
+  if (content.kind === "packed")
+    return [{ endorsement: unpack(network, content.packed), rivals: [], noes: [] }];
+  if (content.kind === "receipt") return [{ endorsement: content.receipt, rivals: [], noes: [] }];
+  return content.kind === "release" ? content.voids : [];
 }
 
 export function proofFile(network: Network, content: Decoded<typeof Proof>): Uint8Array {

@@ -33,3 +33,18 @@ export function joined(ranges: readonly Range[], range: Range): Range[] {
   const end = greatest(range.end, touching.at(-1)?.end ?? range.end);
   return [...ranges.filter((it) => it.end < start), { start, end }, ...ranges.filter((it) => it.start > end)];
 }
+
+export const covers = (points: readonly Range[], range: Range): boolean =>
+  uncovered(range, points).length === 0;
+
+/** How many points there are in ranges that do not overlap. */
+export const total = (ranges: readonly Range[]): bigint =>
+  ranges.reduce((sum, { start, end }) => sum + end - start, 0n);
+
+/** The pieces of `whole`, lowest first, each of which lies wholly inside or outside every one of `ranges`. */
+export function cutAtEdges(whole: Range, ranges: readonly Range[]): Range[] {
+  const edges = new Set(ranges.flatMap(({ start, end }) => [start, end]));
+  const inside = [...edges].filter((edge) => whole.start < edge && edge < whole.end);
+  const ends = [...inside.sort((a, b) => Number(a - b)), whole.end];
+  return ends.map((end, index) => ({ start: ends[index - 1] ?? whole.start, end }));
+}

@@ -1,101 +1,78 @@
-// Receipts and proofs of death (protocol §8): the two ways in which a payment ends.
+// Receipts (protocol §8): a payment, and a quorum of yeses of one round.
 
 import { ensure } from "../error.js";
+import { firstYesAt } from "./ballot.js";
 import type { Sway, Votes } from "./bounds.js";
-import { type Decoded, type Hex, list, signature, struct } from "./codec.js";
-import { Path } from "./merkle.js";
+import { type Decoded, type Hex, list, struct } from "./codec.js";
 import type { Network } from "./network.js";
-import { compete, Payment, verifyPayment } from "./payment.js";
-import { bundleRoot, ensureCovers, Vote, verifyVote } from "./vote.js";
+import { Payment, verifyPayment } from "./payment.js";
+import { bundleRoot, ensureChoice, Place, Vote, verifyVote } from "./vote.js";
 
-export const Place = struct({ signature, path: Path });
+/** A payment's place in one bundle, and votes on that bundle. */
+export const Part = struct({ place: Place, votes: list(Vote) });
+export type Part = Decoded<typeof Part>;
 
-export const Endorsement = struct({
-  payment: Payment,
-  parts: list(struct({ place: Place, votes: list(Vote) })),
-});
+export const Endorsement = struct({ payment: Payment, parts: list(Part) });
+/** A payment, and yeses of one round. */
 export type Endorsement = Decoded<typeof Endorsement>;
-
-export const DeathProof = struct({ payment: Payment, rivals: list(Endorsement) });
-
-/** Votes for a payment that moves no money, and unless it is a cancel, the rivals of its proof of death. */
-export const VoidVotes = struct({ endorsement: Endorsement, rivals: list(Endorsement) });
-export type VoidVotes = Decoded<typeof VoidVotes>;
 
 /** The payment is final. */
 export interface Confirmed {
   verdict: "confirmed";
   id: Hex;
   payment: Payment;
+  /** It is 0 unless the vote was split. */
+  round: number;
   /** The median of these votes, in microseconds. Other readers may hold other votes; only `sway` binds. */
   timestamp: bigint;
   sway: Sway;
+  /** The time of each validator's first yes. */
   votes: Votes;
 }
 
-/** The payment can never be confirmed. */
-export interface Dead {
-  verdict: "dead";
-  id: Hex;
-  payment: Payment;
-  /** Valid payments by the same payer for some of the same money. */
-  rivals: Payment[];
-}
+export const votesIn = (parts: Part[]): Vote[] => parts.flatMap(({ votes }) => votes);
+export const roundOf = (parts: Part[]): number => parts[0]?.votes[0]?.ballot.round ?? 0;
 
-export function verifyReceipt(network: Network, receipt: Endorsement): Confirmed {
-  const { id, votes } = verifyEndorsement(network, receipt);
+export function verifyReceipt(network: Network, { payment, parts }: Endorsement): Confirmed {
+  const id = verifyPayment(network, payment);
+  const votes = verifyParts(network, id, parts, "yes");
   const timestamp = network.quorum.confirmed(votes);
-  const held = votes.filter((vote) => vote !== null).length;
-  ensure(timestamp !== null, "too_few_votes", `${held} votes are too few: ${network.quorum.size} are needed`);
+  const few = `${votesIn(parts).length} votes are too few: ${network.quorum.size} are needed`;
+  ensure(timestamp !== null, "too_few_votes", few);
   return {
     verdict: "confirmed",
     id,
-    payment: receipt.payment,
+    payment,
+    round: roundOf(parts),
     timestamp,
     sway: network.quorum.sway(votes),
     votes,
   };
 }
 
-export function verifyDeath(network: Network, { payment, rivals }: Decoded<typeof DeathProof>): Dead {
-  const listed = rivals.flatMap((rival) => rival.parts).reduce((sum, part) => sum + part.votes.length, 0);
-  ensure(listed <= network.validators.length, "too_many_votes", "the proof has more votes than any needs");
+/** Checks yeses that need not be a quorum, and returns their payment's id. */
+export function verifyEndorsement(network: Network, { payment, parts }: Endorsement): Hex {
   const id = verifyPayment(network, payment);
-  const against = new Set<number>();
-  for (const rival of rivals) {
-    ensure(rival.parts.length > 0, "no_votes", "a rival is listed with no votes");
-    const isRival =
-      verifyEndorsement(network, rival).id !== id && compete(rival.payment.terms, payment.terms);
-    ensure(isRival, "not_a_rival", "a payment offered as a rival does not compete for the same money");
-    for (const vote of rival.parts.flatMap((part) => part.votes)) against.add(vote.validator);
-  }
-  const { fatal } = network.quorum;
-  ensure(against.size >= fatal, "too_few_votes", `${against.size} votes are too few: ${fatal} are needed`);
-  return { verdict: "dead", id, payment, rivals: rivals.map((rival) => rival.payment) };
+  verifyParts(network, id, parts, "yes");
+  return id;
 }
 
-/** The validators that vote in an endorsement. */
-export const votersIn = ({ parts }: Endorsement) =>
-  parts.flatMap(({ votes }) => votes.map((it) => it.validator));
-
-export function verifyEndorsement(
-  network: Network,
-  { payment, parts }: Endorsement,
-): { id: Hex; votes: Votes } {
-  const id = verifyPayment(network, payment);
+/** Checks that different validators made this choice for the payment `id`, all in one round. */
+export function verifyParts(network: Network, id: Hex, parts: Part[], choice: "yes" | "no"): Votes {
   const timestamps: (bigint | null)[] = network.validators.map(() => null);
   const cast = parts.flatMap(({ place, votes }) => {
     ensure(votes.length > 0, "no_votes", "a bundle is listed with no votes");
-    const bundle = bundleRoot(id, place.signature, place.path);
+    const bundle = bundleRoot(id, place);
     return votes.map((vote) => {
-      const { validator } = vote;
+      const { validator, ballot } = vote;
       network.validatorKey(validator);
       ensure(timestamps[validator] === null, "repeated_validator", `validator ${validator} is counted twice`);
-      ensureCovers(vote, place.path.index);
-      timestamps[validator] = vote.timestamp;
+      ensureChoice(vote, place.path.index, choice);
+      ensure(ballot.round === roundOf(parts), "wrong_round", "the votes are not all of one round");
+      timestamps[validator] = firstYesAt(ballot, place.path.index) ?? vote.timestamp;
       return { bundle, vote };
     });
   });
   for (const { bundle, vote } of cast) verifyVote(network, bundle, vote);
-  return { id, votes: timestamps };
+  return timestamps;
 }

@@ -1,61 +1,99 @@
 // Payment requests (protocol §9): what a till shows a payer, as a URI or its QR code. The network never sees one.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import encodeQR from "qr";
 import { ensure } from "../error.js";
-import type { Quorum, Votes } from "./bounds.js";
-import { U64_MAX } from "./codec.js";
+import { Account, parseAddress } from "./account.js";
+import { bytes, type Hex, hash, struct, U64_MAX, u32, u64 } from "./codec.js";
 import type { Network } from "./network.js";
 import { lowerCase, trimmed } from "./pasted.js";
-import { type Account, parseAddress } from "./payment.js";
-import type { SecretKey } from "./signature.js";
+import { isTransfer, MAX_REFERENCE_BYTES, type Terms } from "./payment.js";
+import { greatest } from "./range.js";
+import { digest, type SecretKey } from "./signature.js";
 
 export interface PaymentRequest {
   payee: Account;
   /** In minor units. */
   amount: bigint;
-  /** Text of 1 to 36 bytes, by which a payment names this request. */
+  /** The text by which a payment names this request. It holds the order's label, the expiry, the lifetime and a nonce. */
   reference: string;
-  /** Microseconds since the Unix epoch. From then on a wallet refuses it, and the till pays back what still comes. */
+  /** Microseconds since the Unix epoch. A payer sets its deadline no later than this. */
   expiresAt: bigint;
 }
 
-/** How many unguessable characters end a request's reference. They are 65 bits. */
-export const NONCE = 13;
-/** The bytes that a reference has left for the label, beside those and a dot. */
-const STEM = 22;
-
-/** No payer can guess it, and a till that has lost a request makes the same one again. */
-export function nonceFor(key: SecretKey, amount: bigint, label: string): Uint8Array {
-  const secret = sha256(concatBytes(utf8ToBytes("\x0atl/request"), hexToBytes(key.seed())));
-  const price = hexToBytes(BigInt.asUintN(64, amount).toString(16).padStart(16, "0"));
-  return sha256(concatBytes(secret, price, utf8ToBytes(label))).subarray(0, NONCE);
+/** What a request's reference says, but for its nonce. */
+export interface RequestName {
+  /** The order's label, or its hash if it is long. */
+  stem: string;
+  expiresAt: bigint;
+  lifetimeS: number;
 }
 
-/** The reference of a new request: the merchant's label, or its hash if it is long, then a dot and a nonce. */
-export function referenceFor(label: string, nonce: Uint8Array): string {
+const NONCE_CHARACTERS = 20;
+const MAX_STEM_BYTES = 40;
+const REFERENCE = /^(.+)\.(0|[1-9][0-9]*)\.([1-9][0-9]*)\.[a-z2-7]{20}$/s;
+
+const NonceInput = struct({
+  secret: hash,
+  payee: Account,
+  amount: u64,
+  stem: bytes,
+  expiresAt: u64,
+  lifetimeS: u32,
+});
+
+const letters = (bytes: Uint8Array) =>
+  Array.from(bytes, (byte) => "abcdefghijklmnopqrstuvwxyz234567"[byte % 32]).join("");
+
+/** What lets a terminal make and recognise the account's requests. It can spend nothing. */
+export function requestSecretOf(key: SecretKey): Hex {
+  return bytesToHex(sha256(concatBytes(utf8ToBytes("\x0atl/request"), hexToBytes(key.seed()))));
+}
+
+export function stemOf(label: string): string {
   ensure(/^[^\ufffd\p{Surrogate}]+$/u.test(label), "malformed", "a request's label is text, and not empty");
-  const letters = (bytes: Uint8Array) =>
-    Array.from(bytes, (byte) => "abcdefghijklmnopqrstuvwxyz234567"[byte % 32]).join("");
   const bytes = utf8ToBytes(label);
-  return `${bytes.length <= STEM ? label : letters(sha256(bytes).subarray(0, STEM))}.${letters(nonce)}`;
+  return bytes.length <= MAX_STEM_BYTES ? label : letters(sha256(bytes));
 }
 
-/** What comes before the dot of such a reference. */
-export function stemOf(reference: string): string {
-  return reference.slice(0, -NONCE - 1);
+/** No payer can guess its nonce, and any terminal that has the secret makes the same one. */
+export function makeRequest(secret: Hex, payee: Account, amount: bigint, name: RequestName): PaymentRequest {
+  const { stem, expiresAt, lifetimeS } = name;
+  const hashed = digest("tl/nonce", NonceInput, { ...name, secret, payee, amount, stem: utf8ToBytes(stem) });
+  const nonce = letters(hexToBytes(hashed).subarray(0, NONCE_CHARACTERS));
+  return { payee, amount, reference: `${stem}.${expiresAt}.${lifetimeS}.${nonce}`, expiresAt };
 }
 
-/** How a receipt's votes stand to a request's expiry. No payment has both a timely receipt and a late one. */
-export function timeliness(
-  quorum: Quorum,
-  votes: Votes,
-  expiresAt: bigint,
-): "timely" | "straddling" | "late" {
-  const before = votes.filter((vote) => vote !== null && vote < expiresAt).length;
-  if (before >= quorum.size - quorum.byzantine) return "timely";
-  return before > quorum.byzantine ? "straddling" : "late";
+/** What a reference says, if it has the shape of a request's. */
+export function parseReference(reference: Uint8Array): RequestName | undefined {
+  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(reference);
+  const [, stem, expiry = "", lifetime = ""] = text.match(REFERENCE) ?? [];
+  if (!stem || utf8ToBytes(stem).length > MAX_STEM_BYTES || !equalBytes(utf8ToBytes(text), reference))
+    return undefined;
+  const name = { stem, expiresAt: BigInt(expiry), lifetimeS: Number(lifetime) };
+  return name.expiresAt <= U64_MAX && name.lifetimeS < 2 ** 32 ? name : undefined;
+}
+
+/** When the request's lifetime begins. */
+export function opensAt({ expiresAt, lifetimeS }: RequestName): bigint {
+  return greatest(0n, expiresAt - BigInt(lifetimeS) * 1_000_000n);
+}
+
+/** How a payment stands to the requests of whoever has a secret. No disk's age changes that. */
+export type Fit = "right" | "wrong_dates" | "unrelated";
+
+export function fitOf(secret: Hex, payee: Account, terms: Terms): Fit {
+  const name = isTransfer(terms) && terms.payee === payee ? parseReference(terms.reference) : undefined;
+  if (
+    !name ||
+    !equalBytes(utf8ToBytes(makeRequest(secret, payee, terms.amount, name).reference), terms.reference)
+  )
+    return "unrelated";
+  const isInTime =
+    opensAt(name) <= terms.issuedAt && greatest(terms.issuedAt, terms.deadline) <= name.expiresAt;
+  return isInTime ? "right" : "wrong_dates";
 }
 
 export function requestUri(
@@ -102,11 +140,14 @@ export function parseRequest(network: Network, uri: string): PaymentRequest {
   ensure(amount > 0n, "malformed", malformed("amount"));
   // A decoder puts U+FFFD in place of bytes that are not text.
   ensure(
-    /^[^\ufffd]+$/.test(reference) && utf8ToBytes(reference).length <= 36,
+    /^[^\ufffd]+$/.test(reference) && utf8ToBytes(reference).length <= MAX_REFERENCE_BYTES,
     "malformed",
     malformed("reference"),
   );
-  return { payee, amount, reference, expiresAt: number("expires_at") };
+  const expiresAt = number("expires_at");
+  const named = parseReference(utf8ToBytes(reference))?.expiresAt ?? expiresAt;
+  ensure(named === expiresAt, "malformed", malformed("expires_at"));
+  return { payee, amount, reference, expiresAt };
 }
 
 /** The QR code of a request's URI, as an SVG image. It is black on nothing, so put it on white. */

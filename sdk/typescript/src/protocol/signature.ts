@@ -1,22 +1,22 @@
 // Labelled hashes and signatures (protocol §2).
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToNumberLE } from "@noble/curves/utils.js";
-import { sha256, sha512 } from "@noble/hashes/sha2.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { type Codec, encode, type Hex, hash } from "./codec.js";
 import { parseId } from "./pasted.js";
 
 export type Label =
-  `tl/${"network" | "amendment" | "allowance" | "payment" | "leaf/pay" | "leaf/stamp" | "node" | "root" | "seal" | "vote"}`;
+  | `tl/${"amendment" | "allowance" | "payment" | "seal" | "vote" | "no" | "expiry"}`
+  | `tl/${"network" | "terms" | "signature" | "run" | "nonce" | "leaf/pay" | "leaf/stamp" | "node" | "root"}`;
 
 function labelled(label: Label, data: Uint8Array): Uint8Array {
   return concatBytes(Uint8Array.of(label.length), utf8ToBytes(label), data);
 }
 
 /** The hash of a value's encoding. */
-export function digest<T>(label: Label, codec: Codec<T>, value: T): Hex {
+export function digest<T>(label: Label, codec: Pick<Codec<T>, "write">, value: T): Hex {
   return hex.encode(sha256(labelled(label, encode(codec, value))));
 }
 
@@ -62,21 +62,5 @@ export class SecretKey {
 
   sign(label: Label, signed: Hex): Hex {
     return hex.encode(ed25519.sign(labelled(label, hex.decode(signed)), this.#seed));
-  }
-
-  /**
-   * Another signature of the same hash for each salt of 32 bytes. It is RFC 8032's signing, with the salt hashed into the nonce
-   * between the secret prefix and the message, which the library does not offer. So the nonce is still secret, and no two
-   * messages share one.
-   */
-  signSalted(label: Label, signed: Hex, salt: Hex): Hex {
-    const { BASE, Fn } = ed25519.Point;
-    const toScalar = (...parts: Uint8Array[]) => Fn.create(bytesToNumberLE(sha512(concatBytes(...parts))));
-    const { prefix, scalar, pointBytes } = ed25519.utils.getExtendedPublicKey(this.#seed);
-    const message = labelled(label, hex.decode(signed));
-    const nonce = toScalar(prefix, encode(hash, salt), message);
-    const commitment = BASE.multiply(nonce).toBytes();
-    const response = Fn.create(nonce + toScalar(commitment, pointBytes, message) * scalar);
-    return hex.encode(concatBytes(commitment, Fn.toBytes(response)));
   }
 }

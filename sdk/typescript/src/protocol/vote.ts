@@ -1,18 +1,17 @@
 // What validators sign: stamps, seals and votes (protocol §6).
 
-import { equalBytes } from "@noble/curves/utils.js";
 import { ensure } from "../error.js";
+import { Ballot, choiceAt } from "./ballot.js";
 import {
-  bytes,
   type Decoded,
+  fixed,
   type Hex,
   hash,
-  limited,
   list,
   optional,
   signature,
   struct,
-  u16,
+  u32,
   u64,
   variants,
 } from "./codec.js";
@@ -22,15 +21,10 @@ import { digest, type Label, signatureHolds } from "./signature.js";
 
 export const MAX_SEAL_STAMPS = 1024;
 
-export const exclusions = limited(
-  bytes,
-  (bitmap) => bitmap.length <= 128 && bitmap.at(-1) !== 0,
-  "exclusions are too long, or end in a zero byte",
-);
 export const gap = optional(struct({ from: u64, to: u64 }));
-const position = { validator: u16, sequence: u64, timestamp: u64 };
+const position = { validator: u32, sequence: u64, timestamp: u64 };
 
-export const Stamp = struct({ bundle: hash, exclusions });
+export const Stamp = struct({ bundle: hash, ballot: Ballot });
 export type Stamp = Decoded<typeof Stamp>;
 
 const SealHeader = struct({ ...position, previous: hash, stamps: hash, gap });
@@ -40,28 +34,39 @@ export type Seal = Decoded<typeof Seal>;
 export const LogRecord = struct({ seal: Seal, stamps: list(Stamp) });
 export type LogRecord = Decoded<typeof LogRecord>;
 
-const proof = variants({ signed: { signature }, sealed: { previous: hash, gap, path: Path, signature } });
-export const Vote = struct({ ...position, exclusions, proof });
+const proof = variants({
+  signed: { signature },
+  sealed: { previous: hash, gap, path: Path, signature },
+  unlogged: { signature },
+});
+export const Vote = struct({ ...position, ballot: Ballot, proof });
 export type Vote = Decoded<typeof Vote>;
 
-const PaymentLeaf = struct({ id: hash, signature });
+export const Place = struct({ signatureHash: fixed(64), path: Path });
+/** Where a payment sits in a bundle. */
+export type Place = Decoded<typeof Place>;
+
+const PaymentLeaf = struct({ id: hash, signatureHash: fixed(64) });
 const BoundHeader = struct({ network: hash, header: SealHeader });
 const BoundVote = struct({ network: hash, ...position, leaf: hash });
 
 export const stampLeaf = (stamp: Stamp) => digest("tl/leaf/stamp", Stamp, stamp);
 
-export function sameStamp(a: Stamp, b: Stamp): boolean {
-  return a.bundle === b.bundle && equalBytes(a.exclusions, b.exclusions);
+export const sameStamp = (a: Stamp, b: Stamp): boolean => stampLeaf(a) === stampLeaf(b);
+
+/** The root of the bundle that has the payment `id` in this place. */
+export function bundleRoot(id: Hex, { signatureHash, path }: Place): Hex {
+  return pathRoot(path, digest("tl/leaf/pay", PaymentLeaf, { id, signatureHash }));
 }
 
-/** The root of the bundle that has the payment `id`, with this signature, at the start of `path`. */
-export function bundleRoot(id: Hex, signature: Hex, path: Path): Hex {
-  return pathRoot(path, digest("tl/leaf/pay", PaymentLeaf, { id, signature }));
-}
-
-export function ensureCovers({ validator, exclusions }: Vote, index: number): void {
-  const leftOut = ((exclusions[index >> 3] ?? 0) >> (index & 7)) & 1;
-  ensure(!leftOut, "excluded", `the vote of validator ${validator} leaves the payment out`);
+/** A vote that is in no log is never a yes, whatever its ballot. */
+export function ensureChoice({ validator, ballot, proof }: Vote, index: number, choice: "yes" | "no"): void {
+  const holds = choiceAt(ballot, index) === choice && (choice === "no" || proof.kind !== "unlogged");
+  ensure(
+    holds,
+    choice === "yes" ? "excluded" : "not_a_no",
+    `the vote of validator ${validator} is not a ${choice} for the payment`,
+  );
 }
 
 /** Checks a seal, and returns its hash. */
@@ -83,8 +88,8 @@ export function verifyRecord(network: Network, { seal, stamps }: LogRecord): voi
 
 /** Checks a vote on `bundle`, and returns its seal's hash if its form shows that. */
 export function verifyVote(network: Network, bundle: Hex, vote: Vote): Hex | null {
-  const { proof, exclusions, ...position } = vote;
-  const leaf = stampLeaf({ bundle, exclusions });
+  const { proof, ballot, ...position } = vote;
+  const leaf = stampLeaf({ bundle, ballot });
   if (proof.kind === "sealed") {
     const header = {
       ...position,
@@ -94,8 +99,14 @@ export function verifyVote(network: Network, bundle: Hex, vote: Vote): Hex | nul
     };
     return verifySeal(network, { header, signature: proof.signature });
   }
-  const signed = digest("tl/vote", BoundVote, { network: network.id, ...position, leaf });
-  ensureSigned(network, vote.validator, "tl/vote", signed, proof.signature);
+  ensure(
+    proof.kind === "signed" || ballot.round === 0,
+    "wrong_round",
+    "only noes of round 0 stay out of the log",
+  );
+  const label = proof.kind === "signed" ? "tl/vote" : "tl/no";
+  const signed = digest(label, BoundVote, { network: network.id, ...position, leaf });
+  ensureSigned(network, vote.validator, label, signed, proof.signature);
   return null;
 }
 

@@ -1,0 +1,93 @@
+// Searching the archives for confirmed payments. Anyone can use any reference, so only receipts are believed.
+
+import { ensure, TallylineError } from "../error.js";
+import { decode, type Hex } from "../protocol/codec.js";
+import type { Network } from "../protocol/network.js";
+import { payBackOf } from "../protocol/payback.js";
+import { Payment, paymentId, type Terms } from "../protocol/payment.js";
+import { type Paid, verifyFate } from "../protocol/proof.js";
+import { callWhenFree, hearMost, isMost } from "./archives.js";
+import { ANSWER_WITHIN_MS, cursorFrom, fromBase64 } from "./http.js";
+import { pause, Scope } from "./time.js";
+
+const PAGE = 500;
+/** So that a liar's endless pages cost little. */
+const BETWEEN_PAGES_MS = 20;
+
+export interface Search {
+  query: Record<string, string>;
+  /** Whether a listed payment's receipt is to be fetched. */
+  isWanted: (id: Hex, terms: Terms) => boolean;
+  onFound: (paid: Paid) => unknown;
+}
+
+type Page = { payments: { payment: string }[]; next: string | null };
+
+/** Reads one archive's answer to its end. An archive that is slow is given ever longer. */
+export async function search(
+  network: Network,
+  archive: string,
+  { query, isWanted, onFound }: Search,
+  signal: AbortSignal,
+): Promise<void> {
+  let withinMs = ANSWER_WITHIN_MS;
+  const get = <T>(path: string): Promise<T> =>
+    callWhenFree<T>(archive, path, signal, withinMs).catch((error) => {
+      if (!(error instanceof TallylineError && error.code === "unreachable" && error.members.isLate))
+        throw error;
+      withinMs *= 2;
+      return get(path);
+    });
+  for (let cursor = ""; ; await pause(BETWEEN_PAGES_MS, signal)) {
+    const { payments, next } = await get<Page>(
+      `/v1/payments?${new URLSearchParams({ ...query, cursor, limit: String(PAGE) })}`,
+    );
+    ensure(payments.length <= PAGE, "malformed", `${archive} lists too much`);
+    for (const { terms } of payments.map(({ payment }) => decode(Payment, fromBase64(payment)))) {
+      const id = paymentId(network, terms);
+      if (!isWanted(id, terms)) continue;
+      const fate = verifyFate(
+        network,
+        id,
+        fromBase64((await get<{ proof: string }>(`/v1/payments/${id}/receipt`)).proof),
+      );
+      ensure(fate.verdict === "confirmed", "malformed", `${archive} has no receipt for what it lists`);
+      await onFound(fate);
+    }
+    if (next === null) return;
+    cursor = cursorFrom(next);
+  }
+}
+
+/** The terms of one payment's confirmed pay-backs, by their ids. */
+export type PayBacks = Map<Hex, Terms>;
+
+export const returnedBy = (payBacks: PayBacks): bigint =>
+  [...payBacks.values()].reduce((sum, { amount }) => sum + amount, 0n);
+
+/** Adds to `found` the pay-backs of a payment that the archives have. Says whether at least half of them answered in time. */
+export async function fetchPayBacks(
+  network: Network,
+  archives: readonly string[],
+  original: { id: Hex; terms: Terms },
+  found: PayBacks,
+  patienceMs: number,
+  signal?: AbortSignal,
+): Promise<boolean> {
+  const { payer, payee } = original.terms;
+  const wanted: Search = {
+    query: { pays_back: original.id },
+    isWanted: (id, terms) =>
+      !found.has(id) &&
+      terms.payer === payee &&
+      terms.payee === payer &&
+      payBackOf(terms)?.original === original.id,
+    onFound: ({ id, payment }) => found.set(id, payment.terms),
+  };
+  const scope = new Scope(signal).endAfter(patienceMs);
+  const heard = await hearMost(archives, scope.signal, (archive, signal) =>
+    search(network, archive, wanted, signal),
+  );
+  scope.end();
+  return isMost(heard, archives);
+}

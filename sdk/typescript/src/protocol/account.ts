@@ -1,0 +1,46 @@
+// Accounts and their addresses (protocol §4).
+
+import { bech32m, hex } from "@scure/base";
+import { ensure } from "../error.js";
+import { type Hex, hash, mapped, struct, u16 } from "./codec.js";
+import { lowerCase, pastedCode } from "./pasted.js";
+
+/** A key at a bank, written as an address: `tl1…`. Each account has one spelling, so `===` compares them. */
+export type Account = string;
+
+export function accountOf(bank: number, key: Hex): Account {
+  ensure(
+    bank === (bank & 0xffff) && /^[0-9a-f]{64}$/.test(key),
+    "malformed",
+    "expected a bank's index and a key",
+  );
+  return bech32m.encode("tl", bech32m.toWords(Uint8Array.of(bank >> 8, bank & 0xff, ...hex.decode(key))));
+}
+
+/** Refuses an address with a typo as `mistyped`. Call it on what people type, to tell them at once. */
+export function parseAccount(address: string): { bank: number; key: Hex } {
+  const shape = "an address is 64 letters and digits, and starts with `tl1`";
+  const account = typeof address === "string" ? lowerCase(pastedCode(address)) : "";
+  ensure(account.length === 64 && account.startsWith("tl1"), "malformed", shape);
+  const checked = bech32m.decodeUnsafe(account);
+  ensure(
+    checked,
+    "mistyped",
+    "the address is mistyped (its checksum is wrong), so ask its owner for it again",
+  );
+  const data = bech32m.fromWordsUnsafe(checked.words);
+  ensure(data && checked.prefix === "tl", "malformed", shape);
+  return { bank: new DataView(data.buffer, data.byteOffset).getUint16(0), key: hex.encode(data.subarray(2)) };
+}
+
+/** The one spelling of an address, however it was pasted. */
+export function parseAddress(address: string): Account {
+  const { bank, key } = parseAccount(address);
+  return accountOf(bank, key);
+}
+
+export const Account = mapped(
+  struct({ bank: u16, key: hash }),
+  ({ bank, key }) => accountOf(bank, key),
+  parseAccount,
+);

@@ -1,0 +1,110 @@
+// What the archives can show of a request: a payment for its order, or that it has expired.
+
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { call, fromBase64 } from "../client/http.js";
+import { search } from "../client/search.js";
+import { backoffMs, pause, Scope } from "../client/time.js";
+import { decode, type Hex } from "../protocol/codec.js";
+import { SignedExpiry, verifyExpiry } from "../protocol/expiry.js";
+import type { Network } from "../protocol/network.js";
+import type { Terms } from "../protocol/payment.js";
+import type { Paid } from "../protocol/proof.js";
+import { type PaymentRequest, parseReference } from "../protocol/request.js";
+
+/** How long an archive is asked to wait for a request to end. */
+const LONG_POLL_MS = 1000;
+
+/** Why a request whose time is up is still open. The `message` says what its owner can do. */
+export interface Holdup {
+  for: keyof typeof HOLDUPS;
+  message: string;
+}
+
+/** The most telling first. */
+const HOLDUPS = {
+  payment:
+    "a payment for it has some votes, and has not ended; it ends by itself once enough validators are up",
+  validators:
+    "too few validators have passed its expiry; they may be down, or this machine's clock may be fast",
+  archives:
+    "fewer than a majority of the archives have signed that it expired; see that they are up and have caught up",
+};
+
+export interface Inquirer {
+  network: Network;
+  archives: readonly string[];
+  /** Whether it is a right payment that the till lacks. */
+  isWanted: (id: Hex, terms: Terms) => boolean;
+  onFound: (paid: Paid) => Promise<void>;
+  onSetback?: (server: string, error: unknown) => void;
+}
+
+type Answer =
+  { state: "expired"; statement: string } | { state: "paid" } | { state: "open"; waits_for: string };
+
+/** The questions about one request. They go on by themselves, so a caller's patience bounds only its own wait. */
+export class Inquiry {
+  /** What each archive last waited for. */
+  readonly #awaited = new Map<string, string>();
+  /** The archives, by their places in the network file, that have signed the expiry and then shown the order's payments. */
+  readonly #signers = new Set<number>();
+
+  constructor(
+    private readonly till: Inquirer,
+    private readonly request: PaymentRequest,
+  ) {}
+
+  get holdup(): Holdup | undefined {
+    const awaited = [...this.#awaited.values()];
+    const reason = (["payment", "validators"] as const).find((it) => awaited.includes(it)) ?? "archives";
+    return awaited.length > 0 ? { for: reason, message: HOLDUPS[reason] } : undefined;
+  }
+
+  /** Asks until the request is proved to have expired, or the signal aborts. Says which. */
+  async proveExpiry(signal: AbortSignal, onHoldup: () => void): Promise<boolean> {
+    const scope = new Scope(signal);
+    const isProved = () => 2 * this.#signers.size > this.till.network.archives.length;
+    const persist = async (archive: string) => {
+      for (let asked = 0; !scope.signal.aborted; await pause(backoffMs(asked++), scope.signal)) {
+        const awaited = await this.#ask(archive, scope.signal).catch((error) => {
+          if (!scope.signal.aborted) this.till.onSetback?.(archive, error);
+          return "archives";
+        });
+        if (isProved()) scope.end();
+        if (scope.signal.aborted) return;
+        // Its signature stands. If the others' do not follow soon, they are what is missing.
+        if (!awaited) await pause(LONG_POLL_MS, scope.signal);
+        this.#awaited.set(archive, awaited ?? "archives");
+        if (!scope.signal.aborted) onHoldup();
+        if (!awaited) return;
+      }
+    };
+    await Promise.all(this.till.archives.map(persist)).finally(scope.end);
+    return isProved();
+  }
+
+  /** Returns what the archive waits for, unless it has signed. */
+  async #ask(archive: string, signal: AbortSignal): Promise<string | undefined> {
+    const [{ network }, { payee }, amount] = [this.till, this.request, String(this.request.amount)];
+    const reference = utf8ToBytes(this.request.reference);
+    const query = new URLSearchParams({
+      payee,
+      amount,
+      reference: hex.encode(reference),
+      wait_ms: String(LONG_POLL_MS),
+    });
+    const answer = await call<Answer>(archive, `/v1/expiry?${query}`, { signal });
+    if (answer.state === "open") return String(answer.waits_for);
+    const signer =
+      answer.state === "expired"
+        ? verifyExpiry(network, this.request, decode(SignedExpiry, fromBase64(answer.statement)))
+        : undefined;
+    // The order may have been paid under a request that this till has lost.
+    const label = hex.encode(utf8ToBytes(parseReference(reference)?.stem ?? ""));
+    await search(network, archive, { ...this.till, query: { label, payee, amount } }, signal);
+    if (signer === undefined) return "archives";
+    this.#signers.add(signer);
+    return undefined;
+  }
+}

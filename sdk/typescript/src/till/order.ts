@@ -1,0 +1,63 @@
+// Whether an order is paid, and what each payment that names it is. No I/O and no clock.
+//
+// Whether a payment is right depends only on its terms and the shop's secret, so no till's disk or clock changes that. What a till
+// remembers only chooses which of several right payments it calls the sale. Two tills may choose differently. That loses nothing,
+// since a wallet returns a right payment only while another has not gone back.
+
+import { type PayBacks, returnedBy } from "../client/search.js";
+import type { Hex } from "../protocol/codec.js";
+import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
+import type { Terms } from "../protocol/payment.js";
+import { referenceText } from "../protocol/reference.js";
+import type { Fit, PaymentRequest } from "../protocol/request.js";
+
+/**
+ * What a payment is to a till. The last three are paid back. One that names no request is `doubtful` until the bank has ruled out
+ * that it went back for coming before the account was opened. One is `late` if its payer let it outlive its request.
+ */
+export type Disposition = "unrequested" | "doubtful" | "paid" | "late" | "duplicate" | "wrong_amount";
+
+/** A payment whose receipt the till has saved. */
+export interface Received {
+  id: Hex;
+  terms: Terms;
+}
+
+/** All that a till knows of one label. */
+export class OrderRecord {
+  /** Oldest first. They all have one amount. */
+  readonly requests: PaymentRequest[] = [];
+  /** The references of those that are proved to have expired. */
+  readonly expired = new Set<string>();
+  /** The right payments, in the order in which they came. */
+  readonly payments: Received[] = [];
+
+  constructor(private readonly payBacksOf: (id: Hex) => PayBacks) {}
+
+  /** The right payments of this amount. */
+  paymentsOf(amount: bigint): Received[] {
+    return this.payments.filter(({ terms }) => terms.amount === amount);
+  }
+
+  /** The payment that the shop keeps. If it has kept none, this is one that it refunded and did not turn down. */
+  sale(amount: bigint): Received | undefined {
+    const right = this.paymentsOf(amount);
+    const isKept = ({ id }: Received) => returnedBy(this.payBacksOf(id)) < amount;
+    return right.find(isKept) ?? right.find(({ id }) => !this.#wasTurnedDown(id)) ?? right[0];
+  }
+
+  disposition({ id, terms }: Received, fit: Fit): Disposition {
+    if (fit === "wrong_dates") return "late";
+    if (fit === "right")
+      return this.sale(terms.amount)?.id === id && !this.#wasTurnedDown(id) ? "paid" : "duplicate";
+    const named = this.requests.find(({ reference }) => reference === referenceText(terms.reference));
+    // If this till has lost the request, the pay-back shows that a till once held it.
+    return (named && named.amount !== terms.amount) || this.#wasTurnedDown(id)
+      ? "wrong_amount"
+      : "unrequested";
+  }
+
+  #wasTurnedDown(id: Hex): boolean {
+    return [...this.payBacksOf(id).values()].some((terms) => payBackOf(terms)?.number === AUTOMATIC);
+  }
+}

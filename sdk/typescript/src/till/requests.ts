@@ -1,0 +1,200 @@
+// A till's orders, and the payment requests that it has opened for them.
+//
+// A change takes effect before anything is awaited, so no other call can decide otherwise, and is durable before anyone hears of it.
+
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import type { PayBacks } from "../client/search.js";
+import { Scope } from "../client/time.js";
+import { ensure, TallylineError } from "../error.js";
+import type { Account } from "../protocol/account.js";
+import type { Hex } from "../protocol/codec.js";
+import { pastedLabel } from "../protocol/pasted.js";
+import { MAX_ISSUED_AHEAD, type Terms } from "../protocol/payment.js";
+import {
+  type Fit,
+  fitOf,
+  makeRequest,
+  opensAt,
+  type PaymentRequest,
+  parseReference,
+  parseRequest,
+  requestUri,
+  stemOf,
+} from "../protocol/request.js";
+import { type Holdup, type Inquirer, Inquiry } from "./findings.js";
+import { type Disposition, OrderRecord, type Received } from "./order.js";
+
+export interface Order {
+  /** In minor units. */
+  amount: bigint;
+  /**
+   * Your label for the sale, such as an order's number. The request's reference is this with an ending that no payer can guess.
+   * With the amount, it names one sale for as long as the account lasts.
+   */
+  reference: string;
+  /** The request's lifetime. Five minutes unless told. */
+  expiresInMs?: number;
+  /**
+   * When that lifetime ends, in microseconds since the Unix epoch. With the same lifetime it gives the very same request at any
+   * terminal, even one that has lost its disk. A later time opens a new request for an order whose last one expired.
+   */
+  expiresAt?: bigint;
+}
+
+export type RequestEntry = { request: string; amount: string } | { expired: string };
+
+export interface Surroundings extends Omit<Inquirer, "isWanted"> {
+  account: Account;
+  secret: Hex | undefined;
+  /** Aborts when the till closes. */
+  signal: AbortSignal;
+  /** A failure shows when the journal is next waited for. */
+  save: (entry: RequestEntry) => void;
+  payBacksOf: (id: Hex) => PayBacks;
+  /** A request is about to be saved that an earlier payment named. */
+  onReopened: () => void;
+}
+
+export class Requests {
+  /** By the stem of the label. */
+  readonly #orders = new Map<string, OrderRecord>();
+  readonly #inquiries = new Map<PaymentRequest, { inquiry: Inquiry; scope: Scope }>();
+  /** The references of payments that may have the wrong amount for a request that the till does not hold, and may be given again. */
+  readonly #unexplained = new Set<string>();
+
+  constructor(private readonly till: Surroundings) {}
+
+  apply(entry: RequestEntry): void {
+    const reference = "request" in entry ? entry.request : entry.expired;
+    const [order, expiresAt = 0n] = [
+      this.orderOf(utf8ToBytes(reference), true),
+      parseReference(utf8ToBytes(reference))?.expiresAt,
+    ];
+    if ("request" in entry)
+      order.requests.push({ payee: this.till.account, amount: BigInt(entry.amount), reference, expiresAt });
+    else order.expired.add(reference);
+  }
+
+  /** The request that has this very reference, or else the latest with this label. */
+  find(name: string): PaymentRequest | undefined {
+    const label = pastedLabel(name);
+    const exact = this.orderOf(utf8ToBytes(label)).requests.find(({ reference }) => reference === label);
+    return exact ?? this.#orders.get(stemOf(label))?.requests.at(-1);
+  }
+
+  get(name: string): PaymentRequest {
+    this.#ensureSecret();
+    const request = this.find(name);
+    ensure(request, "unknown_request", `the till has no request ${name}`);
+    return request;
+  }
+
+  /** Opening a label again with no `expiresAt` gives its latest request. */
+  open({ amount, reference: label, expiresInMs = 300_000, expiresAt }: Order): PaymentRequest {
+    const [{ network, account }, secret, latest] = [this.till, this.#ensureSecret(), this.find(label)];
+    ensure(typeof amount === "bigint", "malformed", "an amount is a bigint, such as 350n");
+    ensure(!latest || latest.amount === amount, "reference_taken", `request ${label} is for another amount`);
+    if (latest && expiresAt === undefined) return latest;
+    ensure(
+      Number.isFinite(expiresInMs) && typeof (expiresAt ?? 0n) === "bigint",
+      "malformed",
+      "`expiresInMs` is a number, and `expiresAt` a bigint of microseconds",
+    );
+    const now = BigInt(Date.now()) * 1000n;
+    const name = {
+      stem: stemOf(pastedLabel(label)),
+      expiresAt: expiresAt ?? now + BigInt(Math.round(expiresInMs)) * 1000n,
+      lifetimeS: Math.max(1, Math.ceil(expiresInMs / 1000)),
+    };
+    const tooShort =
+      "the request could not be paid yet: give an `expiresInMs` that reaches from now to its `expiresAt`";
+    ensure(opensAt(name) <= now + MAX_ISSUED_AHEAD, "malformed", tooShort);
+    const { reference } = parseRequest(
+      network,
+      requestUri(network, makeRequest(secret, account, amount, name)),
+    );
+    if (this.find(reference)?.reference !== reference) {
+      if (this.#unexplained.has(reference)) this.till.onReopened();
+      this.#record({ request: reference, amount: String(amount) });
+    }
+    return this.get(reference);
+  }
+
+  /** The till has saved a payment's receipt. */
+  handlePayment(received: Received): void {
+    const [{ reference }, fit] = [received.terms, this.#fitOf(received.terms)];
+    if (fit === "unrelated" && parseReference(reference))
+      this.#unexplained.add(new TextDecoder().decode(reference));
+    if (fit !== "right") return;
+    const order = this.orderOf(reference, true);
+    order.payments.push(received);
+    for (const request of order.requests) if (order.sale(request.amount)) this.#endInquiry(request);
+  }
+
+  dispositionOf(received: Received): Disposition {
+    return this.orderOf(received.terms.reference).disposition(received, this.#fitOf(received.terms));
+  }
+
+  /** The order that a reference names. It is empty if the till knows nothing of it, and is then kept only if `isKept`. */
+  orderOf(reference: Uint8Array, isKept = false): OrderRecord {
+    const stem = parseReference(reference)?.stem ?? "";
+    const order = this.#orders.get(stem) ?? new OrderRecord(this.till.payBacksOf);
+    if (isKept) this.#orders.set(stem, order);
+    return order;
+  }
+
+  /** Starts asking the archives about a request whose time is up, unless that has begun. */
+  inquire(request: PaymentRequest): void {
+    if (this.#inquiries.has(request)) return;
+    const order = this.orderOf(utf8ToBytes(request.reference));
+    const isWanted = (id: Hex, terms: Terms) =>
+      this.#fitOf(terms) === "right" && !order.payments.some((it) => it.id === id);
+    const [inquiry, scope] = [new Inquiry({ ...this.till, isWanted }, request), new Scope(this.till.signal)];
+    this.#inquiries.set(request, { inquiry, scope });
+    let told: Holdup | undefined;
+    const tell = () => {
+      if (inquiry.holdup?.for === told?.for) return;
+      told = inquiry.holdup;
+      this.till.onSetback?.(
+        "requests",
+        new TallylineError(
+          "undecided",
+          `the request ${request.reference} is still open: ${told?.message}`,
+          true,
+        ),
+      );
+    };
+    void inquiry.proveExpiry(scope.signal, tell).then((isProved) => {
+      if (!isProved || scope.signal.aborted) return;
+      this.#endInquiry(request);
+      this.#record({ expired: request.reference });
+    });
+  }
+
+  holdup(request: PaymentRequest): Holdup | undefined {
+    return this.#inquiries.get(request)?.inquiry.holdup;
+  }
+
+  #endInquiry(request: PaymentRequest): void {
+    this.#inquiries.get(request)?.scope.end();
+    this.#inquiries.delete(request);
+  }
+
+  #fitOf(terms: Terms): Fit {
+    return this.till.secret ? fitOf(this.till.secret, this.till.account, terms) : "unrelated";
+  }
+
+  #ensureSecret(): Hex {
+    ensure(
+      this.till.secret,
+      "no_wallet",
+      "a till needs its account's `wallet` or `requestSecret` to open and end requests",
+    );
+    return this.till.secret;
+  }
+
+  #record(entry: RequestEntry): void {
+    this.apply(entry);
+    this.till.save(entry);
+  }
+}

@@ -1,0 +1,430 @@
+// A payee's verified record of the payments made to it. Only pay-backs need the account's key.
+//
+// Anyone can show an old receipt again, so each id counts once, by the journal, and is saved there before it is reported. A payer
+// may also hand over a receipt. However a receipt came, the till sees it into every archive.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { base64, hex } from "@scure/base";
+import { forward, PATIENCE_MS, type SavedProof } from "../client/archives.js";
+import { fetchCredit, fetchTotals } from "../client/bank.js";
+import { type Progress, WorkQueue } from "../client/queue.js";
+import { pause, Scope, until, type Waiting } from "../client/time.js";
+import { ensure } from "../error.js";
+import { type Journal, JournalWriter, type Recall } from "../journal/journal.js";
+import { type Account, parseAddress } from "../protocol/account.js";
+import { decode, encode, type Hex } from "../protocol/codec.js";
+import type { Network } from "../protocol/network.js";
+import { parseId } from "../protocol/pasted.js";
+import { isCancel, Payment } from "../protocol/payment.js";
+import { type Paid, verifyProof } from "../protocol/proof.js";
+import { type PaymentRequest, requestUri } from "../protocol/request.js";
+import { requestSecrets, type Wallet } from "../wallet/wallet.js";
+import type { Holdup } from "./findings.js";
+import type { Disposition, Received } from "./order.js";
+import { type Order, type RequestEntry, Requests } from "./requests.js";
+import { Returns } from "./returns.js";
+import { Streams } from "./streams.js";
+
+export interface TillOptions {
+  network: Network;
+  account: Account;
+  /** The till closes it. One that was written for another account or network is refused with `wrong_account`. */
+  journal: Journal;
+  /**
+   * The `mark` of the last taking that was acted on. A journal that does not lead to it is refused with `other_till`.
+   * It may be just the number of the first taking to report, but then only a journal with too few is refused.
+   */
+  from?: string | number;
+  /** The account's wallet, with which the till opens requests, and pays back what is late, duplicate or wrong. */
+  wallet?: Wallet;
+  /** For a terminal that has no wallet: what `wallet.requestSecret()` gives. It opens requests and tells how they end, and can spend nothing. */
+  requestSecret?: Hex;
+  /** Told when the till can no longer reach any archive, and so hears of no payment, and when it can again. */
+  onCutOff?: (isCutOff: boolean) => void;
+  /** Base URLs. By default, the network file's archives. */
+  archives?: readonly string[];
+  /** Told of whatever fails and will be tried again, for logs. */
+  onSetback?: (server: string, error: unknown) => void;
+}
+
+export interface Taking extends Paid {
+  /** Its place in this till, from zero. */
+  number: number;
+  /**
+   * Save it with whatever the payment bought, and start `from` it: then each payment is acted on exactly once, across
+   * crashes too, and an old copy of the journal is refused.
+   */
+  mark: string;
+  /** Deliver nothing for a `doubtful` one: reading it again asks the bank again. */
+  disposition: Disposition;
+  /** How much of it has been paid back. It is null if the archives could not be asked. */
+  returned: bigint | null;
+}
+
+/** How a request ended. `paid` says that the money came, and `returned` how much of it has gone back, as a taking's does. */
+export type Outcome =
+  { state: "paid"; id: Hex; returned: bigint | null } | { state: "expired"; expiresAt: bigint };
+
+/** A receipt, its payment apart, and where each archive's stream had got to by then. */
+type ReceiptEntry = SavedProof & { id: Hex; payment: string; cursors: Record<string, string> };
+
+type Entry = ReceiptEntry | Progress | RequestEntry | { paidBackUntil: number };
+
+/** A receipt that is durable. It stays in the journal, and is verified again when it is needed. */
+type Saved = { id: Hex; mark: string; recall: Recall<SavedProof> };
+
+const PAY_BACKS = "pay-backs";
+const PAID_BACK: Disposition[] = ["late", "duplicate", "wrong_amount"];
+/** How many verified receipts are kept in memory, since each is needed a few times soon after it comes. */
+const MAX_VERIFIED = 64;
+/** A timer does not notice that the clock has been set, or that the machine has slept. */
+const LOOK_AT_CLOCK_MS = 1000;
+const START = `0-${"0".repeat(32)}`;
+
+export class Till {
+  readonly #options: TillOptions;
+  readonly #writer: JournalWriter<Entry>;
+  readonly #streams: Streams;
+  readonly #requests: Requests;
+  readonly #returns: Returns;
+  readonly #forwarding: WorkQueue<Saved>[];
+  readonly #queues: WorkQueue<Saved>[];
+  readonly #scope = new Scope();
+  readonly #takings: Saved[] = [];
+  /** Those of the takings, and of the account's own cancels that have been verified. */
+  readonly #ids = new Set<Hex>();
+  readonly #verified = new Map<Hex, Paid>();
+  /** The latest `issuedAt` of a payment that the bank can have paid back, once it has said that the account is open. */
+  #paidBackUntil: number | undefined;
+  #next = 0;
+  #changed = Promise.resolve();
+  #wake = () => {};
+
+  private constructor(options: TillOptions) {
+    const {
+      network,
+      account,
+      wallet,
+      requestSecret,
+      onSetback,
+      archives = network.archives.map(({ http }) => http),
+    } = options;
+    ensure(!wallet || wallet.account === account, "wrong_account", "the wallet is another account's");
+    ensure(archives.length > 0, "no_archive", "there is no archive to watch");
+    const { signal } = this.#scope;
+    this.#options = options;
+    this.#writer = new JournalWriter<Entry>(options.journal, `a till of ${account} on network ${network.id}`);
+    const take = (proof: Uint8Array) => this.#take(this.#verify(proof), false);
+    this.#streams = new Streams({ ...options, archives, has: (id) => this.#ids.has(id), take });
+    this.#returns = new Returns(network, archives, signal, wallet);
+    this.#requests = new Requests({
+      ...options,
+      archives,
+      signal,
+      secret: wallet
+        ? requestSecrets.get(wallet)
+        : requestSecret === undefined
+          ? undefined
+          : parseId(requestSecret),
+      save: (entry) => {
+        this.#writer.write(entry).catch(() => {});
+        this.#announce();
+      },
+      payBacksOf: (id) => this.#returns.payBacksOf(id),
+      onFound: async (paid) => void (await this.#take(paid, false)),
+      onReopened: () => payingBack[0]?.rewind(),
+    });
+    const queue = (name: string, work: (saved: Saved, signal: AbortSignal) => Promise<void>) =>
+      new WorkQueue({
+        name,
+        work,
+        items: this.#takings,
+        save: (note) => this.#writer.write(note),
+        onSetback,
+      });
+    this.#forwarding = archives.map((archive) =>
+      queue(archive, async ({ recall }, signal) => forward(archive, await recall(), signal)),
+    );
+    const payingBack = wallet
+      ? [queue(PAY_BACKS, (saved, signal) => this.#payBack(wallet, saved, signal))]
+      : [];
+    this.#queues = [...this.#forwarding, ...payingBack];
+    this.#announce();
+  }
+
+  /** Reads the journal, and starts following the archives. */
+  static async open(options: TillOptions): Promise<Till> {
+    try {
+      const till = new Till({ ...options, account: parseAddress(options.account) });
+      await till.#start();
+      return till;
+    } catch (error) {
+      await options.journal.close();
+      throw error;
+    }
+  }
+
+  /** Whether the till can reach no archive, and so hears of a payment only if its payer hands over the receipt. */
+  get isCutOff(): boolean {
+    return this.#streams.isCutOff;
+  }
+
+  /**
+   * Opens a payment request, durably. Show the payer its `uri`, or `qrCode(uri)`. Opening the same order again gives the same
+   * request. If the till has a wallet, the bank must have said, now or before, that the account is open.
+   */
+  async request(order: Order): Promise<PaymentRequest & { uri: string }> {
+    this.#ensureOpen();
+    // A bank pays back whatever comes to an account that it has not opened.
+    if (this.#options.wallet) await this.#askBank();
+    const request = this.#requests.open(order);
+    await this.#writer.saved();
+    return { ...request, uri: requestUri(this.#options.network, request) };
+  }
+
+  /**
+   * Waits until a request is no longer open. It is named by its order's reference or its own. It is `paid` once the till has the
+   * receipt of a right payment for its order, and `expired` once a majority of the archives have signed that it can get none.
+   */
+  async outcome(reference: string, { signal }: Waiting = {}): Promise<Outcome> {
+    const request = this.#requests.get(reference);
+    const { amount, expiresAt } = request;
+    const order = this.#requests.orderOf(utf8ToBytes(request.reference));
+    for (;;) {
+      const [changed, hasExpired] = [this.#changed, order.expired.has(request.reference)];
+      await this.#writer.saved();
+      this.#ensureOpen();
+      const returned = await until(this.#askReturns(order.paymentsOf(amount)), signal);
+      const id = order.sale(amount)?.id;
+      if (id && !returned.has(id)) continue;
+      if (id) return printable({ state: "paid", id, returned: returned.get(id) ?? null });
+      if (hasExpired) return printable({ state: "expired", expiresAt });
+      const leftMs = Number(expiresAt / 1000n) - Date.now();
+      if (leftMs <= 0) this.#requests.inquire(request);
+      const scope = new Scope(this.#scope.signal);
+      const later = pause(leftMs > 0 ? Math.min(leftMs, LOOK_AT_CLOCK_MS) : LOOK_AT_CLOCK_MS, scope.signal);
+      await until(Promise.race([changed, later]), signal).finally(scope.end);
+    }
+  }
+
+  /** Why a request is still open, if `outcome` has found its time to be up. `onSetback` is told too. */
+  holdup(reference: string): Holdup | undefined {
+    return this.#requests.holdup(this.#requests.get(reference));
+  }
+
+  /** The next payment from someone else: first those in the journal, then those it missed, then each as it comes. */
+  async next({ signal }: Waiting = {}): Promise<Taking> {
+    for (;;) {
+      const [changed, number, saved] = [this.#changed, this.#next, this.#takings[this.#next]];
+      if (saved) {
+        const paid = await this.#paid(saved);
+        const judged = await until(this.#judge(paid), signal);
+        if (number === this.#next) return { ...paid, ...judged, number: this.#next++, mark: saved.mark };
+      } else {
+        await this.#writer.saved();
+        this.#ensureOpen();
+        await until(changed, signal);
+      }
+    }
+  }
+
+  /**
+   * Takes a receipt that a payer hands over, and needs no archive to be up. The same receipt is accepted any number of
+   * times, so act on `outcome` or `next`.
+   */
+  async accept(proof: Uint8Array | string): Promise<Paid> {
+    const paid = this.#verify(proof);
+    ensure(!isCancel(paid.payment.terms), "wrong_payment", "the receipt is for a cancel");
+    await this.#take(paid, true);
+    return paid;
+  }
+
+  /** Resolves once an archive has the receipt of every taking. The till hands them over by itself while it is open. */
+  async forwarded({ signal }: Waiting = {}): Promise<void> {
+    await until(Promise.race(this.#forwarding.map((queue) => queue.run(0))), signal);
+    await this.#writer.saved();
+    this.#ensureOpen();
+  }
+
+  /** It leaves the wallet open. */
+  async close(): Promise<void> {
+    this.#scope.end();
+    this.#announce();
+    await Promise.all(this.#queues.map((queue) => queue.close()));
+    await this.#writer.close();
+  }
+
+  async #start(): Promise<void> {
+    const { from = 0 } = this.#options;
+    await this.#writer.scan((entry) => {
+      if ("queue" in entry) for (const queue of this.#queues) queue.apply(entry);
+      else if ("paidBackUntil" in entry) this.#paidBackUntil = entry.paidBackUntil;
+      else if ("proof" in entry) {
+        this.#apply(
+          { id: entry.id, terms: decode(Payment, base64.decode(entry.payment)).terms },
+          this.#writer.recall(entry),
+        );
+        Object.assign(this.#streams.cursors, entry.cursors);
+      } else this.#requests.apply(entry);
+    });
+    this.#next = [START, ...this.#takings.map(({ mark }) => mark)].findIndex((mark) => isAt(mark, from));
+    const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
+    ensure(this.#next >= 0, "other_till", `the journal does not lead to ${from}: ${advice}`);
+    // Asked now, so that the first payment need not wait for the bank.
+    this.#askBank().catch(() => {});
+    this.#streams.start(this.#scope.signal);
+    for (const queue of this.#queues) void queue.run(0);
+  }
+
+  /** Says whether the payment was news. */
+  async #take(paid: Paid, handed: boolean): Promise<boolean> {
+    this.#ensureOpen();
+    const { id, payment, proof } = paid;
+    if (this.#ids.has(id)) return this.#writer.saved().then(() => false);
+    this.#ids.add(id);
+    if (isCancel(payment.terms)) return true;
+    const encoded = { proof: base64.encode(proof), payment: base64.encode(encode(Payment, payment)) };
+    const entry = { id, ...encoded, handed, cursors: { ...this.#streams.cursors } };
+    try {
+      const [written, recall] = [this.#writer.write(entry), this.#writer.recall(entry)];
+      await written;
+      this.#returns.handlePayment(this.#remember(paid));
+      this.#apply({ id, terms: payment.terms }, recall);
+      for (const queue of this.#queues) void queue.run();
+      return true;
+    } finally {
+      this.#announce();
+    }
+  }
+
+  async #judge(paid: Paid): Promise<Pick<Taking, "disposition" | "returned">> {
+    const received = { id: paid.id, terms: paid.payment.terms };
+    const returned = (await this.#askReturns([received, ...this.#othersLike(received)])).get(paid.id) ?? null;
+    const disposition = this.#requests.dispositionOf(received);
+    return {
+      returned,
+      disposition: disposition === "unrequested" && !(await this.#stays(paid)) ? "doubtful" : disposition,
+    };
+  }
+
+  /** Resolves once nothing of the payment is owed to its payer. */
+  async #payBack(wallet: Wallet, saved: Saved, signal: AbortSignal): Promise<void> {
+    const paid = await this.#paid(saved);
+    const received = { id: paid.id, terms: paid.payment.terms };
+    const disposition = this.#requests.dispositionOf(received);
+    if (PAID_BACK.includes(disposition))
+      await this.#returns.payBack(
+        wallet,
+        paid,
+        disposition === "duplicate" ? this.#othersLike(received) : undefined,
+        signal,
+      );
+  }
+
+  /** The other right payments for the same order. */
+  #othersLike({ id, terms }: Received): Received[] {
+    return this.#requests
+      .orderOf(terms.reference)
+      .paymentsOf(terms.amount)
+      .filter((it) => it.id !== id);
+  }
+
+  async #askReturns(payments: Received[]): Promise<Map<Hex, bigint | null>> {
+    return new Map(
+      await Promise.all(payments.map(async (it) => [it.id, await this.#returns.ask(it)] as const)),
+    );
+  }
+
+  /**
+   * Whether the bank has ruled out that it pays this payment back. Both times that are compared are some payment's own
+   * `issuedAt`, so it does not matter whose clock is wrong.
+   */
+  async #stays(paid: Paid): Promise<boolean> {
+    try {
+      if (paid.payment.terms.issuedAt > (await this.#askBank())) return true;
+      const scope = new Scope(this.#scope.signal).endAfter(PATIENCE_MS);
+      await fetchCredit(this.#options.network, paid, scope.signal).finally(scope.end);
+      return true;
+    } catch {
+      return false;
+    }
+  }
+
+  /** It throws unless the bank has said, now or before, that the account is open. */
+  async #askBank(): Promise<number> {
+    if (this.#paidBackUntil !== undefined) return this.#paidBackUntil;
+    const { network, account } = this.#options;
+    const scope = new Scope(this.#scope.signal).endAfter(PATIENCE_MS);
+    const { paidBackUntil } = await fetchTotals(network, account, scope.signal).finally(scope.end);
+    this.#ensureOpen();
+    if (this.#paidBackUntil === undefined) this.#writer.write({ paidBackUntil }).catch(() => {});
+    this.#paidBackUntil ??= paidBackUntil;
+    return this.#paidBackUntil;
+  }
+
+  #apply(received: Received, recall: Recall<SavedProof>): void {
+    const { id } = received;
+    this.#ids.add(id);
+    this.#takings.push({ id, recall, mark: markAfter(this.#takings.at(-1)?.mark ?? START, id) });
+    this.#requests.handlePayment(received);
+  }
+
+  async #paid({ id, recall }: Saved): Promise<Paid> {
+    return this.#verified.get(id) ?? this.#remember(this.#verify(base64.decode((await recall()).proof)));
+  }
+
+  #remember(paid: Paid): Paid {
+    this.#verified.set(paid.id, paid);
+    for (const oldest of [...this.#verified.keys()].slice(0, -MAX_VERIFIED)) this.#verified.delete(oldest);
+    return paid;
+  }
+
+  #verify(proof: Uint8Array | string): Paid {
+    const verdict = verifyProof(this.#options.network, proof);
+    const ours = verdict.verdict === "confirmed" && verdict.payment.terms.payee === this.#options.account;
+    ensure(ours, "wrong_payment", "the proof is not a receipt for a payment to this account");
+    return verdict;
+  }
+
+  /** Wakes whoever waits for a change. */
+  #announce(): void {
+    this.#wake();
+    this.#changed = new Promise((resolve) => {
+      this.#wake = resolve;
+    });
+  }
+
+  #ensureOpen(): void {
+    ensure(!this.#scope.signal.aborted, "closed", "the till is closed");
+  }
+}
+
+/** Lets `JSON.stringify` take an outcome, as shops do to log or serve one. Its bigints become decimal strings. */
+function printable(outcome: Outcome): Outcome {
+  const fields = Object.entries(outcome).map(([name, value]) => [
+    name,
+    typeof value === "bigint" ? String(value) : value,
+  ]);
+  return Object.defineProperty(outcome, "toJSON", { value: () => Object.fromEntries(fields) });
+}
+
+/** Opens a till, yields its takings, and closes it when the loop ends. The signal ends the loop, by throwing. */
+export async function* watchIncoming(options: TillOptions & Waiting): AsyncGenerator<Taking> {
+  const till = await Till.open(options);
+  try {
+    for (;;) yield await till.next(options);
+  } finally {
+    await till.close();
+  }
+}
+
+/** The number of the next taking, a dash, and a digest of all before it. */
+function markAfter(mark: string, id: Hex): string {
+  const [next, digest] = mark.split("-");
+  return `${Number(next) + 1}-${hex.encode(sha256(hex.decode(digest + id)).subarray(0, 16))}`;
+}
+
+function isAt(mark: string, from: string | number): boolean {
+  return mark === from || mark.startsWith(`${from}-`);
+}

@@ -1,0 +1,179 @@
+// What a bill needs: nothing if it has a payment, or else a signature, a wait or a refusal. No I/O, and time is an argument.
+
+import { equalBytes } from "@noble/curves/utils.js";
+import { ensure, TallylineError } from "../error.js";
+import { type Account, parseAddress } from "../protocol/account.js";
+import { type Hex, U64_MAX } from "../protocol/codec.js";
+import { payBackOf } from "../protocol/payback.js";
+import { MAX_ISSUED_AHEAD, MAX_LIFETIME, MAX_REFERENCE_BYTES, verifyAccount } from "../protocol/payment.js";
+import { greatest, least } from "../protocol/range.js";
+import { referenceBytes, showReference } from "../protocol/reference.js";
+import { opensAt, parseReference } from "../protocol/request.js";
+import { type Ledger, type OutgoingPayment, subjectOf } from "./ledger.js";
+import type { Judgement, Now, Task } from "./payer.js";
+
+/** A payment with fewer microseconds than this to its deadline might well die of it. */
+export const LEAST_LIFETIME = 5_000_000n;
+/** How long a bill may wait for its first signature before its `withinMs` starts to run. */
+const GRACE_MS = 1000;
+
+export interface Bill {
+  payee: Account;
+  /** In minor units. */
+  amount: bigint;
+  /** Up to 90 bytes. With the payee it names the bill, so that asking to pay it again pays nothing more. */
+  reference?: string | Uint8Array;
+  /** The latest deadline, in microseconds since the Unix epoch. Nothing is signed in the 5 s before it. */
+  expiresAt?: bigint;
+  /** The latest deadline, counted from now: 5,000 to 3,600,000. A bill that misses it is not signed again unasked. */
+  withinMs?: number;
+}
+
+/** The bill resembles confirmed payments, and differs from them. It can be paid once they have all been paid back. */
+export class Resembles extends TallylineError {
+  constructor(
+    code: "reference_taken" | "look_alike",
+    message: string,
+    readonly payments: Hex[],
+  ) {
+    super(code, message);
+  }
+}
+
+export class BillTask implements Task {
+  readonly payee: Account;
+  readonly expiresAt: bigint;
+  /** The payments that the wallet has seen paid back in full. */
+  readonly returned = new Set<Hex>();
+  readonly #amount: bigint;
+  readonly #reference: Uint8Array;
+  readonly #withinMs: number | undefined;
+  /** A payment that is issued earlier does not pay the request that the reference names. */
+  readonly #opensAt: bigint = 0n;
+  /** When `withinMs` starts to run, on the steady clock. */
+  #startMs: number;
+
+  constructor(
+    private readonly ledger: Ledger,
+    payer: Account,
+    { payee, amount, reference = "", expiresAt = U64_MAX, withinMs }: Bill,
+    now: Now,
+    readonly isHeld = false,
+  ) {
+    [this.payee, this.#amount, this.#reference] = [parseAddress(payee), amount, referenceBytes(reference)];
+    [this.expiresAt, this.#withinMs, this.#startMs] = [expiresAt, withinMs, now.steadyMs + GRACE_MS];
+    verifyAccount(this.payee);
+    ensure(this.payee !== payer, "to_self", "a payment to oneself is a cancel, and moves no money");
+    ensureAmount(amount);
+    ensure(
+      this.#reference.length <= MAX_REFERENCE_BYTES,
+      "malformed",
+      `a reference has at most ${MAX_REFERENCE_BYTES} bytes`,
+    );
+    ensure(
+      !payBackOf({ reference: this.#reference }),
+      "malformed",
+      "that is a pay-back's reference, and only `refund` may use one",
+    );
+    ensure(typeof expiresAt === "bigint", "malformed", "`expiresAt` is a bigint of microseconds");
+    const isPossible =
+      withinMs === undefined || (withinMs * 1000 >= LEAST_LIFETIME && withinMs * 1000 <= MAX_LIFETIME);
+    ensure(isPossible, "malformed", "`withinMs` is from 5,000 to 3,600,000");
+    // A request's reference may have been typed by hand, and its till still wants the request's dates.
+    const request = parseReference(this.#reference);
+    if (request && now.time < request.expiresAt)
+      [this.#opensAt, this.expiresAt] = [opensAt(request), least(expiresAt, request.expiresAt)];
+  }
+
+  judge(now: Now): Judgement {
+    const earlier = this.#reference.length > 0 ? this.#judgeByReference() : this.#takeOver(now);
+    if (earlier) return earlier;
+    const issuedAt = greatest(now.time, this.#opensAt);
+    const startMs = Math.min(this.#startMs, now.steadyMs);
+    const left =
+      this.#withinMs === undefined
+        ? MAX_LIFETIME
+        : BigInt(Math.round((startMs - now.steadyMs + this.#withinMs) * 1000));
+    const deadline = least(issuedAt + left, this.expiresAt);
+    if (least(left, deadline - now.time) < LEAST_LIFETIME) {
+      if (this.ledger.isBehind) return { wait: { for: "history" } };
+      throw new TallylineError(
+        "expired",
+        "under 5 s are left to pay the bill, and this wallet knows of no payment for it",
+      );
+    }
+    if (now.isChecked && issuedAt > now.time + MAX_ISSUED_AHEAD)
+      throw new TallylineError(
+        "early",
+        "the request's lifetime has not begun; its till's clock may be fast",
+        true,
+      );
+    return {
+      sign: { payee: this.payee, amount: this.#amount, reference: this.#reference, issuedAt, deadline },
+    };
+  }
+
+  onSigned(now: Now): void {
+    this.#startMs = Math.min(this.#startMs, now.steadyMs);
+  }
+
+  #judgeByReference(): Judgement | undefined {
+    const { ledger } = this;
+    const hasReference = ({ payment }: OutgoingPayment) =>
+      equalBytes(payment.terms.reference, this.#reference);
+    const alike = ledger.about(subjectOf({ payee: this.payee, reference: this.#reference }));
+    const same = alike.filter((it) => hasReference(it) && it.payment.terms.amount === this.#amount);
+    const own = same.find(({ state }) => state === "confirmed") ?? same[0];
+    if (own) return follow(ledger, own);
+    const others = alike.filter(({ id }) => !this.returned.has(id));
+    const other = others.find(({ state }) => state === "confirmed") ?? others[0];
+    if (!other) return undefined;
+    if (isInDoubt(ledger, other)) return { wait: { for: "payment", id: other.id } };
+    const ids = others.map(({ id }) => id);
+    if (hasReference(other))
+      throw new Resembles(
+        "reference_taken",
+        `payment ${other.id} is for the same bill, but another amount`,
+        ids,
+      );
+    const [given, paid] = [this.#reference, other.payment.terms.reference].map(showReference);
+    const message =
+      `the reference "${given}" only looks like "${paid}", which payment ${other.id} to this payee has: they differ in case, white space, ` +
+      "hidden characters or how a letter is stored. Give that very reference for the same bill, or a plainly different one for another";
+    throw new Resembles("look_alike", message, ids);
+  }
+
+  /** With no reference, nothing else tells a retry from a new bill. */
+  #takeOver(now: Now): Judgement | undefined {
+    for (const id of this.ledger.abandoned) {
+      const {
+        state,
+        payment: { terms },
+      } = this.ledger.get(id);
+      const isCurrent =
+        state === "pending" || (state === "confirmed" && now.time < terms.issuedAt + MAX_LIFETIME);
+      if (isCurrent && terms.payee === this.payee && terms.amount === this.#amount)
+        return follow(this.ledger, this.ledger.get(id));
+    }
+    return undefined;
+  }
+}
+
+export function ensureAmount(amount: bigint): void {
+  ensure(
+    typeof amount === "bigint" && amount >= 0n && amount <= U64_MAX,
+    "malformed",
+    "an amount is a bigint, such as 350n",
+  );
+  ensure(amount > 0n, "zero_amount", "the amount is zero");
+}
+
+/** A payment that is being called off answers no new caller until it has ended. */
+export function follow(ledger: Ledger, { id, state }: OutgoingPayment): Judgement {
+  return state === "pending" && ledger.calledOff.has(id) ? { wait: { for: "payment", id } } : { follow: id };
+}
+
+/** Whether a payment may yet die, and so is no reason to refuse another. One that is only prepared ends when its owner says. */
+export function isInDoubt(ledger: Ledger, { id, state }: OutgoingPayment): boolean {
+  return state === "pending" && (!ledger.held.has(id) || ledger.calledOff.has(id) || ledger.isBehind);
+}

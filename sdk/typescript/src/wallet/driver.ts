@@ -1,0 +1,334 @@
+// Runs a wallet's decisions: it saves what they sign, sends it, and fetches whatever they wait for.
+//
+// Nothing is sent before the journal has it. So after a crash the wallet knows every range that it may have claimed.
+
+import { fetchAmendments } from "../client/amendments.js";
+import { fetchTime, PATIENCE_MS } from "../client/archives.js";
+import { fetchTotals } from "../client/bank.js";
+import { Courier, type CourierOptions } from "../client/courier.js";
+import { backoffMs, pause, Scope } from "../client/time.js";
+import { ensure } from "../error.js";
+import type { Journal } from "../journal/journal.js";
+import { type Account, parseAccount } from "../protocol/account.js";
+import type { Hex } from "../protocol/codec.js";
+import type { Network } from "../protocol/network.js";
+import { isCancel } from "../protocol/payment.js";
+import { type Fate, type Settlement, verifyFate } from "../protocol/proof.js";
+import { type Range, total } from "../protocol/range.js";
+import type { SecretKey } from "../protocol/signature.js";
+import { type HistoryReader, readHistory } from "./history.js";
+import { Ledger, type OutgoingPayment } from "./ledger.js";
+import { type Now, Payer, type Task } from "./payer.js";
+import { Store } from "./store.js";
+import { NotSigned, type Wait } from "./wait.js";
+
+/** How many transfers are on their way at once, and how many cancels. Each proof is checked on this thread. */
+const WINDOW = 64;
+/** A payment that is open for this long may be one that validators will not vote on. */
+const OVERDUE_MS = 1000;
+/** A liar may name holes as often as it likes. */
+const FILL_EVERY_MS = 200;
+
+export const now = (): Now => ({ time: BigInt(Date.now()) * 1000n, steadyMs: performance.now() });
+
+export interface DriverOptions extends CourierOptions {
+  network: Network;
+  key: SecretKey;
+  /** The wallet closes it. Each device has a journal of its own. */
+  journal: Journal;
+  /**
+   * How long a bill waits for its turn: for the end of earlier payments, or for the wallet to catch up. After that it
+   * throws `not_signed`. It is 30,000 unless told.
+   */
+  patienceMs?: number;
+}
+
+/** A caller who waits for a task's payment to be signed, or until `check` finds nothing more to wait for. */
+interface Waiter {
+  task?: Task;
+  check?: () => Wait | undefined;
+  /** Whether earlier payments are to be sent and swept for it. */
+  wantsTurn: boolean;
+  wait?: Wait;
+  resolve: (id: Hex) => void;
+  reject: (error: unknown) => void;
+}
+
+type Errand = "history" | "bank" | "news" | "pause";
+
+export class Driver {
+  readonly ledger: Ledger;
+  readonly payer: Payer;
+  readonly store: Store;
+  readonly archives: readonly string[];
+  readonly patienceMs: number;
+  /** By the bank's last word, it may lack money that came by this time. */
+  horizon: bigint | undefined;
+  /** How many calls are under way that allow a cancel to be signed. */
+  signers = 0;
+  readonly #courier: Courier;
+  readonly #open = new Scope();
+  readonly #waiters = new Set<Waiter>();
+  /** The pending payments whose ends are sought, each with the time when its bill was first sent, if it has been. */
+  readonly #wanted = new Map<Hex, { firstSentMs?: number; callers: ((fate?: Fate) => void)[] }>();
+  readonly #deliveries = new Map<Hex, { scope: Scope; sinceMs: number }>();
+  readonly #errands = new Set<Errand>();
+  /** How often each errand has been run since the wallet last learned anything. */
+  readonly #repeats = new Map<Errand, number>();
+  /** The proof that is being taken in, so that its callers need not verify it again. */
+  #verified: Fate | undefined;
+  #nextFillMs = 0;
+  #isDue = false;
+  #failure: unknown;
+
+  constructor(
+    private readonly options: DriverOptions,
+    private readonly account: Account,
+  ) {
+    const { network, key } = options;
+    this.#courier = new Courier(network, options);
+    [this.archives, this.patienceMs] = [this.#courier.archives, options.patienceMs ?? 30_000];
+    this.ledger = new Ledger(network, (id) => this.#release(id));
+    const onFailure = (error: unknown) => this.stop(error);
+    this.store = new Store({ ...options, account, ledger: this.ledger, archives: this.archives, onFailure });
+    this.payer = new Payer(network, key, account, this.ledger, (entry) => {
+      if (this.#open.signal.aborted) return;
+      this.store.save(entry);
+      this.#repeats.clear();
+      this.wake();
+    });
+  }
+
+  ensureOpen(): void {
+    if (this.#open.signal.aborted) throw this.#failure;
+  }
+
+  /** Ends all work, and gives every caller this error. */
+  stop(error: unknown): void {
+    this.#failure ??= error;
+    this.#open.end();
+    for (const waiter of this.#waiters) waiter.reject(error);
+    for (const id of this.#wanted.keys()) this.#release(id);
+  }
+
+  /** The payment for a task, once it has one and that is saved. */
+  sign(task: Task, signal?: AbortSignal): Promise<Hex> {
+    return this.#wait({ task, wantsTurn: true }, signal);
+  }
+
+  /** Works for whatever `check` names, until it names nothing. */
+  async clear(check: () => Wait | undefined, wantsTurn: boolean, signal?: AbortSignal): Promise<void> {
+    await this.#wait({ check, wantsTurn }, signal);
+  }
+
+  /** A payment's end, once that is saved. The payment is sent unless it is held or called off. */
+  async fate(id: Hex, firstSentMs?: number): Promise<Fate> {
+    const outgoing = this.ledger.get(id);
+    let fate: Fate | undefined;
+    if (outgoing.state === "pending") {
+      this.ensureOpen();
+      fate = await new Promise<Fate | undefined>((resolve) => this.want(id, firstSentMs).push(resolve));
+      if (!fate) this.ensureOpen();
+    }
+    await this.store.saved();
+    if (fate) return fate;
+    const proof = await this.store.proofOf(id);
+    if (proof) return verifyFate(this.options.network, id, proof);
+    ensure(
+      !isCancel(outgoing.payment.terms),
+      "released",
+      `cancel ${id} has no proof and needs none: its range is spent or released`,
+    );
+    return this.#courier.deliver(outgoing.payment, { signal: this.#open.signal, isOld: true });
+  }
+
+  /** Seeks the end of a pending payment. Returns the list of those to be told. */
+  want(id: Hex, firstSentMs?: number): ((fate?: Fate) => void)[] {
+    const wanted = this.#wanted.get(id) ?? { firstSentMs, callers: [] };
+    if (!this.#wanted.has(id)) this.wake();
+    this.#wanted.set(id, wanted);
+    return wanted.callers;
+  }
+
+  /** Takes in what the archives have of the account's line, and returns how many of them came to its end. It signs nothing. */
+  async readHistory(patienceMs: number): Promise<number> {
+    const [{ payer, ledger, account }, { network }, { doubts }] = [this, this.options, this.payer];
+    const onSettlement = (settlement: Settlement) => {
+      if (settlement.verdict === "confirmed") this.#verified = settlement;
+      payer.handleSettlement(now(), settlement);
+    };
+    const reader: HistoryReader = {
+      network,
+      account,
+      ledger,
+      patienceMs,
+      onSettlement,
+      onListed: (id, payment) => payer.handleListed(id, payment),
+    };
+    const heard = await readHistory(this.archives, reader, this.#open.signal);
+    if (heard > 0 || this.archives.length === 0) payer.handleListEnd(doubts);
+    return heard;
+  }
+
+  async askBank(signal?: AbortSignal): Promise<void> {
+    const tasks = [...this.#waiters].flatMap(({ task }) => task ?? []);
+    const { allowance, released, horizon } = await fetchTotals(this.options.network, this.account, signal);
+    this.payer.handleBank(allowance, released, tasks);
+    this.horizon = horizon;
+    void this.store.releases.handleWord(released, total(this.ledger.released), this.#open.signal);
+    this.wake();
+  }
+
+  /** Returns the archives' time, and goes by it from now on if the machine's clock is well ahead. */
+  async checkClock(): Promise<bigint | undefined> {
+    const time = await fetchTime(this.archives, this.#open.signal);
+    if (time !== undefined) this.payer.handleTime(now(), time);
+    return time;
+  }
+
+  /** Decides again in a moment, so that bills which are asked for together make one run. */
+  wake(): void {
+    if (this.#isDue) return;
+    this.#isDue = true;
+    queueMicrotask(() => {
+      this.#isDue = false;
+      try {
+        if (!this.#open.signal.aborted) this.#advance();
+      } catch (error) {
+        this.stop(error);
+      }
+    });
+  }
+
+  async #wait(wish: Pick<Waiter, "task" | "check" | "wantsTurn">, signal?: AbortSignal): Promise<Hex> {
+    this.ensureOpen();
+    signal?.throwIfAborted();
+    const patience = new Scope(signal).endAfter(this.patienceMs);
+    const id = await new Promise<Hex>((resolve, reject) => {
+      // It leaves the set as it is answered, so nothing is signed for a caller who has been told otherwise.
+      const waiter: Waiter = {
+        ...wish,
+        resolve: (id) => this.#waiters.delete(waiter) && resolve(id),
+        reject: (error) => this.#waiters.delete(waiter) && reject(error),
+      };
+      patience.signal.addEventListener("abort", () => {
+        const isCalledOff = signal?.aborted && signal.reason?.name !== "TimeoutError";
+        waiter.reject(isCalledOff || !waiter.wait ? signal?.reason : new NotSigned(waiter.wait));
+      });
+      this.#waiters.add(waiter);
+      this.#repeats.clear();
+      this.wake();
+    }).finally(patience.end);
+    await this.store.saved();
+    return id;
+  }
+
+  #advance(): void {
+    const [{ payer, ledger }, time] = [this, now()];
+    const steps = payer.advance(
+      time,
+      [...this.#waiters].flatMap(({ task }) => task ?? []),
+    );
+    for (const waiter of this.#waiters) {
+      const step = (waiter.task && steps.get(waiter.task)) ?? { wait: waiter.check?.() };
+      if ("refusal" in step) waiter.reject(step.refusal);
+      else if ("follow" in step) waiter.resolve(step.follow);
+      else if (step.wait) waiter.wait = step.wait;
+      else waiter.resolve("");
+    }
+    const wantsTurn = [...this.#waiters].some((waiter) => waiter.wantsTurn);
+    if (wantsTurn || this.signers > 0) payer.sweep(time, wantsTurn);
+    for (const { id } of wantsTurn ? ledger.transfers : [])
+      if (!ledger.held.has(id) || ledger.calledOff.has(id)) this.want(id);
+    const isBusy = wantsTurn || this.#wanted.size > 0;
+    for (const { id } of isBusy ? ledger.cancels : []) if (!ledger.adopted.has(id)) this.want(id);
+    for (const pending of [ledger.cancels, ledger.transfers]) {
+      const window = [...pending].filter(({ id }) => this.#wanted.has(id)).slice(0, WINDOW);
+      for (const outgoing of window) if (!this.#deliveries.has(outgoing.id)) void this.#deliver(outgoing);
+    }
+    for (const errand of this.#needs(time)) if (!this.#errands.has(errand)) void this.#run(errand);
+  }
+
+  #needs({ steadyMs }: Now): Set<Errand> {
+    const [{ ledger }, needs] = [this, new Set<Errand>()];
+    for (const { wait } of this.#waiters) {
+      if (wait?.for === "bank" || wait?.for === "release" || wait?.for === "turn") needs.add("bank");
+      else if (wait?.for !== "payment" || ledger.held.has(wait.id) || ledger.isBehind) needs.add("history");
+    }
+    for (const [id, { sinceMs }] of this.#deliveries) {
+      // A cancel that only completes a release gets no receipt.
+      if (ledger.cancels.has(ledger.get(id))) needs.add("history");
+      if (steadyMs > sinceMs + OVERDUE_MS && this.signers > 0) needs.add("news").add("history");
+    }
+    if (this.#waiters.size > 0 || this.signers > 0) needs.add("pause");
+    return needs;
+  }
+
+  /** Runs an errand, and holds the next of its kind back for a while. */
+  async #run(errand: Errand): Promise<void> {
+    const { signal } = this.#open;
+    this.#errands.add(errand);
+    try {
+      if (errand === "history") await this.readHistory(PATIENCE_MS);
+      if (errand === "bank") await this.askBank(signal);
+      if (errand === "news") await this.#readNews();
+    } catch (error) {
+      if (!signal.aborted) this.options.onSetback?.(errand, error);
+      for (const waiter of errand === "bank" ? this.#waiters : [])
+        if (waiter.wait?.for === "bank") waiter.reject(error);
+    }
+    const repeats = this.#repeats.get(errand) ?? 0;
+    this.#repeats.set(errand, repeats + 1);
+    if (errand === "pause" || repeats > 0)
+      await pause(backoffMs(errand === "pause" ? 0 : repeats - 2), signal);
+    this.#errands.delete(errand);
+    this.wake();
+  }
+
+  /** No gateway's word is a reason to cancel. */
+  async #readNews(): Promise<void> {
+    const [{ network }, { signal }, { bank }] = [this.options, this.#open, parseAccount(this.account)];
+    const act = (time?: bigint) => this.signers > 0 && this.payer.callOffBarred(now(), time);
+    await Promise.all([
+      this.checkClock().then(act),
+      fetchAmendments(network, [bank], signal, () => true, this.archives).then(() => act()),
+    ]);
+    if (!signal.aborted) this.store.saveAmendment(bank);
+  }
+
+  async #deliver({ id, payment }: OutgoingPayment): Promise<void> {
+    const [{ ledger }, scope, sinceMs] = [this, new Scope(), performance.now()];
+    this.#deliveries.set(id, { scope, sinceMs });
+    try {
+      await this.store.saved();
+      const fate = await this.#courier.deliver(payment, {
+        signal: scope.signal,
+        ageMs: sinceMs - (this.#wanted.get(id)?.firstSentMs ?? sinceMs),
+        isOld: ledger.adopted.has(id),
+        withheld: () => ledger.held.has(id) || ledger.calledOff.has(id),
+        fill: (holes, gateway) => this.#fill(holes, gateway, scope.signal),
+      });
+      this.#verified = fate;
+      if (!scope.signal.aborted) this.payer.handleFate(now(), fate);
+    } catch (error) {
+      if (!scope.signal.aborted) this.stop(error);
+    }
+  }
+
+  async #fill(holes: Range[], gateway: string, signal: AbortSignal): Promise<void> {
+    if (performance.now() < this.#nextFillMs) return;
+    this.#nextFillMs = performance.now() + FILL_EVERY_MS;
+    await Promise.all(
+      this.payer.fill(now(), holes).map((cancel) => this.#courier.repeat(cancel, gateway, signal)),
+    );
+  }
+
+  /** Stops working on a payment, and tells its callers. */
+  #release(id: Hex): void {
+    for (const tell of this.#wanted.get(id)?.callers ?? [])
+      tell(this.#verified?.id === id ? this.#verified : undefined);
+    this.#deliveries.get(id)?.scope.end();
+    this.#wanted.delete(id);
+    this.#deliveries.delete(id);
+  }
+}

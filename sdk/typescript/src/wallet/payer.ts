@@ -1,0 +1,441 @@
+// A wallet's decisions (protocol §9): when to sign, on which range, and what to cancel. No I/O, and time is an argument.
+//
+// A wallet cannot tell that it is an old copy, or one of two devices, and it need not. It signs a run of bills only at `known`, below
+// which it has verified a receipt or a release for every point, and says so in each payment. Validators confirm two payments only if
+// they are of one run, or if the signer of the higher knew the lower. So no bill is paid twice. All the rest only keeps payments from dying.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { base64, hex } from "@scure/base";
+import { TallylineError } from "../error.js";
+import { type Account, parseAccount } from "../protocol/account.js";
+import { Allowance } from "../protocol/allowance.js";
+import { encode, type Hex } from "../protocol/codec.js";
+import { diedOfDeadline } from "../protocol/death.js";
+import type { Network } from "../protocol/network.js";
+import {
+  isCancel,
+  MAX_ISSUED_AHEAD,
+  MAX_LIFETIME,
+  Payment,
+  paymentId,
+  rangeOf,
+  signPayment,
+  type Terms,
+} from "../protocol/payment.js";
+import { deathBy, type Fate, type Settlement } from "../protocol/proof.js";
+import {
+  covers,
+  cutAtEdges,
+  greatest,
+  joined,
+  least,
+  overlap,
+  type Range,
+  total,
+  uncovered,
+} from "../protocol/range.js";
+import { areRivals, runOf } from "../protocol/rivals.js";
+import type { SecretKey } from "../protocol/signature.js";
+import { claimOf, type Ledger, type LedgerEntry, type OutgoingPayment, subjectOf } from "./ledger.js";
+import type { Wait } from "./wait.js";
+
+const MAX_RUN_BILLS = 4096;
+const RANDOM_RUN_MS = 3_600_000;
+/** After this many runs in a row with no receipt, the next waits. */
+const QUICK_RUNS = 2;
+const FIRST_PAUSE_MS = 50;
+const LONGEST_PAUSE_MS = 4000;
+/** How often a task that only waits for its turn is judged again. Thousands may wait behind thousands of receipts. */
+const REJUDGE_MS = 500;
+
+export interface Now {
+  /** Microseconds since the Unix epoch. It dates payments, and may be wrong. */
+  time: bigint;
+  steadyMs: number;
+  /** Whether `time` comes from the network, since the machine's clock has proved wrong. */
+  isChecked?: boolean;
+}
+
+/** A payment that has no range yet. */
+export type Draft = Pick<Terms, "payee" | "amount" | "reference" | "issuedAt" | "deadline">;
+
+export type Judgement = { follow: Hex } | { wait: Wait } | { sign: Draft };
+
+/** A bill or a pay-back that a caller wants. */
+export interface Task {
+  /** It is to be signed alone, and not sent. */
+  readonly isHeld?: boolean;
+  /** `run` has the drafts that would be signed with it, by subject. It throws to refuse. */
+  judge(now: Now, run: ReadonlyMap<string, Draft>): Judgement;
+  onSigned?(now: Now): void;
+}
+
+export type Step = { follow: Hex } | { wait: Wait } | { refusal: TallylineError };
+
+/** The drafts that are to be signed together, and where they start and end. */
+interface Plan extends Range {
+  drafts: Map<Task, Draft>;
+  bySubject: Map<string, Draft>;
+  /** What keeps a new run from starting. Payments with no reference may still join the random one. */
+  obstacle: Wait | undefined;
+}
+
+export class Payer {
+  /** Counts the signs of being behind. Only a list that was asked for after the last one clears them. */
+  doubts = 0;
+  /** The bank's last word. It decides only whether to wait, and what balance to show. */
+  #bank: { limit: bigint; released: bigint } | undefined;
+  /** The tasks that the bank has answered since they began. */
+  readonly #askedBank = new WeakSet<Task>();
+  /** When each task was last found to lack nothing but its turn. */
+  readonly #queuedAtMs = new WeakMap<Task, number>();
+  /** The run that payments with no reference may still join. It is never saved. */
+  #randomRun: { run: Hex; end: bigint; sinceMs: number } | undefined;
+  #fruitlessRuns = 0;
+  #pausedUntilMs = 0;
+  /** The network's time at some moment, once the machine's has proved wrong. */
+  #anchor: Now | undefined;
+
+  constructor(
+    private readonly network: Network,
+    private readonly key: SecretKey,
+    private readonly account: Account,
+    readonly ledger: Ledger,
+    /** Given each entry after the ledger. No payment may be sent until its entry is durable. */
+    private readonly save: (entry: LedgerEntry) => void,
+  ) {}
+
+  /** What has been released, and by the bank's last word is not yet back in the limit. */
+  get returning(): bigint {
+    return this.unreturned(total(this.ledger.released));
+  }
+
+  /** What the account has been paid, less what it has paid or is paying. */
+  get balance(): bigint {
+    const { allowance, settled, released, transfers } = this.ledger;
+    const [limit, bank] = [allowance?.limit ?? 0n, this.#bank ?? { limit: 0n, released: 0n }];
+    // A bank that was restored may have forgotten releases that are in the allowance which the wallet has kept.
+    const paidIn = limit - (bank.limit < limit ? greatest(bank.released, total(released)) : bank.released);
+    return greatest(
+      0n,
+      paidIn + total(released) - total([...transfers].map(claimOf).reduce(joined, settled)),
+    );
+  }
+
+  /** How much of a total that was once released the bank has yet to give back. */
+  unreturned(released: bigint): bigint {
+    return greatest(0n, released - (this.#bank?.released ?? released));
+  }
+
+  /** The time by which the wallet goes. */
+  corrected(now: Now): Now {
+    if (!this.#anchor) return now;
+    const elapsed = BigInt(Math.round((now.steadyMs - this.#anchor.steadyMs) * 1000));
+    return { time: this.#anchor.time + elapsed, steadyMs: now.steadyMs, isChecked: true };
+  }
+
+  /** What stands between the wallet and its next run. */
+  wait(now: Now): Wait | undefined {
+    const { isBehind, transfers, known, allowance } = this.ledger;
+    const [open] = transfers;
+    if (isBehind) return { for: "history" };
+    if (open) return { for: "payment", id: open.id };
+    if (allowance && known < allowance.floor)
+      return { for: "proofs", range: { start: known, end: allowance.floor } };
+    if (known < this.#reached) return { for: allowance ? "sweep" : "bank" };
+    return now.steadyMs < this.#pausedUntilMs ? { for: "turn" } : undefined;
+  }
+
+  /** Signs as one run the tasks whose turn has come, and says what each task is to do. */
+  advance(machine: Now, tasks: Iterable<Task>): Map<Task, Step> {
+    const [now, steps, deferred] = [this.corrected(machine), new Map<Task, Step>(), [] as Task[]];
+    const obstacle = this.wait(now);
+    if (obstacle?.for !== "payment" || now.steadyMs > (this.#randomRun?.sinceMs ?? 0) + RANDOM_RUN_MS)
+      this.#randomRun = undefined;
+    const [joining, start] = [this.#randomRun, this.#randomRun?.end ?? this.ledger.known];
+    const plan: Plan = { start, end: start, drafts: new Map(), bySubject: new Map(), obstacle };
+    for (const task of tasks) {
+      try {
+        const step = this.#consider(now, task, plan);
+        if (step) steps.set(task, step);
+        else deferred.push(task);
+      } catch (refusal) {
+        if (!(refusal instanceof TallylineError)) throw refusal;
+        steps.set(task, { refusal });
+      }
+    }
+    const ids = plan.drafts.size > 0 ? this.#signRun(now, plan, joining?.run) : [];
+    for (const task of deferred) steps.set(task, { wait: { for: "payment", id: ids[0] as Hex } });
+    for (const [at, task] of [...plan.drafts.keys()].entries()) {
+      task.onSigned?.(now);
+      steps.set(task, { follow: ids[at] as Hex });
+    }
+    return steps;
+  }
+
+  /**
+   * Signs the cancels for the payments that are called off, and if `isWhole` for every other point in the next run's way. Each lies between two edges of
+   * known payments, since a validator gives a cancel its yes only if the whole range is free.
+   */
+  sweep(machine: Now, isWhole: boolean): void {
+    const [now, { allowance, ahead, cancels, calledOff, adopted, transfers, settled, known }] = [
+      this.corrected(machine),
+      this.ledger,
+    ];
+    if (!allowance || now.steadyMs < this.#pausedUntilMs) return;
+    const wanted =
+      isWhole && this.wait(now)?.for === "sweep"
+        ? [{ start: known, end: this.#reached }]
+        : [...transfers].filter(({ id }) => calledOff.has(id)).map(claimOf);
+    const isLive = ({ id, payment: { terms } }: OutgoingPayment) =>
+      !adopted.has(id) && terms.issuedAt <= now.time + MAX_ISSUED_AHEAD && now.time < terms.deadline;
+    const live = [...cancels].filter(isLive).map(claimOf);
+    const pieces = wanted
+      .reduce<Range[]>(joined, [])
+      .flatMap((range) => uncovered(this.#cancellable(range, allowance), settled))
+      .flatMap((gap) => cutAtEdges(gap, [...ahead].map(claimOf)))
+      .filter(({ start, end }) => !live.some((it) => it.start === start && it.end === end));
+    if (pieces.length > 0)
+      this.record({ signed: pieces.map((piece) => encoded(this.#signCancel(now, piece))) });
+  }
+
+  /** Cancels for the holes that a validator names. Only settled points are cancelled, so they change nothing and need not be saved. */
+  fill(machine: Now, holes: Range[]): Payment[] {
+    const { allowance, settled } = this.ledger;
+    if (!allowance) return [];
+    return holes
+      .map((hole) => this.#cancellable(hole, allowance))
+      .flatMap((hole) => uncovered(hole, uncovered(hole, settled)).slice(0, 1))
+      .map((piece) => this.#signCancel(this.corrected(machine), piece));
+  }
+
+  /** From now on the payment is shown to nobody, and `sweep` races it with a cancel. */
+  callOff(id: Hex, by: "owner" | "wallet"): void {
+    const { transfers, calledOff } = this.ledger;
+    if (!transfers.has(this.ledger.get(id)) || calledOff.get(id) === by || calledOff.get(id) === "owner")
+      return;
+    this.#randomRun = undefined;
+    this.record({ calledOff: id, by });
+  }
+
+  /** Notes whether a caller has left without hearing how a payment ended. That matters only if it has no reference. */
+  setAbandoned(id: Hex, is: boolean): void {
+    const { terms } = this.ledger.get(id).payment;
+    if (terms.reference.length === 0 && !isCancel(terms) && this.ledger.abandoned.has(id) !== is)
+      this.record({ abandoned: id, is });
+  }
+
+  /** There is a sign that the account has payments which the wallet does not know. */
+  handleDoubt(): void {
+    this.doubts++;
+    this.#randomRun = undefined;
+    if (!this.ledger.isBehind) this.record({ behind: true });
+  }
+
+  /** A verified proof for a payment that the ledger has. */
+  handleFate(machine: Now, fate: Fate): void {
+    const [{ ledger }, { terms }] = [this, fate.payment];
+    if (ledger.get(fate.id).state !== "pending") return;
+    if (fate.verdict === "confirmed") {
+      // A dead payment's yeses may lie ahead, and would send each later payment to a second round.
+      if (fate.round > 0) this.handleDoubt();
+      this.handleSettlement(machine, fate);
+      return;
+    }
+    const isLate = diedOfDeadline(fate);
+    if (isLate && fate.timestamp > this.corrected(machine).time)
+      this.#anchor = { ...machine, time: fate.timestamp };
+    // Every other reason for a no lasts, so the same range would only get it again.
+    if (!isLate) this.handleDoubt();
+    if (isCancel(terms)) this.#fruitlessRuns++;
+    this.#recordFate(machine, fate);
+  }
+
+  /** A verified receipt or release of the account's. It proves the death of its rivals, so a cancel needs no archive. */
+  handleSettlement(now: Now, settlement: Settlement): void {
+    const { ledger } = this;
+    const points =
+      settlement.verdict === "released" ? settlement.points : [rangeOf(settlement.payment.terms)];
+    if (points.every((range) => covers(ledger.settled, range))) return;
+    const isRival = (it: OutgoingPayment) =>
+      settlement.verdict === "released"
+        ? points.some((range) => overlap(range, claimOf(it)))
+        : it.id !== settlement.id && areRivals(it.payment.terms, settlement.payment.terms);
+    for (const { payment } of [...ledger.transfers].filter(isRival))
+      this.#recordFate(now, deathBy(this.network, payment, settlement));
+    if (settlement.verdict === "released") {
+      const released = points.map(({ start, end }): [string, string] => [String(start), String(end)]);
+      this.record({ released, atMs: Number(now.time / 1000n), proof: base64.encode(settlement.proof) });
+      return;
+    }
+    this.#adopt(settlement.id, settlement.payment);
+    if (!ledger.adopted.has(settlement.id) && !isCancel(settlement.payment.terms)) this.#fruitlessRuns = 0;
+    this.#recordFate(now, settlement);
+  }
+
+  /** A valid payment of the account's, with its allowance verified, that an archive says has a yes. */
+  handleListed(id: Hex, payment: Payment): void {
+    const [{ settled, top }, claim] = [this.ledger, rangeOf(payment.terms)];
+    if (covers(settled, claim)) return;
+    this.#adopt(id, payment);
+    if (claim.end > top) this.record({ top: String(claim.end) });
+    // A later copy of the journal has sent it.
+    if (this.ledger.held.has(id)) this.record({ sent: id });
+  }
+
+  /** An archive has come to the end of a list that was asked for when there had been so many `doubts`. */
+  handleListEnd(doubts: number): void {
+    if (this.ledger.isBehind && doubts === this.doubts) this.record({ behind: false });
+  }
+
+  /** The bank's verified answer to a question that was asked for `tasks`. */
+  handleBank(allowance: Allowance, released: bigint, tasks: Task[] = []): void {
+    this.allow(allowance);
+    this.#bank = { limit: allowance.limit, released };
+    for (const task of tasks) this.#askedBank.add(task);
+  }
+
+  /** Takes a verified allowance, if it is for this key and newer than the last. */
+  allow(allowance: Allowance): void {
+    const last = this.ledger.allowance;
+    const gain = last
+      ? allowance.generation - last.generation || allowance.limit - last.limit || allowance.floor - last.floor
+      : 1n;
+    const isOurs = allowance.signer === null || allowance.signer === this.key.publicKey;
+    if (isOurs && gain > 0n) this.record({ allowance: base64.encode(encode(Allowance, allowance)) });
+  }
+
+  /** A time that most archives have not passed. A clock that is well beyond it is given up. */
+  handleTime(machine: Now, time: bigint): void {
+    if (this.corrected(machine).time > time + MAX_ISSUED_AHEAD) this.#anchor = { ...machine, time };
+  }
+
+  /** Calls off the payments that validators will not vote on, as a verified amendment or the archives' time shows. */
+  callOffBarred(machine: Now, time: bigint | undefined): void {
+    for (const { id, payment } of this.ledger.transfers) {
+      if (this.ledger.held.has(id)) continue;
+      const isEarly = time !== undefined && payment.terms.issuedAt > time + MAX_ISSUED_AHEAD;
+      if (isEarly) this.#anchor = { ...machine, time };
+      if (isEarly || this.#refusal(payment.terms.payee)?.code === "suspended") this.callOff(id, "wallet");
+    }
+  }
+
+  record(entry: LedgerEntry): void {
+    this.ledger.apply(entry);
+    this.save(entry);
+  }
+
+  /** Every point below this must be settled before the next run. */
+  get #reached(): bigint {
+    return greatest(this.ledger.top, this.ledger.settled.at(-1)?.end ?? 0n);
+  }
+
+  /** Adds the task to the plan if it can. It gives no step for one that is in the plan, or must wait for the plan's payments. */
+  #consider(now: Now, task: Task, plan: Plan): Step | undefined {
+    if (plan.obstacle && now.steadyMs < (this.#queuedAtMs.get(task) ?? -Infinity) + REJUDGE_MS)
+      return { wait: plan.obstacle };
+    this.#queuedAtMs.delete(task);
+    const judgement = task.judge(now, plan.bySubject);
+    if ("follow" in judgement) this.setAbandoned(judgement.follow, false);
+    if (!("sign" in judgement)) return judgement;
+    const [draft, { drafts, bySubject, obstacle }] = [judgement.sign, plan];
+    const refusal = this.#refusal(draft.payee);
+    if (refusal) return { refusal };
+    const subject = draft.reference.length > 0 ? subjectOf(draft) : undefined;
+    const left = (this.ledger.allowance?.limit ?? 0n) - plan.end;
+    if (obstacle && (!this.#randomRun || subject || task.isHeld || draft.amount > left)) {
+      // Otherwise later payments could go on joining the random run, and this task would wait for ever.
+      this.#randomRun = undefined;
+      this.#queuedAtMs.set(task, now.steadyMs);
+      return { wait: obstacle };
+    }
+    const [first] = drafts.keys();
+    const fits = !task.isHeld && !first?.isHeld && drafts.size < MAX_RUN_BILLS && draft.amount <= left;
+    if (first && (!fits || (subject && bySubject.has(subject)))) return undefined;
+    if (draft.amount > left) return this.#lackMoney(task, draft.amount, left);
+    drafts.set(task, draft);
+    if (subject) bySubject.set(subject, draft);
+    plan.end += draft.amount;
+    return undefined;
+  }
+
+  #lackMoney(task: Task, amount: bigint, left: bigint): Step {
+    if (!this.#askedBank.has(task)) return { wait: { for: "bank" } };
+    if (amount <= left + this.returning) return { wait: { for: "release" } };
+    const spendable = this.network.format(greatest(left + this.returning, 0n));
+    return { refusal: new TallylineError("insufficient", `only ${spendable} can be spent`, true) };
+  }
+
+  #signRun(now: Now, { start, end, drafts, bySubject }: Plan, joining: Hex | undefined): Hex[] {
+    let next = start;
+    const bills = [...drafts.values()].map((draft) => {
+      next += draft.amount;
+      return { ...draft, start: next - draft.amount, end: next };
+    });
+    const isHeld = [...drafts.keys()].some((task) => task.isHeld);
+    const isRandom = bySubject.size === 0 && !isHeld;
+    const run = joining ?? (isRandom ? hex.encode(randomBytes(16)) : bills.length > 1 ? runOf(bills) : null);
+    if (!joining) {
+      this.#fruitlessRuns++;
+      this.#randomRun = run && isRandom ? { run, end, sinceMs: now.steadyMs } : undefined;
+    }
+    if (this.#randomRun) this.#randomRun.end = end;
+    const payments = bills.map(({ start, end: _, ...draft }) => this.#sign(draft, start, run));
+    this.record({ signed: payments.map(encoded), ...(isHeld && { held: true }) });
+    return payments.map(({ terms }) => paymentId(this.network, terms));
+  }
+
+  #signCancel({ time }: Now, { start, end }: Range): Payment {
+    const dates = { issuedAt: time, deadline: time + MAX_LIFETIME };
+    return this.#sign(
+      { payee: this.account, amount: end - start, reference: new Uint8Array(), ...dates },
+      start,
+      null,
+    );
+  }
+
+  #sign(draft: Draft, offset: bigint, run: Hex | null): Payment {
+    const { allowance, known } = this.ledger;
+    if (!allowance) throw new Error("a wallet signs only with an allowance");
+    const [salt, network] = [hex.encode(randomBytes(16)), this.network.tag];
+    return signPayment(this.network, this.key, {
+      format: 2,
+      network,
+      payer: this.account,
+      ...draft,
+      offset,
+      known: least(known, offset),
+      run,
+      salt,
+      allowance,
+    });
+  }
+
+  /** The part of a range that a cancel under this allowance can have. */
+  #cancellable({ start, end }: Range, { floor, limit }: Allowance): Range {
+    return { start: greatest(start, floor), end: least(end, limit + 1n) };
+  }
+
+  #adopt(id: Hex, payment: Payment): void {
+    if (this.ledger.has(id)) return;
+    this.#randomRun = undefined;
+    this.record({ adopted: encoded(payment) });
+    this.allow(payment.terms.allowance);
+  }
+
+  #recordFate({ time, steadyMs }: Now, { id, verdict, proof }: Fate): void {
+    if (verdict === "dead") {
+      this.#randomRun = undefined;
+      // The pause is random, so that two devices which have collided do not do so again.
+      const pauseMs = Math.min(FIRST_PAUSE_MS * 2 ** (this.#fruitlessRuns - QUICK_RUNS), LONGEST_PAUSE_MS);
+      if (this.#fruitlessRuns >= QUICK_RUNS) this.#pausedUntilMs = steadyMs + pauseMs * 2 * Math.random();
+    }
+    this.record({ id, state: verdict, atMs: Number(time / 1000n), proof: base64.encode(proof) });
+  }
+
+  #refusal(payee: Account): TallylineError | undefined {
+    return this.network.refusal(parseAccount(this.account).bank, parseAccount(payee).bank);
+  }
+}
+
+const encoded = (payment: Payment) => base64.encode(encode(Payment, payment));

@@ -1,0 +1,97 @@
+// What a pay-back needs. Together, the pay-backs of one payment never exceed it. No I/O, and time is an argument.
+
+import { ensure, TallylineError } from "../error.js";
+import type { Hex } from "../protocol/codec.js";
+import type { Network } from "../protocol/network.js";
+import { AUTOMATIC, canBePaidBack, payBackOf, payBackReference } from "../protocol/payback.js";
+import { MAX_LIFETIME, type Terms } from "../protocol/payment.js";
+import { greatest } from "../protocol/range.js";
+import { ensureAmount, follow } from "./bills.js";
+import type { Ledger, OutgoingPayment } from "./ledger.js";
+import type { Draft, Judgement, Now, Task } from "./payer.js";
+
+export interface Refund {
+  /** In minor units. By default, all that has not been paid back. */
+  amount?: bigint;
+  /**
+   * From 1. Asking for the same number again pays nothing more. By default it is that of an unfinished refund of the same
+   * amount, or else the next. A second refund of one amount must give it, since nothing else tells that from a retry of the first.
+   */
+  number?: number;
+  /** For a till: nothing is signed unless one of these payments has not gone back in full. Otherwise it throws `none_kept`. */
+  whileKept?: { id: Hex; amount: bigint }[];
+}
+
+const numberOf = ({ payment }: OutgoingPayment) => payBackOf(payment.terms)?.number ?? AUTOMATIC;
+const sumOf = (payments: OutgoingPayment[]) =>
+  payments.reduce((sum, { payment }) => sum + payment.terms.amount, 0n);
+
+export class RefundTask implements Task {
+  constructor(
+    private readonly network: Network,
+    private readonly ledger: Ledger,
+    private readonly original: { id: Hex; terms: Terms },
+    private readonly refund: Refund,
+  ) {
+    ensure(
+      canBePaidBack(original.terms),
+      "not_refundable",
+      `payment ${original.id} is itself a pay-back, or a cancel`,
+    );
+    if (refund.amount !== undefined) ensureAmount(refund.amount);
+  }
+
+  judge({ time }: Now, run: ReadonlyMap<string, Draft>): Judgement {
+    const [{ ledger }, { id, terms }, { amount, number, whileKept }] = [this, this.original, this.refund];
+    // Until then, a refund that ended long ago may look unfinished.
+    if (ledger.isBehind) return { wait: { for: "history" } };
+    const earlier = ledger.about(id).filter(({ payment }) => payment.terms.payee === terms.payer);
+    const left = terms.amount - sumOf(earlier);
+    const hasAmount = ({ payment }: OutgoingPayment) =>
+      amount === undefined || payment.terms.amount === amount;
+    const isUnfinished = (it: OutgoingPayment) =>
+      it.state === "pending" && numberOf(it) !== AUTOMATIC && (amount !== undefined || left <= 0n);
+    const same = earlier.find(
+      (it) => hasAmount(it) && (number === undefined ? isUnfinished(it) : numberOf(it) === number),
+    );
+    if (same) return follow(ledger, same);
+    // One that may yet die would make every figure below false.
+    const open = earlier.find(({ state }) => state === "pending");
+    if (open) return { wait: { for: "payment", id: open.id } };
+
+    const taken = earlier.find((it) => numberOf(it) === number);
+    ensure(!taken, "reference_taken", `payment ${taken?.id} has that number, but another amount`);
+    const next = 1 + Math.max(0, ...earlier.map(numberOf));
+    // The caller may have timed out, and a till or another bill have finished that refund since.
+    const equal = earlier.find((it) => numberOf(it) !== AUTOMATIC && it.payment.terms.amount === amount);
+    if (equal && number === undefined) {
+      const advice = `ask for number ${numberOf(equal)} to see it, or for number ${next} to make another`;
+      throw new TallylineError("repeated", `refund ${equal.id} has that amount, and is final; ${advice}`);
+    }
+    const rest = `only ${this.network.format(greatest(left, 0n))} of payment ${id} is left to pay back`;
+    ensure(left > 0n && (amount ?? left) <= left, "too_much", rest);
+    // A till would take it for the whole of what it owes.
+    const whole = "pay-back number 0 is for all that is left; a refund of a part has a number from 1";
+    ensure(number !== AUTOMATIC || (amount ?? left) === left, "malformed", whole);
+    if (whileKept) {
+      const returning = whileKept
+        .flatMap((it) => ledger.about(it.id))
+        .find(({ state }) => state === "pending");
+      if (returning) return { wait: { for: "payment", id: returning.id } };
+      const isOneKept = whileKept.some(
+        (it) => sumOf(ledger.about(it.id)) + (run.get(it.id)?.amount ?? 0n) < it.amount,
+      );
+      ensure(isOneKept, "none_kept", `payment ${id} is all that is left of its order's payments`);
+    }
+    const reference = payBackReference({ original: id, number: number ?? next });
+    return {
+      sign: {
+        payee: terms.payer,
+        amount: amount ?? left,
+        reference,
+        issuedAt: time,
+        deadline: time + MAX_LIFETIME,
+      },
+    };
+  }
+}

@@ -1,0 +1,37 @@
+// What a wallet can be waiting for, and how it says so.
+
+import { TallylineError } from "../error.js";
+import type { Hex } from "../protocol/codec.js";
+import type { Range } from "../protocol/range.js";
+
+/** What must happen before a wallet signs another bill. */
+export type Wait =
+  | { for: "history" | "sweep" | "bank" | "release" | "turn" }
+  | { for: "payment"; id: Hex }
+  | { for: "proofs"; range: Range };
+
+/** The bill's turn has not come, and no payment for it is under way. */
+export class NotSigned extends TallylineError {
+  constructor(readonly wait: Wait) {
+    super("not_signed", `the wallet waits for ${describe(wait)}; no new bill was signed`, true);
+  }
+}
+
+function describe(wait: Wait): string {
+  switch (wait.for) {
+    case "history":
+      return "an archive to list what its key has paid, since another copy of the wallet may have used it";
+    case "payment":
+      return `the end of its payment ${wait.id}, which \`fate\` sends and \`cancel\` calls off`;
+    case "sweep":
+      return "the validators and an archive to release what dead payments left behind";
+    case "proofs":
+      return `an archive with the whole history to show what became of its line from ${wait.range.start} to ${wait.range.end}`;
+    case "bank":
+      return "its bank to say how much it may spend";
+    case "release":
+      return "its bank to give back money that has been released";
+    case "turn":
+      return "a pause to end, since its payments keep dying; another device may be paying from this account";
+  }
+}

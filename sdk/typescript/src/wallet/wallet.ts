@@ -1,0 +1,321 @@
+// A wallet, as its callers see it. `payer.ts` decides, `driver.ts` does the I/O, and `store.ts` has the journal.
+
+import { fetchAmendments } from "../client/amendments.js";
+import { fetchReceipt, GLANCE_MS, isMost, noArchive, PATIENCE_MS } from "../client/archives.js";
+import { fetchCredit } from "../client/bank.js";
+import { fetchPayBacks, type PayBacks, returnedBy } from "../client/search.js";
+import { backoffMs, Scope, until, type Waiting } from "../client/time.js";
+import { Died, ensure, TallylineError, TimedOut } from "../error.js";
+import { type Account, accountOf, parseAccount } from "../protocol/account.js";
+import type { Hex } from "../protocol/codec.js";
+import type { Network } from "../protocol/network.js";
+import { parseId } from "../protocol/pasted.js";
+import type { Fate, Paid } from "../protocol/proof.js";
+import { total } from "../protocol/range.js";
+import { parseRequest, requestSecretOf } from "../protocol/request.js";
+import { type Bill, BillTask, LEAST_LIFETIME, Resembles } from "./bills.js";
+import { Driver, type DriverOptions, now } from "./driver.js";
+import type { OutgoingPayment } from "./ledger.js";
+import type { Task } from "./payer.js";
+import { type Refund, RefundTask } from "./refunds.js";
+import type { Wait } from "./wait.js";
+
+export interface WalletOptions extends DriverOptions {
+  /** The index of the account's bank. */
+  bank: number;
+}
+
+/** For a till that has the wallet, and asks the bank itself before it opens a request. */
+export const requestSecrets = new WeakMap<Wallet, Hex>();
+
+export class Wallet {
+  readonly account: Account;
+  readonly #network: Network;
+  readonly #driver: Driver;
+  #closing: Promise<void> | undefined;
+
+  private constructor(options: WalletOptions) {
+    this.account = accountOf(options.bank, options.key.publicKey);
+    this.#network = options.network;
+    this.#driver = new Driver(options, this.account);
+    requestSecrets.set(this, requestSecretOf(options.key));
+  }
+
+  /** Reads the journal, and sends no payment. Call `resume` to finish what an earlier run began. */
+  static async open(options: WalletOptions): Promise<Wallet> {
+    try {
+      const wallet = new Wallet(options);
+      const { store, payer, ledger } = wallet.#driver;
+      await store.load(() => payer.handleDoubt());
+      for (const { id } of ledger.transfers)
+        if (!ledger.held.has(id) && !ledger.adopted.has(id)) payer.setAbandoned(id, true);
+      return wallet;
+    } catch (error) {
+      await options.journal.close();
+      throw error;
+    }
+  }
+
+  /** Every payment that the wallet has signed or learned of, oldest first. */
+  get payments(): readonly Readonly<OutgoingPayment>[] {
+    return this.#driver.ledger.payments;
+  }
+
+  /** Whether the wallet has had a sign that `payments` lacks some, and no archive has listed them since. */
+  get isBehind(): boolean {
+    return this.#driver.ledger.isBehind;
+  }
+
+  /** What a new bill would have to wait for, if anything. */
+  get wait(): Wait | undefined {
+    return this.#driver.payer.wait(now());
+  }
+
+  /**
+   * Set while the balance may be too low, because the bank last said that it may lack money which came by this time.
+   * Read it after `balance`, and show that as "at least".
+   */
+  get horizon(): bigint | undefined {
+    return this.#driver.horizon;
+  }
+
+  /**
+   * What is left to spend. It signs nothing. Any journal may be an old copy, or one of several devices', so it throws
+   * `no_archive` unless at least half of the archives say what the account has paid. With a `horizon` it may be too low.
+   */
+  async balance({ signal }: Waiting = {}): Promise<bigint> {
+    const [driver, { ledger, payer, archives }] = [this.#driver, this.#driver];
+    driver.ensureOpen();
+    await this.#learnOfAmendments(this.account, signal);
+    await driver.askBank(signal);
+    if (!isMost(await until(driver.readHistory(PATIENCE_MS), signal), archives)) throw noArchive();
+    // These are about to end, and may well leave their money in the account.
+    const { time } = payer.corrected(now());
+    const isEnding = ({ id, payment }: OutgoingPayment) =>
+      ledger.adopted.has(id) ||
+      ledger.calledOff.has(id) ||
+      (!ledger.held.has(id) && payment.terms.deadline < time);
+    const ending = [...ledger.transfers].filter(isEnding);
+    const patience = new Scope(signal).endAfter(
+      ending.some(({ id }) => ledger.calledOff.has(id)) ? driver.patienceMs : PATIENCE_MS,
+    );
+    await until(Promise.all(ending.map(({ id }) => driver.fate(id))), patience.signal)
+      .catch(() => signal?.throwIfAborted())
+      .finally(patience.end);
+    await driver.store.saved();
+    return payer.balance;
+  }
+
+  /**
+   * Pays a bill and returns the verified receipt. After any error, the same call again is safe. If the payment dies, the bill
+   * is signed again, unless it was cancelled or its time is up: then this throws `dead`, with the proof.
+   */
+  async pay(bill: Bill, waiting: Waiting = {}): Promise<Paid> {
+    return this.#complete(await this.#taskFor(bill, false, waiting), waiting);
+  }
+
+  /** Pays a till's request. It throws `expired` if that has under 5 s left, unless the wallet had begun paying it. */
+  async payRequest(uri: string, waiting: Waiting = {}): Promise<Paid> {
+    return this.pay(parseRequest(this.#network, uri), waiting);
+  }
+
+  /**
+   * Pays back all or part of a payment to this account, given by its id or its receipt. It throws `not_credited` if
+   * the bank does not credit that within 3 s, `too_much` if its pay-backs would exceed it, and `suspended` as `pay` does.
+   * With no `number`, it throws `repeated` for an amount that has been refunded already.
+   */
+  async refund(payment: Hex | Paid, refund: Refund = {}, waiting: Waiting = {}): Promise<Paid> {
+    const [network, driver, { signal }] = [this.#network, this.#driver, waiting];
+    const original =
+      typeof payment === "string" ? await soon(() => this.#fetch(parseId(payment), signal), signal) : payment;
+    const {
+      id,
+      payment: { terms },
+    } = original;
+    ensure(terms.payee === this.account, "wrong_payment", `payment ${id} was not to this account`);
+    const task = new RefundTask(network, driver.ledger, { id, terms }, refund);
+    driver.payer.allow(await soon(() => fetchCredit(network, original, signal), signal));
+    await this.#learnOfAmendments(terms.payer, signal);
+    // An old journal would take a refund that has long ended for an unfinished one.
+    if (refund.number === undefined) await until(driver.readHistory(GLANCE_MS), signal);
+    return this.#complete(task, waiting);
+  }
+
+  /** The confirmed pay-backs of a payment to this account that the wallet knows of. */
+  payBacksOf(id: Hex): readonly Readonly<OutgoingPayment>[] {
+    return this.#driver.ledger.about(parseId(id)).filter(({ state }) => state === "confirmed");
+  }
+
+  /**
+   * What a terminal needs to open this account's requests. It can spend nothing. It is given only if the bank has opened the
+   * account, since the bank would otherwise pay everything back.
+   */
+  async requestSecret({ signal }: Waiting = {}): Promise<Hex> {
+    await this.#learnOfAmendments(this.account, signal);
+    await this.#driver.askBank(signal);
+    return requestSecrets.get(this) as Hex;
+  }
+
+  /** Signs and saves a payment without sending it, and returns its id. Later bills wait for its end, so follow it with `fate` or `cancel`. */
+  async prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
+    const task = await this.#taskFor(bill, true, waiting);
+    return this.#signing(() => this.#sign(task, waiting));
+  }
+
+  /**
+   * Sends a saved payment until there is a proof either way, unless the journal has one. It never signs the bill again. A signal that
+   * times out throws `TimedOut`. For a cancel it may throw `released`.
+   */
+  async fate(payment: Hex, waiting: Waiting = {}): Promise<Fate> {
+    const [id, driver] = [parseId(payment), this.#driver];
+    if (driver.ledger.held.has(id)) {
+      driver.ensureOpen();
+      waiting.signal?.throwIfAborted();
+      driver.payer.record({ sent: id });
+    }
+    return this.#follow(id, waiting);
+  }
+
+  /** Finishes every pending payment. */
+  async resume(waiting: Waiting = {}): Promise<Fate[]> {
+    return Promise.all([...this.#driver.ledger.transfers].map(({ id }) => this.fate(id, waiting)));
+  }
+
+  /** Races a payment with a cancel, and returns the payment's fate: `dead` if the cancel won, or `confirmed` if it came too late. */
+  async cancel(payment: Hex, waiting: Waiting = {}): Promise<Fate> {
+    const [id, driver] = [parseId(payment), this.#driver];
+    driver.ensureOpen();
+    driver.payer.callOff(id, "owner");
+    driver.payer.sweep(now(), false);
+    return this.#follow(id, waiting);
+  }
+
+  /** For a journal that was lost, or may be an old copy. It takes on all that the archives have of the account, and then reclaims. */
+  async restore(waiting: Waiting = {}): Promise<void> {
+    const driver = this.#driver;
+    ensure(driver.archives.length > 0, "no_archive", "there is no archive to restore from");
+    driver.ensureOpen();
+    driver.payer.handleDoubt();
+    await this.balance(waiting);
+    await this.reclaim(waiting);
+  }
+
+  /**
+   * Sees every earlier payment to its end, cancels what dead ones left behind, and waits for the bank to give that back. The
+   * next bill would do the same.
+   */
+  async reclaim({ signal }: Waiting = {}): Promise<void> {
+    const [driver, { payer, ledger }] = [this.#driver, this.#driver];
+    await this.#learnOfAmendments(this.account, signal);
+    await driver.askBank(signal);
+    await this.#signing(() => driver.clear(() => payer.wait(now()), true, signal));
+    // Not what is released later, or a wallet that keeps cancelling would wait for ever.
+    const released = total(ledger.released);
+    await driver.clear(
+      () => (payer.unreturned(released) > 0n ? { for: "release" } : undefined),
+      false,
+      signal,
+    );
+  }
+
+  /** Stops sending, and offers the archives the receipts that they lack. What is pending stays in the journal. */
+  close(): Promise<void> {
+    this.#driver.stop(new TallylineError("closed", "the wallet is closed"));
+    this.#closing ??= this.#driver.store.close();
+    return this.#closing;
+  }
+
+  async #taskFor(bill: Bill, isHeld: boolean, { signal }: Waiting): Promise<BillTask> {
+    const [driver, { payer, ledger }] = [this.#driver, this.#driver];
+    const task = new BillTask(ledger, this.account, bill, payer.corrected(now()), isHeld);
+    await this.#learnOfAmendments(task.payee, signal);
+    // An old journal would say that nothing was paid, and a fast clock that the time is up.
+    if (payer.corrected(now()).time + LEAST_LIFETIME > task.expiresAt)
+      await until(Promise.all([driver.readHistory(GLANCE_MS), driver.checkClock()]), signal);
+    return task;
+  }
+
+  /** Signs a task, and again after each death, until it has a receipt. */
+  #complete(task: Task, waiting: Waiting): Promise<Paid> {
+    const [driver, { payer, ledger }] = [this.#driver, this.#driver];
+    return this.#signing(async () => {
+      let id = await this.#sign(task, waiting);
+      for (let [firstSentMs, giveUpMs] = [performance.now(), Infinity]; ; ) {
+        if (ledger.held.has(id)) payer.record({ sent: id });
+        const fate = await this.#follow(id, waiting, firstSentMs);
+        if (fate.verdict === "confirmed") return fate;
+        giveUpMs = Math.min(giveUpMs, performance.now() + driver.patienceMs);
+        if (ledger.calledOff.get(id) === "owner" || performance.now() > giveUpMs)
+          throw new Died(id, fate.proof);
+        id = await this.#sign(task, waiting).catch((error) => {
+          throw error?.code === "expired" ? new Died(fate.id, fate.proof) : error;
+        });
+      }
+    });
+  }
+
+  async #sign(task: Task, { signal }: Waiting): Promise<Hex> {
+    try {
+      return await this.#driver.sign(task, signal);
+    } catch (error) {
+      if (!(error instanceof Resembles && task instanceof BillTask)) throw error;
+      for (const id of error.payments) {
+        const [{ terms }, found] = [this.#driver.ledger.get(id).payment, new Map() as PayBacks];
+        await fetchPayBacks(this.#network, this.#driver.archives, { id, terms }, found, PATIENCE_MS, signal);
+        if (returnedBy(found) < terms.amount) throw error;
+        task.returned.add(id);
+      }
+      return this.#sign(task, { signal });
+    }
+  }
+
+  async #follow(id: Hex, { signal }: Waiting, firstSentMs?: number): Promise<Fate> {
+    const { payer, ledger } = this.#driver;
+    const wasPending = ledger.get(id).state === "pending";
+    try {
+      const fate = await this.#signing(() => until(this.#driver.fate(id, firstSentMs), signal));
+      payer.setAbandoned(id, false);
+      return fate;
+    } catch (error) {
+      if (wasPending) payer.setAbandoned(id, true);
+      throw error === signal?.reason && signal?.reason?.name === "TimeoutError" ? new TimedOut(id) : error;
+    }
+  }
+
+  /** Lets the wallet sign cancels for as long as `work` takes. */
+  async #signing<T>(work: () => Promise<T>): Promise<T> {
+    this.#driver.signers++;
+    this.#driver.wake();
+    return work().finally(() => this.#driver.signers--);
+  }
+
+  async #fetch(id: Hex, signal?: AbortSignal): Promise<Paid> {
+    const paid = await fetchReceipt(this.#network, this.#driver.archives, id, signal);
+    ensure(paid, "unknown_payment", `no archive has a receipt for payment ${id}`);
+    return paid;
+  }
+
+  /** The archives are asked only before saying no. */
+  async #learnOfAmendments(payee: Account, signal?: AbortSignal): Promise<void> {
+    const banks = [parseAccount(this.account).bank, parseAccount(payee).bank] as const;
+    const clears = () => !this.#network.refusal(...banks);
+    if (!clears()) await fetchAmendments(this.#network, [...banks], signal, clears, this.#driver.archives);
+    this.#driver.ensureOpen();
+    for (const bank of banks) this.#driver.store.saveAmendment(bank);
+  }
+}
+
+/** Archives and banks hear of a payment a moment after its payee may have. */
+async function soon<T>(ask: () => Promise<T>, signal?: AbortSignal): Promise<T> {
+  for (let [failures, deadline] = [0, performance.now() + PATIENCE_MS]; ; failures++) {
+    try {
+      return await ask();
+    } catch (error) {
+      const isEarly =
+        error instanceof TallylineError &&
+        ["unknown_payment", "no_archive", "not_credited"].includes(error.code);
+      if (!isEarly || performance.now() > deadline) throw error;
+    }
+    await until(new Promise((resolve) => setTimeout(resolve, backoffMs(failures))), signal);
+  }
+}
