@@ -36,7 +36,15 @@ export interface Position {
 }
 
 export interface Votes {
-  status: { state: string; payment: string; timestamp: number | null; min: number; max: number | null };
+  status: {
+    state: string;
+    payment: string;
+    round: number;
+    noes: number;
+    timestamp: number | null;
+    min: number;
+    max: number | null;
+  };
   votes: { validator: number; timestamp: number }[];
 }
 

@@ -31,11 +31,13 @@ export function clock(micros: number): string {
   return new Date(micros / 1000).toJSON()?.split("T")[1]?.slice(0, -1) ?? "far future";
 }
 
-/** What an answer with a horizon may lack. */
-export function incomplete(horizon: number): string {
-  const time = new Date(horizon / 1000).toJSON()?.slice(0, 19).replace("T", " ");
-  return `incomplete: payments ${time ? `up to ${time} UTC ` : ""}may be missing`;
+/** The day and the second in UTC. */
+export function date(micros: number): string {
+  return new Date(micros / 1000).toJSON()?.slice(0, 19).replace("T", " ").concat(" UTC") ?? "the far future";
 }
+
+/** What an answer with a horizon may lack. */
+export const incomplete = (horizon: number) => `incomplete: payments up to ${date(horizon)} may be missing`;
 
 export const short = (hex: string) => `${hex.slice(0, 8)}…${hex.slice(-4)}`;
 

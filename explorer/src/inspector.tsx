@@ -2,6 +2,7 @@
 
 import {
   decode,
+  diedOfDeadline,
   fromBase64,
   type Network,
   Payment,
@@ -15,7 +16,7 @@ import {
 } from "@tallyline/sdk";
 import { useCallback, useEffect, useState } from "preact/hooks";
 import { archive, usePolled } from "./archive.js";
-import { bankOf, money, purpose, shortAddress, words } from "./format.js";
+import { bankOf, date, money, purpose, shortAddress, words } from "./format.js";
 import { Matches } from "./matches.js";
 import { Timeline, type Timing } from "./timeline.js";
 
@@ -55,6 +56,8 @@ interface Finding {
   detail: string;
   id?: string;
   payment?: Payment;
+  /** The round that ended the payment, or else the highest with a vote. */
+  round?: number;
   timing?: Timing;
   proof?: Uint8Array;
 }
@@ -101,10 +104,19 @@ function proved(network: Network, verdict: Verdict): Finding {
     const headline = `${network.validators[verdict.validator]?.name} broke the rules: ${words(verdict.offence)}`;
     return { tone: "bad", headline, detail: "Evidence verified in this browser.", proof };
   }
-  const { id, payment } = verdict;
+  if (verdict.verdict === "released") {
+    const amount = money(
+      network,
+      verdict.points.reduce((sum, { start, end }) => sum + end - start, 0n),
+    );
+    const detail = `${amount} stays with ${shortAddress(verdict.account)}, and pays nobody. Release verified in this browser.`;
+    return { tone: "warn", headline: "Released", detail, proof };
+  }
+  const { id, payment, round } = verdict;
   if (verdict.verdict === "dead") {
-    const detail = "A rival took its money. Proof of death verified in this browser.";
-    return { tone: "warn", headline: "Never to be confirmed", detail, id, payment, proof };
+    const refused = verdict.rivals.length > 0 ? "Validators voted for a rival." : "Validators voted no.";
+    const detail = `${diedOfDeadline(verdict) ? "It missed its deadline." : refused} Proof of death verified in this browser.`;
+    return { tone: "warn", headline: "Never to be confirmed", detail, id, payment, round, proof };
   }
   const votes = verdict.votes.flatMap((time, validator) =>
     time === null ? [] : [{ validator, timestamp: Number(time) }],
@@ -117,7 +129,7 @@ function proved(network: Network, verdict: Verdict): Finding {
     max: max === null ? null : Number(max),
   };
   const detail = `Receipt verified in this browser: ${votes.length} signed votes.`;
-  return { tone: "good", headline: "Final", detail, id, payment, timing, proof };
+  return { tone: "good", headline: "Final", detail, id, payment, round, timing, proof };
 }
 
 /** A proof is checked once. The archive's votes, which may be more than the receipt's, are asked for each time. */
@@ -129,9 +141,17 @@ async function lookUp(network: Network, id: string, last?: Finding): Promise<Fin
     const { proof } = await archive.proof(id, status.state === "dead" ? "death" : "receipt");
     return { ...proved(network, verifyFate(network, id, fromBase64(proof))), timing };
   }
-  const headline = status.state === "contested" ? "Contested" : "Pending";
-  const detail = `The archive holds ${votes.length} of the ${network.quorum.size} votes that it needs.`;
-  return { tone: "warn", headline, detail, id, payment: decode(Payment, fromBase64(status.payment)), timing };
+  const headline = status.state === "contested" ? "A cancel with no receipt" : "Pending";
+  const detail = `The archive holds ${votes.length} yeses and ${status.noes} noes. It takes ${network.quorum.size} of either in one round.`;
+  return {
+    tone: "warn",
+    headline,
+    detail,
+    id,
+    round: status.round,
+    payment: decode(Payment, fromBase64(status.payment)),
+    timing,
+  };
 }
 
 async function examine(network: Network, subject: Single, last?: Finding): Promise<Finding> {
@@ -207,7 +227,7 @@ function Examined({ network, subject }: { network: Network; subject: Single }) {
 
 function Report({
   network,
-  finding: { tone, headline, detail, payment, timing },
+  finding: { tone, headline, detail, payment, round, timing },
 }: {
   network: Network;
   finding: Finding;
@@ -245,6 +265,14 @@ function Report({
             <dd>
               {original ? <a href={`#${original}`}>{purpose(payment.terms)}</a> : purpose(payment.terms)}
             </dd>
+          </div>
+          <div>
+            <dt>Deadline</dt>
+            <dd>{payment.terms.format === 1 ? "none (format 1)" : date(Number(payment.terms.deadline))}</dd>
+          </div>
+          <div>
+            <dt>Round</dt>
+            <dd>{round ? `${round}, after a split vote` : "0"}</dd>
           </div>
         </dl>
       )}

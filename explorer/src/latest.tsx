@@ -1,6 +1,15 @@
 // A few payments to click on, from the end of one validator's log.
 
-import { Body, decode, fromBase64, LogRecord, type Network, paymentId, type Terms } from "@tallyline/sdk";
+import {
+  Body,
+  choiceAt,
+  decode,
+  fromBase64,
+  LogRecord,
+  type Network,
+  paymentId,
+  type Terms,
+} from "@tallyline/sdk";
 import { useCallback, useRef } from "preact/hooks";
 import { archive, type Status, usePolled } from "./archive.js";
 import { short, summary } from "./format.js";
@@ -20,10 +29,10 @@ async function newest(network: Network, status: Status, last: Seen = new Map()):
     .map((record) => decode(LogRecord, fromBase64(record)))
     .flatMap(({ stamps }) => stamps);
   const seen: Seen = new Map();
-  for (const { bundle, exclusions } of stamps.slice(-SHOWN).reverse()) {
+  for (const { bundle, ballot } of stamps.slice(-SHOWN).reverse()) {
     if (seen.size >= SHOWN) break;
     const payments = decode(Body, fromBase64((await archive.bundle(bundle)).body));
-    const voted = payments.filter((_, index) => !(((exclusions[index >> 3] ?? 0) >> (index & 7)) & 1));
+    const voted = payments.filter((_, index) => choiceAt(ballot, index) === "yes");
     for (const { terms } of voted.slice(0, SHOWN)) seen.set(paymentId(network, terms), terms);
   }
   return new Map([...new Map([...seen, ...last])].slice(0, SHOWN));

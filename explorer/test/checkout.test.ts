@@ -63,12 +63,31 @@ test("the SDK's checkout example: requested, paid, refunded", { timeout: 5 * PAT
   await page.clock.fastForward(125_000);
   await page.clock.setSystemTime(Date.now());
   await press("Refund 2.50 EUR");
-  await shows("Till", "Refunded 2.50 EUR");
+  await Promise.all([shows("Till", "Refunded 2.50 EUR"), shows("Phone", "Refunded 2.50 EUR")]);
   await page.reload();
   await shows("Till", "Refunded 2.50 EUR");
   await press("Refund 2.50 EUR");
   await shows("Phone", "90.00 EUR");
   await press("Refund all");
   await Promise.all([shows("Till", "Refunded 12.50 EUR"), shows("Phone", "100.00 EUR")]);
+
+  // The phone's word on one order does not stand beside the next.
+  const phone = page.getByRole("region", { name: "Phone" }).getByRole("status");
+  for (const _ of ["second", "third"]) {
+    await press("New order");
+    await shows("Till", "Scan to pay");
+    equal(await phone.textContent(), "");
+    await press("Scan the code");
+    await press("Pay 12.50 EUR");
+    await Promise.all([shows("Till", "Paid, and final"), shows("Phone", "verified")]);
+  }
+
+  // A refund is on its way as the page is closed.
+  await devnet.pausing("validator", [0, 1], async () => {
+    await Promise.all([page.waitForRequest("**/v1/payments?attempt=*"), press("Refund all")]);
+    await page.goto("about:blank");
+  });
+  await page.goBack();
+  await shows("Till", "Refunded 12.50 EUR");
   deepEqual(faults, []);
 });

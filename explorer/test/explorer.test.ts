@@ -106,7 +106,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
         const record = decode(LogRecord, fromBase64(text));
         const stamps = record.stamps.map((stamp) => ({
           ...stamp,
-          exclusions: new Uint8Array(128).fill(255),
+          ballot: { ...stamp.ballot, exclusions: new Uint8Array(128).fill(255) },
         }));
         return Buffer.from(encode(LogRecord, { ...record, stamps })).toString("base64");
       }),
@@ -326,10 +326,26 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     equal(legible, 150);
     await page.getByRole("button", { name: "Verify fork" }).click();
     await shows("Payment", "validator-3 broke the rules: fork");
-    await drop(vector("death: five votes for one rival"));
+    await drop(vector("death: a cancel"));
     await shows("Payment", "Proof of death verified");
     await page.setViewportSize({ width: 390, height: 800 });
     ok(await page.evaluate(() => document.documentElement.scrollWidth <= 390));
+  });
+
+  test("shows rounds, deadlines, releases and the proofs of format 1", async () => {
+    await rewrite("network", () => ({ file: parse(read("network.toml")) }));
+    await page.goto(home);
+    const dropFirst = (file: string, holds: (expected: { verdict?: string; round: number }) => boolean) =>
+      drop(Buffer.from(cases(file).find(({ expect }) => holds(expect)).bytes, "hex"));
+    await dropFirst("proofs.jsonl", ({ verdict, round }) => verdict === "confirmed" && round > 0);
+    for (const text of ["Final", "after a split vote", "2027-01-15 09:00:00 UTC"])
+      await shows("Payment", text);
+    await dropFirst("proofs.jsonl", ({ verdict, round }) => verdict === "dead" && round > 0);
+    for (const text of ["Never to be confirmed", "after a split vote"]) await shows("Payment", text);
+    await dropFirst("releases.jsonl", ({ verdict }) => verdict !== undefined);
+    await shows("Payment", "pays nobody. Release verified");
+    await dropFirst("format-1/proofs.jsonl", ({ verdict }) => verdict === "confirmed");
+    for (const text of ["Final", "none (format 1)"]) await shows("Payment", text);
   });
 
   test("the SDK pays from a page of another origin, once across a reload", async () => {

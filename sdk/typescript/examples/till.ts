@@ -22,8 +22,9 @@ console.log(`pay ${PRICE} to ${account}`);
 
 // A real till also saves each taking's mark with the sale, and starts `from` the last one.
 const journal = await FileJournal.open(`${devnet}/wallets/till-${publicKey}`);
-for await (const { id, payment, disposition } of watchIncoming({ network, account, journal })) {
+for await (const { id, payment, disposition, returned } of watchIncoming({ network, account, journal })) {
   if (disposition === "doubtful") console.log(`${id} may have been paid back by the bank`);
+  else if (returned) console.log(`${network.format(returned)} of ${id} has been paid back`);
   else if (new TextDecoder().decode(payment.terms.reference) === bill && payment.terms.amount >= PRICE) {
     console.log(`${bill} is paid by ${id}, and that is final`);
     break;

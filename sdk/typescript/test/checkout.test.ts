@@ -7,6 +7,7 @@ import {
   BankOperator,
   call,
   Network,
+  type Outcome,
   type PaymentRequest,
   payBackOf,
   qrCode,
@@ -15,9 +16,8 @@ import {
   type TillOptions,
   type Wallet,
 } from "@tallyline/sdk";
-import { isAhead } from "../src/client/archives.js";
-import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
-import { liar, says } from "./liar.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+import { EMPTY, liar, says } from "./liar.js";
 import { network as otherNetwork } from "./vectors.js";
 
 const NOWHERE = "http://127.0.0.1:1";
@@ -30,12 +30,18 @@ const untilExpiry = (request: PaymentRequest) => eventually("it has expired", ()
 async function beforeTheExpiry<T extends { request: PaymentRequest }>(
   begin: (expiresInMs: number) => Promise<T>,
 ) {
-  for (let lifeMs = 3000; ; lifeMs *= 2) {
-    const begun = await begin(lifeMs);
-    if (!hasExpired(begun.request)) return untilExpiry(begun.request).then(() => begun);
+  for (let lifeMs = 7000; ; lifeMs *= 2) {
+    const begun = await begin(lifeMs).catch((error) =>
+      error.code === "expired" ? undefined : Promise.reject(error),
+    );
+    if (begun && !hasExpired(begun.request)) return untilExpiry(begun.request).then(() => begun);
   }
 }
-/** The request as a bill, which a wallet pays at any time. */
+const paidBy = (id: string, returned = 0n) => ({ state: "paid", id, returned });
+const expired = ({ expiresAt }: PaymentRequest) => ({ state: "expired", expiresAt });
+/** For a till that cannot ask the archives what has gone back. */
+const saleOf = (outcome: Outcome) => outcome.state === "paid" && outcome.id;
+/** The request as a bill, which a wallet pays even after its expiry. */
 const billOf = (request: PaymentRequest) => ({ ...request, expiresAt: undefined });
 
 describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
@@ -48,15 +54,11 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
   const customer = async () => devnet.wallet(await devnet.customer());
   const has = (wallet: Wallet, amount: bigint) =>
     eventually(`it has ${amount}`, async () => (await wallet.balance()) === amount);
-  const archived = async (id: string) => {
-    for (const index of [0, 1]) {
-      const ask = () =>
-        call(devnet.node("archive", index).http, `/v1/payments/${id}/receipt`).catch(() => null);
-      await eventually("the archive has it", ask);
-    }
-  };
+  const archived = (id: string) => devnet.archived(id);
+  /** All but one of the archives. */
+  const most = () => [devnet.node("archive", 0).http, devnet.node("archive", 1).http, NOWHERE];
 
-  /** A shop's wallet also signs keeps, and one from a backup sweeps its line. */
+  /** A wallet from a backup may also sweep its line. */
   const toOthers = ({ payments, account }: Wallet) =>
     payments.filter(({ state, payment }) => state !== "dead" && payment.terms.payee !== account);
   const paidBack = (wallet: Wallet) =>
@@ -70,7 +72,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     );
 
   /** A merchant with 1000 of its own, so that paying back too much would not fail for lack of money. */
-  async function merchant(t: TestContext, { isSilent = false, hasMirror = false } = {}) {
+  async function merchant(t: TestContext, { isSilent = false } = {}) {
     const key = await devnet.customer();
     const files = [key.publicKey, `${key.publicKey}-till`].map((name) => `${devnet.dir}/${name}.journal`);
     const open = async (options: Partial<TillOptions> = {}) => {
@@ -83,7 +85,6 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
         network: devnet.network,
         account: wallet.account,
         journal: await devnet.journal(`${key.publicKey}-till`),
-        mirror: hasMirror ? await devnet.journal(`${key.publicKey}-mirror`) : undefined,
         wallet,
         ...options,
       });
@@ -113,7 +114,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
       const { id } = await payer.pay(billOf(request));
       return { shop, first, request, id, outcome: await first.till.outcome("tea") };
     });
-    deepEqual(sale.outcome, { state: "paid", id: sale.id });
+    deepEqual(sale.outcome, paidBy(sale.id));
     return sale;
   }
 
@@ -133,7 +134,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const mistake = await wrong.pay({ ...request, amount: 249n });
     equal((await till.next()).disposition, "wrong_amount");
     const { id } = await right.payRequest(request.uri);
-    deepEqual(await till.outcome(order.reference), { state: "paid", id });
+    deepEqual(await till.outcome(order.reference), paidBy(id));
     await second.payRequest(request.uri);
     deepEqual([(await till.next()).disposition, (await till.next()).disposition], ["paid", "duplicate"]);
     await Promise.all([has(wrong, 1000n), has(second, 1000n), has(right, 750n), has(wallet, 1250n)]);
@@ -164,7 +165,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const second = await shop.open();
     deepEqual(
       [await second.till.outcome("tea"), (await second.till.next()).disposition],
-      [{ state: "expired" }, "late"],
+      [expired(request), "late"],
     );
     await has(payer, 1000n);
     await archived(toOthers(second.wallet)[0]?.id ?? "");
@@ -172,17 +173,14 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
 
     shop.restore(false);
     const { till, wallet } = await shop.open();
-    deepEqual([await till.outcome("tea"), (await till.next()).disposition], [{ state: "expired" }, "late"]);
+    deepEqual([await till.outcome("tea"), (await till.next()).disposition], [expired(request), "late"]);
     await eventually("it has found its pay-back", () => toOthers(wallet)[0]?.state === "confirmed");
     deepEqual([await wallet.balance(), toOthers(wallet).length], [1000n, 1]);
   });
 
   for (const inPlace of [false, true]) {
-    test(`stays paid, with a mirror, when a backup is put back ${inPlace ? "in place" : "as new files"} after the expiry`, async (t) => {
-      const [{ shop, first, request, id }, second] = await Promise.all([
-        soldAfterABackup(t, { hasMirror: true }),
-        customer(),
-      ]);
+    test(`stays paid when a backup is put back ${inPlace ? "in place" : "as new files"} after the expiry`, async (t) => {
+      const [{ shop, first, request, id }, second] = await Promise.all([soldAfterABackup(t), customer()]);
       const cake = await first.till.request({ amount: 1n, reference: "cake" });
       await second.pay(billOf(request));
       await has(second, 1000n);
@@ -191,36 +189,112 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
 
       shop.restore(inPlace);
       const { till, wallet } = await shop.open();
-      deepEqual(await till.outcome("tea"), { state: "paid", id });
-      deepEqual(await till.request({ amount: 1n, reference: "cake" }), cake);
+      deepEqual(await till.outcome("tea"), paidBy(id));
+      deepEqual(await till.request({ amount: 1n, reference: "cake", expiresAt: cake.expiresAt }), cake);
       await eventually("it has found its pay-back", () => toOthers(wallet)[0]?.state === "confirmed");
       deepEqual([await wallet.balance(), toOthers(wallet).length], [1100n, 1]);
     });
   }
 
-  test("gives no balance that lacks what another call has swept, however late the bank gives that back", async (t) => {
-    const key = await devnet.customer();
-    const first = await devnet.wallet(key);
-    await archived((await first.pay({ payee: (await customer()).account, amount: 10n })).id);
-    const ask = () => call(devnet.network.bank(0).http ?? "", `/v1/accounts/${first.account}`);
-    let [stale, asked]: [unknown, number] = [await ask(), 0];
-    const lagging = await liar(t, async (response) => {
-      asked++;
-      says(200, stale ?? (await ask().catch(() => ({}))))(response);
-    });
-    const wallet = await devnet.wallet(key, {
-      network: withBankAt(lagging),
-      journal: await devnet.journal("lagging"),
-    });
-    const restoring = wallet.restore();
-    await eventually(
-      "it has swept",
-      () => wallet.payments.filter(({ state }) => state !== "pending").length > 1,
+  test("gives no balance that lacks what it has cancelled, however late the bank gives that back", async (t) => {
+    const [key, { account: payee }] = await Promise.all([devnet.customer(), customer()]);
+    const ask = () => call(devnet.network.bank(0).http ?? "", `/v1/accounts/${accountOf(0, key.publicKey)}`);
+    let stale: unknown = await ask();
+    const lagging = await liar(t, async (response) =>
+      says(200, stale ?? (await ask().catch(() => ({}))))(response),
     );
-    const [balance, before] = [wallet.balance(), asked];
-    await eventually("the bank has been asked again", () => asked > before + 4);
+    const wallet = await devnet.wallet(key, { network: withBankAt(lagging) });
+    await wallet.pay({ payee, amount: 10n });
+    await wallet.cancel(await wallet.prepare({ payee, amount: 900n }));
+    equal(await wallet.balance(), 990n);
     stale = undefined;
-    deepEqual(await Promise.all([balance, restoring]), [990n, undefined]);
+    await wallet.reclaim();
+    equal(await wallet.balance(), 990n);
+  });
+
+  test("terminals with no key share an account, and each says paid on the payer's own receipt", async (t) => {
+    const [shop, payer] = await Promise.all([customer(), customer()]);
+    const options = {
+      network: withBankAt(NOWHERE),
+      account: shop.account,
+      requestSecret: await shop.requestSecret(),
+    };
+    await shop.close();
+    const sales = Array.from({ length: 12 }, async (_, index) => {
+      const isOffline = index % 2 === 1;
+      const till = await Till.open({
+        ...options,
+        journal: inMemory(),
+        archives: isOffline ? [NOWHERE] : undefined,
+      });
+      t.after(() => till.close());
+      const { id, proof } = await payer.payRequest(
+        (await till.request({ amount: 5n, reference: `order-${index}` })).uri,
+      );
+      if (isOffline) await till.accept(proof);
+      equal(saleOf(await till.outcome(` order-${index}\r\n`)), id);
+    });
+    await Promise.all(sales);
+    const path = `/v1/accounts/${shop.account}/payments?direction=outgoing`;
+    deepEqual((await call<{ payments: [] }>(devnet.node("archive", 0).http, path)).payments, []);
+    await rejects((await devnet.wallet(SecretKey.generate())).requestSecret(), { code: "unknown_account" });
+  });
+
+  test("takes the right amount from whoever paid a wrong one, once that has gone back", async (t) => {
+    const [shop, payer] = await Promise.all([merchant(t), customer()]);
+    const first = await shop.open();
+    const request = await first.till.request({ amount: 100n, reference: "tea" });
+    await first.close();
+    await payer.pay({ ...request, amount: 10n });
+    await rejects(payer.payRequest(request.uri), { code: "reference_taken" });
+    const { till, wallet } = await shop.open();
+    await has(payer, 1000n);
+    await archived(toOthers(wallet)[0]?.id ?? "");
+    const { id } = await payer.payRequest(request.uri);
+    deepEqual(
+      [await till.outcome("tea"), (await payer.payRequest(request.uri)).id, await payer.balance()],
+      [paidBy(id), id, 900n],
+    );
+  });
+
+  test("shows what has gone back, though it has lost its disk and has no key", async (t) => {
+    const [{ till, wallet }, wrong, right, second] = await Promise.all([
+      (await merchant(t)).open(),
+      customer(),
+      customer(),
+      customer(),
+    ]);
+    const request = await till.request({ amount: 100n, reference: "tea" });
+    await archived((await wrong.pay({ ...request, amount: 7n })).id);
+    const sale = await right.payRequest(request.uri);
+    await Promise.all([till.outcome("tea"), archived(sale.id)]);
+    await second.payRequest(request.uri);
+    await wallet.refund(sale, { amount: 30n });
+    await Promise.all([has(wrong, 1000n), has(second, 1000n)]);
+    for (const { id } of toOthers(wallet)) await archived(id);
+
+    const requestSecret = await wallet.requestSecret();
+    const restored = await Till.open({
+      network: devnet.network,
+      account: wallet.account,
+      requestSecret,
+      journal: inMemory(),
+    });
+    t.after(() => restored.close());
+    const takings = [await restored.next(), await restored.next(), await restored.next()];
+    deepEqual(
+      takings.map(({ disposition, returned }) => [disposition, returned]),
+      [
+        ["wrong_amount", 7n],
+        ["paid", 30n],
+        ["duplicate", 100n],
+      ],
+    );
+    await restored.request({ amount: 100n, reference: "tea" });
+    equal(
+      JSON.stringify(await restored.outcome("tea")),
+      `{"state":"paid","id":"${sale.id}","returned":"30"}`,
+    );
   });
 
   test("refunds in parts, never too much, and never a pay-back", async (t) => {
@@ -251,7 +325,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const [small, large] = [await pay(10n), await pay(20n)];
     await has(wallet, 1030n);
     await wallet.refund(small);
-    const empty = await liar(t, says(200, { payments: [], next: null }));
+    const empty = await liar(t, says(200, EMPTY));
     const journal = await devnet.journal(`${key.publicKey}-old`);
     const old = await devnet.wallet(key, { journal, archives: [empty, "http://127.0.0.1:1"] });
     await rejects(old.refund(large, {}, { signal: AbortSignal.timeout(2000) }));
@@ -267,7 +341,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const { shop, first, id } = await soldAfterABackup(t);
     await first.close();
     shop.restore(false);
-    const empty = await liar(t, says(200, { payments: [], next: null, caught_up_to: 2 ** 52 }));
+    const empty = await liar(t, says(200, EMPTY));
     const misled = await shop.open({ archives: [empty, "http://127.0.0.1:1"] });
     await rejects(misled.till.outcome("tea", { signal: AbortSignal.timeout(1500) }), {
       name: "TimeoutError",
@@ -275,7 +349,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await misled.close();
     await archived(id);
     const { till } = await shop.open();
-    deepEqual(await till.outcome("tea"), { state: "paid", id });
+    deepEqual(await till.outcome("tea"), paidBy(id));
   });
 
   test("opens no request for an account that its bank has not opened", async (t) => {
@@ -323,7 +397,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const { till, wallet } = await shop.open();
     for (const _ of early) equal((await till.next()).disposition, "unrequested");
     const { id } = await payer.payRequest(request.uri);
-    deepEqual([await till.outcome("order-1"), toOthers(wallet)], [{ state: "paid", id }, []]);
+    deepEqual([await till.outcome("order-1"), toOthers(wallet)], [paidBy(id), []]);
   });
 
   test("is not paid by what went back, when a backup lacks it and it is opened again", async (t) => {
@@ -336,9 +410,12 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await first.close();
     shop.restore(false);
     const { till } = await shop.open();
-    equal((await till.request({ amount: 100n, reference: "tea" })).reference, request.reference);
+    deepEqual(
+      await till.request({ amount: 100n, reference: "tea", expiresInMs: 0, expiresAt: request.expiresAt }),
+      request,
+    );
     await till.accept(proof);
-    deepEqual([await till.outcome("tea"), (await till.next()).disposition], [{ state: "expired" }, "late"]);
+    deepEqual([await till.outcome("tea"), (await till.next()).disposition], [expired(request), "late"]);
   });
 
   for (const restarts of [false, true]) {
@@ -354,7 +431,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
       const isDone = () => /"pay-backs","done":1/.test(readFileSync(shop.tillJournal, "utf8"));
       await eventually("the till has passed over it", isDone);
       if (restarts) shown = await shown.close().then(() => shop.open());
-      await shown.till.request(order);
+      await shown.till.request({ ...order, expiresAt: request.expiresAt });
       await eventually("it has gone back", () => paidBack(shown.wallet).length === 1);
       await has(payer, 1000n);
     });
@@ -365,33 +442,38 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const [first, order] = [await shop.open(), { amount: 100n, reference: "tea" }];
     shop.backUp();
     const { id } = await payer.payRequest((await first.till.request(order)).uri);
-    deepEqual(await first.till.outcome("tea"), { state: "paid", id });
+    deepEqual(await first.till.outcome("tea"), paidBy(id));
     await first.close();
     shop.restore(false);
     const { till } = await shop.open();
     await till.request({ ...order, expiresInMs: 0 });
-    deepEqual(await till.outcome("tea"), { state: "paid", id });
+    deepEqual(await till.outcome("tea"), paidBy(id));
   });
 
-  test("expires at a shop that has no money", async (t) => {
+  test("expires at a shop that has no money, while its bank is away", async (t) => {
     const [{ till, wallet }, { account }] = await Promise.all([(await merchant(t)).open(), customer()]);
     await wallet.pay({ payee: account, amount: 1000n });
-    for (const reference of ["tea", "cake"]) await till.request({ amount: 1n, reference, expiresInMs: 0 });
-    for (const reference of ["tea", "cake"]) deepEqual(await till.outcome(reference), { state: "expired" });
-    equal(await wallet.balance(), 0n);
-  });
-
-  test("says that a shop with no money waits for its bank", async (t) => {
-    const [{ till, wallet }, { account }] = await Promise.all([(await merchant(t)).open(), customer()]);
-    await wallet.pay({ payee: account, amount: 1000n });
-    for (const reference of ["tea", "cake"]) await till.request({ amount: 1n, reference, expiresInMs: 0 });
-    const { outcome } = await devnet.pausing("bank", [0], async () => {
-      deepEqual(await till.outcome("tea"), { state: "expired" });
-      const outcome = till.outcome("cake");
-      await eventually("it says so", () => till.holdup("cake")?.for === "bank");
-      return { outcome };
+    const requests = await Promise.all(
+      ["tea", "cake"].map((reference) => till.request({ amount: 1n, reference, expiresInMs: 0 })),
+    );
+    await devnet.pausing("bank", [0], async () => {
+      for (const request of requests) deepEqual(await till.outcome(request.reference), expired(request));
     });
-    deepEqual([await outcome, till.holdup("cake")], [{ state: "expired" }, undefined]);
+    deepEqual([await wallet.balance(), wallet.payments.length], [0n, 1]);
+  });
+
+  test("says that it waits for validators, and goes on asking when its caller has given up", async (t) => {
+    const { till } = await (await merchant(t)).open();
+    await till.request({ amount: 1n, reference: "tea" });
+    const request = await devnet.pausing("validator", [0, 1], async () => {
+      const request = await till.request({ amount: 1n, reference: "cake", expiresInMs: 500 });
+      await untilExpiry(request);
+      await rejects(till.outcome("cake", { signal: AbortSignal.timeout(200) }), { name: "TimeoutError" });
+      await eventually("it says so", () => till.holdup("cake")?.for === "validators");
+      return request;
+    });
+    await eventually("it has ended", () => till.holdup("cake") === undefined);
+    deepEqual(await till.outcome("cake"), expired(request));
   });
 
   /** A request that was paid in time while its till was off, and has since expired. */
@@ -405,35 +487,34 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
       return { shop, payer, request, paid: await payer.pay(billOf(request)) };
     });
 
-  test("is paid by a timely payment that the till was off for, and says so from a backup too", async (t) => {
+  test("is paid by a payment that the till was off for, and says so from a backup too", async (t) => {
     const { shop, paid } = await paidWhileOff(t);
-    const keyless = await shop.open({ wallet: undefined });
-    equal((await keyless.till.next()).disposition, "undecided");
-    await keyless.close();
-    const second = await shop.open({ archives: [devnet.node("archive", 0).http, NOWHERE] });
-    deepEqual(await second.till.outcome("tea"), { state: "paid", id: paid.id });
+    const second = await shop.open({ archives: most() });
+    deepEqual(await second.till.outcome("tea"), paidBy(paid.id));
     await second.close();
 
     shop.restore(false);
     const { till, wallet } = await shop.open();
-    deepEqual(await till.outcome("tea"), { state: "paid", id: paid.id });
+    deepEqual(await till.outcome("tea"), paidBy(paid.id));
     await has(wallet, 1100n);
   });
 
-  test("is not paid by money that has gone back, though the wallet is old and the till's archive hides that", async (t) => {
+  test("shows that the money has gone back, though the wallet is old and one archive hides that", async (t) => {
     const { shop, payer, paid } = await paidWhileOff(t, { isSilent: true });
     const lost = await shop.open({ archives: [NOWHERE] });
     await has(lost.wallet, 1100n);
-    await lost.wallet.refund(paid, { number: 0 });
+    await archived((await lost.wallet.refund(paid, { number: 0 })).id);
     await Promise.all([has(payer, 1000n), lost.close()]);
     shop.restore(true);
-    const hiding = await liar(t, async (response) => {
-      const path = response.req.url ?? "";
-      const answer = await call<object>(devnet.node("archive", 0).http, path).catch(() => ({}));
-      says(200, path.includes("reference=ff") ? { ...answer, payments: [] } : answer)(response);
-    });
-    await archived(paid.id);
-    deepEqual(await (await shop.open({ archives: [hiding] })).till.outcome("tea"), { state: "expired" });
+    const hiding = await liar(t, says(200, EMPTY));
+    const second = await shop.open({ archives: [hiding, devnet.node("archive", 0).http, NOWHERE] });
+    deepEqual(await second.till.outcome("tea"), paidBy(paid.id, 100n));
+    notEqual((await second.till.next()).disposition, "paid");
+    await second.close();
+    shop.restore(true);
+    const { till } = await shop.open({ archives: [hiding, NOWHERE, `${NOWHERE}/`] });
+    await till.accept(paid.proof);
+    deepEqual(await till.outcome("tea"), { state: "paid", id: paid.id, returned: null });
   });
 
   test("gives one answer if its archives are away at the expiry", async (t) => {
@@ -445,7 +526,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     });
     await rejects(first.till.outcome("tea", { signal: AbortSignal.timeout(1500) }), { name: "TimeoutError" });
     await first.close();
-    deepEqual(await (await shop.open()).till.outcome("tea"), { state: "paid", id });
+    deepEqual(await (await shop.open()).till.outcome("tea"), paidBy(id));
   });
 
   test("is paid by a payment that was saved in time, though a crash follows at once", async (t) => {
@@ -467,21 +548,33 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     });
     const till = await Till.open({ ...options, journal: { ...journal, append: async () => {} } });
     t.after(() => till.close());
-    deepEqual(await till.outcome("tea"), { state: "paid", id });
+    equal(saleOf(await till.outcome("tea")), id);
   });
 
-  test("stays expired in a backup, though its payment was timely and the archives now show it", async (t) => {
+  test("does not expire beside a payment, though a liar shows the archives' statements on another request", async (t) => {
     const { shop, payer, paid } = await paidWhileOff(t);
-    const empty = await liar(t, says(200, { payments: [], next: null, caught_up_to: 2 ** 52 }));
-    const misled = await shop.open({ archives: [empty] });
-    deepEqual(await misled.till.outcome("tea"), { state: "expired" });
+    const asked = await shop.open({ archives: [NOWHERE] });
+    const { payee, reference } = await asked.till.request({
+      amount: 100n,
+      reference: "cake",
+      expiresInMs: 0,
+    });
+    await asked.close();
+    const path = `/v1/expiry?payee=${payee}&amount=100&reference=${Buffer.from(reference).toString("hex")}&wait_ms=9000`;
+    const liars = devnet.network.archives.map(async ({ http }) =>
+      liar(t, says(200, { ...EMPTY, ...(await call<object>(http, path)) })),
+    );
+    const misled = await shop.open({ archives: await Promise.all(liars) });
+    equal((await misled.till.outcome("cake")).state, "expired");
+    await rejects(misled.till.outcome("tea", { signal: AbortSignal.timeout(1500) }), {
+      name: "TimeoutError",
+    });
     await misled.close();
-    shop.restore(false);
-    await archived(paid.id);
     const { till, wallet } = await shop.open();
-    deepEqual(await till.outcome("tea"), { state: "expired" });
-    await has(payer, 1000n);
-    deepEqual(paidBack(wallet), [paid.id]);
+    deepEqual(
+      [await till.outcome("tea"), await payer.balance(), paidBack(wallet)],
+      [paidBy(paid.id), 900n, []],
+    );
   });
 
   test("does not pay back a sale that a snapshot and the archives hide", async (t) => {
@@ -491,7 +584,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     ]);
     await first.close();
     shop.restore(true);
-    const empty = await liar(t, says(200, { payments: [], next: null, caught_up_to: 2 ** 52 }));
+    const empty = await liar(t, says(200, EMPTY));
     const misled = await shop.open({ archives: [empty, NOWHERE] });
     await rejects(misled.till.outcome("tea", { signal: AbortSignal.timeout(1500) }), {
       name: "TimeoutError",
@@ -499,7 +592,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await misled.close();
 
     const { till, wallet } = await shop.open();
-    deepEqual(await till.outcome("tea"), { state: "paid", id });
+    deepEqual(await till.outcome("tea"), paidBy(id));
     const wrong = await other.pay({ ...billOf(request), amount: 99n });
     await has(other, 1000n);
     deepEqual(paidBack(wallet), [wrong.id]);
@@ -510,21 +603,26 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const first = await shop.open();
     const { uri } = await first.till.request({ amount: 100n, reference: "tea" });
     shop.backUp();
-    const { id } = await payer.payRequest(uri);
-    deepEqual(await first.till.outcome("tea"), { state: "paid", id });
+    const sale = await payer.payRequest(uri);
+    const { id } = sale;
+    deepEqual(await first.till.outcome("tea"), paidBy(id));
     const second = await other.payRequest(uri);
     await has(other, 1000n);
     await first.close();
     shop.restore(true);
 
     const misled = await shop.open({ archives: [NOWHERE] });
-    await misled.till.accept(second.proof);
-    notEqual((await misled.till.next()).disposition, "paid");
+    for (const { proof } of [second, sale]) await misled.till.accept(proof);
+    // It takes the sale for the duplicate, until its wallet finds that the other has gone back.
+    equal((await misled.till.next()).returned, null);
+    await eventually("it has found its pay-back", () => toOthers(misled.wallet)[0]?.state === "confirmed");
+    equal(saleOf(await misled.till.outcome("tea")), id);
     await misled.close();
     const { till, wallet } = await shop.open();
-    deepEqual(await till.outcome("tea"), { state: "paid", id });
-    await eventually("it has found its pay-back", () => toOthers(wallet)[0]?.state === "confirmed");
-    deepEqual(paidBack(wallet), [second.id]);
+    deepEqual(
+      [await till.outcome("tea"), await wallet.balance(), paidBack(wallet)],
+      [paidBy(id), 1100n, [second.id]],
+    );
   });
 
   test("does not show as received what the bank has paid back", async () => {
@@ -556,16 +654,13 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const [shop, payer] = await Promise.all([merchant(t), customer()]);
     const first = await shop.open({ archives: [NOWHERE] });
     await payer.pay({ payee: first.wallet.account, amount: 100n, reference: "tea" });
-    await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 1000 });
+    const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 1000 });
     const { id } = await payer.payRequest(
       (await first.till.request({ amount: 100n, reference: "cake" })).uri,
     );
     await first.close();
-    const { till } = await shop.open({ archives: [devnet.node("archive", 0).http, NOWHERE] });
-    deepEqual(
-      [await till.outcome("tea"), await till.outcome("cake")],
-      [{ state: "expired" }, { state: "paid", id }],
-    );
+    const { till } = await shop.open({ archives: most() });
+    deepEqual([await till.outcome("tea"), await till.outcome("cake")], [expired(request), paidBy(id)]);
     deepEqual([(await till.next()).disposition, (await till.next()).disposition], ["unrequested", "paid"]);
   });
 
@@ -597,7 +692,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await has(payer, 1000n);
   });
 
-  test("refuses the journal or the mirror of another account, network or kind", async (t) => {
+  test("refuses the journal of another account, network or kind", async (t) => {
     const [key, other] = await Promise.all([devnet.customer(), devnet.customer()]);
     const [wallet, name] = [await devnet.wallet(key), `${key.publicKey}-own`];
     const own = { network: devnet.network, account: wallet.account };
@@ -610,41 +705,32 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     };
     const [refused, account] = [{ code: "wrong_account" }, accountOf(0, other.publicKey)];
     await rejects(open({ account }), refused);
-    await rejects(open({ account, mirror: await devnet.journal(name) }, `${name}-new`), refused);
     await rejects(open({ network: otherNetwork, archives: [NOWHERE] }), refused);
     await rejects(open({}, key.publicKey), refused);
     await rejects(devnet.wallet(other, { journal: await devnet.journal(key.publicKey) }), refused);
     await open({});
   });
 
-  test("pays back what named a request of its mirror, though it was killed while it copied that", async (t) => {
-    const [key, payer] = await Promise.all([devnet.customer(), customer()]);
-    const [wallet, lines] = [await devnet.wallet(key), [] as string[]];
-    const over = (lines: string[], isLast = (_: string) => false) => ({
-      read: async () => [...lines],
-      close: async () => {},
-      append: async (line: string) => {
-        lines.push(line);
-        if (isLast(line)) throw new Error("killed");
-      },
-    });
-    const [own, mirror] = [{ network: devnet.network, account: wallet.account, wallet }, [] as string[]];
-    const lost = await Till.open({ ...own, journal: over([]), mirror: over(mirror) });
+  test("pays back what named a request that it had lost, though it was killed as it was given that again", async (t) => {
+    const [wallet, payer, lines] = [await customer(), await customer(), [] as string[]];
+    const own = { network: devnet.network, account: wallet.account, wallet };
+    const lost = await Till.open({ ...own, journal: inMemory() });
     const request = await lost.request({ amount: 100n, reference: "tea" });
     await lost.close();
     const wrong = await payer.pay({ ...billOf(request), amount: 99n });
-    const unaware = await Till.open({ ...own, journal: over(lines) });
-    await eventually("it has passed the payment", () =>
-      lines.some((it) => it.includes('"pay-backs"')),
-    ).finally(() => unaware.close());
-    const dying = over(lines, (line) => line.includes('{"request"'));
-    await rejects(Till.open({ ...own, journal: dying, mirror: over(mirror) }), /killed/);
-    const till = await Till.open({ ...own, journal: over(lines), mirror: over(mirror) });
+    const append = async (line: string) => {
+      lines.push(line);
+      if (line.includes('{"request"')) throw new Error("killed");
+    };
+    const dying = await Till.open({ ...own, journal: { ...inMemory(), append } });
+    await eventually("it has passed the payment", () => lines.some((it) => it.includes('"pay-backs"')));
+    await rejects(dying.request({ ...request, reference: "tea" }), /killed/).finally(() => dying.close());
+    const till = await Till.open({ ...own, journal: inMemory(lines) });
     t.after(() => till.close());
     await eventually("it has gone back", () => paidBack(wallet).includes(wrong.id));
   });
 
-  test("signs no pay-back while two archives find its clock fast, and heeds no single one", async (t) => {
+  test("pays back once with a fast clock, which holds up no later bill", async (t) => {
     const [shop, payer, now] = [await merchant(t), await customer(), Date.now];
     const first = await shop.open();
     const request = await first.till.request({ amount: 100n, reference: "tea" });
@@ -652,18 +738,11 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const wrong = await payer.pay({ ...billOf(request), amount: 1n });
     await archived(wrong.id);
 
-    const [fast, codes] = [t.mock.method(Date, "now", () => now() + 86_400_000), new Set<string>()];
-    const { wallet } = await shop.open({
-      onSetback: (_, error) => codes.add((error as { code: string }).code),
-    });
-    await eventually("it has decided", () => codes.has("fast_clock") || paidBack(wallet).length > 0);
-    deepEqual(paidBack(wallet), []);
-    fast.mock.restore();
+    t.mock.method(Date, "now", () => now() + 86_400_000);
+    const { wallet } = await shop.open();
     await has(payer, 1000n);
-
-    const [slow, right] = [await liar(t, says(200, { now: 0 })), devnet.node("archive", 0).http];
-    for (const archives of [[slow], [slow, NOWHERE], [slow, right]])
-      equal(await isAhead(archives, now()), false);
+    await wallet.pay({ payee: payer.account, amount: 1000n, reference: "wages" });
+    deepEqual(paidBack(wallet), [wrong.id, undefined]);
   });
 
   test("an old journal's refund with no number is the next one", async (t) => {
@@ -718,39 +797,29 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
       account: wallet.account,
       journal: await devnet.journal(`${key.publicKey}-till`),
       wallet,
-      onSetback: (queue, error) => queue === "pay-backs" && setbacks.push(error),
+      onSetback: (queue, error) => queue === "pay-backs" && setbacks.push((error as { code: string }).code),
     });
     t.after(() => till.close());
     const wrong = await payer.pay({
       ...(await till.request({ amount: 100n, reference: "tea" })),
       amount: 1n,
     });
-    await eventually("it will try again", () => setbacks.length > 0);
+    await eventually("it will try again", () => setbacks.includes("suspended"));
     deepEqual(paidBack(wallet), []);
     await has(wallet, 1001n);
     await rejects(wallet.refund(wrong), { code: "suspended" });
     await wallet.pay({ payee: accountOf(1, neighbour.publicKey), amount: 1n, reference: "wages" });
     const suspended = network.amendment(1);
 
-    // This wallet has not heard of the suspension, so it signs what the validators refuse.
+    // This wallet has not heard of the suspension, so it signs what the validators refuse, and then cancels it.
     const unaware = await devnet.wallet(neighbour, {
       network: Network.fromToml(readFileSync(file, "utf8")),
       bank: 1,
     });
     await has(unaware, 2n);
-    const refused = rejects(unaware.pay({ payee: payer.account, amount: 1n }), { code: "dead" });
-    await eventually("it is signed", () => unaware.payments.length > 0);
-    const [id, rent] = [
-      unaware.payments[0]?.id ?? "",
-      { payee: wallet.account, amount: 1n, reference: "rent" },
-    ];
-    await rejects(unaware.pay(rent, { signal: AbortSignal.timeout(3000) }), {
-      wait: { for: "payment", id },
-      message: /cancel it or wait for the bank's resumption/,
-    });
-    equal(unaware.payments.length, 1);
-    await Promise.all([unaware.cancel(id), refused]);
-    await unaware.pay(rent);
+    await rejects(unaware.pay({ payee: payer.account, amount: 2n }), { code: "suspended" });
+    equal(unaware.payments[0]?.state, "dead");
+    await unaware.pay({ payee: wallet.account, amount: 2n, reference: "rent" });
     enact("--resume");
     await has(payer, 1000n);
 
@@ -778,6 +847,6 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await eventually("it says so", () => till.isCutOff);
     const { uri } = await till.request({ amount: 5n, reference: "tea" });
     const { id } = await till.accept((await (await customer()).payRequest(uri)).proof);
-    deepEqual([await till.outcome("tea"), told], [{ state: "paid", id }, [true]]);
+    deepEqual([saleOf(await till.outcome("tea")), told], [id, [true]]);
   });
 });

@@ -7,10 +7,19 @@ import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { accountOf, BankOperator, Network, SecretKey, Wallet, type WalletOptions } from "@tallyline/sdk";
+import {
+  accountOf,
+  BankOperator,
+  call,
+  type Journal,
+  Network,
+  SecretKey,
+  Wallet,
+  type WalletOptions,
+} from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
 import { hash, struct, u16, u64 } from "../src/protocol/codec.js";
-import { type Payment, paymentId } from "../src/protocol/payment.js";
+import { type Payment, paymentId, signatureHash } from "../src/protocol/payment.js";
 import type { Endorsement } from "../src/protocol/receipt.js";
 import { digest } from "../src/protocol/signature.js";
 import { bundleRoot, stampLeaf } from "../src/protocol/vote.js";
@@ -84,18 +93,27 @@ export class Devnet {
 
   /** Votes that are in no log. */
   hiddenVotes(payment: Payment, validators: number[]): Endorsement {
-    const place = { signature: payment.signature, path: { index: 0, count: 1, siblings: [] } };
-    const bundle = bundleRoot(paymentId(this.network, payment.terms), place.signature, place.path);
+    const place = { signatureHash: signatureHash(payment), path: { index: 0, count: 1, siblings: [] } };
+    const bundle = bundleRoot(paymentId(this.network, payment.terms), place);
     const Signed = struct({ network: hash, validator: u16, sequence: u64, timestamp: u64, leaf: hash });
     const votes = validators.map((validator) => {
       const file = readFileSync(join(this.dir, `keys/validator-${validator}.key`), "utf8");
       const key = new SecretKey(/signing = "(\w+)"/.exec(file)?.[1] ?? "");
-      const [position, exclusions] = [{ validator, sequence: 0n, timestamp: 1n }, new Uint8Array()];
-      const signed = { network: this.network.id, ...position, leaf: stampLeaf({ bundle, exclusions }) };
+      const position = { validator, sequence: 0n, timestamp: 1n };
+      const ballot = { round: 0, exclusions: new Uint8Array(), noes: new Uint8Array(), firstYes: [] };
+      const signed = { network: this.network.id, ...position, leaf: stampLeaf({ bundle, ballot }) };
       const signature = key.sign("tl/vote", digest("tl/vote", Signed, signed));
-      return { ...position, exclusions, proof: { kind: "signed", signature } as const };
+      return { ...position, ballot, proof: { kind: "signed", signature } as const };
     });
     return { payment, parts: [{ place, votes }] };
+  }
+
+  /** Resolves once every archive has the payment's receipt. */
+  async archived(id: string): Promise<void> {
+    for (const { http } of this.network.archives)
+      await eventually("the archive has it", () =>
+        call(http, `/v1/payments/${id}/receipt`).catch(() => null),
+      );
   }
 
   journal(name: string): Promise<FileJournal> {
@@ -118,3 +136,10 @@ export class Devnet {
 }
 
 export const stranger = () => accountOf(1, SecretKey.generate().publicKey);
+
+/** A journal in memory. Any prefix of its lines is a snapshot that shows no sign of being one. */
+export const inMemory = (lines: string[] = []): Journal => ({
+  read: async () => [...lines],
+  append: async (line) => void lines.push(line),
+  close: async () => {},
+});

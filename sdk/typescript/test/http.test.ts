@@ -3,6 +3,7 @@
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { call, refusesCursor } from "@tallyline/sdk";
+import { fetchTime } from "../src/client/archives.js";
 import { events, post } from "../src/client/http.js";
 import { liar, says } from "./liar.js";
 
@@ -44,4 +45,11 @@ test("a cursor is given up when the archive or a proxy refuses it, and not for a
   }
   deepEqual(refused, [400, 414, 431]);
   ok(await call(await liar(t, says(400, { code: "malformed" })), "/").catch(refusesCursor));
+});
+
+test("no single archive can say that the clock is fast", async (t) => {
+  const [slow, right] = await Promise.all([0, 7].map((now) => liar(t, says(200, { now }))));
+  const [down, { signal }] = [await liar(t, says(503, {})), new AbortController()];
+  equal(await fetchTime([slow, down, down] as string[], signal), undefined);
+  equal(await fetchTime([slow, right, down] as string[], signal), 7n);
 });

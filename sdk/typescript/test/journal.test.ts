@@ -8,6 +8,8 @@ import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { FileJournal } from "@tallyline/sdk/node";
 import { JournalWriter, type Recall } from "../src/journal/journal.js";
+import { ACCOUNT } from "./device.js";
+import { cases, network } from "./vectors.js";
 
 const ENTRIES = [{ sale: 1 }, { outcome: "paid" }, { sale: 2 }];
 
@@ -92,16 +94,20 @@ test("an entry that is recalled comes from the disk, and is checked again", asyn
 test("a till opens with more receipts than its heap could hold", async (t) => {
   const [path, lines] = [newPath(t), [] as string[]];
   const append = async (line: string) => void lines.push(`${line}\n`);
-  const writer = new JournalWriter({ read: async () => [], append, close: async () => {} });
+  const writer = new JournalWriter(
+    { read: async () => [], append, close: async () => {} },
+    `a till of ${ACCOUNT} on network ${network.id}`,
+  );
+  const payment = Buffer.from(cases("payments.jsonl")[0].bytes, "hex").toString("base64");
   const proof = "x".repeat(100_000);
   for (let number = 0; number < 1000; number++)
-    await writer.write({ id: String(number).padStart(64, "0"), proof });
+    await writer.write({ id: String(number).padStart(64, "0"), payment, proof });
   await visit(path);
   await writeFile(path, lines);
   const program = `
     const [sdk, node, fs] = await Promise.all(["@tallyline/sdk", "@tallyline/sdk/node", "node:fs"].map((it) => import(it)));
     const network = sdk.Network.fromToml(fs.readFileSync("../../vectors/network.toml", "utf8"));
-    const account = sdk.accountOf(0, sdk.SecretKey.generate().publicKey);
+    const account = "${ACCOUNT}";
     const journal = await node.FileJournal.open(process.argv[1]);
     await sdk.Till.open({ network, account, archives: ["http://127.0.0.1:1"], journal, from: 1000 });
     process.exit(0);`;
@@ -193,5 +199,36 @@ test("a journal of a newer format is refused, and not even its torn end is chang
     writeFileSync(path, `${newer}torn`);
     await rejects(visit(path), { code: "newer_format", message: /format 99/ });
     equal(readFileSync(path, "utf8"), `${newer}torn`);
+  }
+});
+
+test("a journal survives a torn last line and a dead process's lock", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "tallyline-journal-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  const path = join(folder, "journal");
+  for (const line of ["one", "two"]) {
+    const journal = await FileJournal.open(path);
+    await journal.read();
+    await journal.append(line);
+    await journal.close();
+    await appendFile(path, "tor");
+    writeFileSync(join(`${path}.lock`, `${process.pid}-0-predecessor`), "");
+  }
+  const journal = await FileJournal.open(path);
+  deepEqual(await journal.read(), ["one", "two"]);
+  await journal.close();
+});
+
+test("a journal of format 1, with its number or with none, is refused and left as it is", async (t) => {
+  for (const first of [{ owner: "a wallet" }, { format: 1, owner: "a wallet" }, { signed: "" }]) {
+    const path = newPath(t);
+    await visit(path, [first, ...ENTRIES]);
+    await appendFile(path, "torn");
+    const [before, writer] = [
+      readFileSync(path),
+      new JournalWriter(await FileJournal.open(path), "a wallet"),
+    ];
+    await rejects(writer.read(), { code: "older_format", message: /format 1/ }).finally(() => writer.close());
+    ok(readFileSync(path).equals(before));
   }
 });

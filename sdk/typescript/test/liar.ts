@@ -19,3 +19,6 @@ export async function liar(t: TestContext, answer: (response: ServerResponse, bo
 
 export const says = (status: number, body: unknown) => (response: ServerResponse) =>
   response.writeHead(status).end(body instanceof Uint8Array ? body : JSON.stringify(body));
+
+/** What an archive says that has heard of nothing. */
+export const EMPTY = { payments: [], next: null, proofs: [], to: "0", more: false };

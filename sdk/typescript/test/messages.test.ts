@@ -15,19 +15,22 @@ import {
   signature,
   struct,
   u16,
+  u32,
   u64,
   variants,
 } from "../src/protocol/codec.js";
+import { DeathProof } from "../src/protocol/death.js";
 import { Evidence } from "../src/protocol/evidence.js";
-import { Payment } from "../src/protocol/payment.js";
-import { Endorsement, Place } from "../src/protocol/receipt.js";
-import { LogRecord, Seal, Stamp, Vote } from "../src/protocol/vote.js";
+import { Payment, Terms } from "../src/protocol/payment.js";
+import { Proof } from "../src/protocol/proof.js";
+import { Endorsement } from "../src/protocol/receipt.js";
+import { LogRecord, Place, Seal, Stamp, Vote } from "../src/protocol/vote.js";
 import { cases, outcome } from "./vectors.js";
 
 const holes = list(struct({ start: u64, end: u64 }));
 const voteOnBundle = struct({ bundle: hash, vote: Vote });
 const Body = { root: hash, body: optional(bytes) };
-const Lost = { validator: u16, sequence: u64, timestamp: u64, bundle: hash, ids: list(hash), signature };
+const Lost = { validator: u32, sequence: u64, timestamp: u64, bundle: hash, ids: list(hash), signature };
 const reason = variants({
   wrong_network: {},
   unknown_bank: {},
@@ -38,6 +41,10 @@ const reason = variants({
   unfunded: {},
   forged_payment: {},
   forged_allowance: {},
+  known_out_of_range: {},
+  bad_deadline: {},
+  unknown_term: {},
+  old_format: {},
 });
 const error = variants({
   Malformed: {},
@@ -46,7 +53,16 @@ const error = variants({
   Invalid: { index: u16, reason },
 });
 const Bank = { reason: variants({ unknown_bank: {}, suspended: {}, forged_allowance: {}, over_quota: {} }) };
-const refusal = variants({ Overlaps: {}, Early: {}, TooManyHoles: { holes }, Bank });
+const refusal = variants({
+  Overlaps: {},
+  Early: {},
+  TooManyHoles: { holes },
+  Bank,
+  BelowFloor: {},
+  OutOfTurn: {},
+  OwnYesNeeded: {},
+  ProposalQuota: {},
+});
 const failure = variants({
   Invalid: { reason },
   Busy: { retryAfterMs: u16 },
@@ -55,6 +71,24 @@ const failure = variants({
   Early: {},
   TooManyHoles: { holes },
   Bank,
+  Split: {},
+});
+const Answer = {
+  bundle: hash,
+  vote: optional(Vote),
+  earlier: list(voteOnBundle),
+  refusals: list(struct({ index: u16, refusal })),
+};
+const certificates = list(struct({ bundle: hash, votes: list(Vote) }));
+const batchPlace = { certificate: u16, place: Place };
+const batch = { certificates, entries: list(struct({ id: hash, places: list(struct(batchPlace)) })) };
+const proposalError = variants({
+  Bundle: { error },
+  NotAnArchive: {},
+  Malformed: {},
+  BadVote: {},
+  Unsupported: { index: u16 },
+  NoLaterRounds: { index: u16 },
 });
 
 const types: Record<string, Codec<unknown>> = {
@@ -72,32 +106,37 @@ const types: Record<string, Codec<unknown>> = {
     Describe: {},
     Amend: {},
     GetPlaces: { bundle: hash, ids: list(hash), stamps: list(struct({ sequence: u64, stamp: Stamp })) },
+    Propose: {
+      round: u32,
+      bundle: hash,
+      body: bytes,
+      yes: bytes,
+      no: bytes,
+      certificates,
+      others: list(Terms),
+      places: list(struct({ position: u16, ...batchPlace })),
+    },
   }),
   FromValidator: variants({
     Welcome: { first: u64, next: u64 },
-    Answer: {
-      bundle: hash,
-      vote: optional(Vote),
-      earlier: list(voteOnBundle),
-      refusals: list(struct({ index: u16, refusal })),
-    },
+    Answer,
     Rejected: { root: hash, error },
     Record: { record: LogRecord },
     Pruned: { first: u64 },
     Body,
     Lost,
     Places: { bundle: hash, places: list(struct({ position: u16, place: Place })) },
+    Voted: { round: u32, ...Answer },
+    Declined: { root: hash, round: u32, error: proposalError },
   }),
   ToGateway: variants({
     Submit: { attempt: variants({ first: {}, retry: {}, backlog: {} }), payments: list(Payment) },
   }),
   FromGateway: variants({
-    Receipts: {
-      certificates: list(struct({ bundle: hash, votes: list(Vote) })),
-      entries: list(struct({ id: hash, places: list(struct({ certificate: u16, place: Place })) })),
-    },
+    Receipts: batch,
     Failed: { failures: list(struct({ id: hash, failure })) },
     Alive: {},
+    Deaths: batch,
   }),
   ToArchive: variants({
     NewestSeal: { validator: u16 },
@@ -108,6 +147,7 @@ const types: Record<string, Codec<unknown>> = {
     Receipts: { ids: list(hash) },
     Imported: { cursor: bytes },
     FirstHeld: { from: list(u64) },
+    Deaths: { ids: list(hash) },
   }),
   FromArchive: variants({
     NewestSeal: { seal: optional(Seal) },
@@ -120,9 +160,11 @@ const types: Record<string, Codec<unknown>> = {
       receipts: list(Endorsement),
       awaited: list(Endorsement),
       evidence: list(Evidence),
+      proofs: list(Proof),
       cursor: bytes,
     },
     FirstHeld: { first: list(optional(u64)) },
+    Deaths: { ...batch, proofs: list(DeathProof) },
   }),
 };
 
@@ -130,7 +172,7 @@ const types: Record<string, Codec<unknown>> = {
 function names(value: unknown): string[] {
   const text = JSON.stringify(value, (_, item) => (typeof item === "bigint" ? 0 : item));
   return (text.match(/"[A-Z]\w+"/g) ?? [])
-    .filter((name) => !['"Signed"', '"Sealed"', '"BrokenLink"'].includes(name))
+    .filter((name) => !['"Signed"', '"Sealed"', '"BrokenLink"', '"Release"'].includes(name))
     .sort();
 }
 

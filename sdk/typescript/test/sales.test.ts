@@ -1,58 +1,49 @@
-// A till's requests and its wallet's rules together, by chance: two runs at once, crashes, old journals, held payments, a validator
-// that hides its votes, and archives that lag or lie. The validators vote by the real rule.
+// A wallet's rules and a till's together, by chance: two devices at once, crashes, old journals, held payments, split votes, a
+// validator that hides its votes, and archives that lag or list nothing. The validators vote by the real rules of round 0.
 
-import { deepEqual, ok } from "node:assert/strict";
+import { deepEqual, equal, ok } from "node:assert/strict";
 import { test } from "node:test";
-import type { Outcome } from "../src/client/outcome.js";
-import { type RequestEntry, Requests } from "../src/client/requests.js";
-import { NotSigned, type Wait, WalletState } from "../src/client/state.js";
-import { Quorum } from "../src/protocol/bounds.js";
-import type { Hex } from "../src/protocol/codec.js";
-import type { Network } from "../src/protocol/network.js";
-import { payBackOf } from "../src/protocol/payback.js";
-import { accountOf, compete, type Payment, paymentId, rangeOf } from "../src/protocol/payment.js";
-import type { Paid } from "../src/protocol/proof.js";
-import { SecretKey } from "../src/protocol/signature.js";
+import { type Hex, type Network, type Payment, payBackOf, paymentId, Quorum } from "@tallyline/sdk";
+import { isCancel, rangeOf } from "../src/protocol/payment.js";
+import { covers, cutAtEdges, greatest, joined, overlap, type Range, total } from "../src/protocol/range.js";
+import { areRivals } from "../src/protocol/rivals.js";
+import { OrderRecord, type Received } from "../src/till/order.js";
+import type { Task } from "../src/wallet/payer.js";
+import { ALLOWANCE, at, Device, death, receipt, received, release } from "./device.js";
 import { network as sample } from "./vectors.js";
 
-const [ALL, LIAR, PRICE, TEA] = [[0, 1, 2, 3, 4, 5], 5, 10n, "tea.aaaaaaaaaaaaa"];
-const [START_MS, EXPIRY_MS] = [1_800_000_000_000, 1_800_000_600_000];
-/** Five confirm and three kill. The accounts are at an added bank, whose allowances only validators check. */
-const network: Network = Object.assign(sample, { quorum: new Quorum(6, 1, 0), refusal: () => undefined });
-const key = new SecretKey("01".repeat(32));
-const [account, customer] = [
-  accountOf(99, key.publicKey),
-  accountOf(99, new SecretKey("02".repeat(32)).publicKey),
-];
+const ALL = [0, 1, 2, 3, 4, 5];
+const PRICE = 10n;
+const BILLS = { rent: 30n, gas: 7n, water: 12n };
+/** Three right payments for one order, and one of another amount. */
+const TAKINGS = ["a1", "a2", "a3", "a4"].map((name) =>
+  received(name, name === "a4" ? PRICE - 1n : PRICE, "tea"),
+);
+/** Five end a payment, and three are support. */
+const network: Network = Object.assign(sample, { quorum: new Quorum(6, 1, 0) });
 
-/** Three right payments and one of another amount. The same payment's receipts differ in how many votes were in time. */
-const RECEIPTS = (
-  [
-    ["a1", PRICE, 5],
-    ["a2", PRICE, 2],
-    ["a2", PRICE, 1],
-    ["a3", PRICE, 0],
-    ["a4", PRICE - 1n, 5],
-  ] as const
-).map(([id, amount, early]) => {
-  const terms = { payer: customer, payee: account, amount, reference: new TextEncoder().encode(TEA) };
-  const votes = ALL.slice(1).map((voter) => BigInt(voter <= early ? START_MS : EXPIRY_MS) * 1000n);
-  return { id: id.repeat(32), payment: { terms }, votes } as unknown as Paid;
-});
+/** A payment that validators have seen. */
+interface Seen {
+  id: Hex;
+  payment: Payment;
+  voters: number[];
+  noes: Set<number>;
+  end?: { isConfirmed: boolean; round: number };
+}
 
-type Change = (state: WalletState) => unknown;
-
-/** The validators' logs, and all that any run has said or done. */
 class World {
-  nowMs = START_MS;
+  nowMs = 0;
   up = ALL;
   isHealed = false;
-  readonly stamped = new Map<Hex, { payment: Payment; voters: number[] }>();
+  readonly seen = new Map<Hex, Seen>();
   /** A gateway may deliver any of these at any time. */
-  readonly signed: Payment[] = [];
-  readonly outcomes: Outcome[] = [];
-  readonly sales = new Set<Hex>();
-  readonly unwanted = new Set<Hex>();
+  readonly held: Payment[] = [];
+  readonly #validators = ALL.map(() => ({
+    ranges: [] as Range[],
+    top: 0n,
+    fence: 0n,
+    run: null as Hex | null,
+  }));
 
   constructor(private seed: number) {}
 
@@ -66,240 +57,194 @@ class World {
     return items[this.below(items.length)] as T;
   }
 
-  send(payment: Payment, validators: number[]): void {
-    const id = paymentId(network, payment.terms);
-    const { voters } = this.stamped.get(id) ?? { voters: [] };
-    const barred = [...this.stamped.values()].filter(
-      ({ payment: { terms } }) => terms.floor > payment.terms.offset || compete(terms, payment.terms),
-    );
-    const fresh = validators.filter(
-      (it) => ![{ voters }, ...barred].some(({ voters }) => voters.some((voter) => voter === it)),
-    );
-    if (fresh.length > 0) this.stamped.set(id, { payment, voters: [...voters, ...fresh] });
+  get transfers(): Seen[] {
+    return [...this.seen.values()].filter(({ end, payment }) => end?.isConfirmed && !isCancel(payment.terms));
   }
 
-  rivals(id: Hex, payment: Payment) {
-    return [...this.stamped].filter(
-      ([other, it]) => other !== id && compete(it.payment.terms, payment.terms),
+  /** The yeses that count towards a release. */
+  get voids(): Seen[] {
+    return [...this.seen.values()].filter(
+      (it) => it.voters.length > 0 && (isCancel(it.payment.terms) || it.end?.isConfirmed === false),
     );
   }
 
-  isDead(id: Hex, payment: Payment): boolean {
-    return this.rivals(id, payment).flatMap(([, { voters }]) => voters).length >= 3;
+  get released(): Range[] {
+    const claims = this.voids.map(({ payment, voters }) => ({ ...rangeOf(payment.terms), voters }));
+    const isReleased = (piece: Range) =>
+      claims.flatMap((it) => (overlap(it, piece) ? it.voters : [])).length >= 5;
+    return cutAtEdges({ start: 0n, end: 1n << 40n }, claims)
+      .filter(isReleased)
+      .reduce<Range[]>(joined, []);
   }
 
-  /** The pay-backs of a payment that can never be proved dead. With four votes of six, a liar can give one a receipt. */
-  timesReturned(original: Hex): number {
-    return [...this.stamped.values()].filter(
-      ({ payment, voters }) => payBackOf(payment.terms)?.original === original && voters.length >= 4,
-    ).length;
+  send(payment: Payment, validators: number[]): Seen {
+    const [id, { terms }, range] = [paymentId(network, payment.terms), payment, rangeOf(payment.terms)];
+    const seen = this.seen.get(id) ?? { id, payment, voters: [], noes: new Set() };
+    this.seen.set(id, seen);
+    for (const [index, it] of this.#validators.entries()) {
+      if (!validators.includes(index) || seen.voters.some((voter) => voter === index)) continue;
+      const isSameRun = terms.run !== null && terms.run === it.run;
+      const isFree = !it.ranges.some((taken) => overlap(taken, range));
+      if (isFree && (isCancel(terms) || terms.known >= (isSameRun ? it.fence : it.top))) {
+        seen.voters = [...seen.voters, index];
+        it.ranges = joined(it.ranges, range);
+        if (!isCancel(terms))
+          Object.assign(it, {
+            fence: isSameRun ? it.fence : it.top,
+            run: terms.run,
+            top: greatest(it.top, range.end),
+          });
+      } else if (!covers(it.ranges, range)) seen.noes.add(index);
+    }
+    if (seen.voters.length >= 5) seen.end ??= { isConfirmed: true, round: 0 };
+    return seen;
+  }
+
+  /** The archives end each transfer that a quorum has voted on, in either way that has support. */
+  propose(): void {
+    for (const seen of this.seen.values()) {
+      if (seen.end || isCancel(seen.payment.terms)) continue;
+      const rivals = [...this.seen.values()].filter(
+        (it) => it !== seen && areRivals(it.payment.terms, seen.payment.terms),
+      );
+      const noes = new Set([...seen.noes, ...rivals.flatMap(({ voters }) => voters)]).size;
+      const isBeaten = rivals.some(({ end }) => end?.isConfirmed);
+      if (!isBeaten && seen.voters.length + noes < 5) continue;
+      seen.end = {
+        isConfirmed: !isBeaten && seen.voters.length >= 3 && (noes < 3 || this.below(2) > 0),
+        round: 1,
+      };
+    }
   }
 }
 
-/** One process: the real requests, and the real state of a wallet with a shell that needs no network. */
-class Run {
-  readonly state = new WalletState(network, key, account);
-  readonly requests: Requests;
-
-  constructor(
-    private readonly world: World,
-    readonly log: Change[],
-    readonly journal: RequestEntry[],
-  ) {
-    this.state.allow({ limit: 1n << 60n, signature: "00".repeat(64) });
-    for (const change of log) change(this.state);
-    this.state.isListed = false;
-    const write = async (entry: RequestEntry) => void journal.push(entry);
-    this.requests = new Requests({
-      network,
-      account,
-      archives: ["http://north", "http://south"],
-      signal: new AbortController().signal,
-      writers: [{ write, saved: async () => {} }],
-      onChange: () => {},
-      onReopened: () => {},
-      wallet: { referenceFor: () => TEA, keep: async (proposal) => this.#keep(proposal) },
-    });
-  }
-
-  /** A request that the journal lacks is opened again, with a new expiry. */
-  static async start(world: World, log: Change[], journal: RequestEntry[], expiresInMs = 20_000) {
-    const run = new Run(world, [...log], [...journal]);
-    await run.requests.load([[{ paidBackUntil: 0 }, ...journal]]);
-    await run.requests.open({ amount: PRICE, reference: "tea", expiresInMs });
-    return run;
-  }
-
-  async advance(): Promise<Outcome | undefined> {
-    const outcome = await this.requests.outcome(this.requests.get("tea"));
-    if (outcome) this.world.outcomes.push(outcome);
-    return outcome;
-  }
-
-  /** Reports a payment, and pays it back if that is due. */
-  async take(paid: Paid): Promise<void> {
-    if ((await this.requests.dispose(paid)) === "paid") this.world.sales.add(paid.id);
-    const refund = await this.requests.payBack(paid).catch(async (error) => {
-      deepEqual(error.code, "undecided");
-      await this.advance();
-    });
-    if (!refund) return;
-    this.world.unwanted.add(paid.id);
-    this.#confirm(() => this.state.payBack(Date.now(), paid.id, paid.payment.terms, refund));
-  }
-
-  #keep(proposal: Hex): Hex {
-    const proves = this.world.isHealed || this.world.below(2) > 0;
-    const dead = () => this.state.payments.filter((it) => proves && this.world.isDead(it.id, it.payment));
-    const keep = this.#confirm(() =>
-      this.state.keep(
-        Date.now(),
-        proposal,
-        dead().map(({ id }) => id),
+/** One process: a real wallet's decisions and a real till's record of the order, with a shell that needs no network. */
+class Process extends Device {
+  readonly tasks = new Set<Task>();
+  readonly order = new OrderRecord(
+    (id) =>
+      new Map(
+        this.ledger
+          .about(id)
+          .flatMap((it) => (it.state === "confirmed" ? [[it.id, it.payment.terms] as const] : [])),
       ),
-    );
-    if (!keep) throw new Error("it has no receipt yet");
-    return Buffer.from(keep.terms.reference).toString("hex");
+  );
+
+  pay(reference: keyof typeof BILLS): void {
+    this.tasks.add(this.bill({ reference, amount: BILLS[reference] }));
   }
 
-  /** Works for a while, as a wallet does, to have what `decide` signs confirmed. */
-  #confirm(decide: () => Payment): Payment | undefined {
-    const { world, state } = this;
-    for (let steps = world.isHealed ? 60 : 1 + world.below(7); steps > 0; steps--) {
-      world.nowMs += 1000 * (1 + world.below(7));
-      this.#endWhatIsOver();
-      try {
-        const { id, payment, state: progress } = state.get(this.#hold(decide(), false));
-        if (progress === "confirmed") return payment;
-        world.signed.push(payment);
-        if (world.isHealed || world.below(4) > 0) this.#deliver(id, world.below(2) > 0);
-      } catch (error) {
-        if (!(error instanceof NotSigned)) throw error;
-        this.#work(error.wait);
-      }
+  /** Hears of a payment, and pays it back if that is due. */
+  take(taking: Received): void {
+    const isRight = taking.terms.amount === PRICE;
+    this.order.requests[0] ??= { payee: taking.terms.payee, amount: PRICE, reference: "tea", expiresAt: 0n };
+    if (isRight && !this.order.payments.includes(taking)) this.order.payments.push(taking);
+    const disposition = this.order.disposition(taking, isRight ? "right" : "unrelated");
+    const others = this.order.payments.filter((it) => it !== taking).map(({ id }) => ({ id, amount: PRICE }));
+    if (disposition !== "paid")
+      this.tasks.add(this.refund(taking, { number: 0, whileKept: isRight ? others : undefined }));
+  }
+
+  work(world: World): void {
+    const [{ payer, ledger }, isLucky] = [this, () => world.isHealed || world.below(3) > 0];
+    world.nowMs += 5000;
+    const now = at(world.nowMs);
+    for (const [task, step] of payer.advance(now, this.tasks)) {
+      if ("refusal" in step) equal(step.refusal.code, "none_kept");
+      if ("refusal" in step || ("follow" in step && ledger.get(step.follow).state === "confirmed"))
+        this.tasks.delete(task);
     }
-    return undefined;
-  }
-
-  #work(wait: Wait): void {
-    const { world, state } = this;
-    if (wait.for === "payment") for (const { id } of state.pending) this.#deliver(id, false);
-    else if (wait.for === "sweep") for (const cancel of state.sweep(Date.now())) this.#hold(cancel, false);
-    else {
-      if (world.isHealed || world.below(2) > 0)
-        for (const [, it] of world.stamped) this.#hold(it.payment, true);
-      const above = state.aboveAll;
-      if (state.isBehind && !state.isListed) this.#note((it) => it.skip(above));
-      state.isListed = true;
+    payer.sweep(now, true);
+    for (const { id, payment } of [...ledger.cancels, ...ledger.transfers]) {
+      if (!world.isHealed) world.held.push(payment);
+      const { end } = world.send(payment, isLucky() && !ledger.calledOff.has(id) ? world.up : []);
+      if (end && isLucky())
+        payer.handleFate(
+          now,
+          end.isConfirmed ? receipt(network, payment, end.round) : death(network, payment),
+        );
     }
+    if (payer.wait(now)) this.read(world, isLucky);
   }
 
-  /** The liar may complete a receipt for this wallet alone. */
-  #deliver(id: Hex, withLiar: boolean): void {
-    const [{ world, state }, { payment }] = [this, this.state.get(id)];
-    if (!state.isWithheld(id)) world.send(payment, world.up);
-    const logged = world.stamped.get(id)?.voters ?? [];
-    this.#count(id, withLiar && logged.length === 4 ? [...new Set([...logged, LIAR])] : logged);
-    if (!world.isDead(id, payment)) return;
-    for (const [, rival] of world.rivals(id, payment))
-      this.#count(this.#hold(rival.payment, true), rival.voters);
-    if (!state.awaitsRelease(id)) this.#settle(id, "dead");
-  }
-
-  #count(id: Hex, voters: number[]): void {
-    this.#note((it) => it.line.vote(id, rangeOf(it.get(id).payment.terms), voters));
-    if (voters.length >= 5) this.#settle(id, "confirmed");
-  }
-
-  #endWhatIsOver(): void {
-    const { state } = this;
-    if (state.isBehind && state.isListed && !state.untaken)
-      this.#note((it) => Object.assign(it, { isBehind: false }));
-    state.releasedByBank = state.releasedTotal;
-    for (const { id } of state.released(Date.now())) this.#settle(id, "released");
-  }
-
-  #settle(id: Hex, end: "confirmed" | "dead" | "released"): void {
-    const atMs = Date.now();
-    if (this.state.get(id).state === "pending") this.#note((it) => it.settle(id, end, atMs));
-  }
-
-  #hold(payment: Payment, isAdopted: boolean): Hex {
-    const id = paymentId(network, payment.terms);
-    if (!this.state.has(id)) this.#note((it) => it.hold(payment, isAdopted));
-    return id;
-  }
-
-  #note(change: Change): void {
-    change(this.state);
-    this.log.push(change);
+  /** An archive may leave anything out, and still claim that its list is whole. */
+  read(world: World, isShown: () => boolean): void {
+    const [{ payer }, now, { released }] = [this, at(world.nowMs), world];
+    for (const { id, payment, voters, end } of world.seen.values()) {
+      if (covers(this.ledger.settled, rangeOf(payment.terms)) || !isShown()) continue;
+      if (end?.isConfirmed) payer.handleSettlement(now, receipt(network, payment, end.round));
+      // Validator 5 keeps its yeses out of its log.
+      else if (voters.some((voter) => voter !== 5)) payer.handleListed(id, payment);
+    }
+    if (released.length > 0 && isShown())
+      payer.handleSettlement(now, release(network, released, world.voids));
+    payer.handleListEnd(payer.doubts);
+    payer.handleBank({ ...ALLOWANCE, limit: ALLOWANCE.limit + total(released) }, total(released), [
+      ...this.tasks,
+    ]);
   }
 }
 
-test("no run of tills gives two outcomes or returns a sale", async (t) => {
+test("no run of devices and tills pays a bill twice, loses money or returns a sale", (t) => {
   let world = new World(0);
-  t.mock.method(Date, "now", () => world.nowMs);
   t.mock.method(Math, "random", () => world.below(1000) / 1000);
-  // No archive lists a payment. Each claims to have everything, or lags and then goes away.
-  t.mock.method(globalThis, "fetch", async (url: string) => {
-    if (url.includes("cancels_of")) return Response.json({ code: "catching_up" }, { status: 503 });
-    const [caught_up_to, horizon] = [world.pick([0, 2 ** 52]), world.pick([null, null, null, 2 ** 52])];
-    return Response.json({ payments: [], next: null, caught_up_to, horizon });
-  });
-  const ends = new Map<string, number>();
+  const [names, met] = [
+    Object.keys(BILLS) as (keyof typeof BILLS)[],
+    { laterReceipts: 0, releases: 0, endedUnderFaults: 0 },
+  ];
+  const sales = new Set<Hex | undefined>();
   for (let seed = 0; seed < 80; seed++) {
     world = new World(seed * 1_000_003);
-    const first = await Run.start(world, [], [], EXPIRY_MS - START_MS);
-    const runs = [first, await Run.start(world, [], first.journal)];
-    const [logs, journals] = [[] as Change[][], [] as RequestEntry[][]];
-    world.nowMs = world.pick([START_MS, EXPIRY_MS]);
+    const [processes, snapshots] = [[new Process(network), new Process(network)], [] as Process["journal"][]];
     for (let step = 0; step < 40; step++) {
-      const [at, chance] = [world.pick([0, 0, 0, 1]), world.below(12)];
-      const run = runs[at] as Run;
-      logs.push([...run.log]);
-      journals.push([...run.journal]);
-      if (chance === 0) {
-        // A crash, with or without the last writes.
-        const cut = <T>(entries: T[]) => entries.slice(0, Math.max(0, entries.length - world.below(3)));
-        runs[at] = await Run.start(world, cut(run.log), cut(run.journal));
-      } else if (chance < 3) {
-        // Each journal goes back to a time of its own.
-        runs[at] = await Run.start(world, world.pick(logs), world.pick([world.pick(journals), []]));
-      } else if (chance === 3) {
-        world.up = world.pick([ALL, ALL.slice(0, 4), ALL.slice(0, 4), ALL.slice(2), ALL.slice(0, 2)]);
-      } else if (chance === 4) {
-        const held = world.signed.length > 0 && world.pick(world.signed);
-        if (held) world.send(held, ALL.slice(world.below(3), 3 + world.below(4)));
-      } else if (chance < 8) await run.take(world.pick(RECEIPTS));
-      else await run.advance();
+      const [index, chance] = [world.below(2), world.below(12)];
+      const process = processes[index] as Process;
+      snapshots.push([...process.journal]);
+      if (chance === 0)
+        processes[index] = new Process(network, process.journal.slice(0, -world.below(3) || undefined));
+      else if (chance < 3) processes[index] = new Process(network, [...world.pick(snapshots)]);
+      else if (chance === 3)
+        world.up = world.pick([ALL, ALL.slice(0, 4), ALL.slice(0, 3), ALL.slice(2), ALL.slice(3)]);
+      else if (chance === 4 && world.held.length > 0)
+        world.send(world.pick(world.held), ALL.slice(world.below(3), 3 + world.below(4)));
+      else if (chance === 5)
+        for (const { id } of [...process.ledger.transfers].slice(0, 1)) process.payer.callOff(id, "owner");
+      else if (chance < 9) for (const _ of "ab") process.take(world.pick(TAKINGS));
+      else process.pay(world.pick(names));
+      for (let rounds = world.below(3); rounds > 0; rounds--) processes[index]?.work(world);
+      if (world.below(2) > 0) world.propose();
     }
+    met.endedUnderFaults += Number(world.transfers.length > 0);
 
-    // The faults end, and a till starts from the key alone.
+    // The faults end, and a device starts from the key alone. It wants all that the others did.
     [world.up, world.isHealed] = [ALL, true];
-    for (const held of world.signed) world.send(held, ALL);
-    const [last, wasOver] = [
-      await Run.start(world, [(it) => it.fallBehind()], []),
-      world.outcomes.length > 0,
-    ];
-    for (const paid of RECEIPTS) await last.take(paid);
-    const end = await last.advance();
-
-    for (const outcome of world.outcomes) deepEqual(outcome, end, `seed ${seed}: two outcomes`);
-    ok(![...world.sales].some((id) => world.unwanted.has(id)), `seed ${seed}: a sale was called unwanted`);
-    ok(end, `seed ${seed}: the request has not ended`);
-    const sale = end.state === "paid" ? end.id : "expired";
-    for (const { id } of RECEIPTS) {
-      const [isKept, timesReturned] = [world.sales.has(id), world.timesReturned(id)];
-      deepEqual(
-        [isKept, timesReturned],
-        [id === sale, Number(id !== sale)],
-        `seed ${seed}: kept, and returned`,
-      );
+    for (const held of world.held) world.send(held, ALL);
+    const last = new Process(network);
+    for (const taking of TAKINGS) last.take(taking);
+    for (const name of names) last.pay(name);
+    for (let rounds = 0; last.tasks.size > 0 || last.payer.wait(at(world.nowMs)); rounds++) {
+      ok(rounds < 60, `seed ${seed}: the wallet has not recovered`);
+      last.work(world);
+      world.propose();
+      last.read(world, () => true);
     }
-    ends.set(sale, (ends.get(sale) ?? 0) + Number(wasOver));
+
+    const references = world.transfers.map(
+      ({ payment: { terms } }) => payBackOf(terms)?.original ?? Buffer.from(terms.reference).toString(),
+    );
+    const sale = last.order.sale(PRICE)?.id;
+    deepEqual(
+      references.sort(),
+      [...names, ...TAKINGS.map(({ id }) => id).filter((id) => id !== sale)].sort(),
+      `seed ${seed}: each is paid once`,
+    );
+    equal(last.payer.balance, ALLOWANCE.limit - 49n - 29n, `seed ${seed}: the money adds up`);
+    sales.add(sale);
+    met.laterReceipts += Number(world.transfers.some(({ end }) => end?.round));
+    met.releases += Number(world.released.length > 0);
   }
   ok(
-    [...ends.values()].filter((count) => count >= 8).length >= 3,
-    `too few ended under faults: ${[...ends]}`,
+    sales.size === 3 && Object.values(met).every((seeds) => seeds >= 8),
+    `too little happened: ${sales.size} sales, ${JSON.stringify(met)}`,
   );
 });

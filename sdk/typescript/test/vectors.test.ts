@@ -12,21 +12,22 @@ import {
   parseAccount,
   parseRequest,
   Quorum,
-  referenceFor,
   requestUri,
   SecretKey,
   signPayment,
-  timeliness,
   type Verdict,
   verifyAmendment,
   verifyPayment,
   verifyProof,
 } from "@tallyline/sdk";
+import { Ballot, choiceAt, firstYesAt } from "../src/protocol/ballot.js";
+import { SignedExpiry, verifyExpiry } from "../src/protocol/expiry.js";
 import { Path, pathRoot, treeRoot } from "../src/protocol/merkle.js";
-import { keepReference } from "../src/protocol/payback.js";
-import { nonceFor } from "../src/protocol/request.js";
+import { fitOf, makeRequest, requestSecretOf, stemOf } from "../src/protocol/request.js";
+import { areRivals, runOf } from "../src/protocol/rivals.js";
 import { signatureHolds } from "../src/protocol/signature.js";
-import { cases, network, outcome, read } from "./vectors.js";
+import { stampLeaf } from "../src/protocol/vote.js";
+import { cases, network, outcome, read, withArchives } from "./vectors.js";
 
 const number = (time: bigint | null) => (time === null ? null : Number(time));
 
@@ -34,7 +35,7 @@ test("network files", () => {
   for (const { name, toml, expect } of cases("networks.jsonl")) {
     const made = outcome(() => Network.fromToml(toml));
     deepEqual(
-      "id" in made ? { id: made.id, quorum: made.quorum.size, fatal: made.quorum.fatal } : made,
+      "id" in made ? { id: made.id, quorum: made.quorum.size, support: made.quorum.support } : made,
       expect,
       name,
     );
@@ -47,28 +48,70 @@ test("network files", () => {
   }
 });
 
-test("requests' references", () => {
-  for (const { label, random, expect } of cases("references.jsonl")) {
-    equal(referenceFor(label, Buffer.from(random, "hex")), expect);
+const termsOf = (payment: string) => decode(Payment, hex.decode(payment)).terms;
+
+test("requests' secrets and references", () => {
+  for (const { seed, secret, payee, amount, label, expires_at, lifetime_s, expect } of cases(
+    "references.jsonl",
+  )) {
+    const name = { stem: stemOf(label), expiresAt: BigInt(expires_at), lifetimeS: lifetime_s };
+    deepEqual(
+      [requestSecretOf(new SecretKey(seed)), makeRequest(secret, payee, BigInt(amount), name).reference],
+      [secret, expect],
+    );
   }
 });
 
-test("keeps", () => {
-  for (const { id, reference, expect } of cases("keeps.jsonl"))
-    equal(keepReference(id ?? undefined, Buffer.from(reference)), expect);
+test("right payments", () => {
+  for (const { name, secret, payee, payment, expect } of cases("fits.jsonl"))
+    equal(fitOf(secret, payee, termsOf(payment)), expect, name);
 });
 
-test("requests' nonces", () => {
-  for (const { seed, amount, label, expect } of cases("nonces.jsonl"))
-    equal(Buffer.from(nonceFor(new SecretKey(seed), BigInt(amount), label)).toString("hex"), expect);
-});
-
-test("timely and late receipts", () => {
-  for (const { validators, byzantine, omission, votes, expires_at, expect } of cases("timeliness.jsonl")) {
-    equal(
-      timeliness(new Quorum(validators, byzantine, omission), votes.map(BigInt), BigInt(expires_at)),
+test("expiry statements", () => {
+  for (const { name, archives, uri, statements, expect } of cases("expiries.jsonl")) {
+    const verify = (bytes: string) =>
+      verifyExpiry(
+        withArchives(archives),
+        parseRequest(network, uri),
+        decode(SignedExpiry, hex.decode(bytes)),
+      );
+    const verdicts = (statements as string[]).map((bytes) => outcome(() => verify(bytes)));
+    const each = verdicts.map((it) => (typeof it === "number" ? "ok" : it.error));
+    deepEqual(
+      { each, expired: new Set(verdicts.filter((it) => typeof it === "number")).size >= 2 },
       expect,
+      name,
     );
+  }
+});
+
+test("rivals and runs", () => {
+  for (const { name, first, second, expect } of cases("rivals.jsonl"))
+    equal(first !== second && areRivals(termsOf(first), termsOf(second)), expect, name);
+  type Given = { payee: string; reference: string; range: { start: number; end: number } };
+  const placed = ({ payee, reference, range }: Given) => ({
+    payee,
+    reference: hex.decode(reference),
+    start: BigInt(range.start),
+    end: BigInt(range.end),
+  });
+  for (const { bills, expect } of cases("runs.jsonl")) equal(runOf(bills.map(placed)), expect);
+});
+
+test("ballots", () => {
+  for (const { name, bytes, expect } of cases("ballots.jsonl")) {
+    const read = outcome(() => {
+      const ballot = decode(Ballot, hex.decode(bytes));
+      const votes = [0, 1, 2, 3].map((at) =>
+        choiceAt(ballot, at) === "yes" ? (firstYesAt(ballot, at) ?? 99) : (choiceAt(ballot, at) ?? "-"),
+      );
+      return {
+        round: ballot.round,
+        leaf: stampLeaf({ bundle: "00".repeat(32), ballot }),
+        votes: votes.join(" "),
+      };
+    });
+    deepEqual(read, expect, name);
   }
 });
 
@@ -141,7 +184,7 @@ test("Merkle trees", () => {
 });
 
 test("payments are judged alike", () => {
-  for (const { name, bytes, expect } of cases("payments.jsonl")) {
+  for (const { name, bytes, expect } of ["payments.jsonl", "format-1/payments.jsonl"].flatMap(cases)) {
     deepEqual(
       outcome(() => ({ id: verifyPayment(network, decode(Payment, hex.decode(bytes))) })),
       expect,
@@ -156,31 +199,48 @@ test("signing the same terms gives the same bytes", () => {
       ...terms,
       offset: BigInt(terms.offset),
       amount: BigInt(terms.amount),
-      floor: BigInt(terms.floor),
+      format: 2,
+      known: BigInt(terms.known),
+      deadline: BigInt(terms.deadline),
       issuedAt: BigInt(terms.issued_at),
       reference: hex.decode(terms.reference),
-      allowance: { ...terms.allowance, limit: BigInt(terms.allowance.limit) },
+      allowance: {
+        ...terms.allowance,
+        limit: BigInt(terms.allowance.limit),
+        floor: BigInt(terms.allowance.floor),
+        generation: BigInt(terms.allowance.generation),
+      },
     });
     equal(hex.encode(encode(Payment, payment)), bytes, name);
   }
 });
 
-function summary(proved: Verdict) {
+function summary(proved: Verdict): object {
   const { verdict } = proved;
   if (verdict === "convicted") return { verdict, validator: proved.validator, offence: proved.offence };
-  if (verdict === "dead") return { verdict, id: proved.id };
-  const { id, timestamp, sway } = proved;
-  return { verdict, id, timestamp: number(timestamp), min: number(sway.min), max: number(sway.max) };
+  if (verdict === "released") {
+    const points = proved.points.map(({ start, end }) => ({ start: Number(start), end: Number(end) }));
+    return { verdict: "releasable", account: proved.account, points };
+  }
+  const fate = { verdict, id: proved.id, round: proved.round, timestamp: number(proved.timestamp) };
+  if (verdict === "dead") return { ...fate, shows_a_yes: proved.round > 0 || proved.rivals.length > 0 };
+  return { ...fate, min: number(proved.sway.min), max: number(proved.sway.max) };
 }
 
-test("receipts, proofs of death and evidence", () => {
-  for (const { name, bytes, expect } of [...cases("proofs.jsonl"), ...cases("packed.jsonl")]) {
+const judge = (bytes: string) => outcome(() => summary(verifyProof(network, hex.decode(bytes))));
+
+test("receipts, proofs of death, releases and evidence", () => {
+  for (const { name, bytes, expect } of ["proofs.jsonl", "packed.jsonl", "releases.jsonl"].flatMap(cases))
+    deepEqual(judge(bytes), expect, name);
+});
+
+test("proofs of format 1 keep their verdicts", () => {
+  for (const { name, bytes, expect } of ["format-1/proofs.jsonl", "format-1/packed.jsonl"].flatMap(cases))
     deepEqual(
-      outcome(() => summary(verifyProof(network, hex.decode(bytes)))),
+      Object.fromEntries(Object.entries(judge(bytes)).filter(([field]) => field in expect)),
       expect,
       name,
     );
-  }
 });
 
 test("a receipt with a bit changed, or cut short, is refused with a typed error", () => {

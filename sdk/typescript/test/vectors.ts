@@ -21,3 +21,9 @@ export function outcome<T>(work: () => T): T | { error: string } {
     throw error;
   }
 }
+
+/** The network, with archives that have these link keys. */
+export function withArchives(keys: string[]): Network {
+  const archives = keys.map((key) => `[[archives]]\nname = "archive"\nlink_key = "${key}"\nhttp = ""\n`);
+  return Network.fromToml([read("network.toml").replace(/^archives = .*$/m, ""), ...archives].join("\n"));
+}

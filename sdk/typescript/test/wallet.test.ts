@@ -9,6 +9,7 @@ import {
   type Account,
   accountOf,
   call,
+  type Died,
   decode,
   encode,
   fetchAllowance,
@@ -20,12 +21,10 @@ import {
   verifyFate,
 } from "@tallyline/sdk";
 import { post } from "../src/client/http.js";
-import { JournalWriter } from "../src/journal/journal.js";
-import { paymentId, signPayment } from "../src/protocol/payment.js";
+import { paymentId } from "../src/protocol/payment.js";
 import { proofFile } from "../src/protocol/proof.js";
-import { Endorsement } from "../src/protocol/receipt.js";
-import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
-import { liar, says } from "./liar.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+import { EMPTY, liar, says } from "./liar.js";
 
 describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   let devnet: Devnet;
@@ -129,7 +128,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       // The wallet can catch up only between two cancels.
       while (!isKnown) await sleep(50).then(cancelOne);
     };
-    const balance = wallet.balance().finally(() => {
+    const balance = Promise.all([wallet.balance(), wallet.reclaim()]).finally(() => {
       isKnown = true;
     });
     await Promise.all([balance, keepCancelling()]);
@@ -191,11 +190,8 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
         .then((say) => say(response));
     });
 
-  const archived = (id: string) =>
-    eventually("the archive has it", () =>
-      call(devnet.node("archive", 0).http, `/v1/payments/${id}/receipt`).catch(() => null),
-    );
-  const listsNothing = (t: TestContext) => liar(t, says(200, { payments: [], next: null }));
+  const archived = (id: string) => devnet.archived(id);
+  const listsNothing = (t: TestContext) => liar(t, says(200, EMPTY));
 
   /** A real gateway would fetch a proof of death from the real archives. */
   const withoutProofs = (t: TestContext) =>
@@ -203,13 +199,6 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       const receipt = await passOn(body);
       (receipt ? says(200, receipt) : says(409, { code: "overlaps" }))(response);
     });
-
-  /** A journal in memory. Any prefix of its lines is a snapshot that shows no sign of being one. */
-  const inMemory = (lines: string[]): Journal => ({
-    read: async () => [...lines],
-    append: async (line) => void lines.push(line),
-    close: async () => {},
-  });
 
   test("does not pay a bill again from an old copy of its journal, however slow the archive", async (t) => {
     for (const delayMs of [0, 1500]) {
@@ -244,196 +233,203 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal((await (await devnet.wallet(key, { journal: inMemory(lines) })).pay(rent)).id, id);
   });
 
-  test("does not let a payment that a gateway held be confirmed beside an old copy's", async (t) => {
-    // From an empty journal, from just before and just after it said that it was busy, and from after the receipt that let it be.
-    for (const kept of [0, 3, 4, 6]) {
-      const [key, rent, lines, held] = [
-        await devnet.customer(),
-        bill(100n, "rent"),
-        [] as string[],
-        new Set<string>(),
-      ];
-      const holder = await liar(t, async (response, body) => {
-        if (amountIn(body) === 5n) says(200, await passOn(body))(response);
-        else held.add(body);
-      });
-      const wallet = await devnet.wallet(key, { journal: inMemory(lines), gateways: [holder], archives: [] });
-      await wallet.balance();
-      for (const amount of [5n, 5n, 500n, 100n]) wallet.pay(bill(amount)).catch(() => {});
-      await eventually("two are in flight at once", () => held.size === 2);
-      await eventually("the two before them are paid", () => wallet.payments[1]?.state === "confirmed");
-      await wallet.close();
+  /** Begins these bills. A gateway passes on those of 5, and holds the rest. */
+  const holdRun = async (t: TestContext, key: SecretKey, bills: ReturnType<typeof bill>[]) => {
+    const [held, lines] = [new Set<string>(), [] as string[]];
+    const holder = await liar(t, async (response, body) => {
+      if (amountIn(body) === 5n) says(200, await passOn(body))(response);
+      else held.add(body);
+    });
+    const wallet = await devnet.wallet(key, { gateways: [holder], archives: [], journal: inMemory(lines) });
+    for (const one of bills) wallet.pay(one).catch(() => {});
+    const paid = () => wallet.payments.filter(({ state }) => state === "confirmed").length;
+    await eventually(
+      "two are paid, and the rest are in flight",
+      () => paid() === 2 && held.size === bills.length - 2,
+    );
+    await wallet.close();
+    // The owner, the allowance, the run and two receipts.
+    equal(lines.length, 5);
+    return { held, lines };
+  };
 
+  test("does not let a payment that a gateway held be confirmed beside an old copy's", async (t) => {
+    // From an empty journal, and from just before the run was signed.
+    for (const kept of [0, 2]) {
+      const key = await devnet.customer();
+      const { held, lines } = await holdRun(
+        t,
+        key,
+        [5n, 5n, 500n, 100n].map((amount) => bill(amount)),
+      );
       const old = await devnet.wallet(key, { journal: inMemory(lines.slice(0, kept)) });
-      await old.pay(rent).catch(() => old.pay(rent));
+      await old.pay(bill(100n, "rent"));
       for (const body of held) equal(await passOn(body), null, `after ${kept} lines`);
       equal(await old.balance(), 890n);
     }
   });
 
-  /** Pays a bill, and begins a batch of four whose last three a gateway holds. */
-  const holdBatch = async (t: TestContext, key: SecretKey, lines: string[]) => {
-    const held = new Set<string>();
-    const holder = await liar(t, async (response, body) => {
-      if (amountIn(body) === 5n) says(200, await passOn(body))(response);
-      else held.add(body);
-    });
-    const options = { gateways: [holder], archives: [], patienceMs: PATIENCE_MS };
-    const wallet = await devnet.wallet(key, { ...options, journal: inMemory(lines) });
-    await wallet.balance();
-    for (const one of [
-      bill(5n, "tea"),
-      bill(5n, "leader"),
-      bill(20n, "gas"),
-      bill(30n, "water"),
-      bill(10n, "rent"),
-    ])
-      wallet.pay(one).catch(() => {});
-    await eventually("three are in flight at once", () => held.size === 3);
-    await wallet.close();
-    return { held, leader: wallet.payments[1]?.payment as Payment };
-  };
-
-  /** Has an old copy pay the batch's last bill, and then lets the held payments go. */
-  const paysRentOnce = async (key: SecretKey, lines: string[], held: Set<string>) => {
-    const old = await devnet.wallet(key, { journal: inMemory(lines), patienceMs: PATIENCE_MS });
+  test("pays no bill twice from a copy of its journal from any moment of a run", async (t) => {
     const rent = bill(10n, "rent");
-    const { id } = await old.pay(rent).catch(() => old.pay(rent));
-    for (const body of held) {
-      const { terms } = decode(Payment, Buffer.from(body, "latin1"));
-      if (old.payments.every((it) => it.id !== paymentId(devnet.network, terms)))
-        equal(await passOn(body), null);
-    }
-    const isRent = ({ state, payment }: (typeof old.payments)[number]) =>
-      state !== "dead" && Buffer.from(payment.terms.reference).toString() === "rent";
-    deepEqual(
-      old.payments.filter(isRent).map((it) => it.id),
-      [id],
-    );
-  };
-
-  test("pays no bill twice from a copy of its journal from any moment of a batch", async (t) => {
-    // The first bill and its receipt, the plan's end, the leader and its receipt, and three bills.
-    const copies = Array.from({ length: 9 }, async (_, kept) => {
-      const [key, lines] = [await devnet.customer(), [] as string[]];
-      const { held } = await holdBatch(t, key, lines);
-      const entries = await new JournalWriter<object>(inMemory(lines)).read();
-      const steps = entries.filter((it) => "signed" in it || "state" in it || "skipped" in it);
-      equal(steps.length, 8);
-      const copy: string[] = [];
-      const journal = new JournalWriter<object>(inMemory(copy));
-      await journal.read();
-      for (const entry of steps.slice(0, kept)) await journal.write(entry);
-      await paysRentOnce(key, copy, held);
+    const copies = Array.from({ length: 6 }, async (_, kept) => {
+      const key = await devnet.customer();
+      const { held, lines } = await holdRun(t, key, [
+        bill(5n, "tea"),
+        bill(20n, "gas"),
+        bill(5n, "jam"),
+        bill(30n, "water"),
+        rent,
+      ]);
+      const old = await devnet.wallet(key, {
+        journal: inMemory(lines.slice(0, kept)),
+        patienceMs: PATIENCE_MS,
+      });
+      const { id } = await old.pay(rent);
+      await old.resume();
+      for (const body of held) {
+        const { terms } = decode(Payment, Buffer.from(body, "latin1"));
+        if (old.payments.every((it) => it.id !== paymentId(devnet.network, terms)))
+          equal(await passOn(body), null);
+      }
+      const rents = old.payments.filter(
+        ({ state, payment }) =>
+          state !== "dead" && Buffer.from(payment.terms.reference).toString() === "rent",
+      );
+      // A copy that has the run finishes it.
+      deepEqual([rents.map((it) => it.id), await old.balance()], [[id], kept < 3 ? 980n : 930n]);
     });
     await Promise.all(copies);
   });
 
-  test("pays no bill of a batch twice when a twin has signed its leader alone", async (t) => {
-    const [key, lines, copy] = [await devnet.customer(), [] as string[], [] as string[]];
-    const { held, leader } = await holdBatch(t, key, lines);
-    const entries = await new JournalWriter<object>(inMemory(lines)).read();
-    const journal = new JournalWriter<object>(inMemory(copy));
-    await journal.read();
-    for (const entry of entries.slice(
-      0,
-      entries.findIndex((it) => "skipped" in it),
-    ))
-      await journal.write(entry);
-    await journal.write({
-      signed: base64.encode(encode(Payment, signPayment(devnet.network, key, leader.terms))),
+  test("pays each bill once, with no error, from two devices that take turns or pay at once", async () => {
+    const [key, options] = [await devnet.customer(), { patienceMs: PATIENCE_MS }];
+    const devices = await Promise.all(
+      [0, 1].map((index) =>
+        devnet.wallet(key, { ...options, journal: inMemory(), gateways: [gateway(index)] }),
+      ),
+    );
+    for (let round = 0; round < 8; round++) {
+      for (const [index, device] of devices.entries())
+        await device.pay(bill(1n + BigInt(index), `turn-${round}-${index}`));
+      await Promise.all(devices.map((device) => device.balance()));
+      await Promise.all(devices.map((device, index) => device.pay(bill(3n + BigInt(index)))));
+      const shared = await Promise.all(devices.map((device) => device.pay(bill(10n, `shared-${round}`))));
+      equal(shared[0]?.id, shared[1]?.id);
+    }
+    await eventually("both show what is left", async () =>
+      (await Promise.all(devices.map((device) => device.balance()))).every((it) => it === 840n),
+    );
+    await devices[0]?.pay(bill(840n));
+    await rejects(async () => devices[1]?.pay(bill(1n)), { code: "insufficient" });
+  });
+
+  test("ends a payment whose vote its deadline has split, and loses no money by it", async () => {
+    for (const frozen of [
+      [0, 1, 2],
+      [0, 1, 2, 3],
+      [0, 1, 2, 3, 4, 5],
+    ]) {
+      const wallet = await devnet.wallet(await devnet.customer(), { patienceMs: PATIENCE_MS });
+      await wallet.pay(bill(100n));
+      const { paying } = await devnet.pausing("validator", frozen, async () => {
+        const paying = wallet.pay({ ...bill(600n, "taxi"), withinMs: 5000 }).catch((error: Died) => error);
+        await sleep(6000);
+        return { paying };
+      });
+      const { id, proof } = await paying;
+      const { verdict } = verifyFate(devnet.network, id, proof);
+      ok(verdict === "dead" || frozen.length === 3, "too few said yes in time");
+      equal(wallet.payments.length, 2, "the bill is not signed again");
+      await wallet.pay(bill(verdict === "dead" ? 900n : 300n));
+      equal(await wallet.balance(), 0n);
+    }
+  });
+
+  for (const hours of [-24, 24]) {
+    test(`pays once with a clock that is ${hours} hours out`, async (t) => {
+      const [wallet, now] = [
+        await devnet.wallet(await devnet.customer(), { patienceMs: PATIENCE_MS }),
+        Date.now,
+      ];
+      t.mock.method(Date, "now", () => now() + hours * 3_600_000);
+      await wallet.pay(bill(1000n, "rent"));
+      const transfers = wallet.payments.filter(({ payment }) => payment.terms.payee === payee);
+      deepEqual(
+        transfers.map(({ state }) => state),
+        ["dead", "confirmed"],
+      );
     });
-    await paysRentOnce(key, copy, held);
+  }
+
+  test("takes a payment with no reference that is repeated after a time-out for the same one", async (t) => {
+    for (const after of ["nothing", "its receipt", "a restart"]) {
+      let isOpen = false;
+      const gate = await liar(t, async (response, body) => {
+        await eventually("it may pass", () => isOpen);
+        says(200, await passOn(body))(response);
+      });
+      const [key, options] = [await devnet.customer(), { gateways: [gate], archives: [] }];
+      let wallet = await devnet.wallet(key, options);
+      await wallet.balance();
+      await rejects(wallet.pay(bill(5n), { signal: AbortSignal.timeout(200) }), { code: "timed_out" });
+      if (after === "a restart") wallet = await wallet.close().then(() => devnet.wallet(key, options));
+      isOpen = true;
+      if (after === "its receipt")
+        await eventually("it is paid", () => wallet.payments[0]?.state === "confirmed");
+      equal((await wallet.pay(bill(5n))).id, wallet.payments[0]?.id, after);
+      await wallet.pay(bill(5n));
+      equal(await wallet.balance(), 990n, after);
+    }
   });
 
-  test("pays after a kill just as it became busy with money that its journal does not show", async () => {
-    const [key, lines] = [await devnet.customer(), [] as string[]];
-    const wallet = await devnet.wallet(key, { journal: inMemory(lines), patienceMs: 1 });
-    await Promise.allSettled([wallet.prepare(bill(5n)), wallet.prepare(bill(6n))]);
-    const [_owner, allowed = {}, busy = {}] = await new JournalWriter<object>(inMemory(lines)).read();
-    deepEqual(["limit" in allowed, "busy" in busy], [true, true]);
-    const copy: string[] = [];
-    const journal = new JournalWriter<object>(inMemory(copy));
-    await journal.read();
-    await journal.write(busy);
-    const killed = await devnet.wallet(key, { journal: inMemory(copy) });
-    await killed.pay(bill(7n));
-    equal(await killed.balance(), 993n);
-  });
-
-  test("goes on sending a cancel that has no receipt until the bank has released its money", async (t) => {
-    const [key, lines] = [await devnet.customer(), [] as string[]];
-    const wallet = await devnet.wallet(key, { journal: inMemory(lines), gateways: ["http://127.0.0.1:1"] });
-    const id = await wallet.prepare(bill(400n));
-    await rejects(wallet.cancel(id, { signal: AbortSignal.timeout(1) }));
-    await wallet.close();
-    // It has counted votes that are in no log.
-    const [journal, cancel] = [new JournalWriter(inMemory(lines)), wallet.payments[1]?.id ?? ""];
-    await journal.read();
-    await journal.write({ voted: cancel, voters: [0, 1, 2] });
-    const keeper = await liar(t, (_, body) => passOn(body));
-    const options = { journal: inMemory(lines), gateways: [keeper], archives: [] };
-    const misled = await devnet.wallet(key, options);
-    await rejects(misled.fate(cancel), { code: "released" });
-    await misled.reclaim();
-    equal(await misled.balance(), 1000n);
-  });
-
-  test("cancels what only a hidden vote releases", async () => {
-    const [key, lines] = [await devnet.customer(), [] as string[]];
-    const wallet = await devnet.wallet(key, { journal: inMemory(lines) });
-    const id = await wallet.prepare(bill(400n));
-    await wallet.close();
-    // It has counted votes, and a death, that are in no log.
-    const journal = new JournalWriter(inMemory(lines));
-    await journal.read();
-    await journal.write({ voted: id, voters: [0, 1, 2] });
-    await journal.write({ id, state: "dead", atMs: Date.now(), proof: "" });
-    const misled = await devnet.wallet(key, { journal: inMemory(lines) });
-    await misled.reclaim();
-    equal(await misled.balance(), 1000n);
-  });
-
-  test("hands its bank the votes of each kind that release its money, when no archive has them", async (t) => {
+  test("hands its bank and the archives a release whose votes only a liar has", async (t) => {
     const [key, lines, { network }] = [await devnet.customer(), [] as string[], devnet];
-    const packed = (payment: Payment, voters: number[]) =>
-      base64.encode(encode(Endorsement, devnet.hiddenVotes(payment, voters)));
-    // A cancel with no receipt, whose votes only a liar shows.
-    const archive = await liar(t, (response) => {
-      const cancel = wallet.payments[1]?.payment as Payment;
-      says(200, { state: "pending", votes: 4, endorsement: packed(cancel, [0, 1, 2, 3]) })(response);
+    // A dead payment's own votes and a cancel's add up to a quorum.
+    const release = () => {
+      const [payment, cancel] = wallet.payments.map((it) => it.payment) as [Payment, Payment];
+      const voids = [
+        {
+          endorsement: devnet.hiddenVotes(payment, [0]),
+          rivals: [devnet.hiddenVotes(cancel, [1, 2, 3, 4, 5])],
+          noes: [],
+        },
+        { endorsement: devnet.hiddenVotes(cancel, [1, 2, 3, 4]), rivals: [], noes: [] },
+      ];
+      return base64.encode(proofFile(network, { kind: "release", voids }));
+    };
+    const archive = await liar(t, (response) => says(200, { ...EMPTY, proofs: [release()] })(response));
+    // The second cancel gets a receipt.
+    const gateway = await liar(t, (response, body) => {
+      const receipt = devnet.hiddenVotes(decode(Payment, Buffer.from(body, "latin1")), [0, 1, 2, 3, 4]);
+      says(200, amountIn(body) === 7n ? proofFile(network, { kind: "receipt", receipt }) : null)(response);
     });
-    const options = { gateways: ["http://127.0.0.1:1"], archives: [archive], patienceMs: PATIENCE_MS };
-    const wallet = await devnet.wallet(key, { ...options, journal: inMemory(lines) });
-    equal((await wallet.cancel(await wallet.prepare(bill(400n)))).verdict, "dead");
-    equal(wallet.payments[1]?.state, "released");
-
-    // A dead payment whose own votes release it, and a cancel with a receipt.
-    const id = await wallet.prepare(bill(50n));
-    const payment = wallet.payments[2]?.payment as Payment;
+    const options = { gateways: [gateway], patienceMs: PATIENCE_MS };
+    const wallet = await devnet.wallet(key, { ...options, archives: [archive], journal: inMemory(lines) });
+    for (const amount of [400n, 7n])
+      equal((await wallet.cancel(await wallet.prepare(bill(amount)))).verdict, "dead");
+    await rejects(wallet.fate(wallet.payments[1]?.id ?? ""), { code: "released" });
     await wallet.close();
-    const sign = (terms: object) => signPayment(network, key, { ...payment.terms, ...terms });
-    const rivals = [devnet.hiddenVotes(sign({ amount: 1n }), [3, 4, 5])];
-    const cancel = sign({ payee: wallet.account, offset: 450n, amount: 7n });
-    const receipt = devnet.hiddenVotes(cancel, [0, 1, 2, 3, 4]);
-    const [death, paid] = [
-      proofFile(network, { kind: "death", death: { payment, rivals } }),
-      proofFile(network, { kind: "receipt", receipt }),
-    ].map((proof) => base64.encode(proof));
-    const journal = new JournalWriter(inMemory(lines));
-    await journal.read();
-    await journal.write({ voted: id, voters: [0, 1, 2, 3], votes: packed(payment, [0, 1, 2, 3]) });
-    await journal.write({ id, state: "dead", atMs: Date.now(), proof: death });
-    await journal.write({ signed: base64.encode(encode(Payment, cancel)) });
-    await journal.write({
-      id: paymentId(network, cancel.terms),
-      state: "confirmed",
-      atMs: Date.now(),
-      proof: paid,
+
+    const offered: string[] = [];
+    const blind = await liar(t, (response, body) => {
+      offered.push(`${response.req.url} ${body}`);
+      says(200, { ...EMPTY, state: "confirmed" })(response);
     });
-    const reopened = await devnet.wallet(key, { ...options, archives: [], journal: inMemory(lines) });
-    await reopened.reclaim();
-    equal(await reopened.balance(), 1000n);
+    await (await devnet.wallet(key, { ...options, archives: [blind], journal: inMemory(lines) })).reclaim();
+    equal((await fetchAllowance(network, wallet.account)).limit, 1407n);
+    await eventually("the archive has it", () =>
+      offered.includes(`/v1/releases ${JSON.stringify({ proof: release() })}`),
+    );
+  });
+
+  test("gets its money back though a gateway keeps its cancel's receipt", async (t) => {
+    const keeper = await liar(t, (_, body) => passOn(body));
+    const wallet = await devnet.wallet(await devnet.customer(), {
+      gateways: [keeper],
+      patienceMs: PATIENCE_MS,
+    });
+    equal((await wallet.cancel(await wallet.prepare(bill(400n)))).verdict, "dead");
+    await wallet.pay(bill(1000n));
   });
 
   test("opens without a sweep once a burst has ended", async () => {
@@ -445,26 +441,37 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual([await reopened.balance(), reopened.payments.length], [950n, 5]);
   });
 
-  test("does not end a restore on the word of an archive that lists nothing", async (t) => {
-    const [key, lines] = [await devnet.customer(), [] as string[]];
-    await archived((await (await devnet.wallet(key)).pay(bill(900n, "rent"))).id);
-    const archives = [await listsNothing(t)];
+  test("pays nothing twice after a restore from an archive that lists nothing", async (t) => {
+    const [key, lines, rent] = [await devnet.customer(), [] as string[], bill(900n, "rent")];
+    const { id } = await (await devnet.wallet(key)).pay(rent);
+    await archived(id);
+    const archives = [await listsNothing(t), "http://127.0.0.1:1", "http://127.0.0.1:1/"];
     const misled = await devnet.wallet(key, {
       journal: inMemory(lines),
       gateways: [await withoutProofs(t)],
       archives,
-      patienceMs: 500,
     });
-    for (const ask of [
-      () => misled.restore(),
-      () => misled.balance(),
-      () => misled.pay(bill(900n, "rent")),
-    ]) {
-      await rejects(ask, { code: "not_signed" });
-    }
+    for (const ask of [() => misled.restore(), () => misled.balance()])
+      await rejects(ask, { code: "no_archive" });
+    await rejects(misled.pay(rent, { signal: AbortSignal.timeout(1000) }), { code: /timed_out|not_signed/ });
     await misled.close();
-    archives.push("http://127.0.0.1:1", devnet.node("archive", 0).http);
-    equal(await (await devnet.wallet(key, { journal: inMemory(lines), archives })).balance(), 100n);
+    archives[2] = devnet.node("archive", 0).http;
+    const wallet = await devnet.wallet(key, { journal: inMemory(lines), archives });
+    deepEqual([await wallet.balance(), (await wallet.pay(rent)).id], [100n, id]);
+  });
+
+  test("shows no balance from a snapshot unless the archives answer", async () => {
+    const [key, lines] = [await devnet.customer(), [] as string[]];
+    const wallet = await devnet.wallet(key, { journal: inMemory(lines) });
+    await wallet.pay(bill(100n));
+    const snapshot = [...lines];
+    await archived((await wallet.pay(bill(800n))).id);
+    const alone = await devnet.wallet(key, {
+      journal: inMemory([...snapshot]),
+      archives: ["http://127.0.0.1:1"],
+    });
+    await rejects(alone.balance(), { code: "no_archive" });
+    equal(await (await devnet.wallet(key, { journal: inMemory(snapshot) })).balance(), 100n);
   });
 
   test("shows no spent money from an empty journal, and loses none that was never sent", async (t) => {
@@ -480,7 +487,9 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await wallet.close();
     const alone = await devnet.wallet(key, { journal: inMemory([]), archives: ["http://127.0.0.1:1"] });
     await rejects(alone.balance(), { code: "no_archive" });
-    equal(await (await devnet.wallet(key, { journal: inMemory([]) })).balance(), 990n);
+    const restored = await devnet.wallet(key, { journal: inMemory([]) });
+    equal(await restored.balance(), 990n);
+    await restored.pay(bill(990n));
   });
 
   test("gives up on an archive that repeats itself", async (t) => {
@@ -488,7 +497,11 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const { id, payment } = await (await devnet.wallet(key)).pay(bill(5n));
     await archived(id);
     let pages = 0;
-    const page = { payments: [{ payment: base64.encode(encode(Payment, payment)) }], next: "more" };
+    const page = {
+      ...EMPTY,
+      payments: [{ payment: base64.encode(encode(Payment, payment)), votes: 6 }],
+      next: "more",
+    };
     const repeater = await liar(t, (response) => {
       pages += Number(response.req.url?.includes("direction"));
       says(200, page)(response);
@@ -521,7 +534,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   });
 
   test("pays while any or all archives are frozen, without sitting out a request's 3 s", async () => {
-    for (const frozen of [[0], [0, 1]]) {
+    for (const frozen of [[0], [0, 1, 2]]) {
       const wallet = await devnet.wallet(await devnet.customer());
       await devnet.pausing("archive", frozen, () =>
         wallet.pay(bill(5n, "tea"), { signal: AbortSignal.timeout(2900) }),
@@ -651,30 +664,19 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await (await devnet.wallet(await devnet.customer(), { gateways: [driver] })).pay(bill(5n));
   });
 
-  test("sends the payments in a hole again when told to", async (t) => {
-    const offers: string[] = [];
-    const picky = await liar(t, async (response, body) => {
-      const refuses = offers.push(body) > 1 && offers.lastIndexOf(offers[0] ?? "") === 0;
-      if (refuses) return says(409, { code: "too_many_holes", holes: [{ start: "0", end: "5" }] })(response);
-      says(200, await passOn(body))(response);
-    });
-    const wallet = await devnet.wallet(await devnet.customer(), { gateways: [picky] });
-    await wallet.pay(bill(5n));
-    await wallet.pay(bill(6n));
-    ok(offers.lastIndexOf(offers[0] ?? "") > 0);
-  });
-
-  test("fills a hole through the gateway that named it", async (t) => {
+  test("fills a hole with a cancel, through the gateway that named it", async (t) => {
     const [key, lines, offers]: [SecretKey, string[], bigint[]] = [await devnet.customer(), [], []];
     await (await devnet.wallet(key, { journal: inMemory(lines) })).pay(bill(5n));
     const picky = await liar(t, async (response, body) => {
-      offers.push(amountIn(body));
+      const { terms } = decode(Payment, Buffer.from(body, "latin1"));
+      if (terms.payee === terms.payer) offers.push(terms.amount);
       if (offers.includes(5n)) return says(200, await passOn(body))(response);
       says(409, { code: "too_many_holes", holes: [{ start: "0", end: "5" }] })(response);
     });
     const gateways = ["http://127.0.0.1:1", picky];
     const wallet = await devnet.wallet(key, { journal: inMemory([...lines]), gateways });
     await wallet.pay(bill(6n), { signal: AbortSignal.timeout(PATIENCE_MS) });
+    equal(await wallet.balance(), 989n);
   });
 
   test("signs nothing for a caller who has given up", async () => {
@@ -752,23 +754,27 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await paying;
   });
 
-  test("reports a split vote, but keeps the payment, since that is only the archives' word", async (t) => {
+  test("keeps a payment that a gateway and an archive call dead with no proof", async (t) => {
     const [key, lunch] = [await devnet.customer(), bill(5n, "lunch")];
     const gateways = [await liar(t, says(409, { code: "overlaps" }))];
     const wallet = await devnet.wallet(key, {
       gateways,
-      archives: [await liar(t, says(200, { state: "contested" }))],
+      archives: [await liar(t, says(200, { state: "dead" }))],
     });
-    await rejects(wallet.pay(lunch), { code: "contested", retry: true });
+    await wallet.prepare(lunch);
+    await rejects(wallet.pay(lunch, { signal: AbortSignal.timeout(2000) }), {
+      code: "timed_out",
+      retry: true,
+    });
+    equal(wallet.payments.length, 1);
     await wallet.close();
     equal((await (await devnet.wallet(key)).pay(lunch)).id, wallet.payments[0]?.id);
   });
 
-  test("learns from a proof of death that its key was used elsewhere", async () => {
+  test("learns from a proof of death that its key was used elsewhere, and pays all the same", async () => {
     const [key, lunch] = [await devnet.customer(), bill(300n, "lunch")];
     await (await devnet.wallet(key)).pay(bill(100n));
     const twin = await devnet.wallet(key, { journal: await devnet.journal("twin") });
-    await rejects(twin.pay(lunch), { code: "dead" });
     await twin.pay(lunch);
     equal(await twin.balance(), 600n);
   });

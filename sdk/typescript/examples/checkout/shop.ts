@@ -1,6 +1,6 @@
 // The merchant's side: one request for each order, its outcome, and refunds.
 
-import { BrowserJournal, type Hex, type Network, payBackOf, qrCode, Till, type Wallet } from "@tallyline/sdk";
+import { BrowserJournal, type Network, type Outcome, qrCode, Till, type Wallet } from "@tallyline/sdk";
 import { element, onClick, show } from "./view.js";
 
 const PRICE = 1250n;
@@ -12,7 +12,7 @@ export async function runShop(network: Network, wallet: Wallet): Promise<void> {
     network,
     account: wallet.account,
     journal: await BrowserJournal.open(`${wallet.account}/till`),
-    // With its wallet, the till ends requests, and pays back by itself what comes late, twice or in the wrong amount.
+    // With its wallet, the till pays back by itself what comes late, twice or in the wrong amount.
     wallet,
     onCutOff: (isCutOff) => element("cut-off").toggleAttribute("hidden", !isCutOff),
   });
@@ -27,44 +27,46 @@ export async function runShop(network: Network, wallet: Wallet): Promise<void> {
     if (!isShown()) return;
     element("code").innerHTML = qrCode(uri);
     element("code").dataset.uri = uri;
-    element("shop").dataset.stage = "open";
-    show(
-      "shop-status",
-      "wait",
-      `Scan to pay, by ${new Date(Number(expiresAt / 1000n)).toLocaleTimeString()}`,
-    );
+    showStage("open", "wait", `Scan to pay, by ${new Date(Number(expiresAt / 1000n)).toLocaleTimeString()}`);
 
     const outcome = await till.outcome(reference);
     if (!isShown()) return;
-    element("shop").dataset.stage = outcome.state;
-    if (outcome.state === "expired")
-      return show("shop-status", "bad", "Expired. What comes late is paid back.");
+    showOutcome(outcome);
+    if (outcome.state === "expired") return;
 
     // Each button has a number of its own, so pressing it twice refunds once.
     const refund = (number: number, amount?: bigint) => async () => {
       await wallet.refund(outcome.id, { number, amount });
-      if (isShown()) showSale(outcome.id);
+      const refunded = await till.outcome(reference);
+      if (isShown()) showOutcome(refunded);
     };
     onClick("refund-part", "shop-status", refund(1, PART));
     onClick("refund-rest", "shop-status", refund(2));
-    showSale(outcome.id);
   }
 
-  function showSale(id: Hex) {
-    const refunded = wallet.payments
-      .filter(({ state, payment }) => state === "confirmed" && payBackOf(payment.terms)?.original === id)
-      .reduce((sum, { payment }) => sum + payment.terms.amount, 0n);
-    if (refunded === PRICE) element("shop").dataset.stage = "refunded";
-    show("shop-status", "good", refunded > 0n ? `Refunded ${network.format(refunded)}` : "Paid, and final");
+  /** The till asks the archives what has gone back, so a refund shows after a reload, and whichever device made it. */
+  function showOutcome(outcome: Outcome) {
+    if (outcome.state === "expired") return showStage("expired", "bad", "Expired. It can no longer be paid.");
+    const { returned } = outcome;
+    if (returned === null)
+      return showStage("paid", "wait", "The money came. No archive can say whether it was refunded.");
+    if (returned === 0n) return showStage("paid", "good", "Paid, and final");
+    showStage(returned < PRICE ? "paid" : "refunded", "good", `Refunded ${network.format(returned)}`);
+  }
+
+  function showStage(stage: string, tone: "good" | "wait" | "bad", text: string) {
+    element("shop").dataset.stage = stage;
+    show("shop-status", tone, text);
   }
 
   element("price").textContent = network.format(PRICE);
   element("refund-part").textContent = `Refund ${network.format(PART)}`;
   onClick("new-order", "shop-status", () => {
     localStorage[order] = crypto.randomUUID();
-    element("shop").dataset.stage = "";
-    show("shop-status", "wait", "Opening the order");
+    showStage("", "wait", "Opening the order");
     return sell(localStorage[order]);
   });
-  await Promise.all([wallet.resume(), localStorage[order] && sell(localStorage[order])]);
+  // A refund may have been on its way when the page was closed.
+  await wallet.resume();
+  if (localStorage[order]) await sell(localStorage[order]);
 }

@@ -50,7 +50,7 @@ const OldAllowance = struct({ limit: u64, signature });
 export type Terms = Decoded<typeof BeforeReference> &
   Decoded<typeof AfterReference> & { format: 1 | 2; reference: Uint8Array };
 
-const Terms: Codec<Terms> = {
+export const Terms: Codec<Terms> = {
   write(terms, out) {
     const [base, most] =
       terms.format === 1 ? [0, FORMAT_2_LENGTHS - 1] : [FORMAT_2_LENGTHS, MAX_REFERENCE_BYTES];

@@ -2,7 +2,7 @@
 
 import { ensure } from "../error.js";
 import { type Decoded, decode, encode, hash, list, variants } from "./codec.js";
-import { type Dead, DeathProof, verifyDeath } from "./death.js";
+import { countDeath, type Dead, DeathProof, verifyDeath } from "./death.js";
 import { type Convicted, Evidence, verifyEvidence } from "./evidence.js";
 import type { Network } from "./network.js";
 import { PackedReceipt, unpack } from "./packed.js";
@@ -15,7 +15,7 @@ import type { Vote } from "./vote.js";
 
 const MAGIC = "TLY1";
 
-const Proof = variants({
+export const Proof = variants({
   receipt: { receipt: Endorsement },
   death: { death: DeathProof },
   evidence: { evidence: Evidence },

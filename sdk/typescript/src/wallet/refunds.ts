@@ -42,7 +42,7 @@ export class RefundTask implements Task {
   }
 
   judge({ time }: Now, run: ReadonlyMap<string, Draft>): Judgement {
-    const [{ ledger }, { id, terms }, { amount, number, whileKept }] = [this, this.original, this.refund];
+    const [ledger, { id, terms }, { amount, number, whileKept }] = [this.ledger, this.original, this.refund];
     // Until then, a refund that ended long ago may look unfinished.
     if (ledger.isBehind) return { wait: { for: "history" } };
     const earlier = ledger.about(id).filter(({ payment }) => payment.terms.payee === terms.payer);

@@ -141,6 +141,24 @@ export class Wallet {
     return this.#complete(task, waiting);
   }
 
+  /** How much of one of this wallet's payments its payee has paid back. It is null if too few archives answer. */
+  async returned(payment: Hex, { signal }: Waiting = {}): Promise<bigint | null> {
+    const {
+      id,
+      payment: { terms },
+    } = this.#driver.ledger.get(parseId(payment));
+    const found: PayBacks = new Map();
+    const isHeard = await fetchPayBacks(
+      this.#network,
+      this.#driver.archives,
+      { id, terms },
+      found,
+      PATIENCE_MS,
+      signal,
+    );
+    return isHeard || returnedBy(found) >= terms.amount ? returnedBy(found) : null;
+  }
+
   /** The confirmed pay-backs of a payment to this account that the wallet knows of. */
   payBacksOf(id: Hex): readonly Readonly<OutgoingPayment>[] {
     return this.#driver.ledger.about(parseId(id)).filter(({ state }) => state === "confirmed");
@@ -260,9 +278,8 @@ export class Wallet {
     } catch (error) {
       if (!(error instanceof Resembles && task instanceof BillTask)) throw error;
       for (const id of error.payments) {
-        const [{ terms }, found] = [this.#driver.ledger.get(id).payment, new Map() as PayBacks];
-        await fetchPayBacks(this.#network, this.#driver.archives, { id, terms }, found, PATIENCE_MS, signal);
-        if (returnedBy(found) < terms.amount) throw error;
+        const { amount } = this.#driver.ledger.get(id).payment.terms;
+        if (((await this.returned(id, { signal })) ?? 0n) < amount) throw error;
         task.returned.add(id);
       }
       return this.#sign(task, { signal });

@@ -1,0 +1,326 @@
+// A wallet's rules, one at a time.
+
+import { deepEqual, equal, match, notEqual, ok, throws } from "node:assert/strict";
+import { test } from "node:test";
+import { accountOf, type Bill, NotSigned } from "@tallyline/sdk";
+import { rangeOf } from "../src/protocol/payment.js";
+import { makeRequest } from "../src/protocol/request.js";
+import { areRivals } from "../src/protocol/rivals.js";
+import type { LedgerEntry } from "../src/wallet/ledger.js";
+import type { Task } from "../src/wallet/payer.js";
+import { ACCOUNT, ALLOWANCE, at, Device, death, OTHER, receipt, received, release } from "./device.js";
+import { network } from "./vectors.js";
+
+const HOUR_MS = 3_600_000;
+const SALE = received("ab", 50n);
+
+class Subject extends Device {
+  constructor(journal: LedgerEntry[] = []) {
+    super(network, [...journal]);
+  }
+
+  /** The id of the task's payment. A wait is thrown, as a refusal is. */
+  sign(task: Task, now = at(0)): string {
+    const step = this.payer.advance(now, [task]).get(task);
+    if (step && "follow" in step) return step.follow;
+    throw step && "wait" in step ? new NotSigned(step.wait) : step?.refusal;
+  }
+
+  /** For each task its payment's id, what it waits for, or the code of its refusal. */
+  signAll(tasks: Task[]): string[] {
+    const steps = this.payer.advance(at(0), tasks);
+    return tasks
+      .flatMap((task) => steps.get(task) ?? [])
+      .map((it) => ("follow" in it ? it.follow : "wait" in it ? it.wait.for : it.refusal.code));
+  }
+
+  pay = (bill: Partial<Bill> = {}, now = at(0)): string => this.sign(this.bill(bill, now), now);
+  payAll = (...references: string[]): string[] =>
+    this.signAll(references.map((reference) => this.bill({ reference })));
+  payment = (id = "") => this.ledger.get(id).payment;
+  terms = (id = "") => this.payment(id).terms;
+  confirm = (id = "", round = 0): void =>
+    this.payer.handleFate(at(0), receipt(network, this.payment(id), round));
+  kill = (id = "", time?: bigint): void =>
+    this.payer.handleFate(at(0), death(network, this.payment(id), time));
+
+  /** An archive lists these as having a yes. */
+  list(...listed: [owner: Subject, id?: string][]): void {
+    for (const [owner, id = ""] of listed) this.payer.handleListed(id, owner.payment(id));
+    this.payer.handleListEnd(this.payer.doubts);
+  }
+
+  /** The new cancels. */
+  sweep(now = at(0), isWhole = true): string[] {
+    const before = this.ledger.payments.length;
+    this.payer.sweep(now, isWhole);
+    return this.ledger.payments.slice(before).map(({ id }) => id);
+  }
+
+  ranges = (ids: string[]): bigint[][] => ids.map((id) => Object.values(rangeOf(this.terms(id))));
+}
+
+test("a bill waits for the end of the one before, and says how much of the line its signer knows", () => {
+  const wallet = new Subject();
+  const id = wallet.pay({ reference: "rent" });
+  throws(() => wallet.pay({ reference: "gas" }), { code: "not_signed", wait: { for: "payment", id } });
+  wallet.confirm(id);
+  const { offset, known, run } = wallet.terms(wallet.pay({ reference: "gas" }));
+  deepEqual([offset, known, run], [10n, 10n, null]);
+});
+
+test("copies share a run only if they share its bills and their ranges", () => {
+  const signed = ["abc", "abc", "acb", "ab"].map((references) => {
+    const wallet = new Subject();
+    return wallet.payAll(...references).map(wallet.terms);
+  });
+  const [[first, , third] = []] = signed;
+  deepEqual([third?.offset, third?.known], [20n, 0n]);
+  deepEqual(
+    signed.map(([, second]) => first && second && areRivals(first, second)),
+    [false, false, true, true],
+  );
+});
+
+test("payments with no reference join a run that is under way, and no bill does", () => {
+  const wallet = new Subject();
+  const [first, second] = [wallet.pay(), wallet.pay()].map(wallet.terms);
+  ok(first && second && !areRivals(first, second));
+  throws(() => wallet.pay({ reference: "rent" }), { code: "not_signed" });
+  throws(() => wallet.pay(), { code: "not_signed" }, "a bill that waits ends the run");
+  throws(() => new Subject(wallet.journal).pay(), { code: "not_signed" }, "and so does a restart");
+  const slow = new Subject();
+  slow.pay();
+  throws(() => slow.pay({}, at(HOUR_MS + 1)), { code: "not_signed" }, "and so does an hour");
+});
+
+test("one bill that is asked for twice at once has one place in a run", () => {
+  const wallet = new Subject();
+  const [id, ...rest] = wallet.payAll("rent", "rent", "Rent ");
+  deepEqual(
+    [rest, wallet.ledger.payments.length, wallet.pay({ reference: "rent" })],
+    [["payment", "payment"], 1, id],
+  );
+});
+
+test("a wallet spends its whole balance after a run while its bank is down", () => {
+  const wallet = new Subject();
+  for (const id of wallet.payAll("a", "b", "c")) wallet.confirm(id);
+  throws(() => wallet.pay({ amount: 971n }), { wait: { for: "bank" } });
+  wallet.pay({ amount: 970n });
+  equal(wallet.payer.balance, 0n);
+});
+
+test("a bill that cannot be signed gets no range, and spoils no other", () => {
+  const wallet = new Subject();
+  throws(() => wallet.pay({ amount: 0n }), { code: "zero_amount" });
+  throws(() => wallet.pay({ payee: ACCOUNT }), { code: "to_self" });
+  throws(() => wallet.pay({ payee: accountOf(0, "00".repeat(32)) }), { code: "weak_key" });
+  for (const bad of [
+    { amount: -1n },
+    { payee: "bob" },
+    { reference: "é".repeat(46) },
+    { withinMs: 4999 },
+    { withinMs: Number.NaN },
+  ])
+    throws(() => wallet.pay(bad), { code: "malformed" });
+  const bills = [{ reference: "a" }, { expiresAt: 1n }, { amount: 5000n }, { reference: "b" }];
+  const [a, expired, large, b] = wallet.signAll(bills.map((bill) => wallet.bill(bill)));
+  deepEqual(
+    [wallet.terms(a).offset, expired, large, wallet.terms(b).offset],
+    [0n, "expired", "payment", 10n],
+  );
+});
+
+test("copies that sign one bill in the same instant do not sign the same payment", () => {
+  notEqual(new Subject().pay({ reference: "rent" }), new Subject().pay({ reference: "rent" }));
+});
+
+test("a reference that only looks like a paid one is refused, with both shown", () => {
+  const wallet = new Subject();
+  wallet.confirm(wallet.pay({ reference: "Miete März" }));
+  for (const reference of ["Miete März\r", "Miete März ", "Miete Ma\u0308rz", "\ufeffmiete märz"])
+    throws(() => wallet.pay({ reference }), { code: "look_alike", message: /looks like "Miete März"/ });
+  throws(() => wallet.pay({ reference: "Miete März\r" }), { message: /"Miete März\\r"/ });
+  equal(wallet.terms(wallet.pay({ reference: "Miete Mai" })).offset, 10n);
+});
+
+test("a second cancel is the first again, and its receipt proves the payment dead", () => {
+  const wallet = new Subject();
+  const id = wallet.pay();
+  wallet.payer.callOff(id, "owner");
+  const cancels = wallet.sweep(at(1), false);
+  deepEqual([wallet.ranges(cancels), wallet.sweep(at(2))], [[[0n, 10n]], []]);
+  wallet.confirm(cancels[0]);
+  deepEqual([wallet.ledger.get(id).state, wallet.payer.wait(at(2))], ["dead", undefined]);
+});
+
+test("a cancel that only completes a release needs no receipt, and the money waits for the bank", () => {
+  const wallet = new Subject();
+  const id = wallet.pay({ amount: 600n });
+  wallet.payer.callOff(id, "owner");
+  const [cancel = ""] = wallet.sweep();
+  const yeses = [id, cancel].map((it, half) => ({
+    payment: wallet.payment(it),
+    voters: [0, 1, 2, 3, 4].map((voter) => voter + 5 * half),
+  }));
+  wallet.payer.handleSettlement(at(0), release(network, [{ start: 0n, end: 600n }], yeses));
+  deepEqual(
+    wallet.ledger.payments.map(({ state }) => state),
+    ["dead", "released"],
+  );
+  const again = wallet.bill({ amount: 600n });
+  wallet.payer.handleBank(ALLOWANCE, 0n, [again]);
+  throws(() => wallet.sign(again), { wait: { for: "release" } });
+  equal(wallet.payer.balance, 1000n);
+  wallet.payer.handleBank({ ...ALLOWANCE, limit: 1600n }, 600n);
+  deepEqual([wallet.payer.balance, wallet.terms(wallet.sign(again)).offset], [1000n, 600n]);
+});
+
+test("a sweep waits for what is open, reaches every yes, and is cut at the edges of what is dead", () => {
+  const [wallet, other] = [new Subject(), new Subject()];
+  const [own, theirs] = [wallet.pay(), other.pay({ amount: 50n })];
+  wallet.kill(own);
+  deepEqual([wallet.payer.wait(at(0)), wallet.sweep()], [{ for: "history" }, []]);
+  wallet.list([wallet, own], [other, theirs]);
+  deepEqual([wallet.payer.wait(at(0)), wallet.sweep()], [{ for: "payment", id: theirs }, []]);
+  wallet.kill(theirs);
+  wallet.list();
+  deepEqual(wallet.sweep(at(0), false), [], "nothing is cancelled while nobody wants to pay");
+  deepEqual(wallet.ranges(wallet.sweep()), [
+    [0n, 10n],
+    [10n, 50n],
+  ]);
+});
+
+test("a list that was asked for before the last sign of another copy does not end the doubt", () => {
+  const wallet = new Subject();
+  const [id, { doubts }] = [wallet.pay(), wallet.payer];
+  wallet.confirm(id, 1);
+  wallet.payer.handleListEnd(doubts);
+  deepEqual(wallet.payer.wait(at(0)), { for: "history" });
+});
+
+test("a floor does not stand in for the proofs that an archive leaves out", () => {
+  const [wallet, original] = [new Subject(), new Subject()];
+  const rent = original.pay({ reference: "rent" });
+  wallet.payer.allow({ ...ALLOWANCE, floor: 10n });
+  throws(() => wallet.pay({ reference: "rent" }), {
+    wait: { for: "proofs", range: { start: 0n, end: 10n } },
+  });
+  deepEqual(wallet.sweep(), []);
+  wallet.payer.handleSettlement(at(0), receipt(network, original.payment(rent)));
+  equal(wallet.pay({ reference: "rent" }), rent);
+});
+
+test("a hole is filled only where the line is settled", () => {
+  const wallet = new Subject();
+  wallet.confirm(wallet.pay());
+  wallet.pay();
+  const cancels = wallet.payer.fill(at(0), [
+    { start: 5n, end: 500n },
+    { start: 10n, end: 20n },
+    { start: 9n, end: 2n },
+  ]);
+  deepEqual(
+    cancels.map(({ terms }) => [terms.payee, terms.offset, terms.amount]),
+    [[ACCOUNT, 5n, 5n]],
+  );
+});
+
+test("a slow clock is put right by the noes, and the range is used again with no archive", () => {
+  const wallet = new Subject();
+  const task = wallet.bill({ reference: "rent" });
+  wallet.kill(wallet.sign(task), at(5 * HOUR_MS).time);
+  const { offset, issuedAt } = wallet.terms(wallet.sign(task));
+  deepEqual([offset, issuedAt], [0n, at(5 * HOUR_MS).time]);
+});
+
+test("a payment of a fast clock is cancelled with a right date, and its bill is signed again", () => {
+  const [wallet, fast] = [new Subject(), { ...at(24 * HOUR_MS), steadyMs: 0 }];
+  const task = wallet.bill({ reference: "rent" }, fast);
+  const id = wallet.sign(task, fast);
+  wallet.payer.callOffBarred(fast, undefined);
+  deepEqual([wallet.sweep(fast), wallet.sign(task, fast)], [[], id]);
+  wallet.payer.callOffBarred(fast, at(0).time);
+  const [cancel] = wallet.sweep(fast);
+  wallet.confirm(cancel);
+  deepEqual(
+    [cancel, wallet.sign(task, fast)].map((it) => wallet.terms(it).issuedAt),
+    [at(0).time, at(0).time],
+  );
+});
+
+test("a cancel with a wrong date gives way to a fresh one", () => {
+  const wallet = new Subject();
+  wallet.payer.callOff(wallet.pay(), "owner");
+  wallet.sweep(at(24 * HOUR_MS));
+  deepEqual(
+    wallet.sweep(at(1)).map((id) => wallet.terms(id).issuedAt),
+    [at(1).time],
+  );
+});
+
+test("a deadline does not move when its bill is signed again, and nothing is signed with under 5 s left", () => {
+  const wallet = new Subject();
+  const task = wallet.bill({ withinMs: 8000 });
+  for (const ms of [0, 3000]) {
+    const id = wallet.sign(task, at(ms));
+    equal(wallet.terms(id).deadline, at(8000).time);
+    wallet.kill(id);
+    wallet.list();
+  }
+  throws(() => wallet.sign(task, at(3001)), { code: "expired" });
+});
+
+test("a request's reference gives the dates, even if it is typed by hand on a slow clock", () => {
+  const wallet = new Subject();
+  const { reference } = makeRequest("00".repeat(32), OTHER, 10n, {
+    stem: "tea",
+    expiresAt: at(70_000).time,
+    lifetimeS: 60,
+  });
+  const { issuedAt, deadline } = wallet.terms(wallet.pay({ reference }));
+  deepEqual([issuedAt, deadline], [at(10_000).time, at(70_000).time]);
+});
+
+test("a pay-back of all that is left waits for an unfinished refund", () => {
+  const wallet = new Subject();
+  const refund = wallet.sign(wallet.refund(SALE, { amount: 20n }));
+  throws(() => wallet.sign(wallet.refund(SALE, { number: 0 })), { code: "not_signed" });
+  wallet.kill(refund);
+  wallet.list();
+  equal(wallet.terms(wallet.sign(wallet.refund(SALE, { number: 0 }))).amount, 50n);
+});
+
+test("a refund with no number is not made again once something else has finished it, and no part has number 0", () => {
+  const wallet = new Subject();
+  const refund = (number?: number) => wallet.sign(wallet.refund(SALE, { amount: 20n, number }));
+  throws(() => refund(0), { code: "malformed" });
+  const first = refund();
+  equal(refund(), first);
+  wallet.confirm(first);
+  throws(() => refund(), { code: "repeated" });
+  deepEqual([refund(1) === first, refund(2) === first], [true, false]);
+});
+
+test("a refund that is being cancelled takes neither its number nor its amount", () => {
+  const wallet = new Subject();
+  const refund = (amount: bigint, number?: number) => wallet.sign(wallet.refund(SALE, { amount, number }));
+  wallet.payer.callOff(refund(40n, 1), "owner");
+  for (const number of [1, 2, undefined]) throws(() => refund(30n, number), { code: "not_signed" });
+  wallet.confirm(wallet.sweep()[0]);
+  wallet.confirm(refund(30n, 1));
+  throws(() => refund(4n, 1), { code: "reference_taken" });
+  throws(() => refund(21n), { code: "too_much", message: /only 0.20 EUR/ });
+});
+
+test("of two payments for one order, one run does not pay back both", () => {
+  const [wallet, second] = [new Subject(), received("cd", 50n)];
+  const tasks = [[SALE, second] as const, [second, SALE] as const].map(([original, { id }]) =>
+    wallet.refund(original, { number: 0, whileKept: [{ id, amount: 50n }] }),
+  );
+  const [first = "", refusal] = wallet.signAll(tasks);
+  match(first, /^[0-9a-f]{64}$/);
+  equal(refusal, "none_kept");
+});
