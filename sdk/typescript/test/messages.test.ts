@@ -62,6 +62,7 @@ const refusal = variants({
   OutOfTurn: {},
   OwnYesNeeded: {},
   ProposalQuota: {},
+  BallotFull: {},
 });
 const failure = variants({
   Invalid: { reason },
@@ -172,7 +173,7 @@ const types: Record<string, Codec<unknown>> = {
 function names(value: unknown): string[] {
   const text = JSON.stringify(value, (_, item) => (typeof item === "bigint" ? 0 : item));
   return (text.match(/"[A-Z]\w+"/g) ?? [])
-    .filter((name) => !['"Signed"', '"Sealed"', '"BrokenLink"', '"Release"'].includes(name))
+    .filter((name) => !['"Signed"', '"Sealed"', '"BrokenLink"', '"Release"', '"Unlogged"'].includes(name))
     .sort();
 }
 

@@ -4,6 +4,7 @@ import { ensure } from "../error.js";
 import { bytes, type Codec, type Decoded, limited, list, struct, u16, u32, u64 } from "./codec.js";
 
 const MAX_BUNDLE_PAYMENTS = 1024;
+const MAX_DATES = 128;
 const BAD_BITMAP = "a bitmap is too long, or ends in a zero byte";
 
 const isBitmap = (bitmap: Uint8Array) => bitmap.length <= MAX_BUNDLE_PAYMENTS / 8 && bitmap.at(-1) !== 0;
@@ -40,6 +41,7 @@ export const Ballot: Codec<Ballot> = {
       ({ position }, at) => round > 0 && position < (firstYes[at + 1]?.position ?? MAX_BUNDLE_PAYMENTS),
     );
     ensure(isInOrder, "malformed", "only a later round dates its yeses, at ascending positions of a bundle");
+    ensure(firstYes.length <= MAX_DATES, "malformed", `a ballot has at most ${MAX_DATES} dates`);
     return ballot;
   },
 };
