@@ -96,7 +96,7 @@ impl QueryContext<'_> {
         !known.is_announced() && self.unheard.could_confirm(self.quorum, known)
     }
 
-    fn recorded_death(&mut self, known: &KnownPayment) -> Result<Option<Judgement>> {
+    pub fn recorded_death(&mut self, known: &KnownPayment) -> Result<Option<Judgement>> {
         for address in self.store.index.deaths(&known.id) {
             let Entry::Void(report) = self.store.journal.read(address?)? else {
                 return Err(Error::DamagedIndex);
@@ -170,7 +170,7 @@ impl QueryContext<'_> {
         if *position == self.rows.rows.len()
             && let Some(next @ [payer, ..]) = self.rows.next
         {
-            let limit = (4 * *position).clamp(MIN_ROWS, MAX_PAGE_ROWS);
+            let limit = (*position / 4).clamp(MIN_ROWS, MAX_PAGE_ROWS);
             let mut page = self.store.index.outgoing.scan(
                 next..=[payer, u64::MAX, u64::MAX],
                 Direction::Ascending,
