@@ -154,7 +154,7 @@ impl Count<'_> {
             match news.watch {
                 Some(watch) if was_lost_by.is_none() => self.changes.push(Change::Unwatched(watch))?,
                 Some(watch) => self.ask_if_overdue(watch, &votes, is_lost)?,
-                None if is_new => {
+                None if is_new && was_lost_by.is_some() => {
                     let now = self.register.next_number();
                     let watch = Watch { id, transfer, since: now, due: now };
                     self.changes.push(Change::Watched(watch))?;

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use tallyline_audit::{Books, Export, Fault, Goal, Inquiry, Log, Progress, Source, Statement};
-use tallyline_protocol::{DeathProof, Endorsement, Fate, Offset, Part, PaymentId, ProofFile, Receipt, Terms};
+use tallyline_protocol::{
+    Choice, DeathProof, Endorsement, Fate, Offset, Part, PaymentId, ProofFile, Receipt, Round, Terms,
+};
 use tempfile::tempdir;
 
 use crate::transcript::{Transcript, named, stamp};
@@ -97,10 +99,11 @@ fn a_stuck_payment_is_asked_about_until_it_is_settled_or_proved_dead() {
     let winner = transcript.submit(&[sample.payment(1, 3, 0, 10)], 3..6);
     let receipt = ProofFile::Receipt(sample.receipt(&hidden, 0));
     let death = |voters| {
-        ProofFile::Death(DeathProof {
-            payment: loser.payments()[0],
-            rivals: vec![sample.endorsement(&winner, 0, voters)],
-        })
+        ProofFile::Death(DeathProof::with_noes(
+            loser.payments()[0],
+            vec![sample.part(&loser, 0, Round(1), Choice::No, voters)],
+            Vec::new(),
+        ))
     };
     let mut chain = Vec::new();
     let mut asked = |wait_us: u64, answers: Vec<ProofFile>| {
@@ -115,8 +118,8 @@ fn a_stuck_payment_is_asked_about_until_it_is_settled_or_proved_dead() {
         [&hidden, &loser, &winner].map(|bundle| asked.contains(&bundle.ids()[0]))
     };
     assert_eq!(asked(0, Vec::new()), [false; 3], "they may be on their way");
-    assert_eq!(asked(2_000_000, vec![death(3..4)]), [true; 3]);
-    assert_eq!(asked(0, vec![death(3..6)]), [true; 3], "a false proof is not believed");
+    assert_eq!(asked(2_000_000, vec![death(2..6)]), [true; 3]);
+    assert_eq!(asked(0, vec![death(1..6)]), [true; 3], "a false proof is not believed");
     assert_eq!(asked(0, vec![receipt.clone()]), [true, false, true]);
     assert_eq!(asked(0, vec![receipt]), [false, false, true]);
     assert_eq!(Vec::from_iter(chain.iter().map(|statement| statement.payments)), [0, 0, 0, 1, 0]);

@@ -1,10 +1,10 @@
 //! Money is conserved, whatever payers, gateways and β validators do.
 //!
-//! Payers race, overlap and cancel. Liars vote for everything, and keep some of it out of their logs. Banks
+//! Payers race, overlap and cancel, and later rounds end what is split. Liars vote for everything, and keep some of it out of their logs. Banks
 //! credit receipts and release on whatever votes they happen to be shown, and the payers spend that too.
 //! Statements are drawn at ragged cuts, with whatever receipts turn up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use rand::rngs::StdRng;
@@ -12,11 +12,11 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use tallyline_audit::{Cut, Statement};
 use tallyline_protocol::{
-    Allowance, Bundle, Endorsement, Fate, Offset, Payment, PaymentId, Range, RangeSet, Receipt, ReleaseProof,
-    Terms,
+    Allowance, Ballot, Bundle, Choice, DeathProof, Endorsement, Fate, Offset, Part, Payment, PaymentId,
+    Range, RangeSet, Receipt, ReleaseProof, Round, Stamp, Tally, Terms, Timestamp, ValidatorIndex, VoidVotes,
 };
 
-use crate::transcript::{Transcript, stamp};
+use crate::transcript::Transcript;
 
 const ACCOUNTS: usize = 4;
 const DEPOSIT: u64 = 12;
@@ -25,7 +25,9 @@ struct Attempt {
     payer: usize,
     payee: usize,
     bundle: Bundle,
-    voters: BTreeSet<u16>,
+    /// Its own votes, logged or not.
+    votes: Tally,
+    first_yeses: BTreeMap<u16, Timestamp>,
     credited: bool,
 }
 
@@ -73,6 +75,7 @@ impl World {
             3..6 if !self.attempts.is_empty() => {
                 let attempt = self.random.random_range(0..self.attempts.len());
                 self.deliver(attempt, 0.7);
+                self.propose(attempt, 0.8);
             }
             6 => {
                 let cut = self.ragged_cut();
@@ -105,56 +108,143 @@ impl World {
         let known = self.attempts.iter().position(|attempt| *attempt.payment() == payment);
         let attempt = known.unwrap_or_else(|| {
             let bundle = self.transcript.bundle(&[payment]);
-            self.attempts.push(Attempt { payer, payee, bundle, voters: BTreeSet::new(), credited: false });
+            self.attempts.push(Attempt {
+                payer,
+                payee,
+                bundle,
+                votes: Tally::default(),
+                first_yeses: BTreeMap::new(),
+                credited: false,
+            });
             self.attempts.len() - 1
         });
         self.deliver(attempt, reach);
     }
 
     fn deliver(&mut self, attempt: usize, reach: f64) {
-        let attempt = &mut self.attempts[attempt];
-        let range = attempt.payment().terms.range();
+        let (payer, range) = (self.attempts[attempt].payer, self.attempts[attempt].payment().terms.range());
         for voter in 0..self.transcript.logs.len() as u16 {
-            let logs_it = match self.taken.get_mut(usize::from(voter)).map(|taken| &mut taken[attempt.payer])
-            {
-                None => self.random.random_bool(0.5),
-                Some(taken) if taken.overlaps(&range) || !self.random.random_bool(reach) => continue,
+            let choice = match self.taken.get_mut(usize::from(voter)).map(|taken| &mut taken[payer]) {
+                None => Choice::Yes,
+                Some(taken)
+                    if taken.ranges().iter().any(|it| it.start <= range.start && range.end <= it.end) =>
+                {
+                    continue;
+                }
+                Some(_) if !self.random.random_bool(reach) => continue,
+                Some(taken)
+                    if taken.overlaps(&range) || self.attempts[attempt].first_yeses.contains_key(&voter) =>
+                {
+                    Choice::No
+                }
                 Some(taken) => {
                     taken.insert(range);
-                    true
+                    Choice::Yes
                 }
             };
-            if attempt.voters.insert(voter) && logs_it {
-                self.transcript.seal(voter, vec![stamp(&attempt.bundle, [])]);
+            self.vote(attempt, voter, Round::FIRST, choice);
+        }
+    }
+
+    /// Asks some validators for whatever has support in the next round.
+    fn propose(&mut self, attempt: usize, reach: f64) {
+        let (quorum, tally) = (self.transcript.network().quorum(), self.tally(attempt));
+        let Some(round) = tally.next_round(quorum) else { return };
+        if self.attempts[attempt].payment().terms.is_self_payment() {
+            return;
+        }
+        let proposed = tally.proposal(quorum, round, false).unwrap();
+        for voter in 0..self.transcript.logs.len() as u16 {
+            let has_voted = |choice| tally.voters(round, choice).contains(ValidatorIndex(voter));
+            if usize::from(voter) >= self.taken.len() {
+                [Choice::Yes, Choice::No]
+                    .into_iter()
+                    .for_each(|choice| self.vote(attempt, voter, round, choice));
+            } else if !has_voted(Choice::Yes) && self.random.random_bool(reach) {
+                self.vote(attempt, voter, round, if has_voted(Choice::No) { Choice::No } else { proposed });
             }
         }
     }
 
+    fn vote(&mut self, attempt: usize, voter: u16, round: Round, choice: Choice) {
+        let Attempt { bundle, votes, first_yeses, .. } = &mut self.attempts[attempt];
+        if votes.voters(round, choice).contains(ValidatorIndex(voter)) {
+            return;
+        }
+        votes.insert(round, choice, ValidatorIndex(voter));
+        let (mut ballot, now) = (Ballot::new(round), Timestamp(self.transcript.clock.0 + 1));
+        match choice {
+            Choice::No => ballot.say_no(0),
+            Choice::Yes if round != Round::FIRST => {
+                ballot.date_yes(0, *first_yeses.entry(voter).or_insert(now))
+            }
+            Choice::Yes => _ = first_yeses.insert(voter, now),
+        }
+        if usize::from(voter) < self.taken.len() || self.random.random_bool(0.5) {
+            self.transcript.seal(voter, vec![Stamp { bundle: bundle.root(), ballot }]);
+        }
+    }
+
+    fn rivals(&self, attempt: usize) -> Vec<usize> {
+        let terms = |attempt: usize| &self.attempts[attempt].payment().terms;
+        (0..self.attempts.len()).filter(|&other| terms(other).is_rival(terms(attempt))).collect()
+    }
+
+    fn tally(&self, attempt: usize) -> Tally {
+        let mut tally = self.attempts[attempt].votes.clone();
+        self.rivals(attempt).into_iter().for_each(|rival| tally.add_rival(&self.attempts[rival].votes));
+        tally
+    }
+
+    /// The round that has ended a payment, or else its highest.
+    fn round(&self, attempt: usize) -> Round {
+        let kind = self.attempts[attempt].payment().terms.kind();
+        self.tally(attempt).standing(self.transcript.network().quorum(), kind).round
+    }
+
     /// Some of a payment's votes, if that leaves any.
-    fn shown(&mut self, attempt: usize, share: f64) -> Option<Endorsement> {
-        let Attempt { bundle, voters, .. } = &self.attempts[attempt];
-        let voters: Vec<_> = voters.iter().copied().filter(|_| self.random.random_bool(share)).collect();
-        (!voters.is_empty()).then(|| self.transcript.sample.endorsement(bundle, 0, voters))
+    fn part(&mut self, attempt: usize, round: Round, choice: Choice, share: f64) -> Option<Part> {
+        let Attempt { bundle, votes, .. } = &self.attempts[attempt];
+        let voters =
+            votes.voters(round, choice).iter().map(|it| it.0).filter(|_| self.random.random_bool(share));
+        Some(self.transcript.sample.part(bundle, 0, round, choice, voters)).filter(|it| !it.votes.is_empty())
+    }
+
+    fn shown(&mut self, attempt: usize, round: Round, share: f64) -> Option<Endorsement> {
+        let parts = vec![self.part(attempt, round, Choice::Yes, share)?];
+        Some(Endorsement { payment: *self.attempts[attempt].payment(), parts })
+    }
+
+    /// Some yeses of round 0, with whatever might show that the payment moves no money.
+    fn void(&mut self, attempt: usize, share: f64) -> Option<VoidVotes> {
+        let (yeses, round) = (self.shown(attempt, Round::FIRST, share)?, self.round(attempt));
+        if yeses.payment.terms.is_self_payment() {
+            return Some(VoidVotes::of_cancel(yeses));
+        }
+        let noes = Vec::from_iter(self.part(attempt, round, Choice::No, share));
+        let rivals = self.rivals(attempt).into_iter().filter_map(|it| self.shown(it, round, share)).collect();
+        let death = DeathProof::with_noes(yeses.payment, noes, rivals);
+        Some(VoidVotes::of_dead(yeses, death))
     }
 
     /// The bank acts on proofs alone.
     fn serve(&mut self, account: usize, share: f64) {
-        let (network, mut shown) = (self.transcript.network().clone(), Vec::new());
+        let (network, mut voids) = (self.transcript.network().clone(), Vec::new());
         for attempt in 0..self.attempts.len() {
             let Attempt { payer, payee, credited, .. } = self.attempts[attempt];
             if payer == account && self.random.random_bool(share) {
-                shown.extend(self.shown(attempt, share));
+                voids.extend(self.void(attempt, share).filter(|it| it.verify(&network).is_ok()));
             } else if payer != account
                 && payee == account
                 && !credited
-                && let Some(receipt) = self.shown(attempt, share).map(Receipt)
+                && let Some(receipt) = self.shown(attempt, self.round(attempt), share).map(Receipt)
                 && receipt.verify(&network).is_ok()
             {
                 self.books[account].credits += receipt.payment().terms.amount.0;
                 self.attempts[attempt].credited = true;
             }
         }
-        if let Ok(release) = ReleaseProof::new(&network, shown).verify(&network) {
+        if let Ok(release) = (ReleaseProof { voids }).verify(&network) {
             release.points().ranges().iter().for_each(|&range| self.books[account].released.insert(range));
         }
     }
@@ -172,13 +262,12 @@ impl World {
     }
 
     fn settle(&mut self, cut: &Cut, share: f64) {
-        let sample = &self.transcript.sample;
-        let mut receipts: Vec<_> = (self.attempts.iter())
-            .filter(|attempt| {
-                attempt.voters.len() >= sample.network.quorum().size() && self.random.random_bool(share)
-            })
-            .map(|attempt| Receipt(sample.endorsement(&attempt.bundle, 0, attempt.voters.clone())))
-            .collect();
+        let mut receipts = Vec::new();
+        for attempt in 0..self.attempts.len() {
+            if self.is_confirmed(&self.attempts[attempt]) && self.random.random_bool(share) {
+                receipts.extend(self.shown(attempt, self.round(attempt), 1.0).map(Receipt));
+            }
+        }
         receipts.shuffle(&mut self.random);
         self.statements.push(self.transcript.settle(&self.statements, cut, &receipts).unwrap());
     }
@@ -186,6 +275,7 @@ impl World {
     /// Every payment reaches everyone, the banks see all, and each payer tries to spend every point again.
     fn drain(&mut self) {
         (0..self.attempts.len()).for_each(|attempt| self.deliver(attempt, 1.0));
+        (0..self.attempts.len()).for_each(|attempt| self.propose(attempt, 1.0));
         for payer in 0..ACCOUNTS {
             self.serve(payer, 1.0);
             for point in 0..self.books[payer].limit() {
@@ -199,9 +289,12 @@ impl World {
         self.settle(&self.transcript.cut(), 1.0);
     }
 
+    fn is_confirmed(&self, attempt: &Attempt) -> bool {
+        attempt.votes.counts().any(|count| count.yes >= self.transcript.network().quorum().size())
+    }
+
     fn confirmed(&self) -> BTreeMap<PaymentId, &Attempt> {
-        let quorum = self.transcript.network().quorum().size();
-        let confirmed = self.attempts.iter().filter(|attempt| attempt.voters.len() >= quorum);
+        let confirmed = self.attempts.iter().filter(|attempt| self.is_confirmed(attempt));
         confirmed.map(|attempt| (attempt.bundle.ids()[0], attempt)).collect()
     }
 

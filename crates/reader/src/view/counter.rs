@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Bundle, Evidence, Fate, MAX_ISSUED_AHEAD, Network, PaymentId, Place, Standing, Timestamp, ValidatorSet,
+    Bundle, Evidence, Fate, MAX_ISSUED_AHEAD, Network, PaymentId, Place, Round, Standing, Timestamp,
+    ValidatorSet,
 };
 
 use super::cast::Cast;
@@ -59,7 +60,7 @@ impl Counter {
         let (stampers, later_votes) = (remembered.stamps.stampers(), remembered.stamps.later_votes());
         let second_vote = remembered.stamps.add(cast);
         let filing = (!cast.plain).then(|| remembered.stamps.add_to_rounds(quorum, cast));
-        if filing == Some(Filing::NoRoom) {
+        if filing == Some(Filing::NoRoom) && cast.ballot().round() != Round::FIRST {
             // Its head must not stand in for a yes that was dropped.
             self.coverage.heads.set_aside(validator, cast.timestamp + MAX_ISSUED_AHEAD);
         }

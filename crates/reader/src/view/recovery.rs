@@ -87,7 +87,12 @@ impl Recovery {
     fn resend(&mut self, dispute: &Dispute, among: ValidatorSet) {
         let Some(resender) = &mut self.resender else { return };
         let voters = dispute.first_voters();
-        let to = among - voters - dispute.tally.voters(Round::FIRST, Choice::No);
+        let against = dispute.tally.voters(Round::FIRST, Choice::No);
+        // Not even liars' hidden votes can give it a receipt in round 0, so it is for the archives to end.
+        if against.len() >= self.quorum.support() {
+            return;
+        }
+        let to = among - voters - against;
         if voters.len() > self.quorum.byzantine() {
             resender.add(dispute.key, to);
         } else {

@@ -12,7 +12,7 @@ use tallyline_protocol::{CastVote, Choice, Positions, Quorum, Round, Tally, Vali
 use super::cast::{Cast, Yes};
 
 /// Liars can name any round. This many of a validator's stamps are kept in rounds that may have only liars in them.
-const MAX_UNVOUCHED_STAMPS: usize = 8;
+const MAX_UNVOUCHED_STAMPS: usize = 16;
 /// And this many in each other round, in which several archives may each have proposed parts of the bundle.
 const MAX_STAMPS_IN_A_ROUND: usize = 32;
 

@@ -106,7 +106,8 @@ fn a_floor_never_kills() {
         grant.sign(&stage.sample.network, &stage.sample.bank_key(later.payer.bank), &later.payer);
     let later = stage.bundle(&[later.sign(&stage.sample.network, &stage.sample.wallet(1))]);
     stage.seal(0..4, at(1), &[stamp(&stuck, &[])]);
-    stage.seal(0..11, at(2), &[stamp(&later, &[])]);
+    // A bank waits an hour before it raises a floor.
+    stage.seal(0..11, at(3601), &[stamp(&later, &[])]);
     assert_eq!(resends(&mut stage, 10), []);
     assert_eq!(stage.story(stuck.ids()[0]), ["pending"]);
 }
@@ -123,6 +124,7 @@ fn no_number_of_rivals_hides_a_death_or_swells_its_proof() {
     let losers: Vec<_> = (10..310).map(|payee| stage.sample.payment(1, payee, 0, 6000)).collect();
     let (losers, winner) = (stage.bundle(&losers), stage.bundle(&[stage.sample.payment(1, 3, 5500, 1)]));
     stage.seal(0..2, at(1), &[stamp(&losers, &Vec::from_iter(1..300))]);
+    stage.seal([2], at(1), &[stamp(&losers, &Vec::from_iter(0..300))]);
     stage.seal(2..10, at(1), &[stamp(&winner, &[])]);
     stage.settle();
     for id in losers.ids() {

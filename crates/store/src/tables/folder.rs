@@ -3,6 +3,7 @@
 //! The folder is made under another name, so if it is there, every part of it must be.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -24,7 +25,11 @@ pub(super) fn open(folder: &Path, tables: u8) -> Result<(Index, Log)> {
     }
     let damaged = |how: &str| TablesError::Damaged(how.to_owned());
     let part = |name| match folder.join(name) {
-        path if path.try_exists()? => Ok(RealDisk::open(path)?),
+        // The folder around it is of this format, so a part of another was put there by mistake, or has lost its number.
+        path if path.try_exists()? => RealDisk::open(path).map_err(|error| match error.kind() {
+            ErrorKind::Unsupported => damaged(&error.to_string()),
+            _ => error.into(),
+        }),
         _ => Err(damaged(&format!("its {name} is gone"))),
     };
     let disk = part(LOG)?;
