@@ -127,7 +127,10 @@ impl Judge<'_> {
     }
 
     fn is_doubtful(&self, it: &OutgoingPayment) -> bool {
-        let is_ending = self.line.called_off.contains(&it.id) || self.date > it.payment.terms.deadline;
+        let terms = &it.payment.terms;
+        let is_ending = self.line.called_off.contains(&it.id)
+            || self.date > terms.deadline
+            || self.line.settled.overlaps(&terms.range());
         it.state != PaymentState::Confirmed && (it.is_adopted || self.line.is_behind || is_ending)
     }
 }

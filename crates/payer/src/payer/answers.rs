@@ -1,10 +1,11 @@
 //! What gateways and archives tell a payer. Only verified proofs end a payment or settle a point.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::{
-    BankRefusal, Confirmation, DeathProof, PROMISED, Payment, PaymentId, ProofFile, REVOKING_FROM, Receipt,
-    Round, Terms,
+    BankRefusal, Confirmation, DeathProof, Network, Offset, PROMISED, Payment, PaymentId, ProofFile,
+    REVOKING_FROM, RangeSet, Receipt, ReleaseProof, Round, Terms,
 };
 
 use super::Payer;
@@ -26,7 +27,7 @@ impl Payer {
     pub fn handle_fate(&mut self, now: Now, fate: Fate) {
         match fate {
             Fate::Paid(paid) => {
-                let deaths = self.deaths_by(&paid.receipt);
+                let deaths = self.deaths_by(paid.confirmation.id(), &paid.receipt);
                 self.handle_confirmation(paid.confirmation, Some(paid.receipt));
                 deaths.into_iter().for_each(|proof| self.handle_death(now, proof));
             }
@@ -86,7 +87,9 @@ impl Payer {
                 let is_known = points.ranges().iter().all(|&range| covers(&self.line.settled, range));
                 if release.account() == self.account && points.end() <= REVOKING_FROM && !is_known {
                     self.signer.open_run = None;
+                    let deaths = self.deaths_by_release(points, &proof);
                     self.record(Entry::Released(points.clone()), Some(ProofFile::Release(proof)));
+                    deaths.into_iter().for_each(|proof| self.handle_death(now, proof));
                 }
             }
         }
@@ -130,7 +133,7 @@ impl Payer {
     }
 
     /// The same network, with every amendment that has been verified.
-    pub fn handle_amendments(&mut self, network: std::sync::Arc<tallyline_protocol::Network>) {
+    pub fn handle_amendments(&mut self, network: Arc<Network>) {
         assert_eq!(network.id(), self.network.id(), "a payer stays on its network");
         self.network = network;
     }
@@ -175,11 +178,32 @@ impl Payer {
         }
     }
 
-    /// A receipt is a proof of death for each of its rivals, so a cancel that wins needs no archive.
-    fn deaths_by(&self, receipt: &Receipt) -> Vec<DeathProof> {
-        let called_off = self.line.called_off.iter().map(|&id| self.line.payment(id));
-        let rivals = called_off.filter(|it| it.terms.is_rival(&receipt.payment().terms));
+    /// A receipt is a proof of death for each of its rivals, so they need no archive. An own payment's receipt has none
+    /// unless it is a cancel's, and searching a long run for each would be slow.
+    fn deaths_by(&self, id: PaymentId, receipt: &Receipt) -> Vec<DeathProof> {
+        let winner = &receipt.payment().terms;
+        if !self.open(id).is_some_and(|it| it.is_adopted || winner.is_self_payment()) {
+            return Vec::new();
+        }
+        let rivals = self.open_below(winner.range().end).filter(|it| it.terms.is_rival(winner));
         rivals.map(|&payment| DeathProof::new(payment, vec![receipt.0.clone()])).collect()
+    }
+
+    /// So are the votes of a release, for any other payment on its points.
+    fn deaths_by_release(&self, points: &RangeSet, proof: &ReleaseProof) -> Vec<DeathProof> {
+        let kill = |&payment: &Payment| {
+            let yeses = proof.voids.iter().map(|void| &void.endorsement);
+            DeathProof::new(
+                payment,
+                yeses.filter(|it| it.payment.terms.is_rival(&payment.terms)).cloned().collect(),
+            )
+        };
+        let losers = self.open_below(points.end()).filter(|it| points.overlaps(&it.terms.range()));
+        losers.map(kill).filter(|death| death.verify(&self.network).is_ok()).collect()
+    }
+
+    fn open_below(&self, end: Offset) -> impl Iterator<Item = &Payment> {
+        self.line.open.iter().take_while(move |(start, _)| *start < end).map(|&(_, id)| self.line.payment(id))
     }
 
     fn open(&self, id: PaymentId) -> Option<OutgoingPayment> {

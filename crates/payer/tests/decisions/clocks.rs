@@ -1,0 +1,116 @@
+//! Deadlines, and clocks that are wrong.
+
+use tallyline_payer::*;
+use tallyline_protocol::{Amount, PaymentRequest};
+
+use crate::world::{HOUR, SECOND, World};
+
+fn within(world: &World, seconds: u32) -> Task {
+    Task::Pay(Bill { within: Some(seconds * SECOND), ..world.bill(100, "rent") })
+}
+
+fn request(world: &World) -> PaymentRequest {
+    PaymentRequest::new(&[7; 32], world.sample.account(1), Amount(10), "sale", world.now + 60 * SECOND, 60)
+        .unwrap()
+}
+
+#[test]
+fn a_bill_that_dies_of_its_deadline_is_not_signed_again_and_its_range_is_free_with_no_archive_or_bank() {
+    let mut world = World::new();
+    let mut phone = world.device();
+    (world.archive_is_up, world.bank_is_up) = (false, false);
+    assert_eq!(world.perform(&mut phone, within(&world, 4)), Err(Declined::TooLate));
+    let (ticket, id) = world.sign(&mut phone, within(&world, 5));
+    assert_eq!(phone.terms(id).deadline, world.now + 5 * SECOND);
+    world.now = world.now + 6 * SECOND;
+    assert_eq!(
+        (world.finish(&mut phone, ticket), phone.payer.payments().len()),
+        (Err(Declined::Dead(id)), 1)
+    );
+    let again = world.pay(&mut phone, 100, "rent").unwrap();
+    assert_eq!(phone.range(again), 0..100);
+}
+
+#[test]
+fn a_bill_with_no_deadline_is_signed_again_only_while_its_caller_waits_and_keeps_its_age() {
+    let mut world = World::new();
+    let mut phone = world.device();
+    let (ticket, id) = world.sign(&mut phone, Task::Pay(world.bill(10, "rent")));
+    let mut abandoned = phone.clone();
+    abandoned.payer.handle_withdrawn(ticket);
+    world.now = world.now + 2 * HOUR;
+    world.step(&mut phone);
+    let (&again, &(_, age)) = phone.sending.first_key_value().unwrap();
+    assert!(again != id && age == 2 * HOUR);
+    world.run(&mut abandoned, SECOND);
+    assert!(abandoned.payer.payments().iter().map(|it| it.state).eq([PaymentState::Dead]));
+}
+
+#[test]
+fn a_look_frees_the_money_of_a_payment_that_has_missed_its_deadline_and_sends_no_other() {
+    let mut world = World::new();
+    let mut phone = world.device();
+    world.strand(&mut phone, 10, "rent");
+    for spendable in [90, 100] {
+        let mut phone = world.reopen(&phone.log);
+        world.perform(&mut phone, Task::Look).unwrap();
+        assert_eq!((phone.payer.balance().spendable, world.paid()), (Amount(spendable), Vec::new()));
+        world.now = world.now + 2 * HOUR;
+    }
+}
+
+#[test]
+fn a_clock_that_is_slow_or_fast_costs_one_payment_and_the_bill_is_paid_in_time() {
+    for ahead_s in [-86_400, -60, 60, 86_400] {
+        let mut world = World::new();
+        let mut phone = world.device();
+        phone.clock_is_ahead_s = ahead_s;
+        let latest = world.now + 20 * SECOND;
+        let id = world.perform(&mut phone, within(&world, 20)).unwrap().unwrap();
+        assert_eq!(phone.terms(id).deadline, latest, "{ahead_s}");
+        assert_eq!(phone.payer.payments().len() - phone.cancels().len(), 2);
+        world.assert_nothing_is_stuck(&mut phone);
+    }
+}
+
+#[test]
+fn a_payment_and_a_cancel_that_are_dated_ahead_hold_up_no_bill_once_the_clock_is_right() {
+    for is_cancelled in [false, true] {
+        let mut world = World::new();
+        let mut phone = world.device();
+        (phone.clock_is_ahead_s, world.archive_is_up) = (365 * 86_400, false);
+        let id = world.strand(&mut phone, 40, "rent");
+        if is_cancelled {
+            world.cancel(&mut phone, id);
+        }
+        let mut phone = world.reopen(&phone.log);
+        assert_ne!(world.pay(&mut phone, 40, "rent").unwrap(), id);
+        world.now = phone.terms(id).issued_at;
+        world.stamp(phone.payment(id), 0..6);
+        assert_eq!(world.paid().len(), 1);
+    }
+}
+
+#[test]
+fn a_requests_reference_gets_its_dates_even_if_typed_by_hand_under_a_slow_clock() {
+    let mut world = World::new();
+    let (mut phone, request) = (world.device(), request(&world));
+    phone.clock_is_ahead_s = -20;
+    let (ticket, id) = world.sign(&mut phone, Task::Pay(Bill { expires_at: None, ..Bill::from(&request) }));
+    assert!(request.is_paid_by(&phone.terms(id)));
+    world.now = world.now + 61 * SECOND;
+    assert_eq!(world.finish(&mut phone, ticket), Err(Declined::Dead(id)));
+}
+
+#[test]
+fn an_expired_request_is_refused_unless_another_device_has_paid_it() {
+    for is_paid in [false, true] {
+        let mut world = World::new();
+        let [mut phone, mut tablet] = [(); 2].map(|()| world.device());
+        let task = Task::Pay((&request(&world)).into());
+        let expected =
+            if is_paid { world.perform(&mut tablet, task.clone()) } else { Err(Declined::Expired) };
+        world.now = world.now + 56 * SECOND;
+        assert_eq!((world.perform(&mut phone, task), world.paid().len()), (expected, is_paid.into()));
+    }
+}

@@ -1,0 +1,8 @@
+//! A payer's decisions, against a network that a test moves step by step.
+
+mod bills;
+mod cancels;
+mod clocks;
+mod copies;
+mod pay_backs;
+mod world;

@@ -1,0 +1,79 @@
+//! Refunds, and a till's pay-backs.
+
+use tallyline_payer::*;
+use tallyline_protocol::{Amount, Terms};
+
+use crate::world::World;
+
+/// A payment of 50 to wallet 0.
+fn sale(world: &World, number: u64) -> Terms {
+    world.sample.terms(1, 0, 50 * number, 50)
+}
+
+fn refund(world: &World, amount: Option<u64>, number: Option<u16>) -> Task {
+    let refund = Refund { amount: amount.map(Amount), number };
+    Task::PayBack(Box::new(Return { original: sale(world, 0), refund, while_kept: Vec::new() }))
+}
+
+fn duplicate(world: &World, number: u64) -> Task {
+    let (refund, while_kept) = (Refund { amount: None, number: Some(0) }, vec![sale(world, 1 - number)]);
+    Task::PayBack(Box::new(Return { original: sale(world, number), refund, while_kept }))
+}
+
+#[test]
+fn a_refund_with_no_number_is_not_made_again_by_this_wallet_or_by_a_snapshot() {
+    let mut world = World::new();
+    let [mut shop, mut snapshot] = [(); 2].map(|()| world.device());
+    let (_, first) = world.sign(&mut shop, refund(&world, Some(20), None));
+    assert_eq!(world.perform(&mut shop, refund(&world, Some(20), None)), Ok(Some(first)));
+    for device in [&mut shop, &mut snapshot] {
+        let mut ask = |amount, number| world.perform(device, refund(&world, Some(amount), number));
+        assert_eq!(ask(20, None), Err(Declined::Repeated { number: 1, next: 2 }));
+        assert_eq!(ask(20, Some(1)), Ok(Some(first)));
+        assert_eq!(ask(31, Some(2)), Err(Declined::TooMuch { left: Amount(30) }));
+        assert_eq!(ask(20, Some(0)), Err(Declined::ReservedNumber));
+    }
+    world.perform(&mut shop, refund(&world, Some(20), Some(2))).unwrap();
+    assert_eq!(shop.payer.paid_back(&sale(&world, 0)), Amount(40));
+}
+
+#[test]
+fn a_refund_that_is_being_cancelled_counts_for_nothing() {
+    for (amount, number, paid) in
+        [(Some(20), None, 20), (Some(4), Some(1), 4), (None, Some(0), 50), (None, None, 50)]
+    {
+        let mut world = World::new();
+        let mut shop = world.device();
+        let (_, wrong) = world.sign(&mut shop, refund(&world, Some(45), None));
+        world.cancel(&mut shop, wrong);
+        let mut shop = world.reopen(&shop.log);
+        world.perform(&mut shop, refund(&world, amount, number)).unwrap();
+        assert!(world.paid().iter().map(|it| it.amount.0).eq([paid]));
+    }
+}
+
+#[test]
+fn refunds_never_exceed_a_payment_in_one_run_or_from_two_devices() {
+    let mut world = World::new();
+    let [mut shop, mut office] = [(); 2].map(|()| world.device());
+    let tickets = [1, 2].map(|number| world.ask(&mut shop, refund(&world, Some(30), Some(number))));
+    let (elsewhere, _) = world.sign(&mut office, refund(&world, Some(30), Some(3)));
+    world.finish(&mut shop, tickets[0]).unwrap();
+    for answer in [world.finish(&mut shop, tickets[1]), world.finish(&mut office, elsewhere)] {
+        assert_eq!(answer, Err(Declined::TooMuch { left: Amount(20) }));
+    }
+}
+
+#[test]
+fn of_two_payments_for_one_order_one_stays_in_one_run_or_at_two_tills() {
+    for other_till in [0, 1] {
+        let mut world = World::new();
+        let mut tills = [(); 2].map(|()| world.device());
+        let first = world.ask(&mut tills[0], duplicate(&world, 0));
+        let second = world.ask(&mut tills[other_till], duplicate(&world, 1));
+        world.advance(&mut tills[other_till]);
+        world.finish(&mut tills[0], first).unwrap();
+        assert_eq!(world.finish(&mut tills[other_till], second), Err(Declined::NoneKept));
+        assert_eq!(world.paid().len(), 1);
+    }
+}
