@@ -12,7 +12,7 @@ use tallyline_protocol::{
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, PARTLY_RESTORED, Recovery};
 use tallyline_service::{NodeKeys, Shutdown, load_network};
-use tallyline_store::{MirrorError, Round};
+use tallyline_store::{DataFolder, MirrorError, Round};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
@@ -107,6 +107,8 @@ impl Bank {
         let key = NodeKeys::load(&config.keys)?.signing;
         let index = config.index_in(&network, &key.public())?;
         config.check_apart()?;
+        DataFolder::Log.check(&config.mirror)?;
+        DataFolder::Bank.claim(&config.data)?;
         let folders = [config.mirror.clone(), config.data.join("orders")];
         let journal = Journal::open(folders, (network.id(), index))?;
         let database = Database::open(&config.data.join("books"), (network.id(), index))?;
@@ -300,6 +302,9 @@ impl Bank {
     /// Checks the journal's next files, if the round has any left, and returns what is left of it. Writes wait
     /// only if the files need repairing.
     pub fn scrub(&self, mut round: Round) -> Result<Option<(Condition, Round)>, Error> {
+        if self.in_turn(|journal| Ok(std::mem::take(&mut journal.has_uncounted_repair)))? {
+            return Ok(Some((Condition::Repaired, round)));
+        }
         let Some(pair) = self.in_turn(|journal| Ok(journal.next_pair(&mut round)))? else { return Ok(None) };
         let repair = |journal: &mut Journal| match journal.repair(&pair) {
             Err(MirrorError::Lost(record)) => Ok(Condition::Lost(record)),

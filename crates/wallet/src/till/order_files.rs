@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use tallyline_protocol::{PaymentRequest, Reference, Timestamp, random, wire};
 use tallyline_service::write_private;
-use tallyline_store::create_folder_durably;
+use tallyline_store::{DataFolder, create_folder_durably};
 
 use super::order::Order;
 use crate::Error;
@@ -36,6 +36,7 @@ impl OrderFiles {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Order::default()),
             bytes => bytes.map_err(at(&path))?,
         };
+        DataFolder::Till.check(&self.home).map_err(Error::Folder)?;
         let advice =
             "the order is damaged; move this file aside, and open its label again for the same amount";
         let order = checked(&bytes).and_then(|saved| wire::decode(saved).ok());
@@ -127,6 +128,7 @@ impl OrderFiles {
     }
 
     fn lock(&self) -> Result<File, Error> {
+        DataFolder::Till.claim(&self.home).map_err(Error::Folder)?;
         let folder = self.home.join(ORDERS);
         let lock = || {
             if !folder.try_exists()? {
