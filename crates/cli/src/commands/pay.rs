@@ -189,7 +189,10 @@ impl Paying {
             Error::TimedOut { id, state } if self.json => {
                 println!("{}", json!({"error": "timed_out", "id": id, "state": state}));
             }
-            Error::Declined(Declined::Waiting(_) | Declined::TooLate) if self.json => {
+            Error::Declined(Declined::Waiting(_) | Declined::TooLate | Declined::NoList)
+            | Error::Archive(_)
+                if self.json =>
+            {
                 println!("{}", json!({"error": "not_signed"}));
             }
             _ => {}

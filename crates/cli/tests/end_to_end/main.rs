@@ -6,6 +6,7 @@ mod amending;
 mod amnesia;
 mod auditing;
 mod bad_input;
+mod bills;
 mod checkout;
 mod client;
 mod configuration;

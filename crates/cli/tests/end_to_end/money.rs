@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use serde_json::Value;
 use tallyline_devnet::{OPENING_DEPOSIT, Plan, Role};
-use tallyline_protocol::{Amount, Offset, PayBack, Payment, PaymentId, Reference, Terms, wire};
+use tallyline_protocol::{Amount, Grant, Offset, PayBack, Payment, PaymentId, Reference, Run, Terms, wire};
 use tallyline_service::api::archive::History;
 use tallyline_service::api::bank::{AccountState, Deposit};
 use tallyline_service::api::client::{self, call};
@@ -21,7 +21,7 @@ use crate::rig::Rig;
 const START: u64 = OPENING_DEPOSIT.0;
 
 impl Rig {
-    fn pay(&self, more: &str) -> crate::program::Ran {
+    pub fn pay_bob(&self, more: &str) -> crate::program::Ran {
         self.run(&format!("pay --dir . --from alice --to bob --json {more}"))
     }
 
@@ -55,6 +55,17 @@ impl Rig {
         assert_eq!(balance["spendable"], amount, "{balance}");
     }
 
+    /// The same terms, under an allowance whose floor is their offset.
+    pub fn with_floor(&self, terms: Terms) -> Terms {
+        let bank = self.devnet.keys(Role::Bank.node(terms.payer.bank.as_usize())).unwrap().signing;
+        let grant = Grant { floor: terms.offset, ..terms.allowance.grant() };
+        Terms {
+            known: terms.offset,
+            allowance: grant.sign(self.devnet.network(), &bank, &terms.payer),
+            ..terms
+        }
+    }
+
     /// Rebuilds both banks from nothing but their mirrors and the archives.
     fn wipe_banks(&mut self) {
         self.kill(Role::Bank, 0..2);
@@ -64,9 +75,9 @@ impl Rig {
     }
 
     /// Has Alice save a payment that reaches nobody.
-    fn strand(&mut self, amount: u64) -> Payment {
+    pub fn strand(&mut self, amount: u64) -> Payment {
         self.with_no_way_to_pay(|rig| {
-            let stderr = rig.pay(&format!("--amount {amount} --timeout-s 0")).expect(1).stderr;
+            let stderr = rig.pay_bob(&format!("--amount {amount} --timeout-s 0")).expect(1).stderr;
             assert!(stderr.contains("do not pay the bill again"), "{stderr}");
             rig.with_alice(false, async |wallet| wallet.payments().pop().unwrap().payment)
         })
@@ -247,7 +258,7 @@ fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and
     assert_eq!(opened.limit, 0);
 
     // With nothing left at all, it cannot know who was a customer, and pays back none of the past.
-    rig.pay("--amount 5").expect(0);
+    rig.pay_bob("--amount 5").expect(0);
     rig.run(&format!("pay --dir . --from alice --to {nobody} --amount 3")).expect(0);
     rig.kill(Role::Bank, 1..2);
     folders.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
@@ -278,75 +289,55 @@ fn a_cancelled_payment_is_proved_dead_and_released_once() {
     rig.assert_release_proof(id, 100);
     rig.assert_spendable("alice", START);
     rig.wipe_banks();
-    rig.pay(&format!("--amount {START}")).expect(0);
+    rig.pay_bob(&format!("--amount {START}")).expect(0);
     rig.assert_spendable("bob", 2 * START);
     rig.assert_spendable("alice", 0);
 }
 
 #[test]
-fn a_vote_that_splits_evenly_kills_both_payments_and_is_released_once() {
-    let mut rig = Rig::whole();
-    let payment = rig.strand(100);
-    let mut rival = payment.terms;
-    rival.reference = Reference::new(b"another device").unwrap();
-    let rival = rival.sign(rig.devnet.network(), &rig.devnet.customers().unwrap()[0].key);
-    // A running archive would spread the first payment to every validator before the second arrived.
-    rig.kill(Role::Archive, 0..2);
-    rig.stamp_at(0..3, payment);
-    rig.stamp_at(3..6, rival);
-    rig.restart(Role::Archive, 0..2);
-    // An archive proves a death before it is ready, but lists no history, and a restore waits only seconds for that.
-    rig.wait_ready();
-
-    assert_eq!(rig.wallet("alice", "resume")[0]["state"], "dead");
-    rig.wallet("alice", "restore");
-    let bills = rig.wallet("alice", "list").into_iter().filter(|it| it["payer"] != it["payee"]);
-    assert!(bills.map(|payment| payment["state"].clone()).eq(["dead", "dead"]));
-    rig.assert_release_proof(payment.id(rig.devnet.network()), 100);
-    rig.assert_spendable("alice", START);
-    rig.assert_spendable("bob", START);
+fn a_vote_that_splits_evenly_pays_one_of_the_two_and_strands_nothing() {
+    split_a_vote(3);
 }
 
 #[test]
-fn a_vote_that_splits_unevenly_is_shown_as_contested_and_is_neither_paid_nor_released() {
+fn a_vote_that_splits_unevenly_pays_the_stronger_and_strands_nothing() {
+    assert_eq!(split_a_vote(4), "confirmed");
+}
+
+/// Alice's payment gets so many yeses, and another device's the rest. Returns the state in which hers ends.
+fn split_a_vote(yeses: usize) -> Value {
     let mut rig = Rig::whole();
     let payment = rig.strand(100);
-    let (id, mut rival) = (payment.id(rig.devnet.network()), payment.terms);
-    rival.reference = Reference::new(b"another device").unwrap();
+    let rival = Terms { reference: Reference::new(b"another device").unwrap(), ..payment.terms };
     let rival = rival.sign(rig.devnet.network(), &rig.devnet.customers().unwrap()[0].key);
-    rig.kill(Role::Archive, 0..2);
-    rig.stamp_at(0..4, payment);
-    rig.stamp_at(4..6, rival);
-    rig.restart(Role::Archive, 0..2);
+    // A running archive would spread the first payment to every validator before the second arrived.
+    rig.kill(Role::Archive, 0..3);
+    rig.stamp_at(0..yeses, payment);
+    rig.stamp_at(yeses..6, rival);
+    rig.restart(Role::Archive, 0..3);
     rig.wait_ready();
 
-    eventually("the wallet knows", || {
-        rig.run("wallet resume --dir . --name alice --timeout-s 5").expect(1);
-        (rig.wallet("alice", "list")[0]["state"] == "contested").then_some(())
-    });
+    let (id, state) =
+        (payment.id(rig.devnet.network()), rig.wallet("alice", "resume").remove(0)["state"].take());
+    rig.wallet("alice", "reclaim");
     rig.run(&format!("wallet proof {id} release --release --dir . --name alice")).expect(1);
-    let audit = rig.audit_without_markers();
-    assert_eq!([&audit["confirmed"], &audit["contested"], &audit["dead"]], [0, 1, 1]);
-    rig.pay("--amount 5").expect(0);
-    rig.assert_spendable("bob", START + 5);
-    rig.assert_spendable("alice", START - 105);
-    assert_eq!(rig.wallet("alice", "balance")[0]["contested"], 100);
-
-    // The rival is proved dead, so a settlement does not count it among the stuck.
-    let stuck = eventually("the payment is overdue", || {
-        let ran = rig.run("settle --network network.toml --statements books").expect(0);
-        Some(ran.stderr).filter(|it| it.contains("1 payments are stuck"))
-    });
-    assert!(stuck.contains(&id.to_string()), "{stuck}");
+    let audit =
+        eventually("both have ended", || Some(rig.audit_without_markers()).filter(|it| it["pending"] == 0));
+    assert_eq!([&audit["confirmed"], &audit["dead"]], [1, 1]);
+    rig.pay_bob(&format!("--amount {}", START - 100)).expect(0);
+    rig.assert_spendable("bob", 2 * START);
+    rig.assert_spendable("alice", 0);
+    state
 }
 
 #[test]
 fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() {
     let rig = Rig::whole();
-    rig.pay("--amount 10 --reference first").expect(0);
-    // Of three bills at once, the second is lost on its way.
+    rig.pay_bob("--amount 10 --reference first").expect(0);
+    // Of the next two payments, which are of one run, the first is lost on its way.
     let first = rig.with_alice(false, async |wallet| wallet.payments()[0].payment.terms);
-    let last = Terms { offset: Offset(210), amount: Amount(30), reference: Reference::EMPTY, ..first };
+    let next = Terms { known: Offset(10), run: Some(Run([1; 16])), reference: Reference::EMPTY, ..first };
+    let last = Terms { offset: Offset(210), amount: Amount(30), ..next };
     let key = Identity::load(&rig.devnet.wallet("alice")).unwrap().key;
     let last = rig.submit(0, &last.sign(rig.devnet.network(), &key)).unwrap();
     for archive in &rig.devnet.network().file().archives {
@@ -356,8 +347,8 @@ fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() 
     }
     fs::remove_dir_all(rig.devnet.wallet("alice").join("log")).unwrap();
 
-    rig.pay("--amount 10 --reference first").expect(0);
-    rig.pay("--amount 5").expect(0);
+    rig.pay_bob("--amount 10 --reference first").expect(0);
+    rig.pay_bob("--amount 5").expect(0);
     rig.assert_spendable("alice", START - 45);
     rig.assert_spendable("bob", START + 45);
 }
@@ -365,8 +356,8 @@ fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() 
 #[test]
 fn a_wallet_whose_log_is_cut_short_by_damage_restores_itself_and_pays_no_bill_again() {
     let rig = Rig::whole();
-    rig.pay("--amount 10 --reference first").expect(0);
-    let paid = rig.pay("--amount 20 --reference second").json();
+    rig.pay_bob("--amount 10 --reference first").expect(0);
+    let paid = rig.pay_bob("--amount 20 --reference second").json();
     for archive in &rig.devnet.network().file().archives {
         let url = format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap());
         let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
@@ -380,7 +371,7 @@ fn a_wallet_whose_log_is_cut_short_by_damage_restores_itself_and_pays_no_bill_ag
     log[50] ^= 1;
     fs::write(segment, log).unwrap();
 
-    assert_eq!(rig.pay("--amount 20 --reference second").json()["id"], paid["id"]);
+    assert_eq!(rig.pay_bob("--amount 20 --reference second").json()["id"], paid["id"]);
     rig.assert_spendable("alice", START - 30);
     rig.assert_audit(2 + rig.sweeps("alice"));
 }
@@ -390,15 +381,15 @@ fn a_wallet_put_back_from_a_backup_knows_a_bill_that_is_below_its_floor() {
     let rig = Rig::whole();
     let (folder, aside) = (rig.devnet.wallet("alice"), rig.devnet.dir().join("old"));
     assert!(std::process::Command::new("cp").arg("-a").args([&folder, &aside]).status().unwrap().success());
-    let paid = rig.pay("--amount 10 --reference rent").json();
+    let paid = rig.pay_bob("--amount 10 --reference rent").json();
     // What the wallet would sign an hour later.
     let rent = rig.with_alice(false, async |wallet| wallet.payments()[0].payment.terms);
-    let later = Terms { offset: Offset(10), floor: Offset(10), reference: Reference::EMPTY, ..rent };
+    let later = rig.with_floor(Terms { offset: Offset(10), reference: Reference::EMPTY, ..rent });
     rig.submit(0, &later.sign(rig.devnet.network(), &Identity::load(&folder).unwrap().key)).unwrap();
     rig.assert_spendable("bob", START + 20);
     fs::remove_dir_all(&folder).and_then(|()| fs::rename(&aside, &folder)).unwrap();
 
-    assert_eq!(rig.pay("--amount 10 --reference rent").json()["id"], paid["id"]);
+    assert_eq!(rig.pay_bob("--amount 10 --reference rent").json()["id"], paid["id"]);
     rig.assert_spendable("alice", START - 20);
 }
 
@@ -407,14 +398,14 @@ fn a_wallet_put_back_from_a_backup_waits_for_an_archive_and_pays_no_bill_again()
     let mut rig = Rig::whole();
     let (log, aside) = (rig.devnet.wallet("alice").join("log"), rig.devnet.dir().join("old"));
     assert!(std::process::Command::new("cp").arg("-a").args([&log, &aside]).status().unwrap().success());
-    rig.kill(Role::Archive, 0..2);
-    let paid = rig.pay("--amount 10 --reference rent").json();
+    rig.kill(Role::Archive, 0..3);
+    let paid = rig.pay_bob("--amount 10 --reference rent").json();
     fs::remove_dir_all(&log).and_then(|()| fs::rename(&aside, &log)).unwrap();
 
-    assert!(rig.pay("--amount 10 --reference rent").expect(1).stderr.contains("no archive answered"));
-    rig.restart(Role::Archive, 0..2);
+    assert!(rig.pay_bob("--amount 10 --reference rent").expect(1).stderr.contains("no archive answered"));
+    rig.restart(Role::Archive, 0..3);
     rig.wait_ready();
-    assert_eq!(rig.pay("--amount 10 --reference rent").json()["id"], paid["id"]);
+    assert_eq!(rig.pay_bob("--amount 10 --reference rent").json()["id"], paid["id"]);
     rig.assert_spendable("alice", START - 10);
 }
 
@@ -424,8 +415,8 @@ fn a_wallet_that_signs_a_paid_bill_again_answers_with_the_first_payment() {
     let other = rig.devnet.dir().join("other");
     let identity = Identity::load(&rig.devnet.wallet("alice")).unwrap();
     Wallet::create(&other, identity.bank, &identity.key).unwrap();
-    rig.pay("--amount 10 --reference tea").expect(0);
-    let paid = rig.pay("--amount 10 --reference rent").json();
+    rig.pay_bob("--amount 10 --reference tea").expect(0);
+    let paid = rig.pay_bob("--amount 10 --reference rent").json();
     for archive in &rig.devnet.network().file().archives {
         let url = format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap());
         let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
@@ -454,14 +445,14 @@ fn an_old_wallet_whose_first_payment_is_refused_pays_no_bill_until_an_archive_is
         rig.run(&format!("pay --network network.toml --wallet other --to {bob} --json {more}"))
     };
     rig.run("wallet balance --network network.toml --wallet other").expect(0);
-    let rent = rig.pay("--amount 100 --reference rent").json();
-    rig.kill(Role::Archive, 0..2);
+    let rent = rig.pay_bob("--amount 100 --reference rent").json();
+    rig.kill(Role::Archive, 0..3);
 
     pay(&rig, "--amount 150 --reference gas --timeout-s 1").expect(1);
     for bill in ["--amount 1", "--amount 100 --reference rent"] {
         assert!(pay(&rig, &format!("{bill} --timeout-s 1")).expect(1).stdout.contains("not_signed"));
     }
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     rig.wait_ready();
     rig.assert_spendable("bob", START + 100);
     assert_eq!(pay(&rig, "--amount 100 --reference rent").json()["id"], rent["id"]);
@@ -472,7 +463,7 @@ fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
     let rig = Rig::whole();
     let (log, aside) = (rig.devnet.wallet("alice").join("log"), rig.devnet.dir().join("old"));
     assert!(std::process::Command::new("cp").arg("-a").args([&log, &aside]).status().unwrap().success());
-    rig.pay("--amount 10").expect(0);
+    rig.pay_bob("--amount 10").expect(0);
     // As a snapshot of the whole disk would, this leaves no sign that the files are copies.
     for name in fs::read_dir(&log).unwrap().map(|file| file.unwrap().file_name()) {
         if !aside.join(&name).exists() {
@@ -481,8 +472,7 @@ fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
     }
     assert!(std::process::Command::new("cp").arg("-rT").args([&aside, &log]).status().unwrap().success());
 
-    assert!(rig.pay("--amount 25").expect(1).stderr.contains("the bill can be paid again"));
-    rig.pay("--amount 25").expect(0);
+    rig.pay_bob("--amount 25").expect(0);
     rig.wallet("alice", "reclaim");
     rig.assert_spendable("alice", START - 35);
     rig.assert_spendable("bob", START + 35);
@@ -492,12 +482,12 @@ fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
 fn a_restore_does_not_end_on_the_word_of_an_archive_that_lists_nothing() {
     let mut rig = Rig::whole();
     rig.wallet("alice", "balance");
-    let rent = rig.pay("--amount 100 --reference rent").json();
+    let rent = rig.pay_bob("--amount 100 --reference rent").json();
     fs::remove_dir_all(rig.devnet.wallet("alice").join("log")).unwrap();
     let liar = rig.leave_only_an_archive_that_lists_nothing();
     rig.run("wallet restore --dir . --name alice --timeout-s 2").expect(1);
     for bill in ["tea", "rent"] {
-        let ran = rig.pay(&format!("--amount 100 --reference {bill} --timeout-s 1")).expect(1);
+        let ran = rig.pay_bob(&format!("--amount 100 --reference {bill} --timeout-s 1")).expect(1);
         assert!(ran.stdout.contains("not_signed") && ran.stderr.contains("no new bill"), "{}", ran.stderr);
     }
 
@@ -507,7 +497,7 @@ fn a_restore_does_not_end_on_the_word_of_an_archive_that_lists_nothing() {
         (rig.run("wallet restore --dir . --name alice").code == Some(0)).then_some(())
     });
     rig.assert_spendable("alice", START - 100);
-    assert_eq!(rig.pay("--amount 100 --reference rent").json()["id"], rent["id"]);
+    assert_eq!(rig.pay_bob("--amount 100 --reference rent").json()["id"], rent["id"]);
     drop(liar);
 }
 
@@ -515,16 +505,17 @@ fn a_restore_does_not_end_on_the_word_of_an_archive_that_lists_nothing() {
 fn a_cancel_that_wins_without_a_quorum_is_counted_once() {
     let mut rig = Rig::whole();
     let payment = rig.strand(400);
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     rig.stamp_at(0..2, payment);
     let id = payment.id(rig.devnet.network());
     rig.run(&format!("wallet cancel {id} --dir . --name alice --timeout-s 1")).expect(1);
     rig.stamp_at(2..6, rig.with_alice(false, async |wallet| wallet.payments()[1].payment));
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     rig.wait_ready();
 
     rig.wallet("alice", &format!("cancel {id}"));
     assert!(rig.wallet("alice", "list").iter().map(|payment| &payment["state"]).eq(["dead", "released"]));
+    rig.assert_release_proof(id, 400);
     rig.assert_spendable("alice", START);
     assert_eq!(rig.wallet("alice", "balance")[0]["in_flight"], 0);
 }
@@ -536,7 +527,7 @@ fn a_wallet_refunds_with_no_archive_once_it_has_the_sale() {
         alice.pay(rig.devnet.customers().unwrap()[1].account, Amount(50), Reference::EMPTY).await.unwrap()
     });
     rig.assert_spendable("bob", START + 50);
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     let refunded = rig.runtime.block_on(async {
         let bob =
             Wallet::open(rig.devnet.wallet("bob"), rig.devnet.network().clone(), Default::default()).await?;
@@ -550,7 +541,7 @@ fn showing_a_balance_signs_nothing_and_says_when_no_archive_has_checked_it() {
     let mut rig = Rig::whole();
     let identity = Identity::load(&rig.devnet.wallet("alice")).unwrap();
     Wallet::create(rig.devnet.wallet("tablet"), identity.bank, &identity.key).unwrap();
-    rig.pay("--amount 10 --reference tea").expect(0);
+    rig.pay_bob("--amount 10 --reference tea").expect(0);
     eventually("the tablet sees the payment", || {
         (rig.wallet("tablet", "balance")[0]["spendable"] == START - 10).then_some(())
     });
@@ -558,6 +549,6 @@ fn showing_a_balance_signs_nothing_and_says_when_no_archive_has_checked_it() {
 
     rig.kill(Role::Archive, 0..rig.devnet.plan().archives);
     let ran = rig.run("wallet balance --dir . --name alice --json");
-    assert!(ran.stderr.contains("no archive answered"), "{ran:?}");
+    assert!(ran.stderr.contains("too few archives answered"), "{ran:?}");
     assert_eq!(ran.json()["unchecked"], true);
 }

@@ -172,17 +172,23 @@ fn of_two_payments_for_the_same_money_at_most_one_confirms() {
 }
 
 #[test]
-fn an_evenly_split_vote_kills_both_rivals_with_proof_and_locks_no_account() {
+fn an_evenly_split_vote_ends_both_rivals_with_proofs_and_locks_no_account() {
     let mut rig = Rig::whole();
     let (one, other) = (rig.payment(0, 10), rig.payment(0, 10));
     // On a slow machine, a running archive would re-send the first to every validator before the second arrived.
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     rig.stamp_at(0..3, one);
     rig.stamp_at(3..6, other);
-    rig.restart(Role::Archive, 0..2);
-    let dead = eventually("an archive has the proof", || {
-        Some(rig.submit(0, &one).unwrap_err()).filter(|it| it.code == "dead")
+    rig.restart(Role::Archive, 0..3);
+    let ends = [one, other].map(|payment| {
+        let end = || {
+            Some(rig.submit(0, &payment)).filter(|end| end.as_ref().err().is_none_or(|it| it.code == "dead"))
+        };
+        eventually("an archive has the proof", end).err().map(|dead| (payment, dead))
     });
+    let ([Some((one, dead)), None] | [None, Some((one, dead))]) = ends else {
+        panic!("one must win: {ends:?}")
+    };
     let proof =
         base64::Engine::decode(&base64::prelude::BASE64_STANDARD, dead.extensions["proof"].as_str().unwrap());
     fs::write(rig.devnet.dir().join("dead"), proof.unwrap()).unwrap();

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 
 use serde_json::Value;
 use tallyline_devnet::Role;
-use tallyline_protocol::{Bundle, Endorsement, Offset, Part, ProofFile, Receipt, Terms};
+use tallyline_protocol::{Bundle, Endorsement, Part, ProofFile, Receipt, Terms};
 use tallyline_service::api::archive::Proof;
 use tokio::runtime::Runtime;
 
@@ -15,12 +15,12 @@ use crate::program::{Background, eventually};
 use crate::rig::Rig;
 
 /// Pays Bob 100 for each file, and writes the receipt there. Four honest validators vote, and the liar hides its own
-/// vote. The payer at once raises its floor at the other validator, so that sending the payment again cannot help.
+/// vote. A false floor silences the other validator, so that neither sending the payment again nor a later round can help.
 fn pay_bob_unseen(rig: &mut Rig, files: &[&str]) -> Liar {
     let (network, bob) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[1].account);
     // No archive may spread a payment while the votes are being arranged.
-    rig.kill(Role::Archive, 0..2);
-    rig.stamp_at(4..5, Terms { floor: Offset(500), ..rig.terms(500, 1) }.sign(&network, &payer()));
+    rig.kill(Role::Archive, 0..3);
+    rig.stamp_at(4..5, rig.with_floor(rig.terms(500, 1)).sign(&network, &payer()));
     let arrange = |offset| {
         let payment = Terms { payee: bob, ..rig.terms(offset, 100) }.sign(&network, &payer());
         let votes: Vec<_> =
@@ -28,7 +28,7 @@ fn pay_bob_unseen(rig: &mut Rig, files: &[&str]) -> Liar {
         (payment, votes)
     };
     let payments: Vec<_> = (0..).step_by(100).take(files.len()).map(arrange).collect();
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     let liar = Liar::start(rig, &[], &[]);
     for (file, (payment, mut votes)) in files.iter().zip(payments) {
         let bundle = Bundle::new(&network, vec![payment]);
@@ -74,7 +74,7 @@ fn a_merchant_who_accepts_a_receipt_is_credited_though_a_liar_hides_its_vote() {
     eventually("the first is credited", || (bobs_gain(&rig)? == 100).then_some(()));
 
     // The second is accepted while no archive is up, by a till that then crashes.
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     let mut till = Background::start(rig.devnet.dir(), "wallet watch --dir . --name bob --json");
     let mut takings = till.events();
     takings.next();
@@ -85,7 +85,7 @@ fn a_merchant_who_accepts_a_receipt_is_credited_though_a_liar_hides_its_vote() {
     let warning = rig.run("wallet accept --dir . --name bob third --timeout-s 1").expect(0).stderr;
     assert!(warning.contains("No archive"), "{warning}");
 
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     let _till = Background::start(rig.devnet.dir(), "wallet watch --dir . --name bob --json");
     eventually("all are credited", || (bobs_gain(&rig)? == 300).then_some(()));
 }

@@ -1,52 +1,44 @@
 //! Wallets and nodes that have missed an amendment.
 
 use axum::Json;
-use axum::routing::{get, post};
-use serde_json::json;
+use axum::routing::get;
 use tallyline_protocol::{BankIndex, BankRefusal, SignedAmendment};
 use tallyline_service::api::archive::Amended;
-use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Declined, PaymentState, Wait};
+use tallyline_wallet::PaymentState;
 
 use super::*;
 
+fn amended(signed: &SignedAmendment) -> Amended {
+    Amended { bank: signed.amendment.bank().unwrap(), version: signed.amendment.version }
+}
+
 /// An archive that holds one amendment, and says that it may lack others.
 fn holding(amendment: SignedAmendment) -> Router {
-    let held = [Amended::from(&amendment)];
+    let held = [amended(&amendment)];
     let list = async move || Problem::unavailable("catching_up", "later").with("held", held);
     Router::new()
         .route("/v1/amendments", get(list))
         .route("/v1/amendments/{bank}", get(async move || Json(amendment)))
 }
 
-/// The gateway and the archive may both lie, and the payment may have nearly a quorum, which a cancel would split.
 #[tokio::test]
-async fn a_bill_behind_a_suspended_payment_cancels_nothing_and_says_what_to_do() {
+async fn a_bill_behind_a_suspended_payment_has_that_cancelled_and_is_paid() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let (mut file, own) = (with_bank(&sample, 0).await, sample.account(0));
-    let status = async move || {
-        Json(json!({
-            "id": "00".repeat(32), "state": "pending", "payment": "", "payer": own, "payee": own, "offset": "0", "amount": "1",
-            "votes": 0, "caught_up_to": 0, "min": SystemClock.now(),
-        }))
-    };
     let archive = holding(sample.signed(sample.amendment(own.bank, 1, true)));
-    file.archives.push(archive_at(serve_routes(archive.route("/v1/payments/lookup", post(status))).await));
+    file.archives.push(archive_at(serve_routes(archive).await));
     let voters = sample.clone();
     let route = gateway(move |payment| match payment.terms.payee.bank {
         BankIndex(0) => receipts(&voters, payment, QUORUM),
         _ => FromGateway::Failed(vec![(payment.id(&voters.network), Failure::Bank(BankRefusal::Suspended))]),
     });
     Wallet::create(&folder, own.bank, &sample.wallet(0)).unwrap();
-    let options =
-        WalletOptions { routes: vec![route.await], patience: Duration::from_secs(2), ..Default::default() };
+    let options = WalletOptions { routes: vec![route.await], patience: PATIENCE, ..Default::default() };
     let wallet = Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
     let first = wallet.begin(sample.account(1), Amount(1), Reference::EMPTY).await.unwrap();
     let neighbour = sample.account(sample.banks.len() as u64);
-    let error = wallet.begin(neighbour, Amount(2), Reference::EMPTY).await.unwrap_err();
-    assert!(matches!(error, Error::Declined(Declined::Waiting(Wait::Payment(id))) if id == first), "{error}");
-    assert!(error.to_string().contains("cancel it or wait for the bank's resumption"), "{error}");
-    assert_eq!(Vec::from_iter(wallet.payments().iter().map(|it| it.state)), [PaymentState::Pending]);
+    wallet.pay(neighbour, Amount(2), Reference::EMPTY).await.unwrap();
+    assert_eq!(wallet.payment(first).unwrap().state, PaymentState::Dead);
 }
 
 #[tokio::test]
@@ -74,7 +66,7 @@ async fn a_wallet_remembers_an_amendment_and_says_when_no_archive_could_be_asked
 async fn a_node_gives_an_archive_the_amendment_that_it_has_missed() {
     let (sample, (posts, mut posted)) = (Sample::new(1, 6), tokio::sync::mpsc::unbounded_channel());
     let amendment = |bank, version| sample.signed(sample.amendment(BankIndex(bank), version, true));
-    let held = [amendment(0, 1), amendment(1, 1)].each_ref().map(Amended::from);
+    let held = [amendment(0, 1), amendment(1, 1)].each_ref().map(amended);
     let list = async move || Problem::unavailable("catching_up", "later").with("held", held);
     let take = async move |Json(signed): Json<SignedAmendment>| drop(posts.send(signed));
     let mut file = sample.network.file().clone();

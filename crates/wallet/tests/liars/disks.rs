@@ -3,8 +3,10 @@
 use std::process::Command;
 
 use parking_lot::Mutex;
-use tallyline_protocol::{DeathProof, Offset, PaymentId, Timestamp};
-use tallyline_service::api::archive::{History, HistoryQuery, Lookup, PaymentStatus, State};
+use tallyline_protocol::{DeathProof, Grant, Offset, PaymentId, Timestamp};
+use tallyline_service::api::archive::{
+    History, HistoryQuery, Lookup, PaymentStatus, Settled, SettledQuery, State,
+};
 use tallyline_store::drill::SmallDisk;
 use tallyline_wallet::{Declined, Wait};
 
@@ -52,6 +54,7 @@ impl World {
             let delay = *delay.lock();
             tokio::time::sleep(delay).await;
             let mut listed: Vec<Payment> = listed.lock().clone();
+            listed.retain(|payment| query.above.is_none_or(|above| payment.terms.range().end > above));
             listed.sort_by_key(|payment| std::cmp::Reverse(payment.terms.range().end));
             let from = query.cursor.map_or(0, |cursor| cursor.parse().unwrap());
             let to = listed.len().min(from + query.limit.unwrap_or(50) as usize);
@@ -78,7 +81,21 @@ impl World {
             });
             found.ok_or(Problem::unavailable("catching_up", "later"))
         };
+        let (own, listed, is_up) = (sample.clone(), paid.clone(), archive_is_up.clone());
+        let settled = async move |Query(SettledQuery { from, .. }): Query<SettledQuery>| {
+            let (listed, mut page) =
+                (listed.lock(), Settled { proofs: Vec::new(), to: from.unwrap_or_default().0, more: false });
+            while let Some(&next) =
+                listed.iter().find(|it| it.terms.offset.0 == page.to).filter(|_| !page.more)
+            {
+                page.proofs
+                    .push(Base64(ProofFile::Receipt(receipt(&own, next, QUORUM)).encode(&own.network)));
+                (page.to, page.more) = (next.terms.range().end.0, page.proofs.len() == 16);
+            }
+            (*is_up.lock()).then_some(axum::Json(page)).ok_or(Problem::unavailable("catching_up", "later"))
+        };
         let routes = Router::new()
+            .route("/v1/accounts/{account}/settled", axum::routing::get(settled))
             .route("/v1/accounts/{account}/payments", axum::routing::get(history))
             .route("/v1/payments/lookup", axum::routing::post(lookup));
         let mut file = with_bank(&sample, 0).await;
@@ -89,7 +106,9 @@ impl World {
     /// A payment of 5 that was confirmed after the backup was made.
     fn paid_since(&self, bill: &str, offset: u64, floor: u64) -> PaymentId {
         let reference = Reference::new(bill.as_bytes()).unwrap();
-        let terms = Terms { reference, floor: Offset(floor), ..self.sample.terms(0, 1, offset, 5) };
+        let grant = Grant { floor: Offset(floor), ..Grant::up_to(Sample::LIMIT) };
+        let allowance = grant.sign(&self.network, &self.sample.banks[0], &self.sample.account(0));
+        let terms = Terms { reference, allowance, ..self.sample.terms(0, 1, offset, 5) };
         self.paid.lock().push(terms.sign(&self.network, &self.sample.wallet(0)));
         terms.id(&self.network)
     }

@@ -2,48 +2,48 @@
 
 use axum::Json;
 use parking_lot::Mutex;
-use tallyline_protocol::{DeathProof, RangeSet, VoidVotes};
+use tallyline_payer::Entry;
+use tallyline_protocol::{ReleaseProof, Round, VoidVotes};
+use tallyline_service::api::archive::Proof;
 use tallyline_service::api::bank::Release;
-use tallyline_wallet::{Entry, PaymentState};
+use tallyline_wallet::PaymentState;
 
 use super::*;
 
-/// It releases only what it is handed, and only by a fatal number of votes at once.
+/// It releases only what it is handed.
 async fn blind_bank(sample: &Sample) -> String {
-    let (sample, points) = (sample.clone(), Arc::new(Mutex::new(RangeSet::default())));
+    let (sample, voids) = (sample.clone(), Arc::new(Mutex::new(Vec::new())));
     let answer = async move |release: Option<Json<Release>>| {
         if let Some(Json(Release { votes })) = release {
             let void = wire::decode::<VoidVotes>(&votes.0).unwrap().verify(&sample.network).unwrap();
-            assert!(void.voters.len() >= sample.network.quorum().fatal());
-            points.lock().insert(void.range);
+            voids.lock().push((void.range, void.voters));
         }
-        Json(AccountState { released: points.lock().amount().0.into(), ..account_state(&sample, 0) })
+        let points = tallyline_protocol::released(sample.network.quorum(), voids.lock().clone());
+        Json(AccountState { released: points.amount().0.into(), ..account_state(&sample, 0) })
     };
     serve_routes(Router::new().fallback(answer)).await
 }
 
-/// Its log has a cancel with a receipt, one with none, and a dead payment whose own votes release it.
+/// Its log has a cancel with a receipt, and one with none, whose votes add up with a dead payment's.
 #[tokio::test]
-async fn a_wallet_hands_a_bank_that_has_forgotten_its_releases_the_votes_of_each_kind() {
+async fn a_wallet_hands_a_bank_that_has_forgotten_its_releases_the_votes_of_each_kind_and_an_archive_too() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
-    let (network, at) = (&sample.network, Sample::EPOCH);
-    let [confirmed, released, dead, rival] = [(0, 0, 1), (0, 1, 20), (1, 21, 300), (2, 21, 1)]
-        .map(|(to, at, amount)| sample.payment(0, to, at, amount));
+    let network = &sample.network;
+    let [confirmed, released, dead] =
+        [(0, 0, 1), (0, 1, 20), (1, 1, 20)].map(|(to, at, amount)| sample.payment(0, to, at, amount));
     let votes = |payment, voters| sample.endorsement(&Bundle::new(network, vec![payment]), 0, voters);
-    let voted = |payment: Payment| {
-        let votes = votes(payment, 0..4);
-        let voters = Box::new(votes.votes().map(|vote| vote.validator).collect());
-        (Entry::Voted(payment.id(network), at, voters), wire::encode(&votes))
-    };
-    let death = ProofFile::Death(DeathProof { payment: dead, rivals: vec![votes(rival, 3..6)] });
+    let death = sample.death(&Bundle::new(network, vec![dead]), 0, Round(1));
+    let voids = vec![
+        VoidVotes::of_cancel(votes(released, 0..4)),
+        VoidVotes::of_dead(votes(dead, 4..6), death.clone()),
+    ];
+    let release = ProofFile::Release(ReleaseProof { voids }).encode(network);
     let paid = ProofFile::Receipt(receipt(&sample, confirmed, QUORUM));
-    let added = [confirmed, released, dead].map(|it| (Entry::Added(it.into()), Default::default()));
+    let added = [confirmed, released, dead].map(|it| (Entry::Signed(it.into()), Default::default()));
     let ends = [
-        (Entry::Confirmed(confirmed.id(network), at), paid.encode(network)),
-        voted(released),
-        (Entry::Released(released.id(network), at), Default::default()),
-        voted(dead),
-        (Entry::Dead(dead.id(network), at), death.encode(network)),
+        (Entry::Confirmed(confirmed.id(network)), paid.encode(network)),
+        (Entry::Dead(dead.id(network)), ProofFile::Death(death).encode(network)),
+        (Entry::Released(vec![released.terms.range()].into()), release.clone()),
     ];
     Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
     let disk = Arc::new(RealDisk::open(folder.path().join("log")).unwrap());
@@ -56,10 +56,15 @@ async fn a_wallet_hands_a_bank_that_has_forgotten_its_releases_the_votes_of_each
 
     let mut file = network.file().clone();
     file.banks[0].http = Some(blind_bank(&sample).await);
+    let (posts, mut posted) = tokio::sync::mpsc::unbounded_channel();
+    let note = axum::routing::post(async move |Json(Proof { proof })| _ = posts.send(proof.0));
+    file.archives.push(archive_at(serve_routes(Router::new().route("/v1/releases", note)).await));
     let options = WalletOptions { patience: PATIENCE, ..WalletOptions::default() };
     let wallet = Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
     wallet.reclaim().await.unwrap();
-    assert_eq!((wallet.payments()[1].state, wallet.balance().returning), (PaymentState::Released, Amount(0)));
+    let state = wallet.payment(released.id(network)).unwrap().state;
+    assert_eq!((state, wallet.balance().returning), (PaymentState::Released, Amount(0)));
+    assert_eq!(timeout(PATIENCE, posted.recv()).await.unwrap().unwrap()[..], release[..]);
 }
 
 #[tokio::test]

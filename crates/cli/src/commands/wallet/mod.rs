@@ -180,7 +180,7 @@ async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
     }
     if balance.unchecked {
         eprintln!(
-            "This may be too high: no archive answered, so it lacks whatever another device has paid, or this one since a backup."
+            "This may be too high: too few archives answered, so it may lack what another device has paid, or this one since a backup."
         );
     }
     let mut json = json!(balance);

@@ -1,0 +1,128 @@
+//! Every bill is paid once, by any number of devices and however its payer repeats it.
+
+use std::collections::BTreeSet;
+use std::thread;
+
+use serde_json::Value;
+use tallyline_devnet::{OPENING_DEPOSIT, Role};
+use tallyline_wallet::{Identity, Wallet};
+
+use crate::program::{command, eventually, finish, run};
+use crate::rig::Rig;
+
+const START: u64 = OPENING_DEPOSIT.0;
+
+#[test]
+fn a_phone_and_a_tablet_take_turns_or_pay_at_once_with_a_validator_and_an_archive_down() {
+    let mut rig = Rig::whole();
+    let identity = Identity::load(&rig.devnet.wallet("alice")).unwrap();
+    Wallet::create(rig.devnet.wallet("tablet"), identity.bank, &identity.key).unwrap();
+    let (dir, mut paid) = (rig.devnet.dir().to_owned(), BTreeSet::new());
+    let pay = |device: &str, bill: u64| {
+        let paid = run(
+            &dir,
+            &format!(
+                "pay --dir . --from {device} --to bob --amount {} --reference {bill} --json",
+                1 + bill % 7
+            ),
+        )
+        .json();
+        (bill, paid["id"].to_string(), paid["amount"].as_u64().unwrap())
+    };
+    for bill in (0..50).step_by(5) {
+        if bill == 25 {
+            rig.kill(Role::Validator, 0..1);
+            rig.kill(Role::Archive, 0..1);
+        }
+        paid.extend([pay("alice", bill), pay("tablet", bill + 1), pay("alice", bill + 1)]);
+        for (own, other) in [(bill + 2, bill + 3), (bill + 4, bill + 4)] {
+            thread::scope(|scope| {
+                let tablet = scope.spawn(|| pay("tablet", other));
+                paid.extend([pay("alice", own), tablet.join().unwrap()]);
+            });
+        }
+    }
+    assert!(paid.iter().map(|it| it.0).eq(0..50), "each bill has one payment");
+    let total: u64 = paid.iter().map(|it| it.2).sum();
+    rig.assert_spendable("bob", START + total);
+    rig.assert_spendable("tablet", START - total);
+    rig.pay_bob(&format!("--amount {}", START - total)).expect(0);
+}
+
+#[test]
+fn a_deadline_gives_a_receipt_or_a_proof_of_death_and_a_dead_bill_is_not_paid_unasked() {
+    let mut rig = Rig::whole();
+    rig.pay_bob("--amount 1 --within-s 4").expect(2);
+    rig.pay_bob("--amount 1 --within-s 100").expect(0);
+    let line = "pay --dir . --from alice --to bob --amount 20 --reference rent --within-s 5 --timeout-s 100 --receipt end --json";
+    let paying = rig.with_no_way_to_pay(|rig| {
+        let dir = rig.devnet.dir().to_owned();
+        let paying = thread::spawn(move || run(&dir, line));
+        // The deadline is at most 6 s after the command has opened the wallet, and this gives up on that after 10 s.
+        eventually("it has had the wallet for long", || {
+            (rig.run("wallet list --dir . --name alice").code == Some(1)).then_some(())
+        });
+        paying
+    });
+    let ran = paying.join().unwrap().expect(1);
+    let end: Value = serde_json::from_str(&ran.stdout).unwrap();
+    assert!(end["error"] == "dead" && ran.stderr.contains("waits for a quorum"), "{ran:?}");
+    assert_eq!(rig.run("verify --network network.toml --kind dead end --json").json()["id"], end["id"]);
+    rig.wallet("alice", "resume");
+    assert_eq!(rig.wallet("alice", "list").len(), 2);
+    rig.assert_spendable("alice", START - 1);
+    rig.pay_bob("--amount 20 --reference rent").expect(0);
+    rig.assert_spendable("bob", START + 21);
+}
+
+#[test]
+fn pay_with_no_reference_finishes_the_payment_that_timed_out() {
+    let mut rig = Rig::whole();
+    let id = rig.strand(100).id(rig.devnet.network());
+    let again = rig.pay_bob("--amount 100");
+    assert!(again.stderr.contains("made no second"), "{again:?}");
+    assert_eq!(again.json()["id"], id.to_string());
+    assert_ne!(rig.pay_bob("--amount 100").json()["id"], id.to_string());
+    rig.assert_audit(2);
+}
+
+#[test]
+fn a_reference_that_only_looks_like_a_paid_one_pays_nothing() {
+    let rig = Rig::whole();
+    rig.pay_bob("--amount 5 --reference caf\u{e9}").expect(0);
+    for reference in ["caf\u{e9}\r", "caf\u{e9} ", "cafe\u{301}"] {
+        let mut pay = command(rig.devnet.dir(), "pay --dir . --from alice --to bob --amount 5 --reference");
+        pay.arg(reference);
+        let ran = finish(pay).expect(1);
+        assert!(ran.stderr.contains("only looks like"), "{ran:?}");
+    }
+    assert_eq!(rig.wallet("alice", "list").len(), 1);
+}
+
+#[test]
+fn a_cancelled_refund_counts_for_nothing_and_a_bill_that_is_refunded_in_full_can_be_paid_right() {
+    let mut rig = Rig::whole();
+    let wrong = rig.pay_bob("--amount 1000 --reference sale").json()["id"].take();
+    rig.assert_spendable("bob", START + 1000);
+    let refund = |rig: &Rig, more| {
+        rig.run(&format!("refund --dir . --name bob --json --payment {} {more}", wrong.as_str().unwrap()))
+    };
+    rig.with_no_way_to_pay(|rig| {
+        let mistyped: Value =
+            serde_json::from_str(&refund(rig, "--amount 900 --timeout-s 0").expect(1).stdout).unwrap();
+        rig.run(&format!(
+            "wallet cancel {} --dir . --name bob --timeout-s 0",
+            mistyped["id"].as_str().unwrap()
+        ))
+        .expect(1);
+    });
+    refund(&rig, "--amount 200").expect(0);
+    rig.assert_spendable("alice", START - 800);
+    assert!(rig.pay_bob("--amount 600 --reference sale").expect(1).stderr.contains("paid back in full"));
+
+    refund(&rig, "").expect(0);
+    rig.assert_spendable("alice", START);
+    let right = [(); 2].map(|()| rig.pay_bob("--amount 600 --reference sale").json()["id"].take());
+    assert_eq!(right[0], right[1]);
+    rig.assert_spendable("bob", START + 600);
+}
