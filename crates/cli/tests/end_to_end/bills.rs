@@ -46,14 +46,14 @@ fn a_phone_and_a_tablet_take_turns_or_pay_at_once_with_a_validator_and_an_archiv
     let total: u64 = paid.iter().map(|it| it.2).sum();
     rig.assert_spendable("bob", START + total);
     rig.assert_spendable("tablet", START - total);
-    rig.pay_bob(&format!("--amount {}", START - total)).expect(0);
+    rig.pay(&format!("--amount {}", START - total)).expect(0);
 }
 
 #[test]
 fn a_deadline_gives_a_receipt_or_a_proof_of_death_and_a_dead_bill_is_not_paid_unasked() {
     let mut rig = Rig::whole();
-    rig.pay_bob("--amount 1 --within-s 4").expect(2);
-    rig.pay_bob("--amount 1 --within-s 100").expect(0);
+    rig.pay("--amount 1 --within-s 4").expect(2);
+    rig.pay("--amount 1 --within-s 100").expect(0);
     let line = "pay --dir . --from alice --to bob --amount 20 --reference rent --within-s 5 --timeout-s 100 --receipt end --json";
     let paying = rig.with_no_way_to_pay(|rig| {
         let dir = rig.devnet.dir().to_owned();
@@ -71,7 +71,7 @@ fn a_deadline_gives_a_receipt_or_a_proof_of_death_and_a_dead_bill_is_not_paid_un
     rig.wallet("alice", "resume");
     assert_eq!(rig.wallet("alice", "list").len(), 2);
     rig.assert_spendable("alice", START - 1);
-    rig.pay_bob("--amount 20 --reference rent").expect(0);
+    rig.pay("--amount 20 --reference rent").expect(0);
     rig.assert_spendable("bob", START + 21);
 }
 
@@ -79,17 +79,17 @@ fn a_deadline_gives_a_receipt_or_a_proof_of_death_and_a_dead_bill_is_not_paid_un
 fn pay_with_no_reference_finishes_the_payment_that_timed_out() {
     let mut rig = Rig::whole();
     let id = rig.strand(100).id(rig.devnet.network());
-    let again = rig.pay_bob("--amount 100");
+    let again = rig.pay("--amount 100");
     assert!(again.stderr.contains("made no second"), "{again:?}");
     assert_eq!(again.json()["id"], id.to_string());
-    assert_ne!(rig.pay_bob("--amount 100").json()["id"], id.to_string());
+    assert_ne!(rig.pay("--amount 100").json()["id"], id.to_string());
     rig.assert_audit(2);
 }
 
 #[test]
 fn a_reference_that_only_looks_like_a_paid_one_pays_nothing() {
     let rig = Rig::whole();
-    rig.pay_bob("--amount 5 --reference caf\u{e9}").expect(0);
+    rig.pay("--amount 5 --reference caf\u{e9}").expect(0);
     for reference in ["caf\u{e9}\r", "caf\u{e9} ", "cafe\u{301}"] {
         let mut pay = command(rig.devnet.dir(), "pay --dir . --from alice --to bob --amount 5 --reference");
         pay.arg(reference);
@@ -102,7 +102,7 @@ fn a_reference_that_only_looks_like_a_paid_one_pays_nothing() {
 #[test]
 fn a_cancelled_refund_counts_for_nothing_and_a_bill_that_is_refunded_in_full_can_be_paid_right() {
     let mut rig = Rig::whole();
-    let wrong = rig.pay_bob("--amount 1000 --reference sale").json()["id"].take();
+    let wrong = rig.pay("--amount 1000 --reference sale").json()["id"].take();
     rig.assert_spendable("bob", START + 1000);
     let refund = |rig: &Rig, more| {
         rig.run(&format!("refund --dir . --name bob --json --payment {} {more}", wrong.as_str().unwrap()))
@@ -118,11 +118,11 @@ fn a_cancelled_refund_counts_for_nothing_and_a_bill_that_is_refunded_in_full_can
     });
     refund(&rig, "--amount 200").expect(0);
     rig.assert_spendable("alice", START - 800);
-    assert!(rig.pay_bob("--amount 600 --reference sale").expect(1).stderr.contains("paid back in full"));
+    assert!(rig.pay("--amount 600 --reference sale").expect(1).stderr.contains("paid back in full"));
 
     refund(&rig, "").expect(0);
     rig.assert_spendable("alice", START);
-    let right = [(); 2].map(|()| rig.pay_bob("--amount 600 --reference sale").json()["id"].take());
+    let right = [(); 2].map(|()| rig.pay("--amount 600 --reference sale").json()["id"].take());
     assert_eq!(right[0], right[1]);
     rig.assert_spendable("bob", START + 600);
 }

@@ -21,7 +21,7 @@ use crate::rig::Rig;
 const START: u64 = OPENING_DEPOSIT.0;
 
 impl Rig {
-    pub fn pay_bob(&self, more: &str) -> crate::program::Ran {
+    pub fn pay(&self, more: &str) -> crate::program::Ran {
         self.run(&format!("pay --dir . --from alice --to bob --json {more}"))
     }
 
@@ -77,7 +77,7 @@ impl Rig {
     /// Has Alice save a payment that reaches nobody.
     pub fn strand(&mut self, amount: u64) -> Payment {
         self.with_no_way_to_pay(|rig| {
-            let stderr = rig.pay_bob(&format!("--amount {amount} --timeout-s 0")).expect(1).stderr;
+            let stderr = rig.pay(&format!("--amount {amount} --timeout-s 0")).expect(1).stderr;
             assert!(stderr.contains("do not pay the bill again"), "{stderr}");
             rig.with_alice(false, async |wallet| wallet.payments().pop().unwrap().payment)
         })
@@ -258,7 +258,7 @@ fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and
     assert_eq!(opened.limit, 0);
 
     // With nothing left at all, it cannot know who was a customer, and pays back none of the past.
-    rig.pay_bob("--amount 5").expect(0);
+    rig.pay("--amount 5").expect(0);
     rig.run(&format!("pay --dir . --from alice --to {nobody} --amount 3")).expect(0);
     rig.kill(Role::Bank, 1..2);
     folders.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
@@ -289,7 +289,7 @@ fn a_cancelled_payment_is_proved_dead_and_released_once() {
     rig.assert_release_proof(id, 100);
     rig.assert_spendable("alice", START);
     rig.wipe_banks();
-    rig.pay_bob(&format!("--amount {START}")).expect(0);
+    rig.pay(&format!("--amount {START}")).expect(0);
     rig.assert_spendable("bob", 2 * START);
     rig.assert_spendable("alice", 0);
 }
@@ -324,7 +324,7 @@ fn split_a_vote(yeses: usize) -> Value {
     let audit =
         eventually("both have ended", || Some(rig.audit_without_markers()).filter(|it| it["pending"] == 0));
     assert_eq!([&audit["confirmed"], &audit["dead"]], [1, 1]);
-    rig.pay_bob(&format!("--amount {}", START - 100)).expect(0);
+    rig.pay(&format!("--amount {}", START - 100)).expect(0);
     rig.assert_spendable("bob", 2 * START);
     rig.assert_spendable("alice", 0);
     state
@@ -333,7 +333,7 @@ fn split_a_vote(yeses: usize) -> Value {
 #[test]
 fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() {
     let rig = Rig::whole();
-    rig.pay_bob("--amount 10 --reference first").expect(0);
+    rig.pay("--amount 10 --reference first").expect(0);
     // Of the next two payments, which are of one run, the first is lost on its way.
     let first = rig.with_alice(false, async |wallet| wallet.payments()[0].payment.terms);
     let next = Terms { known: Offset(10), run: Some(Run([1; 16])), reference: Reference::EMPTY, ..first };
@@ -347,8 +347,8 @@ fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() 
     }
     fs::remove_dir_all(rig.devnet.wallet("alice").join("log")).unwrap();
 
-    rig.pay_bob("--amount 10 --reference first").expect(0);
-    rig.pay_bob("--amount 5").expect(0);
+    rig.pay("--amount 10 --reference first").expect(0);
+    rig.pay("--amount 5").expect(0);
     rig.assert_spendable("alice", START - 45);
     rig.assert_spendable("bob", START + 45);
 }
@@ -356,8 +356,8 @@ fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() 
 #[test]
 fn a_wallet_whose_log_is_cut_short_by_damage_restores_itself_and_pays_no_bill_again() {
     let rig = Rig::whole();
-    rig.pay_bob("--amount 10 --reference first").expect(0);
-    let paid = rig.pay_bob("--amount 20 --reference second").json();
+    rig.pay("--amount 10 --reference first").expect(0);
+    let paid = rig.pay("--amount 20 --reference second").json();
     for archive in &rig.devnet.network().file().archives {
         let url = format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap());
         let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
@@ -371,7 +371,7 @@ fn a_wallet_whose_log_is_cut_short_by_damage_restores_itself_and_pays_no_bill_ag
     log[50] ^= 1;
     fs::write(segment, log).unwrap();
 
-    assert_eq!(rig.pay_bob("--amount 20 --reference second").json()["id"], paid["id"]);
+    assert_eq!(rig.pay("--amount 20 --reference second").json()["id"], paid["id"]);
     rig.assert_spendable("alice", START - 30);
     rig.assert_audit(2 + rig.sweeps("alice"));
 }
@@ -381,7 +381,7 @@ fn a_wallet_put_back_from_a_backup_knows_a_bill_that_is_below_its_floor() {
     let rig = Rig::whole();
     let (folder, aside) = (rig.devnet.wallet("alice"), rig.devnet.dir().join("old"));
     assert!(std::process::Command::new("cp").arg("-a").args([&folder, &aside]).status().unwrap().success());
-    let paid = rig.pay_bob("--amount 10 --reference rent").json();
+    let paid = rig.pay("--amount 10 --reference rent").json();
     // What the wallet would sign an hour later.
     let rent = rig.with_alice(false, async |wallet| wallet.payments()[0].payment.terms);
     let later = rig.with_floor(Terms { offset: Offset(10), reference: Reference::EMPTY, ..rent });
@@ -389,7 +389,7 @@ fn a_wallet_put_back_from_a_backup_knows_a_bill_that_is_below_its_floor() {
     rig.assert_spendable("bob", START + 20);
     fs::remove_dir_all(&folder).and_then(|()| fs::rename(&aside, &folder)).unwrap();
 
-    assert_eq!(rig.pay_bob("--amount 10 --reference rent").json()["id"], paid["id"]);
+    assert_eq!(rig.pay("--amount 10 --reference rent").json()["id"], paid["id"]);
     rig.assert_spendable("alice", START - 20);
 }
 
@@ -399,13 +399,13 @@ fn a_wallet_put_back_from_a_backup_waits_for_an_archive_and_pays_no_bill_again()
     let (log, aside) = (rig.devnet.wallet("alice").join("log"), rig.devnet.dir().join("old"));
     assert!(std::process::Command::new("cp").arg("-a").args([&log, &aside]).status().unwrap().success());
     rig.kill(Role::Archive, 0..3);
-    let paid = rig.pay_bob("--amount 10 --reference rent").json();
+    let paid = rig.pay("--amount 10 --reference rent").json();
     fs::remove_dir_all(&log).and_then(|()| fs::rename(&aside, &log)).unwrap();
 
-    assert!(rig.pay_bob("--amount 10 --reference rent").expect(1).stderr.contains("no archive answered"));
+    assert!(rig.pay("--amount 10 --reference rent").expect(1).stderr.contains("no archive answered"));
     rig.restart(Role::Archive, 0..3);
     rig.wait_ready();
-    assert_eq!(rig.pay_bob("--amount 10 --reference rent").json()["id"], paid["id"]);
+    assert_eq!(rig.pay("--amount 10 --reference rent").json()["id"], paid["id"]);
     rig.assert_spendable("alice", START - 10);
 }
 
@@ -415,8 +415,8 @@ fn a_wallet_that_signs_a_paid_bill_again_answers_with_the_first_payment() {
     let other = rig.devnet.dir().join("other");
     let identity = Identity::load(&rig.devnet.wallet("alice")).unwrap();
     Wallet::create(&other, identity.bank, &identity.key).unwrap();
-    rig.pay_bob("--amount 10 --reference tea").expect(0);
-    let paid = rig.pay_bob("--amount 10 --reference rent").json();
+    rig.pay("--amount 10 --reference tea").expect(0);
+    let paid = rig.pay("--amount 10 --reference rent").json();
     for archive in &rig.devnet.network().file().archives {
         let url = format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap());
         let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
@@ -445,7 +445,7 @@ fn an_old_wallet_whose_first_payment_is_refused_pays_no_bill_until_an_archive_is
         rig.run(&format!("pay --network network.toml --wallet other --to {bob} --json {more}"))
     };
     rig.run("wallet balance --network network.toml --wallet other").expect(0);
-    let rent = rig.pay_bob("--amount 100 --reference rent").json();
+    let rent = rig.pay("--amount 100 --reference rent").json();
     rig.kill(Role::Archive, 0..3);
 
     pay(&rig, "--amount 150 --reference gas --timeout-s 1").expect(1);
@@ -463,7 +463,7 @@ fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
     let rig = Rig::whole();
     let (log, aside) = (rig.devnet.wallet("alice").join("log"), rig.devnet.dir().join("old"));
     assert!(std::process::Command::new("cp").arg("-a").args([&log, &aside]).status().unwrap().success());
-    rig.pay_bob("--amount 10").expect(0);
+    rig.pay("--amount 10").expect(0);
     // As a snapshot of the whole disk would, this leaves no sign that the files are copies.
     for name in fs::read_dir(&log).unwrap().map(|file| file.unwrap().file_name()) {
         if !aside.join(&name).exists() {
@@ -472,7 +472,7 @@ fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
     }
     assert!(std::process::Command::new("cp").arg("-rT").args([&aside, &log]).status().unwrap().success());
 
-    rig.pay_bob("--amount 25").expect(0);
+    rig.pay("--amount 25").expect(0);
     rig.wallet("alice", "reclaim");
     rig.assert_spendable("alice", START - 35);
     rig.assert_spendable("bob", START + 35);
@@ -482,12 +482,12 @@ fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
 fn a_restore_does_not_end_on_the_word_of_an_archive_that_lists_nothing() {
     let mut rig = Rig::whole();
     rig.wallet("alice", "balance");
-    let rent = rig.pay_bob("--amount 100 --reference rent").json();
+    let rent = rig.pay("--amount 100 --reference rent").json();
     fs::remove_dir_all(rig.devnet.wallet("alice").join("log")).unwrap();
     let liar = rig.leave_only_an_archive_that_lists_nothing();
     rig.run("wallet restore --dir . --name alice --timeout-s 2").expect(1);
     for bill in ["tea", "rent"] {
-        let ran = rig.pay_bob(&format!("--amount 100 --reference {bill} --timeout-s 1")).expect(1);
+        let ran = rig.pay(&format!("--amount 100 --reference {bill} --timeout-s 1")).expect(1);
         assert!(ran.stdout.contains("not_signed") && ran.stderr.contains("no new bill"), "{}", ran.stderr);
     }
 
@@ -497,7 +497,7 @@ fn a_restore_does_not_end_on_the_word_of_an_archive_that_lists_nothing() {
         (rig.run("wallet restore --dir . --name alice").code == Some(0)).then_some(())
     });
     rig.assert_spendable("alice", START - 100);
-    assert_eq!(rig.pay_bob("--amount 100 --reference rent").json()["id"], rent["id"]);
+    assert_eq!(rig.pay("--amount 100 --reference rent").json()["id"], rent["id"]);
     drop(liar);
 }
 
@@ -541,7 +541,7 @@ fn showing_a_balance_signs_nothing_and_says_when_no_archive_has_checked_it() {
     let mut rig = Rig::whole();
     let identity = Identity::load(&rig.devnet.wallet("alice")).unwrap();
     Wallet::create(rig.devnet.wallet("tablet"), identity.bank, &identity.key).unwrap();
-    rig.pay_bob("--amount 10 --reference tea").expect(0);
+    rig.pay("--amount 10 --reference tea").expect(0);
     eventually("the tablet sees the payment", || {
         (rig.wallet("tablet", "balance")[0]["spendable"] == START - 10).then_some(())
     });
