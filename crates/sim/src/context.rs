@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, Answer};
-use tallyline_protocol::{Network, Payment, PaymentId, Receipt, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Network, Payment, PaymentId, Receipt, Record, Timestamp, ValidatorIndex};
 use tallyline_stand_in::Signer;
 use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::Stamper;
@@ -76,6 +76,17 @@ impl<'a> Context<'a> {
         self.world.judge.signed(id, payment);
         self.world.services.overhear_payment(&self.scenario, id, payment);
         id
+    }
+
+    /// A validator's record leaves it. The judge and the liars see it at once.
+    pub fn sealed(&mut self, record: &Record) {
+        if !self.is_under_load() {
+            self.world.judge.sealed(record, self.now);
+            for (index, stamp) in record.stamps.iter().enumerate() {
+                let bundle = self.world.judge.bundle(&stamp.bundle);
+                self.world.services.overhear_vote(&self.scenario, &bundle, &record.vote(index));
+            }
+        }
     }
 
     /// A validator's answer leaves it. The judge and the liars see it at once.

@@ -119,7 +119,7 @@ impl Planner<'_> {
             holder.bills.iter().all(|it| it.wanted.reference != request.reference)
         };
         if let Some(request) = self.requests.iter().rfind(is_anothers).filter(|_| self.dice.percent(70)) {
-            return request.clone();
+            return *request;
         }
         let (secret, label) =
             (PaymentRequest::secret(&self.sample.wallet(SHOP)), format!("order {}", self.requests.len()));
@@ -127,7 +127,7 @@ impl Planner<'_> {
         let request =
             PaymentRequest::new(&secret, self.sample.account(SHOP), amount, &label, expires_at, lifetime_s);
         self.requests.push(request.expect("its label is short"));
-        self.requests[self.requests.len() - 1].clone()
+        self.requests[self.requests.len() - 1]
     }
 
     /// Devices take turns, race with different bills, or race with the same ones. Each has one more once all is well again.

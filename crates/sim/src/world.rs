@@ -86,6 +86,9 @@ impl World {
 
     pub fn run(mut self) -> Result<Run, Violation> {
         let outcome = self.run_to_the_end();
+        if self.trace {
+            self.services.print();
+        }
         // Work that is never finished may be only the result of something worse.
         self.judge.check_safety();
         self.judge.verdict_so_far().and(outcome)?;
@@ -204,6 +207,7 @@ impl World {
         let scenario = self.scenario.clone();
         if self.trace {
             println!("{:#?}", scenario.setting);
+            println!("{:?}", scenario.holders);
             for planned in &scenario.payments {
                 let (kind, range) = (planned.kind, planned.payment.terms.range());
                 println!(

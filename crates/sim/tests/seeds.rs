@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyline_sim::{Promise, Run, Scenario, run};
+use tallyline_sim::{Run, Scenario, run};
 
 fn keeps_every_promise(seed: u64, validators: Option<u16>) -> Run {
     run(Scenario::new(seed, validators), false)

@@ -333,8 +333,7 @@ impl Validator {
 
     fn release(&mut self, context: &mut Context) {
         while let Some(release) = self.stamper().poll_release() {
-            let now = context.now;
-            context.judge_of_logs().into_iter().for_each(|judge| judge.sealed(&release.record, now));
+            context.sealed(&release.record);
             for (client, answer) in release.answers {
                 context.answered(&answer);
                 self.intake.handle_answer(client, answer.bundle, answer.vote.as_ref());
@@ -356,7 +355,7 @@ impl Validator {
 
     /// Signs again, from the disk, for readers that are behind.
     fn feed_readers(&mut self, context: &mut Context) -> Result<(), Exit> {
-        let (end, history, now) = (self.servable(), self.chain.history(), context.now);
+        let (end, history) = (self.servable(), self.chain.history());
         for (&link, client) in &mut self.clients {
             if client.follows_from.take_if(|from| *from < history.first()).is_some() {
                 context.judge().count("readers told of pruning");
@@ -371,7 +370,7 @@ impl Validator {
                     }
                     head => head?.sign(&self.identity.network, &self.identity.key),
                 };
-                context.judge().sealed(&record, now);
+                context.sealed(&record);
                 context.send(link, &FromValidator::Record(Box::new(record)));
                 client.follows_from = Some(from.next());
             }

@@ -47,6 +47,16 @@ impl Services {
         }
     }
 
+    /// Prints the votes on each payment, as each honest archive has them and then as the liars do.
+    pub fn print(&self) {
+        for (number, ledger) in self.ledgers.iter().chain([&self.overheard]).enumerate() {
+            for Voted { id, payment: Payment { terms, .. }, logged, .. } in ledger.all() {
+                let (payer, standing) = (terms.payer.key, ledger.standing(id));
+                println!("ledger {number}: {payer:?} {id:?} {:?} {:?} {standing:?} {logged:?}", terms.reference, terms.claim());
+            }
+        }
+    }
+
     pub fn books(&mut self, holder: &Holder) -> &mut Books {
         self.books.get_mut(&holder.account).expect("every holder has an account")
     }
