@@ -97,6 +97,7 @@ impl<'a> Context<'a> {
             answer
                 .vote
                 .iter()
+                .filter(|vote| !vote.is_logged())
                 .for_each(|vote| self.world.services.overhear_vote(&self.scenario, &bundle, vote));
         }
     }

@@ -27,6 +27,8 @@ pub(crate) struct Holder {
     pub cheats: bool,
     /// Whether its bank raises its floor.
     pub has_floors: bool,
+    /// Whether its bank revokes its allowances now and then.
+    pub is_revoked: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -84,7 +86,16 @@ impl Planner<'_> {
         let devices = self.devices..self.devices + self.dice.pick(devices);
         self.devices = devices.end;
         let (account, has_floors) = (self.sample.account(wallet), self.dice.percent(60));
-        Holder { wallet, account, deposit: Amount(0), devices, bills: Vec::new(), cheats: false, has_floors }
+        Holder {
+            wallet,
+            account,
+            deposit: Amount(0),
+            devices,
+            bills: Vec::new(),
+            cheats: false,
+            has_floors,
+            is_revoked: self.dice.percent(15),
+        }
     }
 
     fn customer(&mut self, wallet: u64, neighbour: u64) -> Holder {

@@ -92,6 +92,10 @@ impl World {
         // Work that is never finished may be only the result of something worse.
         self.judge.check_safety();
         self.judge.verdict_so_far().and(outcome)?;
+        for holder in &self.scenario.holders {
+            let limit = self.services.allowance(&self.scenario, holder).limit;
+            self.judge.check_last_limit(holder, limit);
+        }
         self.judge.check_reports();
         self.judge.verdict_so_far()?;
         Ok(Run { fingerprint: self.fingerprint.finish(), counts: self.judge.counts })

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyline_protocol::{Account, Amount, Payment, PaymentId, Terms};
+use tallyline_protocol::{Account, Amount, Offset, Payment, PaymentId, Range, RangeSet, Terms};
 
 use super::{Judge, Promise, Violation};
 use crate::holders::{Bill, Holder};
@@ -76,6 +76,18 @@ impl Judge {
                 format!("wallet {} has a balance of {balance}", holder.wallet)
             });
         }
+    }
+
+    /// An account that has been emptied has no point below its limit that is neither spent nor released.
+    pub fn check_last_limit(&mut self, holder: &Holder, limit: Offset) {
+        let spent = self.paid().filter(|(_, it)| it.payer == holder.account).map(|(_, it)| it.range());
+        let spent = RangeSet::from(spent.collect::<Vec<_>>());
+        let free = spent
+            .missing(Range::below(limit))
+            .find(|&it| self.votes.releasable(holder.account, it).contains(&false));
+        self.require(free.is_none(), Promise::MoneyConserved, || {
+            format!("wallet {} has nothing, and may spend {free:?}", holder.wallet)
+        });
     }
 
     /// A lone device on a sound network gets back to one round trip for each payment.

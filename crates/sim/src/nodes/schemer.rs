@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::ToValidator;
 use tallyline_protocol::{
-    Bundle, Choice, Offset, Payment, PaymentId, ProposalBuilder, Range, Round, Run, Salt, Terms,
-    ValidatorIndex,
+    Bundle, Choice, Offset, Payment, PaymentId, ProposalBuilder, REVOKING_FROM, Range, Round, Run, Salt,
+    Terms, ValidatorIndex,
 };
 
 use super::dialer::{Dialer, News};
@@ -55,6 +55,14 @@ impl Schemer {
             return cheat(context, holder)
                 .into_iter()
                 .for_each(|payment| self.submit(context, vec![payment]));
+        }
+        // The schemers also carry the bank's revoking cancels.
+        if context.now < scenario.setting.heals_at && holder.is_revoked && context.dice().percent(2) {
+            let now = context.steady();
+            let cancel = context.services().books(holder).revoke(&scenario.sample, holder, now);
+            context.signed(cancel);
+            context.judge().count("revoking cancels");
+            return self.submit(context, vec![cancel]);
         }
         let Some(id) = pick_payment(context, holder) else { return };
         let is_archive = context.me.address != Address::Schemer;
@@ -159,7 +167,7 @@ fn cheat(context: &mut Context, holder: &Holder) -> Option<Payment> {
     let allowance = if dice.percent(50) { newest } else { dice.pick(&issued) };
     let voted: Vec<_> = overheard
         .line(&holder.account)
-        .filter(|it| it.logged.has_a_yes())
+        .filter(|it| it.logged.has_a_yes() && it.payment.terms.offset < REVOKING_FROM)
         .map(|it| it.payment.terms)
         .collect();
     let floor = allowance.floor.0;

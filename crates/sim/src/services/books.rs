@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Allowance, Amount, Fate, Grant, Offset, PaymentId, RangeSet, highest_floor, limit};
+use tallyline_protocol::{
+    Allowance, Amount, Fate, Generation, Grant, Offset, Payment, PaymentId, REVOKING_FROM, Range, RangeSet,
+    Terms, Timestamp, highest_floor, limit,
+};
 
 use super::Ledger;
 use crate::holders::Holder;
@@ -12,11 +15,31 @@ use crate::holders::Holder;
 pub(crate) struct Books {
     credits: BTreeMap<PaymentId, Amount>,
     pub released: RangeSet,
+    generation: Generation,
     /// Every allowance that it has signed, the newest last.
     pub issued: Vec<Allowance>,
 }
 
 impl Books {
+    /// Begins a new generation, and returns the cancel that revokes the older ones. The holder keeps its key.
+    pub fn revoke(&mut self, sample: &Sample, holder: &Holder, now: Timestamp) -> Payment {
+        self.generation.0 += 1;
+        let (account, key, start) =
+            (holder.account, sample.bank_key(holder.account.bank), REVOKING_FROM.0 + self.generation.0);
+        let grant =
+            Grant { signer: Some(key.public()), generation: self.generation, ..Grant::up_to(Offset(start)) };
+        let (range, allowance) = (
+            Range { start: Offset(start), end: Offset(start + 1) },
+            grant.sign(&sample.network, &key, &account),
+        );
+        Terms::new(&sample.network, account, account, range, now, allowance).sign(&sample.network, &key)
+    }
+
+    /// How much of a limit is released money.
+    pub fn released_below(&self, limit: Offset) -> u64 {
+        limit.0 - self.released.missing(Range::below(limit)).map(|range| range.amount().0).sum::<u64>()
+    }
+
     /// Reads the honest archives. A real bank also waits an hour before it raises a floor, which must not be needed.
     pub fn allowance(&mut self, sample: &Sample, holder: &Holder, archives: &[Ledger]) -> Allowance {
         let account = &holder.account;
@@ -29,7 +52,7 @@ impl Books {
             ledger.released(account).ranges().iter().for_each(|range| self.released.insert(*range));
         }
         let paid_in = Amount(holder.deposit.0 + self.credits.values().map(|amount| amount.0).sum::<u64>());
-        let mut grant = Grant::up_to(limit(paid_in, &self.released));
+        let mut grant = Grant { generation: self.generation, ..Grant::up_to(limit(paid_in, &self.released)) };
         if holder.has_floors {
             let filed = archives
                 .iter()

@@ -52,7 +52,11 @@ impl Services {
         for (number, ledger) in self.ledgers.iter().chain([&self.overheard]).enumerate() {
             for Voted { id, payment: Payment { terms, .. }, logged, .. } in ledger.all() {
                 let (payer, standing) = (terms.payer.key, ledger.standing(id));
-                println!("ledger {number}: {payer:?} {id:?} {:?} {:?} {standing:?} {logged:?}", terms.reference, terms.claim());
+                println!(
+                    "ledger {number}: {payer:?} {id:?} {:?} {:?} {standing:?} {logged:?}",
+                    terms.reference,
+                    terms.claim()
+                );
             }
         }
     }

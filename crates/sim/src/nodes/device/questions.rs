@@ -128,7 +128,7 @@ impl Asker<'_, '_> {
             return Reply::Bank(BankAnswer::Silent);
         }
         let allowance = self.context.services().allowance(&scenario, self.holder);
-        let released = self.context.services().books(self.holder).released.amount().0.into();
+        let released = self.context.services().books(self.holder).released_below(allowance.limit).into();
         Reply::Bank(BankAnswer::Account { allowance, released, horizon: None })
     }
 
