@@ -86,6 +86,7 @@ impl Wallet {
         let identity = Identity::load(folder.as_ref())?;
         let (account, request_secret) = (identity.account(), PaymentRequest::secret(&identity.key));
         let mut payer = Payer::new(network.clone(), account, identity.key);
+        tallyline_store::DataFolder::Wallet.claim(folder.as_ref()).map_err(Error::Folder)?;
         let log = turnstile::enter(folder.as_ref()).await?;
         storage::replay(&log.reader(), &network, &mut payer)?;
         if log.next() == 0 {
