@@ -255,6 +255,8 @@ impl Payer {
             self.list.want();
             if self.list.age(now) >= PROMISED {
                 self.news.want();
+                // Its allowance may be revoked, and nothing proves a cancel dead where others' yeses hold its range.
+                self.bank.question.want();
             }
         }
         if let Some(serial) = self.list.poll(now) {
