@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromGateway, ToGateway};
-use tallyline_protocol::{ProofError, Range, Terms};
+use tallyline_protocol::{Confirmation, PaymentId, ProofError, Range, Round, Terms};
 use tallyline_wallet::{
     Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission, VerifiedDeaths, retry,
 };
@@ -51,6 +51,13 @@ pub(super) fn take_reply(
     Ok(())
 }
 
+/// Gateways bring only the receipts of round 0, and a payer asks an archive for the others.
+fn later_receipt(context: &mut Context, id: &PaymentId) -> Option<Confirmation> {
+    let network = context.scenario.network.clone();
+    let receipt = context.services().ledgers[0].proof(id)?.into_receipt(&network).ok()?;
+    receipt.verify(&network).ok().filter(|confirmation| confirmation.round() > Round::FIRST)
+}
+
 impl Wallet {
     pub fn start(context: &mut Context) -> Self {
         let scenario = context.scenario.clone();
@@ -91,7 +98,7 @@ impl Wallet {
     }
 
     fn handle_delivery(&mut self, context: &mut Context, Delivery { tag, id, outcome }: Delivery) {
-        let kind = context.scenario.payments[tag as usize].kind;
+        let (kind, now) = (context.scenario.payments[tag as usize].kind, context.now);
         match outcome {
             Outcome::Confirmed(confirmed) => self.handle_confirmed(context, &confirmed),
             Outcome::Invalid(reason) => {
@@ -101,7 +108,10 @@ impl Wallet {
             // It is only a hint, and the archive knows better.
             Outcome::Overlaps if kind.must_confirm() && !context.judge().is_settled(&id) => {
                 self.due.retain(|&(_, index)| index != tag as usize);
-                self.due.insert((context.now + ms(500), tag as usize));
+                match later_receipt(context, &id) {
+                    Some(confirmation) => context.judge().receipt(confirmation, now),
+                    None => _ = self.due.insert((now + ms(500), tag as usize)),
+                }
             }
             Outcome::Overlaps | Outcome::Contested => {}
             Outcome::Dead(_) => context.judge().called_dead(Address::Wallet, id),
