@@ -27,6 +27,8 @@ pub(crate) struct Holder {
     pub cheats: bool,
     /// Whether its bank raises its floor.
     pub has_floors: bool,
+    /// Whether its bank revokes its allowances now and then.
+    pub is_revoked: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -84,7 +86,16 @@ impl Planner<'_> {
         let devices = self.devices..self.devices + self.dice.pick(devices);
         self.devices = devices.end;
         let (account, has_floors) = (self.sample.account(wallet), self.dice.percent(60));
-        Holder { wallet, account, deposit: Amount(0), devices, bills: Vec::new(), cheats: false, has_floors }
+        Holder {
+            wallet,
+            account,
+            deposit: Amount(0),
+            devices,
+            bills: Vec::new(),
+            cheats: false,
+            has_floors,
+            is_revoked: self.dice.percent(15),
+        }
     }
 
     fn customer(&mut self, wallet: u64, neighbour: u64) -> Holder {
@@ -119,7 +130,7 @@ impl Planner<'_> {
             holder.bills.iter().all(|it| it.wanted.reference != request.reference)
         };
         if let Some(request) = self.requests.iter().rfind(is_anothers).filter(|_| self.dice.percent(70)) {
-            return request.clone();
+            return *request;
         }
         let (secret, label) =
             (PaymentRequest::secret(&self.sample.wallet(SHOP)), format!("order {}", self.requests.len()));
@@ -127,7 +138,7 @@ impl Planner<'_> {
         let request =
             PaymentRequest::new(&secret, self.sample.account(SHOP), amount, &label, expires_at, lifetime_s);
         self.requests.push(request.expect("its label is short"));
-        self.requests[self.requests.len() - 1].clone()
+        self.requests[self.requests.len() - 1]
     }
 
     /// Devices take turns, race with different bills, or race with the same ones. Each has one more once all is well again.
