@@ -56,7 +56,7 @@ fn an_audit_with_the_statements_receipts_confirms_just_what_they_settle() {
     settled.sort();
     assert_eq!(Vec::from_iter(confirmed), settled);
     let counts = [Fate::Confirmed, Fate::Pending, Fate::Contested, Fate::Dead].map(|it| log.count(it));
-    assert_eq!((counts, log.digest()), ([9, 0, 0, 1], transcript.audit().digest()));
+    assert_eq!((counts, log.digest()), ([9, 1, 0, 0], transcript.audit().digest()));
 
     let mut short = chain[1].receipts[0].clone();
     short.0.parts[0].votes.pop();

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 use tallyline_devnet::{Plan, Role};
 
-use crate::program::{Ran, eventually};
+use crate::program::{Background, Ran, eventually};
 use crate::rig::Rig;
 
 fn audit(rig: &Rig, options: &str) -> Ran {
@@ -58,6 +58,45 @@ fn one_cut_gives_one_digest_from_every_source() {
 }
 
 #[test]
+fn a_reader_an_audit_and_the_statements_agree_on_a_split_vote_that_a_later_round_ends() {
+    let mut rig = Rig::without_banks();
+    let (winner, loser) = (rig.payment(0, 10), rig.payment(0, 7));
+    let [won, lost] = [winner, loser].map(|it| Value::from(it.id(rig.devnet.network()).to_string()));
+    rig.kill(Role::Archive, 0..3);
+    rig.stamp_at(0..4, winner);
+    rig.stamp_at(4..6, loser);
+    assert_eq!(audit(&rig, "--from validators").json()["pending"], 2);
+    assert_eq!(settle(&rig, "--from validators").json()["payments"], 0);
+
+    let mut reader = Background::start(rig.devnet.dir(), "follow --network network.toml --json");
+    rig.restart(Role::Archive, 0..3);
+    let (mut events, mut confirmed, mut dead) = (reader.events(), Value::Null, Value::Null);
+    while confirmed.is_null() || dead.is_null() {
+        let event = events.next().unwrap();
+        match event["event"].as_str().unwrap() {
+            "confirmed" if confirmed.is_null() => confirmed = event,
+            "dead" => dead = event,
+            name => assert!(!matches!(name, "evidence" | "contested"), "{event}"),
+        }
+    }
+    assert_eq!((&confirmed["id"], &dead["id"]), (&won, &lost));
+
+    let log = audit(&rig, "--from validators --jsonl log.jsonl").json();
+    assert_eq!(
+        ["confirmed", "dead", "pending", "evidence"].map(|it| log[it].as_u64().unwrap()),
+        [1, 1, 0, 0]
+    );
+    let rows = fs::read_to_string(rig.devnet.dir().join("log.jsonl")).unwrap();
+    let row: Value = serde_json::from_str(rows.lines().next().unwrap()).unwrap();
+    let first_reported = confirmed["min"].as_u64().unwrap()..=confirmed["max"].as_u64().unwrap_or(u64::MAX);
+    assert!(
+        row["id"] == won && row["round"] != 0 && first_reported.contains(&row["timestamp"].as_u64().unwrap())
+    );
+    assert_eq!(settle(&rig, "--from validators").json()["positions"][1]["net"], 10);
+    settle(&rig, "--check").expect(0);
+}
+
+#[test]
 fn statements_chain_while_a_validator_is_away_and_anyone_rechecks_them() {
     let mut rig = Rig::without_banks();
     rig.stamp_at(0..6, rig.payment(0, 10));
@@ -104,7 +143,7 @@ fn what_validators_have_pruned_comes_from_whichever_archive_still_has_it() {
     assert_eq!(audit(&rig, "--cut cut.json --export exported").json(), cut);
 
     // An archive that answers, but from an empty disk, must not pass for the end of the logs.
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     rig.wipe(Role::Archive, 0..1);
     rig.restart(Role::Archive, 0..1);
     eventually("the empty archive answers", || {
@@ -114,7 +153,7 @@ fn what_validators_have_pruned_comes_from_whichever_archive_still_has_it() {
     assert!(audit(&rig, "--from archive-0").stderr.contains("hiding records"));
     assert_eq!(audit(&rig, "--from archive-0 --from exported").json(), cut);
 
-    rig.restart(Role::Archive, 1..2);
+    rig.restart(Role::Archive, 1..3);
     rig.stamp_at(0..6, payments[1]);
     rig.wait_ready();
     assert_eq!(audit(&rig, "--jsonl log.jsonl").json()["confirmed"], 2);
