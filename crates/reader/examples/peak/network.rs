@@ -265,7 +265,7 @@ impl Model {
     fn payment(&mut self, now: Timestamp) -> Payment {
         let mut payment = self.template;
         self.paid += 1;
-        payment.terms.issued_at = now;
+        payment.terms = payment.terms.dated(now);
         if self.paid.is_multiple_of(10) {
             payment.terms.offset = Offset(self.paid * 10);
         } else {
