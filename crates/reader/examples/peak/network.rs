@@ -253,6 +253,7 @@ impl Model {
             (true, 1) => {
                 (payment.terms.payer, payment.terms.offset) =
                     (self.cheat.0.terms.payer, self.cheat.0.terms.offset);
+                payment.terms.known = payment.terms.offset;
                 payment.terms.amount.0 += 1;
                 self.cheat.1.iter().map(|for_rival| !for_rival).collect()
             }
@@ -268,6 +269,7 @@ impl Model {
         payment.terms = payment.terms.dated(now);
         if self.paid.is_multiple_of(10) {
             payment.terms.offset = Offset(self.paid * 10);
+            payment.terms.known = payment.terms.offset;
         } else {
             payment.terms.payer.key = PublicKey(self.random.random());
         }
