@@ -15,7 +15,7 @@ use axum::{Json, Router};
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 use tallyline_protocol::wire::{self, Attempt, Failure};
-use tallyline_protocol::{DeathProof, Network, Payment, ProofFile, Retry};
+use tallyline_protocol::{DeathProof, Network, PROMISED, Payment, ProofFile, Retry};
 use tallyline_relay::{Ending, Origin, Relay};
 use tallyline_service::Problem;
 use tallyline_service::api::BINARY;
@@ -77,7 +77,7 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) ->
             body = Problem, content_type = "application/problem+json"),
         (status = 422, description = "`invalid_payment`, with a `reason`; or `malformed`.",
             body = Problem, content_type = "application/problem+json"),
-        (status = 503, description = "`busy`, with `retry_after_ms`; `no_quorum`; `early`; or `bank_refused`, with a `reason`: send the same payment again.",
+        (status = 503, description = "`busy` or `no_quorum`, with `retry_after_ms`; `early`; or `bank_refused`, with a `reason`: send the same payment again.",
             body = Problem, content_type = "application/problem+json"),
         (status = "4XX", description = "`malformed_payment`, `malformed`, `too_large` or `rate_limited`.",
             body = Problem, content_type = "application/problem+json"),
@@ -101,8 +101,9 @@ async fn submit(
             let retry_after_ms = retry_after_ms.max(api.refusals.lock().book(Instant::now()));
             return Err(problem(&Failure::Busy { retry_after_ms }));
         }
-        Err(failure @ Failure::NoQuorum) if attempt == Attempt::Backlog => {
-            return Err(problem(&failure).with("retry_after_ms", api.refusals.lock().book(Instant::now())));
+        Err(failure @ Failure::NoQuorum) => {
+            let retry_after_ms = api.refusals.lock().book(Instant::now()).max(PROMISED.as_millis() as u16);
+            return Err(problem(&failure).with("retry_after_ms", retry_after_ms));
         }
         Err(failure) => return Err(problem(&failure)),
     };

@@ -13,7 +13,7 @@ use tallyline_protocol::wire::{
 };
 use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Payment};
 use tallyline_relay::{Relay, Replies, Submitter, TIMEOUT};
-use tallyline_service::Monitor;
+use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -178,6 +178,14 @@ async fn arrived(receiver: &mut Receiver, enough: usize) -> Result<BTreeMap<Atte
             None | Some(Err(Error::Closed)) => break,
             Some(Err(error)) => return Err(error),
         }
+    }
+    // A link that is read slowly brings its first attempts past their deadlines. If their deaths counted against it, it would stay slow.
+    let now = SystemClock.now();
+    let first = arrived.get_mut(&Attempt::First).into_iter();
+    let expired: Vec<_> =
+        first.flat_map(|it| it.extract_if(.., |payment| payment.terms.deadline < now)).collect();
+    if !expired.is_empty() {
+        arrived.entry(Attempt::Backlog).or_default().extend(expired);
     }
     Ok(arrived)
 }

@@ -108,7 +108,9 @@ impl DataFolder {
             Self::Bank => matches!(name, "orders" | "books"),
             Self::Wallet => name == "log",
             Self::Till => {
-                matches!(name, "takings" | "requests" | "account-open") || ends_in(&[".request"]) || Self::Log.is_data(name)
+                matches!(name, "takings" | "requests" | "account-open")
+                    || ends_in(&[".request"])
+                    || Self::Log.is_data(name)
             }
             Self::Audit => matches!(name, "export.json" | "log"),
             Self::Devnet => name == "plan.json",

@@ -68,6 +68,7 @@ fn the_expired_end_by_the_bundle_at_half_capacity_while_new_payments_keep_their_
     let (mut validators, mut replies) = (Validators::default(), VecDeque::new());
     // When each payment was due, and when it had its proof.
     let (mut confirmed, mut dead) = (Vec::new(), Vec::new());
+    let mut copies = 0;
     courier.handle_connected(at(0), 0);
     for (ms, now) in (0..END_MS + 1000).map(|ms| (ms, at(ms))) {
         for validator in (0..6).map(ValidatorIndex) {
@@ -85,6 +86,7 @@ fn the_expired_end_by_the_bundle_at_half_capacity_while_new_payments_keep_their_
         }
         courier.handle_timeout(now);
         while let Some((_, attempt, payments)) = courier.poll_send() {
+            copies += payments.len();
             relay.handle_submit(now, Client { session: 1, origin: Origin(1) }, attempt, payments);
             courier.handle_alive(0);
         }
@@ -135,8 +137,9 @@ fn the_expired_end_by_the_bundle_at_half_capacity_while_new_payments_keep_their_
         confirmed.iter().filter(|it| it.0 >= OUTAGE_MS.end).map(|(due, at)| at - due).max().unwrap();
     let (a_bundle, logged) = (dead.len() / validators.unlogged_bundles, validators.logged_noes);
     println!(
-        "{per_ms:.1} died a ms, {a_bundle} a bundle, {logged} in the log; the slowest new one took {slowest_new} ms"
+        "{per_ms:.1} died a ms, {a_bundle} a bundle, after {copies} copies, {logged} in the log; the slowest new one took {slowest_new} ms"
     );
     assert!(per_ms >= f64::from(CAPACITY_PER_MS) / 2.0 && slowest_new <= 1000);
+    assert!(copies < 12 * dead.len(), "{copies} copies were sent");
     assert!(a_bundle >= 32 && logged * 100 < dead.len());
 }

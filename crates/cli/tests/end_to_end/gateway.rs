@@ -3,20 +3,22 @@
 use std::collections::BTreeSet;
 use std::net::TcpStream;
 use std::path::Path;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tallyline_devnet::Role;
 use tallyline_link::{Receiver, Sender};
 use tallyline_protocol::wire::{Attempt, Failure, FromGateway, ToGateway};
-use tallyline_protocol::{Invalid, Payment, ProofFile, Verdict};
+use tallyline_protocol::{Invalid, Payment, ProofFile, Round, ServiceInfo, Terms, Timestamp, Verdict};
 use tallyline_relay::Relay;
 use tallyline_service::Problem;
 use tallyline_service::api::archive::Proof;
 use tallyline_service::api::client::{self, call};
 use tallyline_service::api::gateway::{Confirmed, NetworkDescription, Submission};
+use tallyline_wallet::{Courier, Outcome, Route};
 use tokio::time::timeout;
 
-use crate::client::dial;
+use crate::client::{dial, payer};
 use crate::program::{PATIENCE, TALLYLINE, eventually};
 use crate::rig::Rig;
 
@@ -35,6 +37,7 @@ async fn deliver(rig: &Rig, gateway: usize, payments: &[Payment]) -> Vec<Failure
     while !open.is_empty() {
         match receiver.next().await.unwrap() {
             FromGateway::Alive => {}
+            FromGateway::Deaths(batch) => panic!("{} died", batch.0.entries.len()),
             FromGateway::Receipts(batch) => {
                 let batch = batch.verify(network).unwrap();
                 batch.confirmations().iter().for_each(|confirmed| assert!(open.remove(&confirmed.id())));
@@ -83,7 +86,9 @@ fn a_relay_with_no_gateway_reconnects_by_itself() {
         let payment = rig.payment(offset, 1);
         let receipt =
             eventually("the relay has a receipt", || rig.runtime.block_on(relay.confirm(payment)).ok());
-        assert_eq!(receipt.verify(&network).unwrap().id(), payment.id(&network));
+        assert!(
+            matches!(receipt.verify(&network), Ok(Verdict::Confirmed(it)) if it.id() == payment.id(&network))
+        );
         rig.kill(Role::Validator, 0..3);
         rig.restart(Role::Validator, 0..3);
     }
@@ -152,10 +157,10 @@ fn a_confirmed_payment_gets_its_receipt_while_one_validator_is_down_and_another_
     let mut rig = Rig::without_banks();
     let (payment, rival) = (rig.payment(0, 1), rig.payment(0, 1));
     // Or they might pass the rival on.
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     rig.stamp_at(5..6, rival);
     rig.submit(0, &payment).unwrap();
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     let (network, http) = (rig.devnet.network(), client::new().unwrap());
     for archive in &network.file().archives {
         let url = format!("{}/v1/payments/{}/receipt", archive.http, payment.id(network));
@@ -213,4 +218,59 @@ fn a_wallet_that_can_reach_only_http_ports_pays() {
     pay.args(["pay", "--to", &bob, "--amount", "5", "--network"]).arg(walled).arg("--wallet").arg(alice);
     let paid = pay.output().unwrap();
     assert!(paid.status.success(), "{}", String::from_utf8_lossy(&paid.stderr));
+}
+
+/// A payment that was issued a minute ago, and has so many seconds left.
+fn with_time_left(rig: &Rig, offset: u64, left_s: i64) -> Payment {
+    let terms = rig.terms(offset, 1);
+    let deadline = Timestamp(terms.issued_at.0.saturating_add_signed(left_s * 1_000_000));
+    let issued_at = terms.issued_at - Duration::from_secs(60);
+    Terms { issued_at, deadline, ..terms }.sign(rig.devnet.network(), &payer())
+}
+
+#[test]
+fn an_expired_payment_gets_a_proof_of_death_by_every_way_in_with_no_archive() {
+    let rig = Rig::bare();
+    let network = rig.devnet.network();
+    let gateway = network.file().gateways[0].clone();
+    let only_http = ServiceInfo { address: String::new(), ..gateway.clone() };
+    rig.runtime.block_on(async {
+        for route in [Route::Gateway(gateway), Route::Gateway(only_http), Route::direct(network.clone())] {
+            let (courier, mut deliveries) = Courier::start(network.clone(), vec![route], Default::default());
+            let payment = with_time_left(&rig, 0, -30);
+            courier.submit([payment.into()]).unwrap();
+            let delivery = timeout(PATIENCE, deliveries.next()).await.unwrap().unwrap().remove(0);
+            let Outcome::Dead(dead) = delivery.outcome else { panic!("{delivery:?}") };
+            assert_eq!(dead.proof(network).verify(network).unwrap().id(), payment.id(network));
+        }
+    });
+    rig.submit(0, &rig.payment(0, 1)).expect("the dead took no range");
+}
+
+#[test]
+fn a_split_is_reported_and_the_gateway_has_both_proofs_once_the_archives_have_ended_it() {
+    let mut rig = Rig::without_banks();
+    let rivals = [rig.payment(0, 1), rig.payment(0, 1)];
+    rig.kill(Role::Archive, 0..3);
+    rig.stamp_at(0..4, rivals[0]);
+    rig.stamp_at(4..5, rivals[1]);
+    rig.kill(Role::Validator, 5..6);
+    let post = |rig: &Rig, payment| rig.runtime.block_on(rig.post(0, payment));
+    eventually("it is called split", || {
+        post(&rig, &rivals[0]).err().filter(|it| it.code == "split" && it.retry)
+    });
+    rig.restart(Role::Archive, 0..3);
+    let confirmation = eventually("the first is confirmed", || post(&rig, &rivals[0]).ok());
+    assert!(confirmation.round() > Round::FIRST);
+    eventually("the second is dead", || post(&rig, &rivals[1]).err().filter(|it| it.code == "dead"));
+}
+
+#[test]
+fn with_no_quorum_a_payment_with_under_a_minute_left_reaches_no_validator() {
+    let mut rig = Rig::bare();
+    rig.kill(Role::Validator, 0..2);
+    eventually("the gateway notices", || rig.readiness(rig.node(Role::Gateway.node(0))).err());
+    let refusal = rig.runtime.block_on(rig.post(0, &with_time_left(&rig, 0, 59))).unwrap_err();
+    assert_eq!((refusal.code.as_str(), refusal.retry), ("no_quorum", true));
+    rig.stamp_at(2..6, rig.payment(0, 1));
 }

@@ -67,10 +67,10 @@ fn payments_that_are_final_on_votes_outside_every_cut_are_each_settled_once() {
     let (forked, hidden) = (rig.payment(0, 10), rig.payment(10, 7));
     let to_archives = [alone(&rig, forked)];
     // No archive may spread a payment while the votes are being arranged.
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     one_vote_short(&rig, forked);
     let mut receipt = one_vote_short(&rig, hidden);
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     let liar = Liar::start(&mut rig, &to_archives, &[]);
     let settle =
         |more: &str| rig.run(&format!("settle --network network.toml --statements books --json {more}"));

@@ -15,6 +15,8 @@ fn survive(seconds: u32, more: &str, faults: Value) -> Value {
     let report = lab.json(&format!("{RUN} {load} --faults faults.json {more}"), 0);
     assert_eq!(report["violations"], 0);
     assert!(report["honest"] == report["honest_confirmed"] && report["honest"].as_u64() > Some(0));
+    let count = |name: &str| report[name].as_u64().unwrap();
+    assert_eq!(count("double_spends_confirmed") + count("double_spends_dead"), 2 * count("double_spends"));
     assert_eq!(lab.json("check seen", 0)["readers"], 2);
     report
 }
@@ -74,7 +76,7 @@ fn every_machine_loses_power_and_nothing_confirmed_is_lost() {
     let faults = json!([
         {"at_s": 0.5, "for_s": 1.5, "kind": "slow_disk", "delay_ms": 100, "validators": all},
         {"at_s": 1.5, "for_s": 2.5, "kind": "power_loss", "validators": all, "witnesses": all,
-         "entry_points": [0, 1], "archives": [0], "banks": [0]},
+         "entry_points": [0, 1], "archives": [0, 1, 2], "banks": [0]},
     ]);
     assert!(waited_over(&survive(5, "--gateways 2", faults), 2000.0));
 }
@@ -136,4 +138,24 @@ fn honest_payments_are_confirmed_through_floods_of_forgeries_and_queries() {
 fn honest_payments_are_confirmed_beside_clients_that_never_read() {
     let report = survive(2, "--flood deaf", json!([]));
     assert!(report["flood"]["per_second"].as_u64() > Some(0));
+}
+
+#[test]
+fn splits_of_every_proportion_end_beside_a_liar_who_says_no_and_then_yes_to_everything() {
+    let faults = json!([
+        {"at_s": 1, "for_s": 2, "kind": "deny", "validators": [3]},
+        {"at_s": 3, "kind": "equivocate", "validators": [3]},
+    ]);
+    let report = survive(5, "--split-percent 17,33,50", faults);
+    assert!(report["check"]["endings"]["splits"]["count"].as_u64() > Some(0));
+}
+
+#[test]
+fn an_outage_that_outlasts_the_deadlines_ends_every_payment() {
+    let lab = Lab::with_network();
+    lab.write("faults.json", json!([{"at_s": 1, "for_s": 5, "kind": "kill", "validators": [0, 1]}]));
+    let report = lab.json(&format!("{RUN} --rate 500 --seconds 8 --within-s 2 --faults faults.json"), 0);
+    let count = |name: &str| report[name].as_u64().unwrap();
+    assert_eq!((count("honest_confirmed") + count("honest_dead"), count("violations")), (4000, 0));
+    assert!(count("honest_dead") >= 500, "{report}");
 }

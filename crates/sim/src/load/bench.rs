@@ -38,6 +38,8 @@ pub struct Bench {
     pub replies: Vec<Reply>,
     /// The first stand-alone receipt of each batch.
     pub receipts: Vec<Receipt>,
+    /// The payments whose proofs of death have verified.
+    pub dead: Vec<PaymentId>,
 }
 
 /// The gateway's word on one payment.
@@ -75,7 +77,7 @@ impl Bench {
         world.begin();
         world.host(Address::Wallet).node = Some(Box::new(Mailbox(mail.clone())));
         let (sessions, submitted, replies, receipts) = Default::default();
-        let mut bench = Self { world, mail, sessions, submitted, replies, receipts };
+        let mut bench = Self { world, mail, sessions, submitted, replies, receipts, dead: Vec::new() };
         bench.run(START);
         bench
     }
@@ -199,7 +201,11 @@ impl Bench {
 
     fn receive(&mut self, at: Duration, session: u64, reply: FromGateway) {
         let outcomes: Vec<_> = match reply {
-            FromGateway::Alive | FromGateway::Deaths(_) => return,
+            FromGateway::Alive => return,
+            FromGateway::Deaths(batch) => {
+                let deaths = batch.verify(&self.world.scenario.network).expect("the gateway is honest");
+                return self.dead.extend(deaths.iter().map(|death| death.id()));
+            }
             FromGateway::Failed(failed) => failed.into_iter().map(|(id, why)| (id, Some(why))).collect(),
             FromGateway::Receipts(batch) => {
                 let network = &self.world.scenario.network;

@@ -10,7 +10,8 @@ use crate::world::{World, ms};
 #[test]
 fn the_nearest_29_of_150_cannot_delay_a_payment() {
     use Conduct::*;
-    for conduct in [Silent, Slanders, FalseSignatures, Excludes, Invents, Refuses(Refusal::Overlaps)] {
+    for conduct in [Silent, Slanders, Denies, FalseSignatures, Excludes, Invents, Refuses(Refusal::Overlaps)]
+    {
         let mut world = World::new(150);
         world.corrupt_nearest(29, &conduct);
         world.stream(8, 97);

@@ -144,18 +144,20 @@ fn a_client_with_the_odd_forgery_is_still_served() {
     assert_eq!(world.confirmed().filter(|reply| reply.after_ms <= 120).count(), 3800);
 }
 
-/// The bundles that hold one come to five times the widest window.
+/// The bundles that hold one come to five times the widest window. The deciding validator is silent, or answers with no vote of its own.
 #[test]
 fn contested_payments_cannot_fill_the_relay() {
-    let mut world = World::new(11);
-    world.set_conduct(10, Conduct::Silent);
-    for payer in 1_000_000..1_001_600 {
-        let [first, second] = [1, 2].map(|payee| world.sample().payment(payer, payee, 0, 5));
-        world.stamp_elsewhere(&[first], [0, 1]);
-        world.submit(2, &[second]);
-        world.stream(3, 16);
+    for (conduct, failure) in [(Conduct::Silent, Failure::Split), (Conduct::Invents, Failure::NoQuorum)] {
+        let mut world = World::new(11);
+        world.set_conduct(10, conduct);
+        for payer in 1_000_000..1_001_600 {
+            let [first, second] = [1, 2].map(|payee| world.sample().payment(payer, payee, 0, 5));
+            world.stamp_elsewhere(&[first], [0, 1]);
+            world.submit(2, &[second]);
+            world.stream(3, 16);
+        }
+        world.settle();
+        assert!(slowest_ms(&world, 1) <= 110);
+        assert!(world.failures() == vec![failure; 1600]);
     }
-    world.settle();
-    assert!(slowest_ms(&world, 1) <= 110);
-    assert_eq!(world.failures(), vec![Failure::NoQuorum; 1600]);
 }

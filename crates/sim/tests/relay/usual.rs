@@ -102,15 +102,13 @@ fn a_payment_in_hand_is_sent_once_and_each_session_gets_its_own_reply() {
 }
 
 #[test]
-fn of_two_payments_for_one_range_the_second_overlaps() {
+fn a_later_rival_overlaps_if_its_range_is_all_taken_and_otherwise_dies() {
     let mut world = World::new(11);
-    let rivals = [world.sample().payment(1, 2, 0, 10), world.sample().payment(1, 3, 5, 10)];
-    let next = world.sample().payment(1, 2, 15, 10);
-    world.submit(1, &[rivals[0], rivals[1], next]);
+    let payments =
+        [(2, 0), (3, 0), (3, 5), (2, 15)].map(|(payee, offset)| world.sample().payment(1, payee, offset, 10));
+    let ids = payments.map(|payment| payment.id(&world.sample().network));
+    world.submit(1, &payments);
     world.settle();
-    assert_eq!(
-        (world.replies[0].id, world.failures()),
-        (rivals[1].id(&world.sample().network), vec![Failure::Overlaps])
-    );
-    assert_eq!(world.confirmed().count(), 2);
+    assert_eq!((world.replies[0].id, world.failures()), (ids[1], vec![Failure::Overlaps]));
+    assert_eq!((world.confirmed().count(), &world.dead[..]), (2, &ids[2..3]));
 }

@@ -15,6 +15,8 @@ use crate::retry::PROMISED;
 const NARROWEST: f64 = 512.0;
 /// It grows while receipts come within this, and otherwise shrinks. A new payment then has half its deadline to spare.
 const PROMPT: Duration = Duration::from_millis(300);
+/// How long a copy counts after it was refused for want of a quorum. It is about what a refusal for want of room takes.
+const AFTER_NO_QUORUM: Duration = Duration::from_millis(125);
 
 #[derive(Debug)]
 pub(super) struct BacklogWindow {
@@ -23,24 +25,39 @@ pub(super) struct BacklogWindow {
     open: HashMap<PaymentId, Timestamp>,
     /// The same, oldest first, among some that no longer count.
     departures: VecDeque<(Timestamp, PaymentId)>,
+    /// When each copy that met no quorum stops counting, soonest first.
+    resting: VecDeque<Timestamp>,
 }
 
 impl BacklogWindow {
     pub fn new() -> Self {
-        Self { size: NARROWEST, open: HashMap::default(), departures: VecDeque::new() }
+        Self {
+            size: NARROWEST,
+            open: HashMap::default(),
+            departures: VecDeque::new(),
+            resting: VecDeque::new(),
+        }
     }
 
     /// When there will be room, if there is none now. A copy counts for a second at most, since a liar may keep it for ever.
     pub fn full_until(&self) -> Option<Timestamp> {
-        self.departures
+        let next_to_end = self
+            .departures
             .front()
-            .filter(|_| self.open.len() >= self.size as usize)
             .map(|&(at, _)| at + PROMISED)
+            .into_iter()
+            .chain(self.resting.front().copied())
+            .min();
+        next_to_end.filter(|_| self.open.len() + self.resting.len() >= self.size as usize)
     }
 
     pub fn handle_sent(&mut self, now: Timestamp, id: PaymentId) {
         self.open.insert(id, now);
         self.departures.push_back((now, id));
+    }
+
+    pub fn handle_no_quorum(&mut self, now: Timestamp, id: PaymentId) {
+        self.resting.extend(self.open.remove(&id).map(|_| now + AFTER_NO_QUORUM));
     }
 
     /// The copy was refused, lost or withdrawn.
@@ -59,6 +76,7 @@ impl BacklogWindow {
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
+        while self.resting.pop_front_if(|until| *until <= now).is_some() {}
         while let Some((at, id)) = self.departures.pop_front_if(|(at, _)| *at + PROMISED <= now) {
             if self.open.get(&id) == Some(&at) {
                 self.open.remove(&id);
