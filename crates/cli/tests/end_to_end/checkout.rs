@@ -8,7 +8,8 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::{
-    Account, Bundle, Endorsement, Offset, Part, ProofFile, Receipt, Reference, Terms, Timestamp,
+    Account, Amount, Bundle, Endorsement, Part, Payment, PaymentRequest, ProofFile, Receipt, Reference,
+    Terms, Timestamp,
 };
 use tallyline_service::api::client;
 use tallyline_service::{Clock, SystemClock};
@@ -58,15 +59,21 @@ impl Rig {
         eventually("it is refunded", || (refund().code == Some(0)).then_some(()));
     }
 
-    /// A payment to Bob by a customer with no wallet.
-    fn pay_bob(&self, offset: u64, amount: u64, reference: &str) -> String {
+    /// A payment to Bob by a customer with no wallet. It keeps to the expiry of any request that it names, unless that has passed.
+    fn payment_to_bob(&self, offset: u64, amount: u64, reference: &str) -> Payment {
         let payee: Account = self.devnet.customers().unwrap()[1].account;
-        let terms = Terms {
-            payee,
-            reference: Reference::new(reference.as_bytes()).unwrap(),
-            ..self.terms(offset, amount)
-        };
-        self.submit(0, &terms.sign(self.devnet.network(), &payer())).unwrap().id().to_string()
+        let (reference, terms) = (Reference::new(reference.as_bytes()).unwrap(), self.terms(offset, amount));
+        let expiry = PaymentRequest::named(payee, Amount(amount), reference).map(|it| it.expires_at);
+        let deadline = expiry.filter(|&it| it > terms.issued_at).unwrap_or(terms.deadline);
+        Terms { payee, reference, deadline, ..terms }.sign(self.devnet.network(), &payer())
+    }
+
+    /// On a slow machine it may die of its deadline, which [`before_the_expiry`] notices.
+    fn pay_bob(&self, offset: u64, amount: u64, reference: &str) -> String {
+        let payment = self.payment_to_bob(offset, amount, reference);
+        let outcome = self.submit(0, &payment);
+        assert!(outcome.is_ok() || SystemClock.now() > payment.terms.deadline, "{outcome:?}");
+        payment.id(self.devnet.network()).to_string()
     }
 
     /// Waits for Bob's pay-backs to be just these, by original and amount, in his wallet and in every archive.
@@ -88,16 +95,16 @@ impl Rig {
     }
 
     fn wait_archived(&self, id: &str) {
-        for archive in 0..2 {
+        for archive in 0..3 {
             let url = format!("{}/v1/payments/{id}/receipt", self.node(Role::Archive.node(archive)).http);
             let ask = async || client::open(client::new().unwrap().get(&url)).await.ok().map(drop);
             eventually("the archive has it", || self.runtime.block_on(ask()));
         }
     }
 
-    /// The first archive lies for as long as the result is kept, and the second is down.
+    /// The first archive lies for as long as the result is kept, and the others are down.
     pub fn leave_only_an_archive_that_lists_nothing(&mut self) -> Runtime {
-        self.kill(Role::Archive, 0..2);
+        self.kill(Role::Archive, 0..3);
         let page = json!({"payments": [], "next": null, "caught_up_to": u64::MAX >> 12, "horizon": null});
         let nothing = axum::routing::get(async move || axum::Json(page));
         let router = axum::Router::new()
@@ -184,53 +191,66 @@ fn a_request_is_paid_once_and_what_is_wrong_or_comes_twice_goes_back_though_the_
 }
 
 #[test]
-fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_even_from_a_backup() {
+fn a_late_payment_goes_back_once_the_bank_has_credited_it_and_only_once_even_from_a_backup() {
     let mut rig = Rig::whole();
-    rig.wallet("alice", "balance");
-    rig.kill(Role::Validator, 0..2);
     let request = rig.request("--reference tea --expires-in-s 0").json();
-    // The payer is shown a later expiry, so that it signs however long it takes to start.
-    let shown = text(&request["uri"]).replace("expires_at=", "expires_at=1");
-    let ran = rig.pay_request(&json!({"uri": shown}), "--timeout-s 1").expect(1);
-    let timed_out: Value = serde_json::from_str(&ran.stdout).unwrap();
-    assert_eq!(timed_out["error"], "timed_out");
-    assert!(
-        ran.stderr.contains("may still go through") && ran.stderr.contains("wallet resume"),
-        "{}",
-        ran.stderr
-    );
     rig.back_up_bob();
-    let fresh = format!("pay --dir . --from bob --request {}", text(&request["uri"]));
-    assert!(rig.run(&fresh).expect(1).stderr.contains("has expired"));
+    assert!(rig.pay_request(&request, "").expect(1).stderr.contains("expire"));
 
-    // It goes back only once the bank has credited it.
     rig.kill(Role::Bank, 1..2);
-    rig.restart(Role::Validator, 0..2);
-    assert_eq!(rig.pay_request(&request, "--timeout-s 100").json()["id"], timed_out["id"]);
+    let by_hand =
+        format!("pay --dir . --from alice --to bob --amount 100 --json --reference {}", reference(&request));
+    let late = rig.run(&by_hand).json();
     assert!(rig.request("--reference tea --wait").expect(1).stdout.contains("\"expired\""));
     let mut till = rig.till();
     assert_eq!(till.events().next().unwrap()["disposition"], "late");
     std::thread::sleep(Duration::from_secs(2));
     rig.assert_paid_back(&[]);
     rig.restart(Role::Bank, 1..2);
-    rig.assert_paid_back(&[(text(&timed_out["id"]), 100)]);
+    rig.assert_paid_back(&[(text(&late["id"]), 100)]);
 
     drop(till);
     rig.restore_bob();
     assert_eq!(rig.answer("tea")["state"], "expired");
-    let mut till = rig.till();
-    assert_eq!(till.events().next().unwrap()["disposition"], "late");
-    rig.assert_paid_back(&[(text(&timed_out["id"]), 100)]);
-    assert_eq!(rig.request("--reference tea").json()["state"], "expired");
+    let shown = || rig.wallet("bob", "watch --count 1").pop().filter(|it| it["returned"] == 100);
+    assert_eq!(eventually("it shows what has gone back", shown)["disposition"], "late");
+    rig.wallet("bob", "restore");
+    rig.assert_paid_back(&[(text(&late["id"]), 100)]);
     rig.assert_spendable("alice", START);
     rig.assert_audit(2 + rig.sweeps("bob"));
+}
+
+/// With three votes of six, the payment may yet be confirmed or die. The till's answer is whichever it does.
+#[test]
+fn with_no_quorum_a_request_says_so_and_then_ends_as_its_payment_does() {
+    for votes in [1, 3] {
+        let (mut rig, _, payment) = before_the_expiry(|rig, life| {
+            let request = rig.request(&format!("--reference tea {life}")).json();
+            rig.kill(Role::Validator, votes..6);
+            let payment = rig.payment_to_bob(0, 100, reference(&request));
+            rig.stamp_at(0..votes, payment);
+            (request, payment)
+        });
+        eventually("it blames the validators", || {
+            let answer = rig.request("--reference tea").json();
+            assert_eq!(answer["state"], "open");
+            text(&answer["holdup"]).contains("no quorum of validators").then_some(())
+        });
+        rig.restart(Role::Validator, votes..6);
+        let answer = rig.answer("tea");
+        let ended = eventually("it has ended", || {
+            Some(rig.submit(0, &payment)).filter(|it| !matches!(it, Err(why) if why.retry))
+        });
+        assert_eq!(answer["state"], if ended.is_ok() { "paid" } else { "expired" });
+        assert!(votes > 1 || ended.unwrap_err().code == "dead");
+    }
 }
 
 #[test]
 fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
     let mut rig = Rig::whole();
     rig.wallet("alice", "balance");
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     let cake = rig.request("--reference cake --expires-in-s 0").json();
     let opened = rig.request("--reference tea");
     assert!(opened.stderr.contains("can reach no archive"), "{}", opened.stderr);
@@ -242,7 +262,7 @@ fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
     );
     rig.run(&late).expect(0);
     let accepted = rig.wallet("bob", "accept late --timeout-s 0").remove(0);
-    assert_eq!((&accepted["disposition"], &accepted["pays_request"]), (&json!("undecided"), &Value::Null));
+    assert_eq!((&accepted["disposition"], &accepted["pays_request"]), (&json!("late"), &json!(false)));
     assert_eq!(rig.request("--reference tea").json()["state"], "paid");
 
     // Only an archive can show that the other was not paid in time.
@@ -253,7 +273,7 @@ fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
     let (mut waiting, said) = (Background(wait.spawn().unwrap()), || fs::read_to_string(&said).unwrap());
     eventually("it says so", || said().contains("can reach no archive").then_some(()));
     assert!(!said().contains("expired"), "{}", said());
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     assert_eq!((waiting.wait(), said().contains("\"expired\"")), (Some(1), true), "{}", said());
 }
 
@@ -261,7 +281,7 @@ fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
 fn a_receipt_reaches_an_archive_though_the_process_that_has_the_till_takes_no_more() {
     let mut rig = Rig::whole();
     rig.wallet("alice", "balance");
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     let paid = rig.run("pay --dir . --from alice --to bob --amount 100 --receipt paid --json").json();
     rig.kill(Role::Validator, 0..6);
     // Nothing drives this runtime, so its till only holds the folder.
@@ -384,7 +404,7 @@ fn a_restored_till_ends_no_request_on_the_silence_of_one_archive() {
     let unsure = rig.request("--reference tea");
     assert!(!unsure.stdout.contains("expired"), "{}", unsure.stdout);
     drop(liar);
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     assert_eq!(rig.answer("tea")["id"], sale);
 }
 
@@ -409,8 +429,8 @@ fn a_till_opens_no_request_for_an_account_that_its_bank_has_not_opened() {
 fn old_receipts_cannot_hide_a_payment_from_a_restored_till() {
     let mut rig = Rig::whole();
     let (network, bob) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[1].account);
-    rig.kill(Role::Archive, 0..2);
-    rig.stamp_at(4..5, Terms { floor: Offset(500), ..rig.terms(500, 1) }.sign(&network, &payer()));
+    rig.kill(Role::Archive, 0..3);
+    rig.stamp_at(4..5, rig.with_floor(rig.terms(500, 1)).sign(&network, &payer()));
     let olds: Vec<_> = (0..8)
         .map(|offset| {
             let payment = Terms { payee: bob, ..rig.terms(offset, 1) }.sign(&network, &payer());
@@ -418,7 +438,7 @@ fn old_receipts_cannot_hide_a_payment_from_a_restored_till() {
             (payment, votes)
         })
         .collect();
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     let liar = crate::liar::Liar::start(&mut rig, &[], &[]);
     let receipts: Vec<_> = olds
         .into_iter()
@@ -488,12 +508,13 @@ fn a_request_that_a_backup_lacks_is_not_paid_by_what_went_back_when_it_is_opened
     rig.assert_paid_back(&[(&id, 100)]);
     drop(till);
     rig.restore_bob();
-    assert_eq!(reference(&rig.request("--reference tea").json()), reference(&first));
-    assert!(rig.request("--reference tea --wait").expect(1).stdout.contains("\"expired\""));
+    assert_eq!(rig.request("--reference tea").json()["state"], "open");
+    let same = rig.answer(&format!("tea --expires-in-s 0 --expires-at {}", first["expires_at"]));
+    assert_eq!((reference(&same), text(&same["state"])), (reference(&first), "expired"));
 }
 
 #[test]
-fn a_refunded_payment_that_the_till_had_turned_down_pays_no_request_after_a_restore() {
+fn a_sale_that_was_refunded_before_the_till_heard_of_it_shows_that_after_a_restore() {
     let (mut rig, _, (till, liar, unheard)) = before_the_expiry(|rig, life| {
         let (liar, till) = (rig.leave_only_an_archive_that_lists_nothing(), rig.till());
         let request = rig.request(&format!("--reference cake {life}")).json();
@@ -501,15 +522,18 @@ fn a_refunded_payment_that_the_till_had_turned_down_pays_no_request_after_a_rest
         let unheard = rig.pay_bob(0, 100, reference(&request));
         (request, (till, liar, unheard))
     });
-    assert_eq!(rig.answer("cake")["state"], "expired");
+    assert_eq!(rig.request("--reference cake").json()["state"], "open");
     drop((till, liar));
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     rig.wait_archived(&unheard);
     let refund = || rig.run(&format!("refund --dir . --name bob --payment {unheard}"));
     eventually("the bank has credited it", || (refund().code == Some(0)).then_some(()));
     rig.assert_paid_back(&[(&unheard, 100)]);
     rig.restore_bob();
-    assert_eq!(rig.answer("cake")["state"], "expired");
+    assert_eq!(
+        eventually("it says so", || Some(rig.answer("cake")).filter(|it| it["returned"] == 100))["id"],
+        unheard
+    );
 }
 
 #[test]
@@ -531,9 +555,8 @@ fn a_timely_payment_pays_though_the_till_was_off_and_a_late_one_goes_back() {
     rig.assert_spendable("bob", START + 100);
 }
 
-/// Four votes give a keep no receipt, and yet release its unit.
 #[test]
-fn a_till_that_needs_a_keep_and_has_no_quorum_says_open_and_is_paid_once_there_is_one() {
+fn a_till_says_paid_with_no_quorum() {
     let (mut rig, _, sale) = before_the_expiry(|rig, life| {
         let request = rig.request(&format!("--reference tea {life}")).json();
         let sale = rig.pay_bob(0, 100, reference(&request));
@@ -542,7 +565,7 @@ fn a_till_that_needs_a_keep_and_has_no_quorum_says_open_and_is_paid_once_there_i
     rig.wait_archived(&sale);
     rig.assert_spendable("bob", START + 100);
     rig.kill(Role::Validator, 0..2);
-    assert_eq!(rig.request("--reference tea").json()["state"], "open");
+    assert_eq!(rig.answer("tea")["id"], sale);
     rig.restart(Role::Validator, 0..2);
     assert_eq!(rig.answer("tea")["id"], sale);
     rig.refund(&sale);
@@ -550,7 +573,7 @@ fn a_till_that_needs_a_keep_and_has_no_quorum_says_open_and_is_paid_once_there_i
 }
 
 #[test]
-fn a_payment_is_refunded_by_hand_while_its_request_cannot_end() {
+fn a_payment_is_refunded_by_hand_while_there_is_no_quorum() {
     let mut rig = Rig::whole();
     let request = rig.request("--reference tea --expires-in-s 3600").json();
     let [sale, again] = [0, 100].map(|offset| rig.pay_bob(offset, 100, reference(&request)));
@@ -573,7 +596,7 @@ fn a_payment_is_refunded_by_hand_while_its_request_cannot_end() {
 #[test]
 fn a_till_whose_archives_are_away_at_the_expiry_gives_one_answer_when_they_are_back() {
     let (mut rig, _, (till, sale)) = before_the_expiry(|rig, life| {
-        rig.kill(Role::Archive, 0..2);
+        rig.kill(Role::Archive, 0..3);
         let till = rig.till();
         let request = rig.request(&format!("--reference tea {life}")).json();
         rig.snapshot_bob();
@@ -581,57 +604,58 @@ fn a_till_whose_archives_are_away_at_the_expiry_gives_one_answer_when_they_are_b
         (request, (till, sale))
     });
     assert_eq!(rig.request("--reference tea").json()["state"], "open");
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     assert_eq!(rig.answer("tea")["id"], sale);
     drop(till);
     rig.restore_bob();
     assert_eq!(rig.answer("tea")["id"], sale);
 }
 
-/// The two requests leave the same backup and the same kind of payments, and were given opposite answers.
+/// The lost run heard of one sale, and a lying archive hid the other from it.
 #[test]
 fn a_backup_gives_the_answers_that_the_lost_run_gave() {
-    let (mut rig, _, (liar, cake, answer, [sale, unwanted])) = before_the_expiry(|rig, life| {
+    let (mut rig, _, (liar, cake, answer, [sale, hidden])) = before_the_expiry(|rig, life| {
         let [tea, cake] = ["tea", "cake"].map(|it| rig.request(&format!("--reference {it} {life}")).json());
         rig.back_up_bob();
         let sale = rig.pay_bob(0, 100, reference(&tea));
         let answer = rig.answer("tea");
         let liar = rig.leave_only_an_archive_that_lists_nothing();
-        let unwanted = rig.pay_bob(100, 100, reference(&cake));
-        (tea, (liar, cake, answer, [sale, unwanted]))
+        let hidden = rig.pay_bob(100, 100, reference(&cake));
+        (tea, (liar, cake, answer, [sale, hidden]))
     });
     assert_eq!(answer["id"], sale);
     eventually("both have expired", || time_left(&cake).is_zero().then_some(()));
-    assert_eq!(rig.answer("cake")["state"], "expired");
+    assert_eq!(rig.request("--reference cake").json()["state"], "open");
     drop(liar);
-    rig.restart(Role::Archive, 0..2);
-    rig.wait_archived(&unwanted);
+    rig.restart(Role::Archive, 0..3);
+    rig.wait_archived(&hidden);
     rig.restore_bob();
 
-    assert_eq!((&rig.answer("tea")["id"], &rig.answer("cake")["state"]), (&json!(sale), &json!("expired")));
-    let _till = rig.till();
-    rig.assert_paid_back(&[(&unwanted, 100)]);
+    assert_eq!((&rig.answer("tea")["id"], &rig.answer("cake")["id"]), (&json!(sale), &json!(hidden)));
+    rig.wallet("bob", "watch --count 2");
+    rig.assert_paid_back(&[]);
 }
 
-/// Each keep takes the point above the limit, which the bank then releases.
 #[test]
-fn a_shop_with_no_money_ends_its_requests_and_gains_nothing_by_it() {
-    let rig = Rig::whole();
+fn a_shop_with_no_money_and_no_bank_ends_its_requests_and_signs_nothing() {
+    let mut rig = Rig::whole();
     rig.run(&format!("pay --dir . --from bob --to alice --amount {START}")).expect(0);
+    rig.request("--reference first").expect(0);
+    rig.kill(Role::Bank, 1..2);
     for label in ["tea", "cake", "milk"] {
         rig.request(&format!("--reference {label} --expires-in-s 0")).expect(0);
         assert_eq!(rig.answer(label)["state"], "expired");
     }
+    rig.restart(Role::Bank, 1..2);
     rig.pay_bob(0, 7, "a tip");
     rig.assert_spendable("bob", 7);
-    rig.assert_audit(2 + rig.sweeps("bob"));
+    rig.assert_audit(2);
 }
 
 #[test]
-fn with_a_mirror_no_outcome_changes_when_a_backup_is_put_back() {
+fn no_outcome_changes_when_a_backup_is_put_back() {
     let (rig, _, (cake, sales, outcomes)) = before_the_expiry(|rig, life| {
-        fs::create_dir(rig.devnet.dir().join("other-disk")).unwrap();
-        let tea = rig.request(&format!("--reference tea {life} --mirror other-disk")).json();
+        let tea = rig.request(&format!("--reference tea {life}")).json();
         rig.back_up_bob();
         let (_till, cake) = (rig.till(), rig.request("--reference cake").json());
         let sales = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
@@ -642,7 +666,7 @@ fn with_a_mirror_no_outcome_changes_when_a_backup_is_put_back() {
     rig.refund(&sales[0]);
 
     rig.restore_bob();
-    assert_eq!(["tea", "cake"].map(|it| rig.answer(it)), outcomes);
+    assert_eq!(["tea", "cake"].map(|it| rig.answer(it)["id"].take()), sales.clone().map(Value::from));
     let _till = rig.till();
     rig.assert_paid_back(&[(&sales[0], 100), (&second, 100)]);
     rig.assert_audit(5 + rig.sweeps("bob"));
@@ -661,7 +685,7 @@ fn a_sale_is_not_paid_back_when_a_snapshot_and_the_archives_hide_it() {
     let liar = rig.leave_only_an_archive_that_lists_nothing();
     assert_ne!(rig.request("--reference tea").json()["state"], "expired");
     drop(liar);
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     let wrong = rig.pay_bob(100, 99, reference(&request));
 
     let _till = rig.till();
@@ -683,13 +707,14 @@ fn of_two_right_payments_one_is_kept_though_a_snapshot_hears_them_in_the_other_o
     rig.snapshot_bob();
     assert_ne!(rig.wallet("bob", "accept second")[0]["pays_request"], true);
 
-    // Nor is it taken for the sale when there is no archive to ask.
+    // With no archive to ask, the order is paid all the same, and the first payment must not go back for that.
     rig.restore_bob();
-    rig.kill(Role::Archive, 0..2);
-    assert_ne!(rig.wallet("bob", "accept second --timeout-s 0")[0]["pays_request"], true);
-    rig.restart(Role::Archive, 0..2);
-    let _till = rig.till();
-    assert_eq!(rig.answer("tea")["id"], first);
+    rig.kill(Role::Archive, 0..3);
+    rig.wallet("bob", "accept second --timeout-s 0");
+    rig.restart(Role::Archive, 0..3);
+    rig.wallet("bob", "watch --count 2");
+    eventually("it names the one that stays", || (rig.answer("tea")["id"] == first).then_some(()));
+    rig.wallet("bob", "restore");
     rig.assert_paid_back(&[(text(&second["id"]), 100)]);
 }
 
@@ -726,14 +751,38 @@ fn a_till_whose_takings_are_damaged_and_made_anew_keeps_its_requests_and_skips_n
     fs::remove_dir_all(takings).unwrap();
 
     // A wrong payment becomes the first of three takings, before any command that pays back.
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     let ids = [(99, reference(&request)), (1, "a"), (1, "b")].map(|(amount, reference)| {
         let pay = format!("pay --dir . --from alice --to bob --json --amount {amount} --reference {reference} --receipt paid");
         let id = rig.run(&pay).json()["id"].clone();
         rig.wallet("bob", "accept paid --timeout-s 0");
         id
     });
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     let _till = rig.till();
     rig.assert_paid_back(&[(text(&ids[0]), 99)]);
+}
+
+#[test]
+fn two_hundred_terminals_share_an_account_and_each_sale_is_one_payment() {
+    const TERMINALS: u64 = 200;
+    let mut rig = Rig::whole();
+    rig.wallet("bob", "terminal --out wallets/counter");
+    rig.kill(Role::Bank, 1..2);
+    let sell = |number: u64| {
+        let folder = rig.devnet.wallet(&format!("counter-{number}"));
+        fs::create_dir(&folder).unwrap();
+        fs::copy(rig.devnet.wallet("counter").join("terminal.toml"), folder.join("terminal.toml")).unwrap();
+        let line =
+            format!("request --dir . --name counter-{number} --amount 5 --reference sale-{number} --json");
+        let id = rig.pay_bob(5 * number, 5, reference(&rig.run(&line).json()));
+        assert_eq!(rig.run(&format!("{line} --wait")).json()["id"], id);
+    };
+    std::thread::scope(|scope| {
+        (0..4).for_each(|first| _ = scope.spawn(move || (first..TERMINALS).step_by(4).for_each(sell)));
+    });
+    rig.run("pay --dir . --from counter --to alice --amount 1").expect(2);
+    rig.restart(Role::Bank, 1..2);
+    rig.assert_spendable("bob", START + 5 * TERMINALS);
+    rig.assert_audit(TERMINALS);
 }

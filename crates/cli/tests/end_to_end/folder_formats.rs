@@ -21,7 +21,10 @@ fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 fn assert_refused(folder: &Path, mut refusal: impl FnMut() -> String) {
     let mut assert_taken_for = |other: u64| {
         let (before, said) = (contents(folder), refusal());
-        assert!(said.contains(&format!("is in format {other}, and this program reads format {FORMAT}")), "{said}");
+        assert!(
+            said.contains(&format!("is in format {other}, and this program reads format {FORMAT}")),
+            "{said}"
+        );
         assert!(contents(folder) == before, "{folder:?} was changed");
     };
     let mark = |format: u64| folder.join(format!("FORMAT-{format}"));
@@ -30,7 +33,8 @@ fn assert_refused(folder: &Path, mut refusal: impl FnMut() -> String) {
         assert_taken_for(other);
         fs::rename(mark(other), mark(FORMAT)).unwrap();
     }
-    let marks: Vec<_> = contents(folder).into_keys().filter(|it| it.ends_with(format!("FORMAT-{FORMAT}"))).collect();
+    let marks: Vec<_> =
+        contents(folder).into_keys().filter(|it| it.ends_with(format!("FORMAT-{FORMAT}"))).collect();
     marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
     assert_taken_for(1);
     marks.iter().for_each(|mark| fs::write(mark, []).unwrap());

@@ -3,9 +3,9 @@
 mod amendments;
 mod disks;
 mod forwarding;
-// mod pay_backs;
+mod pay_backs;
 mod releases;
-// mod requests;
+mod requests;
 
 use std::path::Path;
 use std::sync::Arc;

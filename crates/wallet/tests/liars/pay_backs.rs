@@ -2,10 +2,11 @@
 
 use axum::Json;
 use parking_lot::Mutex;
+use tallyline_payer::Entry;
 use tallyline_protocol::{Allowance, BankIndex, Offset, SignedAmendment, Stamp, Timestamp};
 use tallyline_service::api::archive::{Amended, Status};
 use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Declined, Disposition, Entry, Paid, Refund, Requests};
+use tallyline_wallet::{Declined, Paid, Refund};
 
 use super::*;
 
@@ -45,7 +46,7 @@ async fn a_till_pays_back_to_another_bank_only_once_its_own_is_resumed() {
         (tokio::sync::mpsc::unbounded_channel(), newest.clone(), newest.clone());
     let list = async move || {
         _ = asks.send(());
-        Json([Amended::from(&*listed.lock())])
+        Json([Amended::from((BankIndex(0), &*listed.lock()))])
     };
     let routes = Router::new()
         .route("/v1/amendments", axum::routing::get(list))
@@ -187,8 +188,8 @@ async fn a_refund_waits_for_what_the_wallet_has_cancelled() {
     let disk = Arc::new(RealDisk::open(folder.path().join("log")).unwrap());
     let mut log = Log::open(disk, Default::default()).unwrap();
     let proof = ProofFile::Receipt(receipt(&sample, cancel, QUORUM)).encode(network);
-    log.append(&wire::encode(&Entry::Added(cancel.into())), &[&[]]).unwrap();
-    log.append(&wire::encode(&Entry::Confirmed(cancel.id(network), Sample::EPOCH)), &[&proof]).unwrap();
+    log.append(&wire::encode(&Entry::Signed(cancel.into())), &[&[]]).unwrap();
+    log.append(&wire::encode(&Entry::Confirmed(cancel.id(network))), &[&proof]).unwrap();
     log.sync().unwrap();
     drop(log);
 
@@ -212,7 +213,7 @@ async fn a_stale_archive_that_answers_first_does_not_hide_a_later_suspension() {
     let mut file = sample.network.file().clone();
     file.amendments.push(amendment(1));
     for (version, delay) in [(2, Duration::ZERO), (3, Duration::from_millis(30))] {
-        let (listed, given) = (Amended::from(&amendment(version)), amendment(version));
+        let (listed, given) = (Amended::from((BankIndex(0), &amendment(version))), amendment(version));
         let give = async move || {
             tokio::time::sleep(delay).await;
             Json(given)
@@ -231,11 +232,13 @@ async fn a_stale_archive_that_answers_first_does_not_hide_a_later_suspension() {
     assert!(refuses().await || refuses().await || refuses().await);
 }
 
-/// No keep gets a quorum, and each would wait for longer than the test. The two overlap, and begin again as soon as they fail.
+/// No pay-back gets a quorum. The two overlap, and begin again as soon as they fail.
 #[tokio::test]
 async fn a_till_whose_work_never_ends_lets_its_owner_into_the_wallet_and_then_goes_on() {
     let (sample, [purse, folder]) = (Sample::new(1, 6), [(); 2].map(|()| tempfile::tempdir().unwrap()));
-    let network = Arc::new(Network::new(with_bank(&sample, 0).await).unwrap());
+    let mut file = with_bank(&sample, 0).await;
+    let network = Arc::new(Network::new(file.clone()).unwrap());
+    file.archives.push(archive_at(serve("[]".to_owned()).await));
     let (votes, (sends, mut sent)) = (Arc::new(Mutex::new(QUORUM - 1)), tokio::sync::watch::channel(false));
     let (voters, given) = (sample.clone(), votes.clone());
     let route = gateway(move |payment| {
@@ -244,25 +247,19 @@ async fn a_till_whose_work_never_ends_lets_its_owner_into_the_wallet_and_then_go
     });
     let options = WalletOptions { routes: vec![route.await], patience: 10 * PATIENCE, ..Default::default() };
     Wallet::create(&purse, sample.account(0).bank, &sample.wallet(0)).unwrap();
-    let (requests, purse) =
-        (Requests::new(&folder, network.clone(), sample.account(0)), purse.path().to_owned());
+    let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(0), 0).unwrap();
+    let purse = purse.path().to_owned();
     let open = move || Wallet::open(purse.clone(), network.clone(), options.clone());
-    requests.use_wallet(open.clone());
+    till.pay_back_with(open.clone());
 
-    let mut sales = Vec::new();
-    for (payer, label) in [(1, "tea"), (2, "cake")] {
-        // It outlasts the date of a sample's votes.
-        let life = Sample::EPOCH.since(SystemClock.now()) + 10 * PATIENCE;
-        let reference = requests.open(Amount(5), label, life).await.unwrap().reference;
-        let (sale, requests) =
-            (paid(&sample, Terms { reference, ..sample.terms(payer, 0, 0, 5) }, payer), requests.clone());
-        sales.push(tokio::spawn(async move {
-            while requests.disposition(&sale).await.unwrap() != Disposition::Paid {}
-        }));
+    let reference = till.requests().open(Amount(5), "tea", PATIENCE).await.unwrap().reference;
+    for payer in [1, 2] {
+        let wrong = paid(&sample, Terms { reference, ..sample.terms(payer, 0, 0, 1) }, payer);
+        till.accept(&ProofFile::Receipt(wrong.receipt).encode(&sample.network)).await.unwrap();
         timeout(PATIENCE, sent.wait_for(|&it| it)).await.unwrap().unwrap();
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     timeout(PATIENCE, async { while open().await.is_err() {} }).await.expect("the owner is let in");
     *votes.lock() = QUORUM;
-    timeout(PATIENCE, futures_util::future::try_join_all(sales)).await.unwrap().unwrap();
+    timeout(PATIENCE, till.paid_back()).await.unwrap();
 }

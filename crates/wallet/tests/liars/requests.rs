@@ -1,99 +1,94 @@
-//! Payment requests, against archives that lag or hide, and receipts whose votes lie around the expiry.
+//! Payment requests, against archives that are down, lag, hide or lie, and tills whose disks go back.
+
+use std::collections::HashMap;
 
 use axum::Json;
+use axum::routing::get;
 use parking_lot::Mutex;
-use tallyline_protocol::{Endorsement, Keep, Part, PaymentRequest, Stamp, Timestamp};
-use tallyline_service::api::archive::{History, Proof};
-use tallyline_wallet::{Disposition, Holdup, Paid, Refund, RequestState, Requests};
+use tallyline_protocol::{Expiry, PayBack, PaymentRequest, RequestReference};
+use tallyline_service::api::archive::{self, Awaited, History, Proof};
+use tallyline_wallet::{Disposition, Holdup, Paid, RequestState, Requests};
 
 use super::*;
 
 const PRICE: Amount = Amount(5);
-const FOREVER: Timestamp = Timestamp(u64::MAX >> 12);
+const LONG: Duration = Duration::from_secs(600);
 
-/// What one archive says. With no `caught_up_to` it is down.
+/// What one archive says.
 #[derive(Default)]
 struct Shown {
+    is_up: bool,
     receipts: Vec<Receipt>,
-    caught_up_to: Option<Timestamp>,
-    horizon: Option<Timestamp>,
-    /// If there is one, its list has a second page, which is caught up only to this.
-    pending_since: Option<Timestamp>,
-    /// If there is one, a search for the right payments is caught up only to this.
-    held_at: Option<Timestamp>,
-    /// The queries that it has been asked, without their references and pages.
-    asked: Vec<String>,
-    /// How long it takes over a receipt.
+    /// Without this, it signs that any request has expired.
+    waits_for: Option<Awaited>,
+    /// The archive whose key it signs with, if not its own.
+    signs_as: Option<usize>,
+    /// How long it takes over a statement.
     delay: Duration,
     /// How many receipts it has been asked for.
     fetched: usize,
 }
 
-/// Wallet 0's till, with two archives that are down until they are told otherwise. Only the till's folder is ever put back
-/// here: `copies.rs` shows that an old wallet comes to the same keep.
+/// Wallet 0's till, with three archives that are down until they are told otherwise.
 struct Shop {
     sample: Sample,
     network: Arc<Network>,
     folder: tempfile::TempDir,
-    archives: [Arc<Mutex<Shown>>; 2],
+    archives: [Arc<Mutex<Shown>>; 3],
     wallet: Wallet,
     _purse: tempfile::TempDir,
 }
 
+/// It lists every receipt for any search, one to a page, so the till must page and must choose for itself.
+fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> Router {
+    type Parameters = Query<HashMap<String, String>>;
+    let up = |shown: &Shown| shown.is_up.then_some(()).ok_or(Problem::unavailable("catching_up", "later"));
+    let (own, listed) = (sample.clone(), shown.clone());
+    let list = async move |Query(query): Parameters| {
+        let (shown, at) = (listed.lock(), query.get("cursor").map_or(0, |it| it.parse().unwrap()));
+        let payments = Vec::from_iter(shown.receipts.get(at).map(|it| disks::status(&own, it.payment())));
+        let next = (at + 1 < shown.receipts.len()).then(|| (at + 1).to_string());
+        up(&shown).map(|()| Json(History { payments, next, caught_up_to: Sample::EPOCH, horizon: None }))
+    };
+    let (network, held) = (sample.network.clone(), shown.clone());
+    let receipt = async move |axum::extract::Path(id): axum::extract::Path<String>| {
+        let mut shown = held.lock();
+        shown.fetched += 1;
+        let receipt = shown.receipts.iter().find(|it| it.payment().id(&network).to_string() == id);
+        Json(Proof { proof: Base64(ProofFile::Receipt(receipt.unwrap().clone()).encode(&network)) })
+    };
+    let (sample, shown) = (sample.clone(), shown.clone());
+    let expiry = async move |Query(query): Parameters| {
+        let delay = shown.lock().delay;
+        tokio::time::sleep(delay).await;
+        let (shown, reference) =
+            (shown.lock(), Reference::new(&hex::decode(&query["reference"]).unwrap()).unwrap());
+        let request = PaymentRequest::named(sample.account(0), PRICE, reference).unwrap();
+        let heads = (0..QUORUM)
+            .map(|validator| sample.record(validator, None, request.expires_at + LONG, Vec::new()).seal);
+        let key = sample.archive_key(shown.signs_as.unwrap_or(index) as u64);
+        let statement =
+            Base64(wire::encode(&Expiry::of(&request, heads.collect()).sign(&sample.network, &key)));
+        let open = shown.waits_for.map(|waits_for| archive::RequestState::Open { waits_for });
+        up(&shown).map(|()| Json(open.unwrap_or(archive::RequestState::Expired { statement })))
+    };
+    Router::new()
+        .route("/v1/amendments", get(async || "[]"))
+        .route("/v1/expiry", get(expiry))
+        .route("/v1/payments", get(list))
+        .route("/v1/payments/{id}/receipt", get(receipt))
+}
+
 impl Shop {
     async fn new() -> Self {
-        Self::with_votes(QUORUM, PATIENCE).await
-    }
-
-    /// Its wallet gets so many votes for whatever it signs.
-    async fn with_votes(votes: u16, patience: Duration) -> Self {
-        let (sample, archives) = (Sample::new(1, 6), <[Arc<Mutex<Shown>>; 2]>::default());
-        let mut file = with_bank(&sample, 0).await;
-        for shown in &archives {
-            let (own, listed) = (sample.clone(), shown.clone());
-            let list = async move |Query(query): Query<std::collections::HashMap<String, String>>| {
-                let mut shown = listed.lock();
-                let part = |name| Some(format!("{name}={}", query.get(name)?));
-                shown.asked.push(
-                    Vec::from_iter(["payee", "amount", "cancels_of"].into_iter().filter_map(part)).join("&"),
-                );
-                let named = |it: &&Payment| hex::encode(it.terms.reference.as_bytes()) == query["reference"];
-                let payments = shown.receipts.iter().map(Receipt::payment).filter(named);
-                let payments = payments.map(|it| disks::status(&own, it)).collect();
-                let pending_since = shown.pending_since.filter(|_| query.contains_key("cursor"));
-                let next = (shown.pending_since != pending_since).then(|| "1-1".to_owned());
-                let page = |caught_up_to| {
-                    let held_at = shown.held_at.filter(|_| query.contains_key("payee"));
-                    let caught_up_to = pending_since.or(held_at).unwrap_or(caught_up_to);
-                    Json(History { payments, next, caught_up_to, horizon: shown.horizon })
-                };
-                shown.caught_up_to.map(page).ok_or(Problem::unavailable("catching_up", "later"))
-            };
-            let (network, shown) = (sample.network.clone(), shown.clone());
-            let receipt = async move |axum::extract::Path(id): axum::extract::Path<String>| {
-                let delay = {
-                    let mut shown = shown.lock();
-                    shown.fetched += 1;
-                    shown.delay
-                };
-                tokio::time::sleep(delay).await;
-                let shown = shown.lock();
-                let receipt = shown.receipts.iter().find(|it| it.payment().id(&network).to_string() == id);
-                Json(Proof { proof: Base64(ProofFile::Receipt(receipt.unwrap().clone()).encode(&network)) })
-            };
-            let routes = Router::new()
-                .route("/v1/amendments", axum::routing::get(async || "[]"))
-                .route("/v1/payments", axum::routing::get(list))
-                .route("/v1/payments/{id}/receipt", axum::routing::get(receipt));
-            file.archives.push(archive_at(serve_routes(routes).await));
+        let (sample, archives) = (Sample::new(1, 6), <[Arc<Mutex<Shown>>; 3]>::default());
+        let (mut file, purse) = (with_bank(&sample, 0).await, tempfile::tempdir().unwrap());
+        for (index, shown) in archives.iter().enumerate() {
+            let served = archive_at(serve_routes(archive_routes(&sample, index, shown)).await);
+            file.archives.push(ServiceInfo { link_key: sample.archive_key(index as u64).public(), ..served });
         }
-        let (purse, routes) =
-            (tempfile::tempdir().unwrap(), vec![voting_gateway(sample.clone(), votes).await]);
-        Wallet::create(&purse, sample.account(0).bank, &sample.wallet(0)).unwrap();
-        let network = Arc::new(Network::new(with_bank(&sample, 0).await).unwrap());
-        let options = WalletOptions { routes, patience, ..WalletOptions::default() };
         Self {
-            wallet: Wallet::open(&purse, network, options).await.unwrap(),
+            wallet: wallet(&sample, purse.path(), 0, voting_gateway(sample.clone(), QUORUM).await).await,
             _purse: purse,
             sample,
             network: Arc::new(Network::new(file).unwrap()),
@@ -102,25 +97,37 @@ impl Shop {
         }
     }
 
-    fn keyless(&self) -> Requests {
-        Requests::new(&self.folder, self.network.clone(), self.sample.account(0))
-    }
-
     fn requests(&self) -> Requests {
-        let (requests, wallet) = (self.keyless(), self.wallet.clone());
+        let (requests, wallet) =
+            (Requests::new(&self.folder, self.network.clone(), self.sample.account(0)), self.wallet.clone());
         requests.use_wallet(move || std::future::ready(Ok(wallet.clone())));
         requests
     }
 
     fn till(&self) -> Till {
-        Till::open(&self.folder, self.network.clone(), self.sample.account(0), 0).unwrap()
+        let (mut till, wallet) = (
+            Till::open(&self.folder, self.network.clone(), self.sample.account(0), 0).unwrap(),
+            self.wallet.clone(),
+        );
+        till.pay_back_with(move || std::future::ready(Ok(wallet.clone())));
+        till
+    }
+
+    /// Runs the till until it has taken these receipts and owes nothing.
+    async fn take(&self, payments: &[&Paid]) {
+        let mut till = self.till();
+        for paid in payments {
+            till.accept(&self.file(paid)).await.unwrap();
+        }
+        timeout(PATIENCE, till.paid_back()).await.unwrap();
+        till.close().await;
     }
 
     /// The result puts it back, as often as it is called.
     fn snapshot(&self) -> impl Fn() {
         let snapshot = tempfile::tempdir().unwrap();
-        copy("-al", self.folder.path(), snapshot.path());
-        move || copy("-al", snapshot.path(), self.folder.path())
+        copy(self.folder.path(), snapshot.path());
+        move || copy(snapshot.path(), self.folder.path())
     }
 
     async fn disposition(&self, paid: &Paid) -> Disposition {
@@ -135,27 +142,40 @@ impl Shop {
         self.requests().state(request.reference).await.unwrap()
     }
 
-    /// The right payment, with so many of its five votes an hour before the expiry, and the rest at it.
-    fn pay(&self, request: &PaymentRequest, before: u16) -> Paid {
-        self.pay_from(1, request, before)
-    }
-
-    /// The higher the payer's number, the earlier its votes.
-    fn pay_from(&self, payer: u64, request: &PaymentRequest, before: u16) -> Paid {
-        let terms = Terms { reference: request.reference, ..self.sample.terms(payer, 0, 0, PRICE.0) };
-        let bundle = Bundle::new(&self.network, vec![terms.sign(&self.network, &self.sample.wallet(payer))]);
-        let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
-        let at =
-            |voter| Timestamp(request.expires_at.0 - if voter < before { payer * 3_600_000_000 } else { 0 });
-        let votes = (0..QUORUM).map(|voter| self.sample.vote(voter, 0, at(voter), &stamp)).collect();
-        let parts = vec![Part { place: bundle.place(0), votes }];
-        let receipt = Receipt(Endorsement { payment: bundle.payments()[0], parts });
+    /// A payment that is right, unless `change` makes it otherwise.
+    fn pay(&self, payer: u64, request: &PaymentRequest, change: impl FnOnce(&mut Terms)) -> Paid {
+        let issued_at = RequestReference::parse(&request.reference).unwrap().opens_at();
+        let mut terms = Terms {
+            reference: request.reference,
+            issued_at,
+            deadline: request.expires_at,
+            ..self.sample.terms(payer, 0, 0, PRICE.0)
+        };
+        change(&mut terms);
+        let receipt = receipt(&self.sample, terms.sign(&self.network, &self.sample.wallet(payer)), QUORUM);
         Paid { confirmation: receipt.verify(&self.network).unwrap(), receipt }
     }
 
-    fn show(&self, archive: usize, receipts: &[&Receipt]) {
-        let receipts = receipts.iter().copied().cloned().collect();
-        *self.archives[archive].lock() = Shown { receipts, caught_up_to: Some(FOREVER), ..Shown::default() };
+    /// These archives are up, and have these payments and all that the wallet has paid back.
+    fn show(&self, archives: std::ops::Range<usize>, payments: &[&Paid]) {
+        let own = self.wallet.payments().into_iter().map(|it| receipt(&self.sample, it.payment, QUORUM));
+        let receipts = Vec::from_iter(payments.iter().map(|it| it.receipt.clone()).chain(own));
+        for archive in &self.archives[archives] {
+            *archive.lock() = Shown { is_up: true, receipts: receipts.clone(), ..Shown::default() };
+        }
+    }
+
+    #[track_caller]
+    fn assert_paid_back(&self, payments: &[&Paid]) {
+        let original =
+            |terms: Terms| (PayBack::from_reference(&terms.reference).unwrap().original, terms.amount);
+        let mut made = Vec::from_iter(self.wallet.payments().iter().map(|it| original(it.payment.terms)));
+        let mut wanted = Vec::from_iter(
+            payments.iter().map(|it| (it.confirmation.id(), it.receipt.payment().terms.amount)),
+        );
+        made.sort();
+        wanted.sort();
+        assert_eq!(made, wanted);
     }
 
     fn file(&self, paid: &Paid) -> Vec<u8> {
@@ -163,381 +183,282 @@ impl Shop {
     }
 }
 
-/// Leaves `to` with just what `from` has. With `-al` they are the very same files, as in a snapshot of a disk.
-fn copy(options: &str, from: &Path, to: &Path) {
+fn right(_: &mut Terms) {}
+
+fn late(terms: &mut Terms) {
+    terms.deadline.0 += 1;
+}
+
+fn short(terms: &mut Terms) {
+    terms.amount.0 -= 1;
+}
+
+fn paid_by(paid: &Paid) -> RequestState {
+    RequestState::Paid(paid.confirmation.id())
+}
+
+/// A till gives the archives only a second, which a busy machine can miss.
+async fn until(holds: impl AsyncFn() -> bool) {
+    timeout(PATIENCE, async { while !holds().await {} }).await.unwrap();
+}
+
+/// Leaves `to` with the very files that `from` has, as in a snapshot of a disk.
+fn copy(from: &Path, to: &Path) {
     std::fs::remove_dir_all(to).unwrap();
-    assert!(std::process::Command::new("cp").arg(options).args([from, to]).status().unwrap().success());
+    assert!(std::process::Command::new("cp").arg("-al").args([from, to]).status().unwrap().success());
 }
 
 #[tokio::test]
-async fn a_request_expires_only_once_an_archive_has_all_of_its_time() {
-    for has_horizon in [false, true] {
-        let shop = Shop::new().await;
-        let request = shop.open(Duration::ZERO).await;
-        assert_eq!(shop.state(&request).await, RequestState::Open);
-        // The last of a payment's votes may come a second after its first.
-        shop.archives[0].lock().caught_up_to = Some(Timestamp(request.expires_at.0 + 999_999));
-        shop.show(1, &[]);
-        shop.archives[1].lock().horizon = Some(request.expires_at);
-        assert_eq!(shop.state(&request).await, RequestState::Open);
-        // If both have lost that history, nobody will ever show more.
-        shop.show(0, &[]);
-        shop.archives[0].lock().horizon = has_horizon.then_some(request.expires_at);
-        assert_eq!(shop.state(&request).await, RequestState::Expired);
-    }
-}
-
-#[tokio::test]
-async fn a_payment_that_is_pending_on_a_later_page_keeps_a_request_open() {
+async fn a_request_expires_only_once_most_archives_have_each_signed_so() {
     let shop = Shop::new().await;
     let request = shop.open(Duration::ZERO).await;
-    shop.show(0, &[]);
-    shop.archives[0].lock().pending_since = Some(Timestamp(request.expires_at.0 - 1));
     assert_eq!(shop.state(&request).await, RequestState::Open);
+    shop.show(0..1, &[]);
+    assert_eq!(shop.state(&request).await, RequestState::Open);
+    shop.show(1..3, &[]);
+    shop.archives[1].lock().signs_as = Some(0);
+    shop.archives[2].lock().waits_for = Some(Awaited::History);
+    assert_eq!(shop.state(&request).await, RequestState::Open);
+    shop.show(1..2, &[]);
+    assert_eq!(shop.requests().outcome(request.reference).await.unwrap(), RequestState::Expired);
+    shop.archives.iter().for_each(|it| it.lock().is_up = false);
+    assert_eq!(shop.state(&request).await, RequestState::Expired);
 }
 
 #[tokio::test]
-async fn a_request_that_a_pending_payment_holds_says_so_at_once_and_holds_up_no_other() {
+async fn a_request_that_cannot_end_says_why_and_holds_up_no_other() {
     let shop = Shop::new().await;
     let (requests, request) = (shop.requests(), shop.open(Duration::ZERO).await);
-    let holdup = async || {
-        loop {
-            assert_eq!(requests.state(request.reference).await.unwrap(), RequestState::Open);
-            if let Some(holdup) = requests.holdup(request.reference) {
-                return holdup;
-            }
-        }
+    let says = async |holdup| {
+        assert_eq!(requests.state(request.reference).await.unwrap(), RequestState::Open);
+        requests.holdup(request.reference) == Some(holdup)
     };
-    assert_eq!(timeout(PATIENCE, holdup()).await, Ok(Holdup::Archives));
-    shop.show(0, &[]);
-    shop.archives[0].lock().held_at = Some(request.expires_at);
-    assert_eq!(holdup().await, Holdup::Payment);
-    assert_eq!(shop.archives[0].lock().asked.len(), 4, "two rounds of two searches");
+    assert!(says(Holdup::Archives).await);
+    shop.show(0..1, &[]);
+    shop.archives[0].lock().waits_for = Some(Awaited::Validators);
+    assert!(says(Holdup::Archives).await, "one archive may lie");
+    shop.show(0..3, &[]);
+    for (awaited, holdup) in [(Awaited::Validators, Holdup::Validators), (Awaited::Payment, Holdup::Payment)]
+    {
+        shop.archives[1..].iter().for_each(|it| it.lock().waits_for = Some(awaited));
+        until(async || says(holdup).await).await;
+    }
 
-    let other = requests.open(PRICE, "cake", PATIENCE * 10).await.unwrap();
-    assert_eq!(shop.disposition(&shop.pay(&other, QUORUM)).await, Disposition::Paid);
-    shop.show(0, &[]);
-    assert_eq!(requests.state(request.reference).await.unwrap(), RequestState::Expired);
+    let other = requests.open(PRICE, "cake", LONG).await.unwrap();
+    assert_eq!(shop.disposition(&shop.pay(1, &other, right)).await, Disposition::Paid);
+    shop.show(0..3, &[]);
+    assert_eq!(requests.outcome(request.reference).await.unwrap(), RequestState::Expired);
     assert_eq!(requests.holdup(request.reference), None);
 }
 
-/// The receipts take longer than one attempt lasts: together, or each alone. One that is too slow is asked for twice.
+/// Each statement takes longer than the first attempt lasts.
 #[tokio::test]
-async fn late_payments_at_a_slow_archive_keep_no_request_open() {
-    let expires = async |payers: u64, delay_ms, fetches| {
-        let shop = Shop::new().await;
-        let request = shop.open(Duration::ZERO).await;
-        let late = Vec::from_iter((1..=payers).map(|payer| shop.pay_from(payer, &request, 0).receipt));
-        shop.show(0, &Vec::from_iter(&late));
-        shop.archives[0].lock().delay = Duration::from_millis(delay_ms);
-        let outcome = timeout(PATIENCE, shop.requests().outcome(request.reference)).await;
-        assert_eq!(outcome.unwrap().unwrap(), RequestState::Expired);
-        assert!(shop.archives[0].lock().fetched <= fetches);
-    };
-    // Each has room for one more, on a busy machine.
-    tokio::join!(expires(20, 200, 21), expires(1, 3200, 3));
-}
-
-#[tokio::test]
-async fn a_till_fetches_no_receipt_that_an_earlier_run_has_had() {
+async fn neither_late_payments_nor_slow_archives_keep_a_request_open() {
     let shop = Shop::new().await;
     let request = shop.open(Duration::ZERO).await;
-    let late = shop.pay(&request, 0);
-    assert_eq!(shop.disposition(&late).await, Disposition::Undecided);
-    shop.show(0, &[&late.receipt]);
-    assert_eq!(shop.state(&request).await, RequestState::Expired);
-    assert_eq!(shop.archives[0].lock().fetched, 0);
+    let payments = Vec::from_iter((1..=20).map(|payer| shop.pay(payer, &request, late)));
+    shop.show(0..2, &Vec::from_iter(&payments));
+    shop.archives.iter().for_each(|it| it.lock().delay = Duration::from_millis(3200));
+    let outcome = timeout(PATIENCE, shop.requests().outcome(request.reference)).await;
+    assert_eq!(outcome.unwrap().unwrap(), RequestState::Expired);
+    assert!(shop.archives.iter().all(|it| it.lock().fetched == 0));
 }
 
 #[tokio::test]
-async fn a_till_asks_only_for_the_right_payments_and_its_own_keeps() {
+async fn no_archive_ends_a_request_before_its_expiry_or_pays_it_with_too_few_votes() {
     let shop = Shop::new().await;
-    let (request, account) = (shop.open(Duration::ZERO).await, shop.sample.account(0));
-    shop.show(0, &[]);
-    assert_eq!(shop.state(&request).await, RequestState::Expired);
-    let asked = std::collections::BTreeSet::from_iter(shop.archives[0].lock().asked.clone());
-    assert_eq!(asked, [format!("payee={account}&amount=5"), format!("cancels_of={account}")].into());
-}
-
-#[tokio::test]
-async fn no_archive_ends_a_request_before_its_expiry() {
-    let shop = Shop::new().await;
-    let request = shop.open(PATIENCE * 10).await;
-    let keep = Keep::of(None, &request.reference).unwrap().reference();
-    let terms = Terms { reference: keep, ..shop.sample.terms(0, 0, 0, 1) };
-    let forged = receipt(&shop.sample, terms.sign(&shop.network, &shop.sample.wallet(1)), QUORUM);
-    (0..2).for_each(|archive| shop.show(archive, &[&forged]));
+    let request = shop.open(LONG).await;
+    let mut forged = shop.pay(1, &request, right);
+    forged.receipt.0.parts[0].votes.pop();
+    shop.show(0..3, &[]);
+    assert_eq!(shop.state(&request).await, RequestState::Open);
+    shop.show(0..3, &[&forged]);
     assert_eq!(shop.state(&request).await, RequestState::Open);
 }
 
 #[tokio::test]
-async fn a_payment_that_is_not_late_pays_by_a_keep_whenever_it_is_heard() {
-    for before in 0..=QUORUM {
-        let shop = Shop::new().await;
-        let request = shop.open(Duration::ZERO).await;
-        let paid = shop.pay(&request, before);
-        shop.show(0, &[&paid.receipt]);
-        let keyless = shop.keyless();
-        assert_eq!(keyless.disposition(&paid).await.unwrap(), Disposition::Undecided);
-        assert!(matches!(keyless.pay_back(&paid).await, Err(Error::Undecided(_))));
-        let (state, disposition) = match before {
-            0 | 1 => (RequestState::Expired, Disposition::Late),
-            _ => (RequestState::Paid(paid.confirmation.id()), Disposition::Paid),
-        };
-        assert_eq!((shop.state(&request).await, shop.disposition(&paid).await), (state, disposition));
-        assert_eq!(shop.wallet.payments().len(), 1);
-    }
-}
-
-/// Another copy's keep could still win against it.
-#[tokio::test]
-async fn a_keep_with_no_receipt_ends_no_request() {
-    for before in [0, QUORUM] {
-        let shop = Shop::with_votes(QUORUM - 1, Duration::from_millis(100)).await;
-        let request = shop.open(Duration::ZERO).await;
-        shop.show(0, &[&shop.pay(&request, before).receipt]);
-        while shop.wallet.payments().is_empty() {
-            assert_eq!(shop.state(&request).await, RequestState::Open);
-        }
-    }
+async fn a_terminal_judges_by_the_receipt_alone_and_nothing_is_signed() {
+    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let (request, terminal) = (
+        shop.open(Duration::ZERO).await,
+        Requests::new(&folder, shop.network.clone(), shop.sample.account(0)),
+    );
+    terminal.use_secret(shop.requests().terminal().await.unwrap().request_secret).unwrap();
+    let judged =
+        async |change: fn(&mut Terms)| terminal.disposition(&shop.pay(1, &request, change)).await.unwrap();
+    assert_eq!(judged(late).await, Disposition::Late);
+    assert_eq!(judged(|terms| terms.issued_at.0 -= 1).await, Disposition::Late);
+    assert_eq!(
+        judged(short).await,
+        Disposition::Unrequested,
+        "only the till that has the request knows its amount"
+    );
+    assert_eq!(shop.disposition(&shop.pay(1, &request, short)).await, Disposition::WrongAmount);
+    assert_eq!(judged(right).await, Disposition::Paid);
+    shop.assert_paid_back(&[]);
 }
 
 #[tokio::test]
-async fn money_that_the_merchant_has_refunded_pays_no_request() {
+async fn a_refunded_sale_is_shown_with_what_has_gone_back_and_a_second_payment_then_stays() {
+    let shop = Shop::new().await;
+    let (requests, request) = (shop.requests(), shop.open(LONG).await);
+    let [first, second] = [1, 2].map(|payer| shop.pay(payer, &request, right));
+    shop.wallet.receipt(shop.wallet.begin_refund(&first, Default::default()).await.unwrap()).await.unwrap();
+    let reference = PayBack { original: second.confirmation.id(), number: 0 }.reference();
+    shop.show(0..3, &[&first, &shop.pay(3, &request, |terms| terms.reference = reference)]);
+    until(async || {
+        shop.state(&request).await == paid_by(&first)
+            && requests.returned(request.reference).await.unwrap() == PRICE
+    })
+    .await;
+
+    shop.take(&[&first, &second]).await;
+    shop.assert_paid_back(&[&first]);
+    assert_eq!(shop.state(&request).await, paid_by(&second));
+    assert_eq!(requests.returned(request.reference).await.unwrap(), Amount(0), "a stranger cannot pay back");
+}
+
+#[tokio::test]
+async fn a_sale_does_not_expire_when_a_snapshot_and_one_archive_hide_it() {
     let shop = Shop::new().await;
     let request = shop.open(Duration::ZERO).await;
-    let paid = shop.pay(&request, QUORUM);
-    shop.wallet.begin_refund(&paid, Refund::default()).await.unwrap();
-    shop.show(0, &[&paid.receipt]);
-    assert_eq!(shop.state(&request).await, RequestState::Expired);
-}
-
-/// A till that was off, and was never paid, is in just this state.
-#[tokio::test]
-async fn a_sale_does_not_expire_when_a_snapshot_and_the_archives_hide_it() {
-    let shop = Shop::new().await;
-    let request = shop.open(Duration::ZERO).await;
-    let (put_back, sale) = (shop.snapshot(), shop.pay(&request, 2));
+    let (put_back, sale) = (shop.snapshot(), shop.pay(1, &request, right));
     assert_eq!(shop.disposition(&sale).await, Disposition::Paid);
     put_back();
-    (0..2).for_each(|archive| shop.show(archive, &[]));
+    shop.show(0..1, &[]);
     assert_eq!(shop.state(&request).await, RequestState::Open);
-    // Even this receipt of it, which is late, changes nothing.
-    shop.show(1, &[&shop.pay(&request, 1).receipt]);
-    assert_eq!(shop.state(&request).await, RequestState::Paid(sale.confirmation.id()));
+    shop.show(1..2, &[&shop.pay(2, &request, late), &sale]);
+    shop.archives[1].lock().waits_for = Some(Awaited::Payment);
+    assert_eq!(shop.requests().outcome(request.reference).await.unwrap(), paid_by(&sale));
     assert!(shop.requests().pay_back(&sale).await.unwrap().is_none());
 }
 
-/// The lost run had passed the expiry, and returned the payment. The archives hide that, and the request has time left again.
+/// The second request really has expired unpaid, but the first paid the order.
 #[tokio::test]
-async fn a_clock_that_goes_back_with_the_disk_makes_no_returned_payment_a_sale() {
+async fn a_paid_order_that_a_backup_lacks_is_paid_when_it_is_opened_again() {
     let shop = Shop::new().await;
-    let (put_back, request) = (shop.snapshot(), shop.open(Duration::ZERO).await);
-    let paid = shop.pay(&request, QUORUM);
-    shop.show(0, &[]);
-    assert_eq!(shop.state(&request).await, RequestState::Expired);
-    assert!(shop.requests().pay_back(&paid).await.unwrap().is_some());
+    let (put_back, request) = (shop.snapshot(), shop.open(LONG).await);
+    let sale = shop.pay(1, &request, right);
     put_back();
-    assert_eq!(shop.open(PATIENCE * 10).await.reference, request.reference);
-    (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
-    assert_eq!(shop.disposition(&paid).await, Disposition::Late);
-    assert_eq!(shop.state(&request).await, RequestState::Expired, "paid with no money");
+    shop.show(0..1, &[]);
+    shop.show(1..2, &[&sale]);
+    let again = shop.requests().open(PRICE, " tea\r\n", Duration::ZERO).await.unwrap();
+    assert_eq!(shop.requests().outcome(again.reference).await.unwrap(), paid_by(&sale));
+    put_back();
+    assert_eq!(shop.requests().open_until(PRICE, "tea", request.expires_at, LONG).await.unwrap(), request);
+    let early = shop.requests().open_until(PRICE, "tea", request.expires_at, PATIENCE).await;
+    assert!(matches!(early, Err(Error::LifetimeTooShort(_))));
 }
 
 #[tokio::test]
-async fn a_request_that_a_backup_lacks_is_opened_again_with_its_outcome() {
-    for before in [0, QUORUM] {
-        let shop = Shop::new().await;
-        let (put_back, request) = (shop.snapshot(), shop.open(Duration::ZERO).await);
-        let paid = shop.pay(&request, before);
-        shop.show(0, &[&paid.receipt]);
-        let outcome = shop.requests().outcome(request.reference).await.unwrap();
-        put_back();
-        let keep = receipt(&shop.sample, shop.wallet.payments()[0].payment, QUORUM);
-        shop.show(0, &[if before == 0 { &keep } else { &paid.receipt }]);
-        assert_eq!(shop.state(&shop.open(PATIENCE * 10).await).await, outcome);
+async fn what_has_gone_back_is_neither_a_sale_nor_a_gift_to_a_till_that_has_lost_its_request() {
+    let shop = Shop::new().await;
+    let (put_back, request) = (shop.snapshot(), shop.open(LONG).await);
+    let (too_late, too_little) = (shop.pay(1, &request, late), shop.pay(2, &request, short));
+    shop.take(&[&too_late, &too_little]).await;
+    shop.assert_paid_back(&[&too_late, &too_little]);
+    put_back();
+    assert_eq!(shop.disposition(&too_late).await, Disposition::Late);
+    shop.show(0..3, &[&too_late, &too_little]);
+    until(async || shop.disposition(&too_little).await == Disposition::WrongAmount).await;
+    assert_eq!(shop.state(&shop.open(LONG).await).await, RequestState::Open);
+    let mut till = shop.till();
+    till.accept(&shop.file(&too_little)).await.unwrap();
+    assert_eq!(till.next().await.unwrap().returned, Some(Amount(4)));
+}
+
+/// With no archive to ask, only the wallet stands between the second run and returning both.
+#[tokio::test]
+async fn of_two_right_payments_one_stays_though_a_snapshot_hears_them_in_the_other_order() {
+    let shop = Shop::new().await;
+    let request = shop.open(LONG).await;
+    let (put_back, [sale, other]) = (shop.snapshot(), [1, 2].map(|payer| shop.pay(payer, &request, right)));
+    shop.take(&[&sale, &other]).await;
+    shop.assert_paid_back(&[&other]);
+    put_back();
+    let (mut till, wrong) = (shop.till(), shop.pay(3, &request, short));
+    for paid in [&other, &sale, &wrong] {
+        till.accept(&shop.file(paid)).await.unwrap();
+        assert_eq!(till.next().await.unwrap().returned, None);
+    }
+    // Pay-backs are tried in order, so by then the sale's has been.
+    while !shop.wallet.payments().iter().any(|it| it.payment.terms.amount < PRICE && it.state.is_settled()) {
+        tokio::time::sleep(tallyline_wallet::POLL).await;
+    }
+    shop.show(0..3, &[]);
+    timeout(PATIENCE, till.paid_back()).await.unwrap();
+    shop.assert_paid_back(&[&other, &wrong]);
+    assert_eq!(shop.state(&request).await, paid_by(&sale));
+}
+
+#[tokio::test]
+async fn a_payment_that_was_saved_pays_its_request_however_late_that_is_asked_and_is_not_fetched_again() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    let paid = shop.pay(1, &request, right);
+    shop.take(&[&paid]).await;
+    for listed in [&[][..], &[&paid]] {
+        shop.show(0..3, listed);
+        assert_eq!(shop.state(&request).await, paid_by(&paid));
+        assert!(shop.archives.iter().all(|it| it.lock().fetched == 0));
     }
 }
 
-/// It had four votes at the expiry, and its fifth long after.
 #[tokio::test]
-async fn a_payment_that_is_confirmed_after_its_request_has_expired_unwatched_goes_back() {
+async fn a_till_that_cannot_write_an_order_takes_no_payment_for_it_and_stops() {
     let shop = Shop::new().await;
-    let request = shop.open(Duration::ZERO).await;
-    shop.show(0, &[]);
-    assert_eq!(shop.state(&request).await, RequestState::Expired);
-    assert!(shop.disposition(&shop.pay(&request, 4)).await.is_paid_back(), "it waits for the merchant");
-}
-
-/// A till that never heard of the first payment is in just this state, and must take the second.
-#[tokio::test]
-async fn a_snapshot_that_reaches_no_archive_names_the_same_payment() {
-    let shop = Shop::new().await;
-    let request = shop.open(PATIENCE * 10).await;
-    let (put_back, [sale, other]) = (shop.snapshot(), [1, 2].map(|it| shop.pay_from(it, &request, QUORUM)));
-    assert_eq!(shop.disposition(&sale).await, Disposition::Paid);
-    put_back();
-    assert_eq!(shop.disposition(&other).await, Disposition::Duplicate, "a second answer");
-    assert_eq!(shop.state(&request).await, RequestState::Open);
-    assert_eq!(shop.disposition(&sale).await, Disposition::Paid);
-    assert_eq!(shop.state(&request).await, RequestState::Paid(sale.confirmation.id()));
-}
-
-#[tokio::test]
-async fn a_payment_that_was_saved_pays_its_request_however_late_that_is_asked() {
-    let shop = Shop::new().await;
-    let request = shop.open(Duration::ZERO).await;
-    let (paid, mut till) = (shop.pay(&request, QUORUM), shop.till());
-    till.accept(&shop.file(&paid)).await.unwrap();
-    till.close().await;
-    (0..2).for_each(|archive| shop.show(archive, &[]));
-    assert_eq!(shop.state(&request).await, RequestState::Paid(paid.confirmation.id()));
-}
-
-#[tokio::test]
-async fn a_till_that_cannot_write_a_request_takes_no_payment_for_it_and_stops() {
-    let (shop, other_disk) = (Shop::new().await, tempfile::tempdir().unwrap());
-    let (mounted, away) = (other_disk.path().join("mounted"), other_disk.path().join("away"));
-    std::fs::create_dir(&mounted).unwrap();
-    shop.requests().mirror_to(&mounted).unwrap();
-    let mut till = shop.till();
-    let request = shop.open(Duration::ZERO).await;
-    std::fs::rename(&mounted, &away).unwrap();
+    let (mut till, request) = (shop.till(), shop.open(Duration::ZERO).await);
+    let orders = files(shop.folder.path()).into_iter().find(|it| it.ends_with(hex::encode("tea"))).unwrap();
+    let (orders, away) = (orders.parent().unwrap(), shop.folder.path().join("away"));
+    std::fs::rename(orders, &away).and_then(|()| std::fs::write(orders, "")).unwrap();
     // The second time, the till has stopped already.
     for _ in 0..2 {
-        let file = shop.file(&shop.pay(&request, QUORUM));
+        let file = shop.file(&shop.pay(1, &request, right));
         assert!(timeout(PATIENCE, till.accept(&file)).await.unwrap().is_err());
     }
     assert!(matches!(till.next().await, Err(Error::TillStopped)));
-    std::fs::rename(&away, &mounted).unwrap();
+    std::fs::remove_file(orders).and_then(|()| std::fs::rename(&away, orders)).unwrap();
     assert_eq!(shop.state(&request).await, RequestState::Open);
 }
 
+/// Another process opens the request, while the till runs or before it starts again.
 #[tokio::test]
-async fn a_mirror_whose_disk_is_not_mounted_is_not_made_anew() {
-    let (shop, [mount_point, disk]) = (Shop::new().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
-    shop.requests().mirror_to(mount_point.path()).unwrap();
-    let request = shop.open(PATIENCE).await;
-    std::fs::rename(&mount_point, &disk).unwrap();
-    std::fs::create_dir(&mount_point).unwrap();
-    let Err(Error::File(mirror, _)) = shop.requests().mirror_to(mount_point.path()) else {
-        panic!("it is made")
-    };
-    assert_eq!(mount_point.path().read_dir().unwrap().count(), 0);
-
-    // Its owner says that the disk is lost.
-    std::fs::create_dir(&mirror).unwrap();
-    shop.requests().mirror_to(mount_point.path()).unwrap();
-    std::fs::remove_dir_all(&shop.folder).unwrap();
-    shop.requests().mirror_to(mount_point.path()).unwrap();
-    assert_eq!(shop.requests().find("tea").await.unwrap(), request);
-}
-
-#[tokio::test]
-async fn no_outcome_changes_when_the_mirror_is_put_back_and_later_the_tills_own_folder_is_lost() {
-    for is_in_the_backup in [false, true] {
-        let (shop, [mirror, backup]) = (Shop::new().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
-        shop.requests().mirror_to(mirror.path()).unwrap();
-        let mut till = shop.till();
-        copy("-a", mirror.path(), backup.path());
-        let request = shop.open(PATIENCE).await;
-        is_in_the_backup.then(|| copy("-a", mirror.path(), backup.path()));
-        let paid = till.accept(&shop.file(&shop.pay(&request, QUORUM))).await.unwrap();
-        assert_eq!(shop.disposition(&paid).await, Disposition::Paid);
-        till.close().await;
-
-        copy("-a", backup.path(), mirror.path());
-        shop.till().close().await;
-        std::fs::remove_dir_all(&shop.folder).unwrap();
-        shop.requests().mirror_to(mirror.path()).unwrap();
-        assert_eq!(shop.open(PATIENCE).await, request);
-        assert_eq!(shop.state(&request).await, RequestState::Paid(paid.confirmation.id()));
-    }
-}
-
-/// The lost folder was all that named the mirror, so the till starts without it, and takes a late payment for a gift.
-#[tokio::test]
-async fn a_till_that_is_given_its_mirror_while_it_runs_drops_no_pay_back() {
-    let (shop, mirror) = (Shop::new().await, tempfile::tempdir().unwrap());
-    shop.requests().mirror_to(mirror.path()).unwrap();
-    let late = shop.pay(&shop.open(Duration::ZERO).await, 0);
-    shop.show(0, &[]);
-    assert_eq!(shop.disposition(&late).await, Disposition::Late);
-    std::fs::remove_dir_all(&shop.folder).unwrap();
-    let (asks, mut asked) = tokio::sync::mpsc::unbounded_channel();
-    let start = || {
-        let (mut till, asks) = (shop.till(), asks.clone());
-        till.pay_back_with(move || {
-            _ = asks.send(());
-            std::future::pending()
-        });
-        till
-    };
-
-    let mut till = start();
-    till.accept(&shop.file(&late)).await.unwrap();
-    till.paid_back().await;
-    shop.requests().mirror_to(mirror.path()).unwrap();
-    let gift = receipt(&shop.sample, shop.sample.payment(2, 0, 0, 1), QUORUM);
-    till.accept(&ProofFile::Receipt(gift).encode(&shop.network)).await.unwrap();
-    tokio::select! {
-        () = till.paid_back() => panic!("it owes nothing while it runs"),
-        _ = asked.recv() => {}
-    }
-    till.close().await;
-
-    let till = start();
-    tokio::select! {
-        () = till.paid_back() => panic!("it owes nothing"),
-        _ = asked.recv() => {}
-    }
-}
-
-#[tokio::test]
-async fn a_label_that_is_opened_again_before_its_mirror_is_named_keeps_the_later_expiry() {
-    let (shop, mirror) = (Shop::new().await, tempfile::tempdir().unwrap());
-    shop.requests().mirror_to(mirror.path()).unwrap();
-    shop.open(Duration::ZERO).await;
-    std::fs::remove_dir_all(&shop.folder).unwrap();
-    let shown = shop.open(PATIENCE * 10).await;
-    shop.requests().mirror_to(mirror.path()).unwrap();
-    shop.show(0, &[]);
-    assert_eq!(shop.state(&shown).await, RequestState::Open);
-    assert_eq!(shop.open(PATIENCE).await, shown);
-}
-
-/// Another process opens the label, while the till runs or before it starts again.
-#[tokio::test]
-async fn a_payment_that_came_before_its_lost_request_was_opened_again_goes_back() {
+async fn a_wrong_amount_that_came_before_its_lost_request_was_opened_again_goes_back() {
     for restarts in [false, true] {
         let shop = Shop::new().await;
-        let put_back = shop.snapshot();
-        let late = shop.pay(&shop.open(Duration::ZERO).await, 0);
+        let (put_back, request) = (shop.snapshot(), shop.open(LONG).await);
+        let wrong = shop.pay(1, &request, short);
         put_back();
-        let (asks, mut asked) = tokio::sync::mpsc::unbounded_channel();
-        let start = || {
-            let (mut till, asks) = (shop.till(), asks.clone());
-            till.pay_back_with(move || {
-                _ = asks.send(());
-                std::future::pending()
-            });
-            till
-        };
-        let mut till = start();
-        till.accept(&shop.file(&late)).await.unwrap();
-        till.paid_back().await;
-        if restarts {
-            till.close().await;
-            shop.open(Duration::ZERO).await;
-            till = start();
-        } else {
-            shop.open(Duration::ZERO).await;
-        }
-        shop.show(0, &[]);
-        tokio::select! {
-            () = till.paid_back() => panic!("it owes nothing"),
-            _ = asked.recv() => {}
-        }
+        shop.take(&[&wrong]).await;
+        let running = (!restarts).then(|| shop.till());
+        shop.assert_paid_back(&[]);
+        shop.requests().open_until(PRICE, "tea", request.expires_at, LONG).await.unwrap();
+        timeout(PATIENCE, running.unwrap_or_else(|| shop.till()).paid_back()).await.unwrap();
+        shop.assert_paid_back(&[&wrong]);
+    }
+}
+
+#[tokio::test]
+async fn only_its_owner_can_read_a_file_that_holds_the_request_secret() {
+    use std::os::unix::fs::PermissionsExt;
+    let shop = Shop::new().await;
+    let terminal = shop.requests().terminal().await.unwrap();
+    terminal.save(shop.folder.path()).unwrap();
+    let secret = hex::encode(terminal.request_secret);
+    let holds_it = |bytes: Vec<u8>| {
+        hex::encode(&bytes).contains(&secret) || String::from_utf8_lossy(&bytes).contains(&secret)
+    };
+    let holders = files(shop.folder.path()).into_iter().filter(|it| holds_it(std::fs::read(it).unwrap()));
+    assert_eq!(
+        Vec::from_iter(holders.map(|it| it.metadata().unwrap().permissions().mode() & 0o777)),
+        [0o600; 2]
+    );
+}
+
+fn files(path: &Path) -> Vec<std::path::PathBuf> {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|it| files(&it.unwrap().path())).collect(),
+        Err(_) => vec![path.to_owned()],
     }
 }
 
