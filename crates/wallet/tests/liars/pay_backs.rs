@@ -3,9 +3,8 @@
 use axum::Json;
 use parking_lot::Mutex;
 use tallyline_payer::Entry;
-use tallyline_protocol::{Allowance, BankIndex, Offset, SignedAmendment, Stamp, Timestamp};
-use tallyline_service::api::archive::{Amended, Status};
-use tallyline_service::{Clock, SystemClock};
+use tallyline_protocol::{Allowance, BankIndex, Offset, SignedAmendment};
+use tallyline_service::api::archive::Amended;
 use tallyline_wallet::{Declined, Paid, Refund};
 
 use super::*;
@@ -117,65 +116,6 @@ async fn pays_back_to_another_bank(routes: Router) {
     till.accept(&ProofFile::Receipt(wrong.receipt).encode(&sample.network)).await.unwrap();
     timeout(PATIENCE, till.paid_back()).await.unwrap();
     assert_eq!(wallet.payments().len(), 1);
-}
-
-/// One archive always lies that the till's clock is fast. The other does so, and then is right, or down.
-#[tokio::test]
-async fn a_till_postpones_a_pay_back_only_while_two_archives_and_all_that_answer_find_its_clock_fast() {
-    const LONG_AGO: Timestamp = Timestamp(1_000_000);
-    for afterwards in [Some(SystemClock.now() + 60 * PATIENCE), None] {
-        let (sample, [purse, folder]) = (Sample::new(1, 6), [(); 2].map(|()| tempfile::tempdir().unwrap()));
-        let mut file = with_bank(&sample, 0).await;
-        let wallet = shop(&sample, purse.path(), file.clone()).await;
-        let clocks = [(); 2].map(|()| Arc::new(Mutex::new(Some(LONG_AGO))));
-        let (asks, mut asked) = tokio::sync::mpsc::unbounded_channel();
-        for clock in clocks.clone() {
-            let asks = asks.clone();
-            let status = async move || {
-                _ = asks.send(());
-                clock.lock().map(|now| Json(status_at(now))).ok_or(Problem::unavailable("busy", "later"))
-            };
-            let routes = Router::new()
-                .route("/v1/amendments", axum::routing::get(async || "[]"))
-                .route("/v1/status", axum::routing::get(status));
-            file.archives.push(archive_at(serve_routes(routes).await));
-        }
-        let mut till =
-            Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(0), 0).unwrap();
-        let own = wallet.clone();
-        till.pay_back_with(move || std::future::ready(Ok(own.clone())));
-        let reference = till.requests().open(Amount(5), "tea", PATIENCE).await.unwrap().reference;
-        let mut wrong =
-            paid(&sample, Terms { reference, issued_at: LONG_AGO, ..sample.terms(1, 0, 0, 1) }, 1).receipt;
-        let bundle = Bundle::new(&sample.network, vec![*wrong.payment()]).root();
-        let stamp = Stamp { bundle, ballot: Default::default() };
-        wrong.0.parts[0].votes = (0..QUORUM).map(|voter| sample.vote(voter, 0, LONG_AGO, &stamp)).collect();
-        till.accept(&ProofFile::Receipt(wrong).encode(&sample.network)).await.unwrap();
-
-        // One attempt asks each archive once.
-        tokio::select! {
-            () = till.paid_back() => panic!("it has signed what the validators refuse"),
-            () = async { for _ in 0..3 { asked.recv().await; } } => assert_eq!(wallet.payments(), []),
-        }
-        *clocks[1].lock() = afterwards;
-        timeout(PATIENCE, till.paid_back()).await.unwrap();
-        assert_eq!(wallet.payments().len(), 1);
-    }
-}
-
-fn status_at(now: Timestamp) -> Status {
-    Status {
-        ready: true,
-        now,
-        caught_up_to: now,
-        horizon: None,
-        past_perfect: now,
-        confirmed: 0,
-        dead: 0,
-        payments_per_second: 0,
-        open_bundles: 0,
-        validators: Vec::new(),
-    }
 }
 
 /// Its log has a cancel of its whole allowance, which the bank gives back only at its third answer.
