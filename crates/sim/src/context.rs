@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, Answer};
-use tallyline_protocol::{Network, Payment, PaymentId, Receipt, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Network, Payment, PaymentId, Receipt, Record, Timestamp, ValidatorIndex};
 use tallyline_stand_in::Signer;
 use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::Stamper;
@@ -78,6 +78,17 @@ impl<'a> Context<'a> {
         id
     }
 
+    /// A validator's record leaves it. The judge and the liars see it at once.
+    pub fn sealed(&mut self, record: &Record) {
+        if !self.is_under_load() {
+            self.world.judge.sealed(record, self.now);
+            for (index, stamp) in record.stamps.iter().enumerate() {
+                let bundle = self.world.judge.bundle(&stamp.bundle);
+                self.world.services.overhear_vote(&self.scenario, &bundle, &record.vote(index));
+            }
+        }
+    }
+
     /// A validator's answer leaves it. The judge and the liars see it at once.
     pub fn answered(&mut self, answer: &Answer) {
         if !self.is_under_load() {
@@ -86,6 +97,7 @@ impl<'a> Context<'a> {
             answer
                 .vote
                 .iter()
+                .filter(|vote| !vote.is_logged())
                 .for_each(|vote| self.world.services.overhear_vote(&self.scenario, &bundle, vote));
         }
     }
