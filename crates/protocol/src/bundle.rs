@@ -7,6 +7,7 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::BankRefusal;
+use crate::compact;
 use crate::encoding;
 use crate::hash::{BundleRoot, Digest, Domain, PaymentId};
 use crate::merkle::{Path, Tree};
@@ -94,7 +95,8 @@ impl Place {
 impl Body {
     /// The number of payments that the body says it has, read without decoding them.
     pub fn claimed_count(&self) -> usize {
-        postcard::take_from_bytes::<u16>(&self.0).map_or(0, |(count, _)| usize::from(count))
+        let list = self.0.strip_prefix(&[compact::TAG]).unwrap_or(&self.0);
+        postcard::take_from_bytes::<u16>(list).map_or(0, |(count, _)| usize::from(count))
     }
 
     /// What it costs a validator, in payments. The length counts too, since the claimed count may be a lie.
@@ -108,7 +110,11 @@ impl Body {
         if self.0.len() > MAX_BODY_BYTES || !(1..=MAX_BUNDLE_PAYMENTS).contains(&self.claimed_count()) {
             return Err(BundleError::Malformed);
         }
-        encoding::decode(&self.0).map_err(|_| BundleError::Malformed)
+        let payments = match self.0.strip_prefix(&[compact::TAG]) {
+            Some(rest) => compact::decode(rest),
+            None => encoding::decode(&self.0).ok(),
+        };
+        payments.ok_or(BundleError::Malformed)
     }
 }
 
@@ -116,7 +122,8 @@ impl Bundle {
     /// Packs 1 to [`MAX_BUNDLE_PAYMENTS`] payments.
     pub fn new(network: &Network, payments: Vec<Payment>) -> Self {
         assert!((1..=MAX_BUNDLE_PAYMENTS).contains(&payments.len()), "callers bound their bundles");
-        Self::hashed(network, Body(encoding::encode(&payments)), payments)
+        let body = compact::encode(&payments).unwrap_or_else(|| encoding::encode(&payments));
+        Self::hashed(network, Body(body), payments)
     }
 
     /// Decodes and hashes a body.

@@ -23,6 +23,7 @@ mod batch;
 mod bounds;
 mod bundle;
 mod by_round;
+mod compact;
 mod currency;
 mod death;
 mod drafts;

@@ -5,6 +5,7 @@ mod addresses;
 mod amendments;
 mod ballots;
 mod batches;
+mod bodies;
 #[path = "../crafted/mod.rs"]
 mod crafted;
 mod deaths;
