@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::{
-    Account, Amount, Bundle, Endorsement, Part, Payment, PaymentRequest, ProofFile, Receipt, Reference,
-    Terms, Timestamp,
+    Account, Amount, Bundle, Endorsement, Offset, Part, Payment, PaymentRequest, ProofFile, Receipt,
+    Reference, Terms, Timestamp,
 };
 use tallyline_service::api::client;
 use tallyline_service::{Clock, SystemClock};
@@ -68,9 +68,12 @@ impl Rig {
         Terms { payee, reference, deadline, ..terms }.sign(self.devnet.network(), &payer())
     }
 
-    /// On a slow machine it may die of its deadline, which [`before_the_expiry`] notices.
     fn pay_bob(&self, offset: u64, amount: u64, reference: &str) -> String {
-        let payment = self.payment_to_bob(offset, amount, reference);
+        self.send_to_bob(self.payment_to_bob(offset, amount, reference))
+    }
+
+    /// On a slow machine it may die of its deadline, which [`before_the_expiry`] notices.
+    fn send_to_bob(&self, payment: Payment) -> String {
         let outcome = self.submit(0, &payment);
         assert!(outcome.is_ok() || SystemClock.now() > payment.terms.deadline, "{outcome:?}");
         payment.id(self.devnet.network()).to_string()
@@ -459,7 +462,8 @@ fn old_receipts_cannot_hide_a_payment_from_a_restored_till() {
         let request = rig.request(&format!("--reference {label} --expires-in-s {life_s}")).json();
         _ = fs::remove_dir_all(backup);
         rig.snapshot_bob();
-        let paid = rig.pay_bob(300 + 100 * u64::from(life_s.ilog2()), 100, reference(&request));
+        let terms = rig.payment_to_bob(300 + 100 * u64::from(life_s.ilog2()), 100, reference(&request)).terms;
+        let paid = rig.send_to_bob(Terms { known: Offset(500), ..terms }.sign(&network, &payer()));
         let answer = rig.answer(&label);
         (!time_left(&request).is_zero()).then_some((label, request, paid, answer))
     };
