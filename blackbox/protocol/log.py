@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from .ballot import Ballot
+from .body import decode_body
 from .network import Network
 from .payment import Payment
 from .signatures import digest, holds, merkle_root
@@ -100,7 +101,7 @@ class Export:
             logs.append([decode(frame, Record.decode) for _, frame in zip(range(length), frames(content))])
         bodies = {}
         for frame in frames((folder / "bodies.bin").read_bytes()):
-            payments = decode(frame[32:], lambda d: d.list(lambda d: Payment.decode(network, d)))
+            payments = decode(frame[32:], lambda d: decode_body(network, d))
             bodies[merkle_root([payment.leaf(payment.signature_hash) for payment in payments])] = payments
         losses = [loss for loss in map(Loss.of, cut.get("losses", [])) if loss.holds(network)]
         return Export(logs, bodies, {(loss.validator, loss.sequence, loss.bundle): loss for loss in losses})

@@ -9,6 +9,7 @@ from .. import journal
 from ..protocol import evidence, proof, request, signatures
 from ..protocol.account import Account
 from ..protocol.ballot import Ballot
+from ..protocol.body import decode_body
 from ..protocol.bounds import Quorum, Timing
 from ..protocol.log import Stamp
 from ..protocol.network import Network
@@ -39,6 +40,11 @@ class Vectors(unittest.TestCase):
         for case in cases("payments.jsonl") + cases("format-1/payments.jsonl"):
             it = unless_refused(payment, case["bytes"])
             self.assertEqual(it.id if it and it.is_valid(NETWORK) else None, case["expect"].get("id"), case["name"])
+
+    def test_bodies(self) -> None:
+        for case in cases("bodies.jsonl"):
+            it = unless_refused(decode, bytes.fromhex(case["bytes"]), lambda d: decode_body(NETWORK, d))
+            self.assertEqual(it and [one.encode().hex() for one in it], case["expect"].get("payments"), case["name"])
 
     def test_rivals(self):
         for case in cases("rivals.jsonl"):

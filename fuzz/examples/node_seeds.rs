@@ -16,7 +16,10 @@ use tokio::io::AsyncReadExt;
 fn payment(offset: u64) -> Payment {
     let (network, customers) = (DEVNET.network(), DEVNET.customers().unwrap());
     let (payer, bank) = (customers[0].account, DEVNET.keys(Role::Bank.node(0)).unwrap().signing);
-    let (range, allowance) = (Range { start: Offset(offset), end: Offset(offset + 5) }, Allowance::issue(network, &bank, &payer, Offset(1000)));
+    let (range, allowance) = (
+        Range { start: Offset(offset), end: Offset(offset + 5) },
+        Allowance::issue(network, &bank, &payer, Offset(1000)),
+    );
     let terms = Terms::new(network, payer, customers[1].account, range, SystemClock.now(), allowance);
     terms.sign(network, &customers[0].key)
 }

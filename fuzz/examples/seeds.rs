@@ -7,6 +7,7 @@ use serde_json::json;
 use tallyline_audit::{Books, Cut, Progress, Statement};
 use tallyline_chain::{Entry, Extent, FromWitness, ToWitness, WitnessStatus};
 use tallyline_fuzz::{HISTORY, History, LIAR, chain, identity, network, pace, votes_on_ended, write};
+use tallyline_payer as payer;
 use tallyline_protocol::wire::{self, *};
 use tallyline_protocol::*;
 use tallyline_service::Problem;
@@ -14,7 +15,6 @@ use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::text::Base64;
 use tallyline_validator::rules::{Client, Memory, Moment, Stamper};
-use tallyline_wallet as wallet;
 
 /// Every validator's vote on the bundle, signed and sealed by turns.
 fn votes() -> Vec<Vote> {
@@ -40,7 +40,8 @@ fn accusations(accused: u16) -> Vec<Evidence> {
         vote,
     };
     let honest = cast(bundle, 0, votes().remove(accused.into()));
-    let later = |round, index| cast(&HISTORY.ended, index, votes_on_ended(Round(round)).remove(accused.into()));
+    let later =
+        |round, index| cast(&HISTORY.ended, index, votes_on_ended(Round(round)).remove(accused.into()));
     let other = if accused == LIAR { fork } else { first };
     vec![
         Evidence::Fork(SealOrVote::Seal(first.seal), SealOrVote::Vote(bundle.root(), other.vote(0))),
@@ -68,9 +69,17 @@ fn proofs() -> Vec<ProofFile> {
     let (quorum, [yeses, noes]) = (network().quorum(), [0, 1].map(later_batch));
     let later = [
         ProofFile::Receipt(yeses.receipt(quorum, &yeses.entries[0], HISTORY.ended.payments()[0])),
-        ProofFile::Death(DeathBatch(noes.clone()).proof(quorum, &noes.entries[0], HISTORY.ended.payments()[1])),
+        ProofFile::Death(DeathBatch(noes.clone()).proof(
+            quorum,
+            &noes.entries[0],
+            HISTORY.ended.payments()[1],
+        )),
     ];
-    receipts.chain(later).chain([packed, ProofFile::Death(death), ProofFile::Release(release)]).chain(evidence).collect()
+    receipts
+        .chain(later)
+        .chain([packed, ProofFile::Death(death), ProofFile::Release(release)])
+        .chain(evidence)
+        .collect()
 }
 
 fn batch(indexes: &[usize]) -> ReceiptBatch {
@@ -86,12 +95,16 @@ fn later_batch(index: usize) -> ReceiptBatch {
     let bundle = &HISTORY.ended;
     let places = vec![BatchPlace { certificate: 0, place: bundle.place(index) }];
     let votes = [1, 2].map(|round| votes_on_ended(Round(round))).concat().into();
-    ReceiptBatch { certificates: vec![Certificate { bundle: bundle.root(), votes }], entries: vec![BatchEntry { id: bundle.ids()[index], places }] }
+    ReceiptBatch {
+        certificates: vec![Certificate { bundle: bundle.root(), votes }],
+        entries: vec![BatchEntry { id: bundle.ids()[index], places }],
+    }
 }
 
 /// One on the bundle that its votes are on, and one that shows a rival.
 fn proposals() -> [Proposal; 2] {
-    let mut whole = Proposal { certificates: later_batch(0).certificates, ..Proposal::new(Round(2), &HISTORY.ended) };
+    let mut whole =
+        Proposal { certificates: later_batch(0).certificates, ..Proposal::new(Round(2), &HISTORY.ended) };
     whole.ask(0, Choice::Yes);
     whole.ask(1, Choice::No);
     let (mut beaten, rival) = (ProposalBuilder::new(Round(1), &HISTORY.rejected), endorsement(0));
@@ -157,7 +170,11 @@ fn write_wallet() {
         received: 2,
         held: 0,
         released: 3,
-        limit: limit.0, floor: floor.0, signer, generation: generation.0, term,
+        limit: limit.0,
+        floor: floor.0,
+        signer,
+        generation: generation.0,
+        term,
         signature,
         horizon: None,
         paid_back_until: None,
@@ -174,16 +191,17 @@ fn write_wallet() {
     let problem = json!(Problem::unavailable("busy", "later").with("holes", [1]));
     write("answers", [json!(state), status(0), page, problem].map(|answer| answer.to_string()));
 
-    let (rival, voters) = (rejected.payments()[0], (0..6).map(ValidatorIndex));
     let entries = [
-        wallet::Entry::Complete(true),
-        wallet::Entry::Allowed(payment.terms.allowance),
-        wallet::Entry::Added(payment.into()),
-        wallet::Entry::Adopted(rival.into()),
-        wallet::Entry::Contested(id, true),
-        wallet::Entry::Voted(id, Timestamp(1), Box::new(voters.collect())),
-        wallet::Entry::Confirmed(id, Timestamp(2)),
-        wallet::Entry::Dead(rejected.ids()[0], Timestamp(3)),
+        payer::Entry::Allowed(payment.terms.allowance.into()),
+        payer::Entry::Signed(payment.into()),
+        payer::Entry::Behind(true),
+        payer::Entry::Adopted(rejected.payments()[0].into()),
+        payer::Entry::CalledOff(rejected.ids()[0]),
+        payer::Entry::Confirmed(id),
+        payer::Entry::Dead(rejected.ids()[0]),
+        payer::Entry::Top(Offset(15)),
+        payer::Entry::Behind(false),
+        payer::Entry::Released(vec![Range { start: Offset(10), end: Offset(15) }].into()),
     ];
     write("wallet_entries", (4..=entries.len()).map(|count| encode(&entries[..count])));
 }
@@ -214,9 +232,15 @@ fn main() {
     write("record", [wire::encode(&records), wire::encode(&logs[0][..])]);
     write("proof_file", proofs().iter().map(|proof| proof.encode(network())));
     write("proposal", proposals().iter().map(encode));
-    write("receipt_batch", [batch(&[0, 1, 3]), batch(&[0, 2]), later_batch(0), later_batch(1)].iter().map(encode));
+    write(
+        "receipt_batch",
+        [batch(&[0, 1, 3]), batch(&[0, 2]), later_batch(0), later_batch(1)].iter().map(encode),
+    );
     write("extract", (0..4).map(|index| encode(&extract(index))));
-    write("release", (0..4).map(|index| encode(&ReleaseProof { voids: vec![VoidVotes::of_cancel(endorsement(index))] })));
+    write(
+        "release",
+        (0..4).map(|index| encode(&ReleaseProof { voids: vec![VoidVotes::of_cancel(endorsement(index))] })),
+    );
     write("signature", [encode(&(check.key, check.signature, check.digest))]);
     write("replay", [encode(&entries())]);
     write("statement", [serde_json::to_string(&statements()).unwrap()]);

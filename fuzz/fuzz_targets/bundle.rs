@@ -13,7 +13,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for (index, verdict) in Payment::verify_each(network(), bundle.payments()).into_iter().enumerate() {
         assert_eq!(bundle.place(index).bundle(&bundle.ids()[index]), Ok(bundle.root()));
         if let Ok(id) = verdict {
-            assert!([HISTORY.bundle.ids(), HISTORY.ended.ids()].concat().contains(&id) || id == HISTORY.rejected.ids()[0]);
+            assert!(
+                [HISTORY.bundle.ids(), HISTORY.ended.ids()].concat().contains(&id)
+                    || id == HISTORY.rejected.ids()[0]
+            );
             valid.insert(id);
         }
     }

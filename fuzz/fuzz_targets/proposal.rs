@@ -10,7 +10,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let motions = proposal.verify(network(), &bundle, ValidatorIndex(0)).unwrap_or_default();
     for (id, motion) in bundle.ids().iter().zip(motions) {
         match motion.map(|motion| motion.choice()) {
-            Some(Choice::Yes) => assert!(HISTORY.bundle.ids()[..3].contains(id) || *id == HISTORY.ended.ids()[0]),
+            Some(Choice::Yes) => {
+                assert!(HISTORY.bundle.ids()[..3].contains(id) || *id == HISTORY.ended.ids()[0])
+            }
             Some(Choice::No) => assert!([HISTORY.rejected.ids()[0], HISTORY.ended.ids()[1]].contains(id)),
             None => {}
         }

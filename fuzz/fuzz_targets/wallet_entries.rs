@@ -4,25 +4,31 @@
 use std::sync::{Arc, LazyLock};
 
 use tallyline_fuzz::{HISTORY, decode, network};
+use tallyline_payer::{Bill, Entry, Now, Payer, PaymentState, Task};
 use tallyline_protocol::{Amount, Network, Reference, sample::Sample};
-use tallyline_wallet::{Entry, Identity, WalletState};
 
 static NETWORK: LazyLock<Arc<Network>> = LazyLock::new(|| Arc::new(network().clone()));
-static IDENTITY: LazyLock<Identity> =
-    LazyLock::new(|| Identity { bank: HISTORY.sample.account(0).bank, key: HISTORY.sample.wallet(0) });
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let Some(entries) = decode::<Vec<Entry>>(bytes) else { return };
-    let mut wallet = WalletState::new(NETWORK.clone(), IDENTITY.clone());
-    if entries.iter().any(|entry| wallet.replay(entry).is_err()) {
+    let (Some(entries), now) = (decode::<Vec<Entry>>(bytes), Now::from(Sample::EPOCH)) else { return };
+    let mut payer = Payer::new(NETWORK.clone(), HISTORY.sample.account(0), HISTORY.sample.wallet(0));
+    if entries.iter().any(|entry| payer.replay(entry).is_err()) {
         return;
     }
-    wallet.handle_opened();
-    let (earlier, _) = (wallet.payments(), wallet.balance(Sample::EPOCH));
-    if let Ok(id) = wallet.pay(Sample::EPOCH, HISTORY.sample.account(1), Amount(1), Reference::EMPTY) {
-        let terms = wallet.outgoing(id).unwrap().payment.terms;
-        assert!(earlier.iter().all(|outgoing| !outgoing.payment.terms.overlaps(&terms)));
+    payer.handle_resume(now);
+    let (earlier, _) = (payer.payments(), payer.balance(now));
+    payer.handle_task(now, Task::Pay(Bill::new(HISTORY.sample.account(1), Amount(1), Reference::EMPTY)));
+    payer.advance(now, [1; 32]);
+    for record in payer.poll_unsaved() {
+        if let Entry::Signed(new) = record.entry
+            && !new.terms.is_self_payment()
+        {
+            let mut alive = earlier
+                .iter()
+                .filter(|it| it.state != PaymentState::Dead && !it.payment.terms.is_self_payment());
+            assert!(alive.all(|it| !it.payment.terms.overlaps(&new.terms)));
+        }
     }
-    earlier.iter().for_each(|outgoing| _ = wallet.cancel(Sample::EPOCH, outgoing.id));
-    let _ = wallet.sweep(Sample::EPOCH);
+    earlier.iter().for_each(|outgoing| _ = payer.handle_cancel(now, outgoing.id));
+    payer.advance(now, [2; 32]);
 });

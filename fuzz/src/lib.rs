@@ -88,7 +88,12 @@ pub fn votes_on_ended(round: Round) -> Vec<Vote> {
         ballot.say_no(usize::from(validator != LIAR));
         ballot.date_yes(0, first);
         // After the heartbeat, so that no log contradicts it.
-        HISTORY.sample.vote(validator, 2 + u64::from(round.0), Timestamp(200), &Stamp { bundle: HISTORY.ended.root(), ballot })
+        HISTORY.sample.vote(
+            validator,
+            2 + u64::from(round.0),
+            Timestamp(200),
+            &Stamp { bundle: HISTORY.ended.root(), ballot },
+        )
     };
     (0..6).map(vote).collect()
 }

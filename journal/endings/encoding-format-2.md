@@ -21,6 +21,12 @@ Each type announces its new fields with bytes that format 1 refused. One decoder
 Decoding and hashing a bundle of 1,024 payments takes 0.85 µs a payment in format 2, and 0.60 µs in format 1. Checking its signatures takes 4.6 µs in both.
 These are the best of 300 and 40 runs of one release build on a busy AMD EPYC. The difference is the id's second hash and the signature's hash, and is about 2% of the 11.8 µs that a validator spent on a payment.
 
+## A compact body
+
+A wrong guess was that 31 bytes would not matter. The simulator's measured machines are bound by their links, and three of its load tests failed at 249 bytes a payment.
+A bundle's root is over ids, so its body can have any form. The compact one leaves out the network, a usual deadline, `known` and allowance, and whatever repeats the payment before, and gives dates as differences.
+An unrelated payment then takes at most 225 bytes, and a later payment of a run under 120. What is left over format 1 is the salt. The times above are of the plain form.
+
 ## Options that lost
 
 - **A version number in front.** A payment starts with four arbitrary bytes of the network id, so there is no room for one.

@@ -72,7 +72,9 @@ pub(crate) fn decode(bytes: &[u8]) -> Option<Vec<Payment>> {
         let issued_at = Timestamp(before.map_or(0, |it| it.issued_at.0).wrapping_add_signed(delay));
         let (payer, allowance) = match (has(PAYER_AND_ALLOWANCE), has(WHOLE_ALLOWANCE), has(UNUSED)) {
             (true, true, false) => input.take()?,
-            (true, false, false) => (input.take()?, Grant::up_to(input.take()?).with_signature(input.take()?)),
+            (true, false, false) => {
+                (input.take()?, Grant::up_to(input.take()?).with_signature(input.take()?))
+            }
             (false, false, false) => (before?.payer, before?.allowance),
             _ => return None,
         };
@@ -82,7 +84,21 @@ pub(crate) fn decode(bytes: &[u8]) -> Option<Vec<Payment>> {
         let deadline = if has(DEADLINE) { input.take()? } else { issued_at + MAX_LIFETIME };
         let reference = if has(REFERENCE) { input.take()? } else { Reference::EMPTY };
         let format = Format::Two;
-        let terms = Terms { format, network, payer, payee, offset, amount, known, issued_at, deadline, reference, run, salt, allowance };
+        let terms = Terms {
+            format,
+            network,
+            payer,
+            payee,
+            offset,
+            amount,
+            known,
+            issued_at,
+            deadline,
+            reference,
+            run,
+            salt,
+            allowance,
+        };
         payments.push(Payment { terms, signature });
     }
     input.0.is_empty().then_some(payments)

@@ -1,5 +1,5 @@
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{BankRefusal, BatchPlace, Bundle, Certificate, Exclusions, Stamp};
+use tallyline_protocol::{BankRefusal, BatchPlace, Bundle, Certificate, Stamp};
 
 use super::*;
 
@@ -38,7 +38,7 @@ fn a_backlog_of_retries_leaves_room_for_first_attempts() {
 fn a_receipt_is_new_if_any_of_its_votes_is_and_one_liar_cannot_age_the_rest() {
     let sample = Sample::new(1, 6);
     let bundle = Bundle::new(&sample.network, vec![sample.payment(1, 2, 0, 1)]);
-    let stamp = Stamp { bundle: bundle.root(), ballot: Exclusions::default().into() };
+    let stamp = Stamp::all(bundle.root());
     let mut alarm = Alarm::new(Instant::now());
     let mut is_new = |seconds: [u64; 5]| {
         let vote = |(validator, second)| sample.vote(validator, 1, Timestamp(second * 1_000_000), &stamp);

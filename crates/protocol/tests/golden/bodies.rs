@@ -2,7 +2,8 @@
 
 use serde_json::{Value, json};
 use tallyline_protocol::{
-    Body, Bundle, Generation, Grant, MAX_BODY_BYTES, Offset, Payment, Reference, Run, Salt, Terms, Timestamp, wire,
+    Body, Bundle, Generation, Grant, MAX_BODY_BYTES, Offset, Payment, Reference, Run, Salt, Terms, Timestamp,
+    wire,
 };
 
 use crate::{SAMPLE, at, encoded, network, pin, sign};
@@ -23,7 +24,12 @@ fn body(payments: &[Payment]) -> Vec<u8> {
 
 fn unusual(payer: u64) -> Terms {
     let terms = SAMPLE.terms(payer, payer + 1, 500, 250).dated(at(1000));
-    let grant = Grant { floor: Offset(7), signer: Some(terms.payee.key), generation: Generation(3), ..terms.allowance.grant() };
+    let grant = Grant {
+        floor: Offset(7),
+        signer: Some(terms.payee.key),
+        generation: Generation(3),
+        ..terms.allowance.grant()
+    };
     Terms {
         known: Offset(9),
         deadline: at(5000),
