@@ -14,7 +14,7 @@ use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::text::Base64;
 use tallyline_validator::rules::{Client, Memory, Moment, Stamper};
-use tallyline_wallet as wallet;
+use tallyline_payer as payer;
 
 /// Every validator's vote on the bundle, signed and sealed by turns.
 fn votes() -> Vec<Vote> {
@@ -174,16 +174,17 @@ fn write_wallet() {
     let problem = json!(Problem::unavailable("busy", "later").with("holes", [1]));
     write("answers", [json!(state), status(0), page, problem].map(|answer| answer.to_string()));
 
-    let (rival, voters) = (rejected.payments()[0], (0..6).map(ValidatorIndex));
+    let rival = rejected.payments()[0];
     let entries = [
-        wallet::Entry::Complete(true),
-        wallet::Entry::Allowed(payment.terms.allowance),
-        wallet::Entry::Added(payment.into()),
-        wallet::Entry::Adopted(rival.into()),
-        wallet::Entry::Contested(id, true),
-        wallet::Entry::Voted(id, Timestamp(1), Box::new(voters.collect())),
-        wallet::Entry::Confirmed(id, Timestamp(2)),
-        wallet::Entry::Dead(rejected.ids()[0], Timestamp(3)),
+        payer::Entry::Behind(false),
+        payer::Entry::Allowed(payment.terms.allowance.into()),
+        payer::Entry::Signed(payment.into()),
+        payer::Entry::Adopted(rival.into()),
+        payer::Entry::CalledOff(id),
+        payer::Entry::Top(rival.terms.range().end),
+        payer::Entry::Confirmed(id),
+        payer::Entry::Dead(rejected.ids()[0]),
+        payer::Entry::Released(vec![rival.terms.range()].into()),
     ];
     write("wallet_entries", (4..=entries.len()).map(|count| encode(&entries[..count])));
 }

@@ -4,25 +4,27 @@
 use std::sync::{Arc, LazyLock};
 
 use tallyline_fuzz::{HISTORY, decode, network};
+use tallyline_payer::{Bill, Entry, Now, Payer, PaymentState, Task};
 use tallyline_protocol::{Amount, Network, Reference, sample::Sample};
-use tallyline_wallet::{Entry, Identity, WalletState};
 
 static NETWORK: LazyLock<Arc<Network>> = LazyLock::new(|| Arc::new(network().clone()));
-static IDENTITY: LazyLock<Identity> =
-    LazyLock::new(|| Identity { bank: HISTORY.sample.account(0).bank, key: HISTORY.sample.wallet(0) });
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Some(entries) = decode::<Vec<Entry>>(bytes) else { return };
-    let mut wallet = WalletState::new(NETWORK.clone(), IDENTITY.clone());
-    if entries.iter().any(|entry| wallet.replay(entry).is_err()) {
+    let (sample, now) = (&HISTORY.sample, Now::from(Sample::EPOCH));
+    let mut payer = Payer::new(NETWORK.clone(), sample.account(0), sample.wallet(0));
+    if entries.iter().any(|entry| payer.replay(entry).is_err()) {
         return;
     }
-    wallet.handle_opened();
-    let (earlier, _) = (wallet.payments(), wallet.balance(Sample::EPOCH));
-    if let Ok(id) = wallet.pay(Sample::EPOCH, HISTORY.sample.account(1), Amount(1), Reference::EMPTY) {
-        let terms = wallet.outgoing(id).unwrap().payment.terms;
-        assert!(earlier.iter().all(|outgoing| !outgoing.payment.terms.overlaps(&terms)));
+    let (earlier, _) = (payer.payments(), payer.balance());
+    let ticket = payer.handle_task(now, Task::Pay(Bill::new(sample.account(1), Amount(1), Reference::EMPTY)));
+    payer.advance(now, [1; 32]);
+    if let Some(id) = payer.following(ticket) {
+        let terms = payer.outgoing(id).unwrap().payment.terms;
+        assert!(
+            earlier.iter().all(|it| it.state == PaymentState::Dead || !it.payment.terms.overlaps(&terms))
+        );
     }
-    earlier.iter().for_each(|outgoing| _ = wallet.cancel(Sample::EPOCH, outgoing.id));
-    let _ = wallet.sweep(Sample::EPOCH);
+    earlier.iter().for_each(|outgoing| _ = payer.handle_cancel(now, outgoing.id));
+    payer.advance(now, [2; 32]);
 });

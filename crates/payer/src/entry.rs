@@ -26,6 +26,8 @@ pub enum Entry {
     Released(RangeSet),
     /// Every point below this must be spent or released before the next run.
     Top(Offset),
+    /// On its owner's order, every point below this counts as settled without a proof.
+    Skipped(Offset),
 }
 
 /// An entry, and the proof to save with it. Every archive is owed the receipts and the releases among those.

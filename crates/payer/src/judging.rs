@@ -5,7 +5,7 @@
 use tallyline_protocol::{Account, Amount, Network, PayBack, PaymentId, Reference, Terms, Timestamp};
 
 use crate::line::Line;
-use crate::{Bill, Declined, OutgoingPayment, PaymentState, Return};
+use crate::{Bill, Declined, OutgoingPayment, Return};
 
 /// What a task comes to.
 pub(crate) enum Verdict {
@@ -131,6 +131,6 @@ impl Judge<'_> {
         let is_ending = self.line.called_off.contains(&it.id)
             || self.date > terms.deadline
             || self.line.settled.overlaps(&terms.range());
-        it.state != PaymentState::Confirmed && (it.is_adopted || self.line.is_behind || is_ending)
+        self.line.is_awaited(it.id) && (it.is_adopted || self.line.is_behind || is_ending)
     }
 }

@@ -72,6 +72,11 @@ impl Line {
         &self.payments[&id].payment
     }
 
+    /// Whether `id` is in [`Self::open`].
+    pub fn is_awaited(&self, id: PaymentId) -> bool {
+        self.get(id).is_some_and(|it| self.open.contains(&(it.payment.terms.offset, id)))
+    }
+
     pub fn payments(&self) -> impl Iterator<Item = &OutgoingPayment> {
         self.payments.values().map(Box::as_ref)
     }
@@ -136,7 +141,8 @@ impl Line {
                     && !covers(&self.settled, terms.range())
                     && !self.payments.contains_key(&payment.id(network))
             }
-            Entry::CalledOff(id) => open(*id).is_some_and(|it| !it.payment.terms.is_self_payment()),
+            Entry::Skipped(point) => self.known() < *point && *point <= self.floor(),
+            Entry::CalledOff(id) => self.is_awaited(*id),
             Entry::Confirmed(id) | Entry::Dead(id) => open(*id).is_some(),
         }
     }
@@ -165,6 +171,13 @@ impl Line {
                 }
             }
             Entry::Released(points) => self.settle(points.ranges(), true, &mut ended),
+            Entry::Skipped(point) => {
+                // Nobody can prove how these ended, so they stay pending, and their bills are not paid again.
+                for (_, id) in self.open.extract_if(.., |(start, _)| start < point) {
+                    self.called_off.remove(&id);
+                }
+                self.settle(&[Range::below(*point)], false, &mut ended);
+            }
             Entry::Top(top) => self.top = self.top.max(*top),
         }
         self.entries += 1;

@@ -129,7 +129,9 @@ pub enum Declined {
     Waiting(Wait),
     #[error("payment {0} is dead")]
     Dead(PaymentId),
-    #[error("under 5 s were left of the time given, so nothing was signed")]
+    #[error(
+        "under 5 s of the time given were left once earlier payments and the bank had been waited for, so nothing was signed"
+    )]
     TooLate,
     #[error(
         "the request has expired, or does within 5 s, and this wallet knows of no payment for it; ask for a new one"

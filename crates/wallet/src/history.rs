@@ -2,7 +2,8 @@
 //!
 //! An archive can leave anything out, so nothing here is taken for complete. It can only bring payments and proofs that verify.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -14,10 +15,10 @@ use tallyline_protocol::{Account, Offset, PROMISED, PayBack, Payment, PaymentId,
 use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Settled};
 use tallyline_service::api::client::{CallError, call};
 use tallyline_service::api::text::Base64;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::inquiry::PATIENCE;
-use crate::{Error, Fate, Inquirer};
+use crate::{Error, Fate, Inquirer, POLL};
 
 const PAGE: u32 = 500;
 /// Each so many payments that an archive lists earn it the same patience again. So a list of any length is read to its end,
@@ -61,7 +62,7 @@ async fn page<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Resu
 }
 
 impl Inquirer {
-    /// Asks every archive at once, and stops at the first proof that holds.
+    /// Asks every archive at once, until a proof holds or each has answered once. While one hangs, the others are asked again.
     pub(crate) async fn inquire(&self, Inquiry { id, payment }: Inquiry) -> Option<Fate> {
         let (http, network) = (self.http().await.ok()?, self.network());
         let ask = async |archive: &str| {
@@ -77,11 +78,21 @@ impl Inquirer {
             )
             .await
         };
-        let mut answers: FuturesUnordered<_> = self.archives().iter().map(|it| ask(&it.http)).collect();
-        while let Some(answer) = answers.next().await {
-            let proof = answer.ok().and_then(|status| ProofFile::decode(network, &status.proof?.0).ok());
-            if let Some(fate) = proof.and_then(|proof| Fate::verify(network, id, proof)) {
-                return Some(fate);
+        let ask_after = async |pause: Duration, archive: usize| {
+            sleep(pause).await;
+            (archive, ask(&self.archives()[archive].http).await)
+        };
+        let mut unheard: BTreeSet<_> = (0..self.archives().len()).collect();
+        let mut answers: FuturesUnordered<_> =
+            unheard.iter().map(|&it| ask_after(Duration::ZERO, it)).collect();
+        while !unheard.is_empty() {
+            let (archive, answer) = answers.next().await?;
+            unheard.remove(&archive);
+            let Ok(status) = answer else { continue };
+            let proof = status.proof.and_then(|proof| ProofFile::decode(network, &proof.0).ok());
+            match proof.and_then(|proof| Fate::verify(network, id, proof)) {
+                None => answers.push(ask_after(POLL, archive)),
+                fate => return fate,
             }
         }
         None

@@ -47,8 +47,10 @@ fn invalid_payments_are_refused_for_good_and_take_no_range() {
 fn an_overlap_that_nothing_proves_is_not_final() {
     let rig = Rig::bare();
     rig.submit(0, &rig.payment(0, 10)).unwrap();
-    let problem = rig.submit(0, &rig.payment(0, 11)).unwrap_err();
+    let problem = rig.submit(0, &rig.payment(0, 10)).unwrap_err();
     assert!(problem.code == "overlaps" && problem.retry, "{problem:?}");
+    // Validators know that they have not voted for one whose range is partly free, and sign that.
+    assert_eq!(rig.submit(0, &rig.payment(0, 11)).unwrap_err().code, "dead");
 }
 
 #[test]

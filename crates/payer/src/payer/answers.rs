@@ -222,7 +222,7 @@ impl Payer {
             self.record(Entry::Adopted(Box::new(*payment)), None);
             self.signer.open_run = None;
         }
-        if self.line.open.contains(&(payment.terms.offset, id)) {
+        if self.line.is_awaited(id) {
             self.tracker.watch(now.steady, id);
             self.tracker.hurry(now.steady, id);
         }

@@ -229,7 +229,7 @@ impl Payer {
             line: &self.line,
             date: self.clock.date(now),
         };
-        let has_looked = self.list.has_answered(job.list_serial);
+        let has_looked = self.has_looked(job);
         let (payee, verdict) = match &job.task {
             Task::Look if !has_looked => return Ok(Step::Aside(Wait::History)),
             Task::Look => {
@@ -275,10 +275,14 @@ impl Payer {
         }
     }
 
+    /// Whether the archives have had their chance since the task began to wait, and since the last doubt.
+    fn has_looked(&self, job: &Job) -> bool {
+        self.list.has_answered(job.list_serial.max(self.behind_until))
+    }
+
     fn get_in_line(&self, now: Now, job: &Job, draft: Option<Box<Draft>>) -> Result<Step, Declined> {
-        let has_tried = self.list.has_answered(job.list_serial.max(self.behind_until));
         let in_vain_for = now.steady.since(job.since).min(self.list.age(now.steady));
-        if self.line.is_behind && has_tried && in_vain_for >= PATIENCE {
+        if self.line.is_behind && self.has_looked(job) && in_vain_for >= PATIENCE {
             return Err(Declined::NoList);
         }
         Ok(Step::InLine(draft))

@@ -48,11 +48,21 @@ impl Payer {
         let outgoing = self.line.get(id).ok_or(Declined::Unknown(id))?;
         match outgoing.state {
             PaymentState::Confirmed => return Err(Declined::AlreadyPaid(id)),
-            PaymentState::Pending if !outgoing.payment.terms.is_self_payment() => self.call_off(now, id),
+            _ if self.line.is_awaited(id) => self.call_off(now, id),
             _ => {}
         }
         self.jobs.handle_cancelled(id);
         Ok(())
+    }
+
+    /// The owner says that the proofs below the floor are lost for good. A bill that was paid there may now be paid again.
+    /// Returns the points that are given up, if any.
+    pub fn handle_history_lost(&mut self) -> Option<Range> {
+        let lost =
+            Some(Range { start: self.line.known(), end: self.line.floor() }).filter(|it| !it.is_empty())?;
+        self.record(Entry::Skipped(lost.end), None);
+        self.handle_doubt();
+        Some(lost)
     }
 
     /// A gateway says that validators vote on nothing more until these holes are filled.

@@ -124,8 +124,12 @@ fn a_floor_does_not_stand_in_for_the_payments_below_it() {
     let mut backup = world.device();
     assert_eq!(world.pay(&mut backup, 10, "rent"), Err(Declined::Waiting(Wait::Proofs(range(0, 10)))));
     assert_eq!(backup.payer.payments(), []);
+    let mut ordered = backup.clone();
+    assert_eq!([(); 2].map(|()| ordered.payer.handle_history_lost()), [Some(range(0, 10)), None]);
     world.archive_lies = false;
     assert_eq!(world.pay(&mut backup, 10, "rent"), Ok(rent));
+    world.assert_nothing_is_stuck(&mut ordered);
+    assert_eq!(world.reopen(&ordered.log).payer.outgoing(rent), None, "its owner has given that up");
 }
 
 #[test]

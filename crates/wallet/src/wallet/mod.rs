@@ -17,8 +17,8 @@ pub use pending::Pending;
 use shared::{Shared, State};
 use tallyline_payer::{Entry, Payer, Task};
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, SecretKey, Terms, random,
-    wire,
+    Account, Amount, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, Range, SecretKey, Terms,
+    random, wire,
 };
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -164,6 +164,17 @@ impl Wallet {
         self.shared.tell(|state, _| state.payer.handle_doubt());
         self.look().await?;
         Pending::new(self, Task::Restore).end().await.map(drop)
+    }
+
+    /// Gives up the part of the line below the bank's floor that no archive can prove, and returns it. The wallet can then pay
+    /// again, **even a bill that was paid there**. It fails unless some archive answers.
+    pub async fn skip_lost_history(&self) -> Result<Option<Range>, Error> {
+        self.refresh().await?;
+        let lost = self.shared.tell(|state, _| match state.list_failure.take() {
+            Some(failure) => Err(failure),
+            None => Ok(state.payer.handle_history_lost()),
+        })?;
+        self.save().await.map(|()| lost)
     }
 
     /// Sees every payment to its end, cancels what dead or lost ones left behind, and waits for the bank to give that back.

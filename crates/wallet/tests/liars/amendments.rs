@@ -37,7 +37,7 @@ async fn a_bill_behind_a_suspended_payment_has_that_cancelled_and_is_paid() {
     let wallet = Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
     let first = wallet.begin(sample.account(1), Amount(1), Reference::EMPTY).await.unwrap();
     let neighbour = sample.account(sample.banks.len() as u64);
-    wallet.pay(neighbour, Amount(2), Reference::EMPTY).await.unwrap();
+    wallet.pay(neighbour, Amount(2), Reference::new(b"tea").unwrap()).await.unwrap();
     assert_eq!(wallet.payment(first).unwrap().state, PaymentState::Dead);
 }
 

@@ -297,7 +297,7 @@ async fn a_wallet_has_many_bills_in_flight() {
     let wallet = wallet(&sample, folder.path(), 0, route.await).await;
     wallet.refresh().await.unwrap();
     let paying =
-        (0..21).map(|bill| wallet.pay(sample.account(1), Amount(1), Reference::new(&[bill]).unwrap()));
+        (0..21).map(|bill| wallet.pay(sample.account(1), Amount(1), Reference::new(&[0, bill]).unwrap()));
     timeout(PATIENCE, futures_util::future::try_join_all(paying)).await.unwrap().unwrap();
 }
 
