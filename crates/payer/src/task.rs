@@ -16,7 +16,7 @@ pub struct Ticket(pub u64);
 pub enum Task {
     /// Pay a bill once.
     Pay(Bill),
-    /// Pay back a payment to this account once.
+    /// Pay back a payment to this account once. First give the payer an allowance that includes that payment.
     PayBack(Box<Return>),
     /// Learn what the archives know of the account, if any answers. It signs nothing.
     Look,
