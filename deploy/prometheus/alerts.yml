@@ -89,6 +89,10 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} skipped votes that may have confirmed payments" }
+      - alert: PaymentsStranded
+        expr: increase(tallyline_archive_stranded_payments_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} holds a payment that a bank's floor keeps from ending" }
       - alert: BankOverLimit
         # The limits are in limits.yml. An archive that is catching up shows old positions, so it is left out.
         expr: >

@@ -5,13 +5,14 @@
 //! uncounted. Between stamps a bundle waits as long as it has been open, since rivals' votes can kill it meanwhile, or
 //! until the proposer wants to see it again.
 //!
-//! An outage can leave any number open, so the review queue is bounded. What does not fit is *parked* on disk, and
+//! An outage can leave any number open. They are the *backlog*, and come up in a line of their own, so that no new payment
+//! waits behind them. The review queue is bounded. What does not fit is *parked* on disk, and
 //! reviewed in passes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tallyline_protocol::PROMISED;
+use tallyline_protocol::{PROMISED, Timestamp};
 
 use crate::address::Address;
 
@@ -33,6 +34,10 @@ pub(crate) struct ReviewQueue {
     pass: (Duration, Address),
     /// The bundles that were open when a quorum came back, and have not been looked at since, the oldest last.
     sweep: Vec<Address>,
+    /// When that was, and the same by the logs. Bundles of payments from before are of the backlog.
+    quorum_since: Option<(Duration, Timestamp)>,
+    /// Those of them that are due, in order and as a set.
+    backlog: (VecDeque<Address>, BTreeSet<Address>),
     schedules: BTreeMap<Address, Schedule>,
     queue: BTreeSet<(Duration, Address)>,
 }
@@ -41,6 +46,7 @@ pub(crate) struct ReviewQueue {
 struct Schedule {
     due: Duration,
     since: Duration,
+    issued_at: Timestamp,
 }
 
 impl ReviewQueue {
@@ -49,6 +55,8 @@ impl ReviewQueue {
             room: ROOM,
             pass: Default::default(),
             sweep: Vec::new(),
+            quorum_since: None,
+            backlog: Default::default(),
             schedules: BTreeMap::new(),
             queue: BTreeSet::new(),
         }
@@ -76,12 +84,12 @@ impl ReviewQueue {
         self.schedules.keys().copied().collect()
     }
 
-    /// A bundle with open payments got a stamp.
-    pub fn handle_stamp(&mut self, bundle: Address, now: Duration) {
+    /// A bundle with open payments, the newest `issued_at` this time, got a stamp.
+    pub fn handle_stamp(&mut self, bundle: Address, issued_at: Timestamp, now: Duration) {
         if self.holds(bundle) {
             self.bring_forward(bundle, now + SHORTEST_WAIT);
         } else {
-            self.schedule(bundle, Schedule { due: now + SHORTEST_WAIT, since: now });
+            self.schedule(bundle, Schedule { due: now + SHORTEST_WAIT, since: now, issued_at });
         }
     }
 
@@ -98,9 +106,27 @@ impl ReviewQueue {
         self.schedules.get(&bundle).map_or(Duration::ZERO, |schedule| schedule.since)
     }
 
-    /// Has every bundle come up once more, through [`Self::poll_sweep`] or as a parked one.
-    pub fn begin_sweep(&mut self) {
-        (self.sweep, self.pass) = (self.schedules.keys().rev().copied().collect(), Default::default());
+    /// A quorum is back. Every bundle comes up once more, through [`Self::poll_sweep`] or as a parked one. Each of
+    /// the `archives` starts at another point, so that they share the work.
+    pub fn begin_sweep(&mut self, now: Duration, me: usize, archives: usize) {
+        (self.quorum_since, self.pass) = (Some((now, Timestamp::ZERO)), Default::default());
+        self.sweep = self.schedules.keys().rev().copied().collect();
+        self.sweep.rotate_right(self.schedules.len() * me / archives.max(1));
+    }
+
+    /// Takes the time that a quorum of the logs has passed. It lags at first, since their records are still on the way.
+    pub fn handle_log_time(&mut self, time: Timestamp, now: Duration) {
+        if let Some((back_at, since)) = &mut self.quorum_since {
+            *since = (time - now.saturating_sub(*back_at)).max(*since);
+        }
+    }
+
+    /// The next bundle of the backlog that is due.
+    pub fn poll_backlog(&mut self, now: Duration) -> Option<Address> {
+        let (order, all) = &mut self.backlog;
+        let bundle = std::iter::from_fn(|| order.pop_front())
+            .find(|it| all.remove(it) && self.schedules.contains_key(it))?;
+        Some(self.come_up(bundle, now))
     }
 
     pub fn poll_sweep(&mut self) -> Option<Address> {
@@ -114,17 +140,31 @@ impl ReviewQueue {
         }
     }
 
-    /// The next bundle to review. It comes up again unless it is closed; if it is no longer held, park it. None is parked
-    /// before its payments are due to be sent again.
+    /// The next bundle that is due, and not of the backlog.
     pub fn poll_due(&mut self, now: Duration) -> Option<Address> {
-        let &(_, bundle) = self.queue.first().filter(|&&(due, _)| due <= now)?;
-        let since = self.since(bundle);
-        let age = now.saturating_sub(since);
+        loop {
+            let &(_, bundle) = self.queue.first().filter(|&&(due, _)| due <= now)?;
+            if self
+                .quorum_since
+                .is_none_or(|(_, since)| self.schedules[&bundle].issued_at + PROMISED >= since)
+            {
+                return Some(self.come_up(bundle, now));
+            }
+            self.queue.pop_first();
+            self.backlog.0.extend(self.backlog.1.insert(bundle).then_some(bundle));
+        }
+    }
+
+    /// It comes up again unless it is closed; if it is no longer held, park it. None is parked before its payments are due to
+    /// be sent again.
+    fn come_up(&mut self, bundle: Address, now: Duration) -> Address {
+        let schedule = self.schedules[&bundle];
+        let age = now.saturating_sub(schedule.since);
         self.close(bundle);
         if self.len() < self.room || age < PROMISED {
-            self.schedule(bundle, Schedule { due: now + age.clamp(SHORTEST_WAIT, LONGEST_WAIT), since });
+            self.schedule(bundle, Schedule { due: now + age.clamp(SHORTEST_WAIT, LONGEST_WAIT), ..schedule });
         }
-        Some(bundle)
+        bundle
     }
 
     /// Where to look for the next parked bundle, if that is due.

@@ -6,8 +6,8 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Ballot, Choice, Count, Fate, Kind, MAX_BUNDLE_PAYMENTS, Quorum, Record, Round, Stamp, Standing, Tally,
-    Timestamp, ValidatorIndex, ValidatorSet,
+    Ballot, Choice, Count, Fate, Kind, MAX_BUNDLE_PAYMENTS, Payment, Quorum, Record, Round, Stamp, Standing,
+    Tally, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use crate::address::{Address, Bitmap, without};
@@ -33,6 +33,8 @@ pub(crate) struct HeldBallot {
 #[serde(try_from = "Packed", into = "Packed")]
 pub(crate) struct BundleTally {
     size: usize,
+    /// When the newest of its payments was issued.
+    pub issued_at: Timestamp,
     ballots: Vec<HeldBallot>,
     /// The validators that have a ballot.
     voters: Bitmap,
@@ -139,10 +141,12 @@ impl Deref for HeldBallot {
 }
 
 impl BundleTally {
-    /// For a bundle of `size` payments, with room for a stamp from every validator.
-    pub fn new(size: usize, quorum: Quorum) -> Self {
+    /// For a bundle of these payments, with room for a stamp from every validator.
+    pub fn new(payments: &[Payment], quorum: Quorum) -> Self {
+        let size = payments.len();
         Self {
             size,
+            issued_at: payments.iter().map(|payment| payment.terms.issued_at).max().unwrap_or_default(),
             ballots: Vec::with_capacity(quorum.validators()),
             voters: Bitmap::default(),
             unvoted: (0..size).collect(),
@@ -384,6 +388,7 @@ pub(crate) fn confirms(quorum: Quorum, yes: usize) -> bool {
 #[derive(Serialize, Deserialize)]
 struct Packed {
     size: usize,
+    issued_at: Timestamp,
     ballots: Vec<(ValidatorIndex, i64, i64, u8, Ballot)>,
     unvoted: Bitmap,
     validity: Validity,
@@ -391,7 +396,7 @@ struct Packed {
 }
 
 impl From<BundleTally> for Packed {
-    fn from(BundleTally { size, ballots, unvoted, validity, verdicts, .. }: BundleTally) -> Self {
+    fn from(BundleTally { size, issued_at, ballots, unvoted, validity, verdicts, .. }: BundleTally) -> Self {
         let step =
             |last: &mut u64, value: u64| value.wrapping_sub(std::mem::replace(last, value)).cast_signed();
         let (mut source, mut time) = (0, 0);
@@ -404,13 +409,22 @@ impl From<BundleTally> for Packed {
                 ballot.said,
             )
         };
-        Self { size, ballots: ballots.into_iter().map(pack).collect(), unvoted, validity, verdicts }
+        Self {
+            size,
+            issued_at,
+            ballots: ballots.into_iter().map(pack).collect(),
+            unvoted,
+            validity,
+            verdicts,
+        }
     }
 }
 
 impl TryFrom<Packed> for BundleTally {
     type Error = &'static str;
-    fn try_from(Packed { size, ballots, unvoted, validity, verdicts }: Packed) -> Result<Self, Self::Error> {
+    fn try_from(
+        Packed { size, issued_at, ballots, unvoted, validity, verdicts }: Packed,
+    ) -> Result<Self, Self::Error> {
         if size > MAX_BUNDLE_PAYMENTS
             || ballots.iter().any(|ballot| ballot.0.as_usize() >= MAX_BUNDLE_PAYMENTS)
         {
@@ -423,6 +437,6 @@ impl TryFrom<Packed> for BundleTally {
         };
         let ballots: Vec<_> = ballots.into_iter().map(unpack).collect();
         let voters = ballots.iter().map(|ballot| ballot.validator.as_usize()).collect();
-        Ok(Self { size, ballots, voters, unvoted, validity, verdicts })
+        Ok(Self { size, issued_at, ballots, voters, unvoted, validity, verdicts })
     }
 }

@@ -71,7 +71,8 @@ struct Flight {
 }
 
 impl Lane {
-    const ALL: [Self; 5] = [Self::Disputes, Self::Reminders, Self::Overdue, Self::Confirmed, Self::Lookups];
+    pub const ALL: [Self; 5] =
+        [Self::Disputes, Self::Reminders, Self::Overdue, Self::Confirmed, Self::Lookups];
 
     /// The time that each payment takes up, if the lane gathers them.
     pub fn pace(self) -> Option<Duration> {
@@ -109,10 +110,10 @@ impl<K: Copy + Ord> Lanes<K> {
         order.extend(all.insert(case).then_some(case));
     }
 
-    /// A case whose lane now has room.
-    pub fn poll_waiting(&mut self, now: Duration) -> Option<K> {
+    /// A case whose lane is one of these, and now has room.
+    pub fn poll_waiting(&mut self, lanes: &[Lane], now: Duration) -> Option<K> {
         self.time_out(now);
-        Lane::ALL.into_iter().find_map(|lane| {
+        lanes.iter().find_map(|&lane| {
             let has_room = self.has_room(lane);
             let (order, all) = &mut self.lanes[lane as usize].waiting;
             order.pop_front_if(|_| has_room).inspect(|case| _ = all.remove(case))

@@ -156,7 +156,17 @@ impl<K: Copy + Ord> Proposer<K> {
 
     /// A case that found no room, and is to be considered again now.
     pub fn poll_waiting(&mut self, now: Duration) -> Option<K> {
-        self.lanes.poll_waiting(now)
+        self.lanes.poll_waiting(&Lane::ALL, now)
+    }
+
+    /// The same among the most urgent: split votes on payments that are not overdue.
+    pub fn poll_waiting_dispute(&mut self, now: Duration) -> Option<K> {
+        self.lanes.poll_waiting(&[Lane::Disputes], now)
+    }
+
+    /// The archive's position in the network file.
+    pub fn position(&self) -> Option<usize> {
+        self.me
     }
 
     /// The next message to send. Call it at least every few tens of milliseconds.

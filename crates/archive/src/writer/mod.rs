@@ -274,7 +274,7 @@ impl Indexer {
 
     fn apply_bundle(&mut self, address: Address, bundle: Arc<Bundle>) -> Result<()> {
         let (index, tally) =
-            (&self.store.index, BundleTally::new(bundle.ids().len(), self.store.network.quorum()));
+            (&self.store.index, BundleTally::new(bundle.payments(), self.store.network.quorum()));
         index.add_tally(address, tally);
         index.add_root(&bundle.root(), address);
         index.mark_announced(&bundle.root(), address)?;
@@ -355,7 +355,7 @@ impl Indexer {
 
     /// It goes straight to the review queue, since its payment may have other copies.
     fn apply_receipt(&mut self, source: Address, receipt: &Receipt) {
-        let mut tally = BundleTally::new(1, self.store.network.quorum());
+        let mut tally = BundleTally::new(&[*receipt.payment()], self.store.network.quorum());
         tally.verdicts.awaits_logs.insert(0);
         let (id, round) = (receipt.payment().id(&self.store.network), receipt.0.round());
         for Part { place, votes } in &receipt.0.parts {
@@ -382,7 +382,7 @@ impl Indexer {
         self.store.index.add_payments(&(source, news), &[*receipt.payment()], |_| id);
         let place = |part: &Part| Some((part.place.bundle(&id).ok()?, part.place.index()));
         self.store.index.add_imported(source, receipt.0.parts.iter().filter_map(place));
-        self.review_queue.handle_stamp(source, Duration::ZERO);
+        self.review_queue.handle_stamp(source, receipt.payment().terms.issued_at, Duration::ZERO);
     }
 
     fn update_review_queue(&mut self, now: Duration) -> Result<()> {
@@ -394,7 +394,7 @@ impl Indexer {
             self.store.index.tally(bundle, |tally| {
                 self.splits.handle_ballots(bundle, tally.ballots(), self.store.network.quorum());
                 if tally.needs_review() {
-                    self.review_queue.handle_stamp(bundle, now);
+                    self.review_queue.handle_stamp(bundle, tally.issued_at, now);
                 } else {
                     self.review_queue.close(bundle);
                     self.doubts.clear(bundle);

@@ -54,12 +54,11 @@ impl Writer {
             review_queue: ReviewQueue::new(),
             splits: Splits::default(),
             doubts: Default::default(),
-            touched: BTreeSet::new(),
+            touched: BTreeSet::from_iter(open),
             checkpoint_bytes: checkpoint_kib.max(1) << 10,
             checkpointed: end,
             checkpointing: None,
         };
-        open.into_iter().for_each(|bundle| indexer.review_queue.handle_stamp(bundle, Duration::ZERO));
         while let Some((entry, next)) = journal.read_if_whole(end)? {
             indexer.apply(end, &entry, next)?;
             if indexer.is_checkpoint_due()? {

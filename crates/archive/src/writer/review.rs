@@ -146,7 +146,9 @@ impl<'a, 'b> Review<'a, 'b> {
                 continue;
             }
             let mut known = self.context().with_votes(contents.payments()[index])?;
-            self.accuse(contradictions::within(quorum, &known))?;
+            if is_suspect || known.copies.len() > 1 {
+                self.accuse(contradictions::within(quorum, &known))?;
+            }
             self.set_aside_repeats(&mut known)?;
             // Even if this copy has been set aside, its vote has put the payment back in searches.
             if is_valid {

@@ -34,9 +34,11 @@ impl Writer {
         let (quorum, summary) = (self.store.network.quorum(), self.store.summary.read());
         // A forker's vote may be in no cut, so it is asked only if a quorum needs it.
         let sound = Some(live - summary.forkers()).filter(|sound| sound.len() >= quorum.size());
-        if self.proposer.handle_logs(sound.unwrap_or(live), summary.caught_up_to(quorum)) {
-            self.indexer.review_queue.begin_sweep();
+        let (time, archives) = (summary.caught_up_to(quorum), self.store.network.file().archives.len());
+        if self.proposer.handle_logs(sound.unwrap_or(live), time) {
+            self.indexer.review_queue.begin_sweep(self.now, self.proposer.position().unwrap_or(0), archives);
         }
+        self.indexer.review_queue.handle_log_time(time, self.now);
     }
 
     /// Split quorums come first, so that no backlog of bundles that only need closing can hold up a payment. What an outage
@@ -60,20 +62,21 @@ impl Writer {
 
     fn poll_bundle(&mut self, now: Duration) -> Result<Option<Address>> {
         let (review_queue, index) = (&mut self.indexer.review_queue, &self.store.index);
-        if let Some(bundle) = self.proposer.poll_waiting(now) {
+        if let Some(bundle) = self.proposer.poll_waiting_dispute(now) {
             return Ok(Some(bundle));
         }
-        if let Some(bundle) = review_queue.poll_due(now) {
-            if !review_queue.holds(bundle) {
-                index.parked.insert([([bundle.0], ())]);
-            }
-            return Ok(Some(bundle));
+        let has_room = self.proposer.has_room_for_backlog();
+        let unfinished = self.unfinished.last_key_value().map(|(&bundle, _)| bundle);
+        let next = (review_queue.poll_due(now).or(unfinished))
+            .or_else(|| self.proposer.poll_waiting(now))
+            .or_else(|| has_room.then(|| review_queue.poll_backlog(now))?);
+        if let Some(bundle) = next.filter(|&bundle| !review_queue.holds(bundle))
+            && index.tally(bundle, BundleTally::needs_review)?
+        {
+            index.parked.insert([([bundle.0], ())]);
         }
-        if let Some((&bundle, _)) = self.unfinished.first_key_value() {
-            return Ok(Some(bundle));
-        }
-        if !self.proposer.has_room_for_backlog() {
-            return Ok(None);
+        if next.is_some() || !has_room {
+            return Ok(next);
         }
         if let Some(bundle) = review_queue.poll_sweep() {
             return Ok(Some(bundle));

@@ -91,9 +91,7 @@ impl Writer {
                 upkeep_at = Instant::now() + IDLE_TICK;
                 self.handle_live(*metrics.live.lock());
             }
-            let wait =
-                if has_more { rest_until.saturating_duration_since(Instant::now()) } else { IDLE_TICK };
-            match inputs.recv_timeout(wait) {
+            match inputs.recv_timeout(if has_more { Duration::ZERO } else { IDLE_TICK }) {
                 Ok(Input::Followed(batch)) => self.take(&batch, started.elapsed())?,
                 Ok(Input::Receipt(receipt, reply)) => _ = reply.send(self.import(&receipt)?),
                 Ok(Input::Release(release, reply)) => {
@@ -124,10 +122,10 @@ impl Writer {
                     found.into_iter().try_for_each(|found| self.handle_found(found))?;
                     _ = reply.send(());
                 }
-                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Timeout) => rest_until = started,
                 Err(RecvTimeoutError::Disconnected) => break,
             }
-            // Reviewing gets at most half the time, so that no flood of stuck payments holds up the others.
+            // While there is other work, reviewing gets at most half the time, so that no flood of stuck payments holds up the others.
             let began = Instant::now();
             if began >= rest_until || self.indexer.review_queue.is_full() {
                 while began.elapsed() < SLICE || self.indexer.review_queue.is_full() {

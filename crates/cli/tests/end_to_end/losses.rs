@@ -117,10 +117,11 @@ fn the_statements_hold_just_what_the_last_cut_confirms_whoever_was_given_a_body(
 }
 
 #[test]
-fn a_liars_notice_does_not_keep_a_contested_payment_pending() {
+fn a_liars_notice_does_not_keep_a_contested_cancel_pending() {
     let mut rig = Rig::without_banks();
     let liar = Liar::start(&mut rig, &[], &[]);
-    let (payment, rival) = (rig.payment(0, 10), rig.payment(0, 10));
+    let (terms, rival) = (rig.terms(0, 10), rig.payment(0, 10));
+    let payment = Terms { payee: terms.payer, ..terms }.sign(rig.devnet.network(), &payer());
     let id = payment.id(rig.devnet.network());
     let mut reader = Background::start(rig.devnet.dir(), "follow --network network.toml --json");
     let (pid, mut events) = (reader.0.id(), reader.events());

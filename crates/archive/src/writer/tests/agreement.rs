@@ -147,6 +147,7 @@ impl History {
         let log = log.unwrap();
         log.entries()
             .map(Result::unwrap)
+            .filter(|it| it.votes > 0)
             .map(|it| (it.id, (it.state, it.votes.into(), it.timestamp)))
             .collect()
     }

@@ -51,6 +51,7 @@ struct World {
     liars: Range<usize>,
     in_flight: VecDeque<(Duration, usize, Transmit)>,
     unshown: Vec<Arc<Bundle>>,
+    reviews_per_tick: usize,
     /// Each message's archive and round, and how many payments it asked about.
     sent: Vec<(usize, Round, usize)>,
 }
@@ -114,7 +115,18 @@ impl World {
         let (archives, validators) =
             ((0..3).map(open).collect(), (0..validators).map(|_| Validator::default()).collect());
         let (now, down, liars, in_flight, unshown, sent) = Default::default();
-        Self { sample, now, archives, validators, down, liars, in_flight, unshown, sent }
+        Self {
+            sample,
+            now,
+            archives,
+            validators,
+            down,
+            liars,
+            in_flight,
+            unshown,
+            sent,
+            reviews_per_tick: usize::MAX,
+        }
     }
 
     fn time(&self) -> Timestamp {
@@ -123,7 +135,8 @@ impl World {
 
     /// Rivals for the same range.
     fn rivals<const N: usize>(&self, payer: u64) -> [Payment; N] {
-        std::array::from_fn(|number| self.sample.payment(payer, 1000 + number as u64, 0, 5))
+        let terms = |number| self.sample.terms(payer, 1000 + number as u64, 0, 5).dated(self.time());
+        std::array::from_fn(|number| terms(number).sign(&self.sample.network, &self.sample.wallet(payer)))
     }
 
     fn owner(&self, payment: &Payment, round: u32) -> usize {
@@ -246,7 +259,7 @@ impl World {
             let Some(Archive { writer, .. }) = archive else { continue };
             writer.take(&batch, self.now).unwrap();
             writer.handle_live(live);
-            review(writer, self.now, usize::MAX).unwrap();
+            review(writer, self.now, self.reviews_per_tick).unwrap();
             let sent = std::iter::from_fn(|| writer.proposer.poll_transmit(self.now));
             self.in_flight.extend(sent.map(|transmit| (self.now + ROUND_TRIP, index, transmit)));
         }
@@ -424,6 +437,25 @@ fn what_an_outage_leaves_overdue_ends_by_the_bundle_and_no_round_runs_away_meanw
         assert!(world.sent.len() <= 2 * 3 * 20, "{:?}", world.sent);
         assert!(world.sent.iter().all(|&(_, round, _)| round <= Round(1)));
     }
+}
+
+#[test]
+fn a_new_split_does_not_wait_behind_what_an_outage_has_left() {
+    let mut world = World::new(6);
+    world.down = 2..6;
+    for payer in 1..400 {
+        let terms = Terms { deadline: Sample::EPOCH, ..world.sample.terms(payer, 0, 0, 1) };
+        world.submit(0..2, &[terms.sign(&world.sample.network, &world.sample.wallet(payer))]);
+    }
+    world.run_for(3000);
+    (world.down, world.reviews_per_tick) = (0..0, 2);
+    let rivals = world.rivals::<2>(0);
+    world.run_for(500);
+    world.submit(0..3, &rivals[..1]);
+    world.submit(3..6, &rivals[1..]);
+    world.run_for(1500);
+    assert!(rivals.iter().all(|payment| world.standing(payment).0.is_final()));
+    assert!(world.archives.iter().flatten().all(|it| it.writer.indexer.review_queue.len() > 100));
 }
 
 #[test]

@@ -426,7 +426,11 @@ fn queued_resends_hold_up_no_confirmation_and_are_dropped_once_decided() {
     assert!(writer.review_next(Duration::ZERO).unwrap());
     assert_eq!(writer.store.summary.read().confirmed, 301);
     while writer.review_next(3 * now).unwrap() {}
-    assert!(writer.poll_resend(3 * now).is_none(), "a decided payment is still sent");
+    let (sent, _) = writer.poll_resend(3 * now).unwrap();
+    assert!(
+        sent.ids().iter().all(|id| halves.iter().any(|half| half.ids()[1] == *id)),
+        "a decided payment is still sent"
+    );
 }
 
 #[test]
