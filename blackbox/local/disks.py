@@ -13,8 +13,8 @@ import time
 import tomllib
 from pathlib import Path
 
+from ..protocol.body import decode_body
 from ..protocol.network import Network
-from ..protocol.payment import Payment
 from ..protocol.wire import Decoder
 from ..record.http import call, gauge
 from .pruning import receipts_of
@@ -110,11 +110,11 @@ def fill(rig: Rig, nodes: list[Node]) -> None:
 
 
 def _a_stamped_id(rig: Rig, validator: Node) -> bytes:
-    """From about the middle of its log. A payment starts with four bytes of the network's id."""
+    """From about the middle of its log. A compact body starts with a zero, its count, and four bytes of the network's id."""
     network = Network.load(rig.network)
     content = b"".join(file.read_bytes() for file in sorted(Path(validator.data).glob("*.log")))
-    starts = re.compile(re.escape(network.id[:4])).finditer(content, len(content) // 2)
-    payments = (Payment.decode(network, Decoder(content[start.start() :][:512])) for start in starts)
+    starts = re.compile(rb"\x00[\x01-\x7f]" + re.escape(network.id[:4])).finditer(content, len(content) // 2)
+    payments = (payment for start in starts for payment in decode_body(network, Decoder(content[start.start() :])))
     return next(id for payment in payments if content.count(id := bytes.fromhex(payment.id)) == 1)
 
 

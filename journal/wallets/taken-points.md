@@ -1,7 +1,7 @@
 # A bill's turn
 
 This replaces the rules of [old copies](old-copies.md) and [a frozen archive](frozen-archive.md). The rules themselves are in
-[the protocol](../../docs/protocol.md#old-copies-of-a-wallet).
+[the protocol](../../docs/protocol.md#a-wallet).
 
 ## The problem
 
