@@ -101,7 +101,12 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
         else renameSync(`${file}.old`, file);
       }
     };
-    return { open, backUp, restore, tillJournal: `${devnet.dir}/${key.publicKey}-till.journal` };
+    /** Resolves once the till owes nothing more for so many payments. */
+    const hasSeenTo = (count: number) =>
+      eventually("the till has seen to them", () =>
+        readFileSync(files[1] ?? "", "utf8").includes(`"pay-backs","done":${count}`),
+      );
+    return { open, backUp, restore, hasSeenTo };
   }
 
   /** A sale whose request is open in a backup, and has since expired. */
@@ -174,8 +179,8 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     shop.restore(false);
     const { till, wallet } = await shop.open();
     deepEqual([await till.outcome("tea"), (await till.next()).disposition], [expired(request), "late"]);
-    await eventually("it has found its pay-back", () => toOthers(wallet)[0]?.state === "confirmed");
-    deepEqual([await wallet.balance(), toOthers(wallet).length], [1000n, 1]);
+    await shop.hasSeenTo(1);
+    deepEqual([await wallet.balance(), toOthers(wallet).map(({ state }) => state)], [1000n, ["confirmed"]]);
   });
 
   for (const inPlace of [false, true]) {
@@ -191,8 +196,8 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
       const { till, wallet } = await shop.open();
       deepEqual(await till.outcome("tea"), paidBy(id));
       deepEqual(await till.request({ amount: 1n, reference: "cake", expiresAt: cake.expiresAt }), cake);
-      await eventually("it has found its pay-back", () => toOthers(wallet)[0]?.state === "confirmed");
-      deepEqual([await wallet.balance(), toOthers(wallet).length], [1100n, 1]);
+      await shop.hasSeenTo(2);
+      deepEqual([await wallet.balance(), toOthers(wallet).map(({ state }) => state)], [1100n, ["confirmed"]]);
     });
   }
 
@@ -330,10 +335,14 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const old = await devnet.wallet(key, { journal, archives: [empty, "http://127.0.0.1:1"] });
     await rejects(old.refund(large, {}, { signal: AbortSignal.timeout(2000) }));
     await old.refund(small, {}, { signal: AbortSignal.timeout(5000) }).catch(() => {});
-    const again = old.payments.filter(({ payment }) => payBackOf(payment.terms)?.original === small.id);
+    // Whatever it has signed is now seen to its end.
+    await old.close();
+    const healed = await devnet.wallet(key, { journal: await devnet.journal(`${key.publicKey}-old`) });
+    await healed.resume();
+    await archived(wallet.payments[0]?.id ?? "");
     deepEqual(
-      again.filter(({ id }) => id !== wallet.payments[0]?.id),
-      [],
+      [await healed.balance(), toOthers(healed).map(({ id }) => id)],
+      [1020n, [wallet.payments[0]?.id]],
     );
   });
 
@@ -428,8 +437,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
       shop.restore(false);
       await payer.pay({ ...billOf(request), amount: 7n });
       let shown = await shop.open();
-      const isDone = () => /"pay-backs","done":1/.test(readFileSync(shop.tillJournal, "utf8"));
-      await eventually("the till has passed over it", isDone);
+      await shop.hasSeenTo(1);
       if (restarts) shown = await shown.close().then(() => shop.open());
       await shown.till.request({ ...order, expiresAt: request.expiresAt });
       await eventually("it has gone back", () => paidBack(shown.wallet).length === 1);

@@ -201,6 +201,18 @@ test("a list that was asked for before the last sign of another copy does not en
   deepEqual(wallet.payer.wait(at(0)), { for: "history" });
 });
 
+test("a wallet whose payments keep dying pauses before it reads the history, and not after", (t) => {
+  t.mock.method(Math, "random", () => 0.5);
+  const wallet = new Subject();
+  wallet.kill(wallet.pay());
+  wallet.list();
+  wallet.kill(wallet.pay());
+  deepEqual(
+    [0, 1000].map((ms) => wallet.payer.wait(at(ms))?.for),
+    ["turn", "history"],
+  );
+});
+
 test("a floor does not stand in for the proofs that an archive leaves out", () => {
   const [wallet, original] = [new Subject(), new Subject()];
   const rent = original.pay({ reference: "rent" });
@@ -258,6 +270,17 @@ test("a cancel with a wrong date gives way to a fresh one", () => {
   deepEqual(
     wallet.sweep(at(1)).map((id) => wallet.terms(id).issuedAt),
     [at(1).time],
+  );
+});
+
+test("a cancel under a generation that is revoked gives way to a fresh one", () => {
+  const wallet = new Subject();
+  wallet.payer.callOff(wallet.pay(), "owner");
+  wallet.sweep();
+  wallet.payer.allow({ ...ALLOWANCE, generation: 7n });
+  deepEqual(
+    wallet.sweep().map((id) => wallet.terms(id).allowance.generation),
+    [7n],
   );
 });
 

@@ -18,6 +18,7 @@ import {
   Network,
   Payment,
   SecretKey,
+  type Votes,
   verifyFate,
 } from "@tallyline/sdk";
 import { post } from "../src/client/http.js";
@@ -490,6 +491,20 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const restored = await devnet.wallet(key, { journal: inMemory([]) });
     equal(await restored.balance(), 990n);
     await restored.pay(bill(990n));
+  });
+
+  test("reads a history that takes longer to verify than an archive may take to answer", async (t) => {
+    const key = await devnet.customer();
+    const wallet = await devnet.wallet(key);
+    for (const { id } of await Promise.all(Array.from({ length: 8 }, () => wallet.pay(bill(5n)))))
+      await archived(id);
+    // A slow phone may take this long over a receipt of 150 validators.
+    const confirmed = devnet.network.quorum.confirmed.bind(devnet.network.quorum);
+    t.mock.method(devnet.network.quorum, "confirmed", (votes: Votes) => {
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 500);
+      return confirmed(votes);
+    });
+    equal(await (await devnet.wallet(key, { journal: inMemory() })).balance(), 960n);
   });
 
   test("gives up on an archive that repeats itself", async (t) => {

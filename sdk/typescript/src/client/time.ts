@@ -5,16 +5,30 @@ export interface Waiting {
   signal?: AbortSignal;
 }
 
+const listeners = new WeakMap<AbortSignal, Set<() => void>>();
+
+/** Who is told when a signal aborts. They share one event listener, since Node warns of a leak once a signal has eleven. */
+function listenersOf(signal: AbortSignal): Set<() => void> {
+  const told = listeners.get(signal) ?? new Set();
+  if (!listeners.has(signal)) {
+    listeners.set(signal, told);
+    signal.addEventListener("abort", () => {
+      for (const tell of told) tell();
+    });
+  }
+  return told;
+}
+
 /** Resolves after `ms`, or at once when the signal aborts. */
 export function pause(ms: number, signal: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
     const end = () => {
       clearTimeout(timer);
-      signal.removeEventListener("abort", end);
+      listenersOf(signal).delete(end);
       resolve();
     };
     const timer = setTimeout(end, signal.aborted ? 0 : ms);
-    signal.addEventListener("abort", end);
+    listenersOf(signal).add(end);
   });
 }
 
@@ -31,7 +45,7 @@ export class Scope {
 
   constructor(private readonly parent?: AbortSignal) {
     if (parent?.aborted) this.end();
-    else parent?.addEventListener("abort", this.end);
+    else if (parent) listenersOf(parent).add(this.end);
   }
 
   /** Replaces any earlier deadline. */
@@ -43,17 +57,18 @@ export class Scope {
 
   readonly end = () => {
     clearTimeout(this.#timer);
-    this.parent?.removeEventListener("abort", this.end);
+    if (this.parent) listenersOf(this.parent).delete(this.end);
     this.#controller.abort();
   };
 }
 
 /** Rejects when the signal aborts. The work itself goes on. */
 export function until<T>(work: Promise<T>, signal?: AbortSignal): Promise<T> {
+  if (!signal) return work;
   return new Promise((resolve, reject) => {
-    const giveUp = () => reject(signal?.reason);
-    if (signal?.aborted) giveUp();
-    signal?.addEventListener("abort", giveUp);
-    work.then(resolve, reject).finally(() => signal?.removeEventListener("abort", giveUp));
+    const giveUp = () => reject(signal.reason);
+    if (signal.aborted) giveUp();
+    listenersOf(signal).add(giveUp);
+    work.then(resolve, reject).finally(() => listenersOf(signal).delete(giveUp));
   });
 }

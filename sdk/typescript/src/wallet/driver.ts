@@ -23,7 +23,7 @@ import { Store } from "./store.js";
 import { NotSigned, type Wait } from "./wait.js";
 
 /** How many transfers are on their way at once, and how many cancels. Each proof is checked on this thread. */
-const WINDOW = 64;
+const WINDOW = 16;
 /** A payment that is open for this long may be one that validators will not vote on. */
 const OVERDUE_MS = 1000;
 /** A liar may name holes as often as it likes. */
@@ -253,6 +253,7 @@ export class Driver {
     const [{ ledger }, needs] = [this, new Set<Errand>()];
     for (const { wait } of this.#waiters) {
       if (wait?.for === "bank" || wait?.for === "release" || wait?.for === "turn") needs.add("bank");
+      else if (wait?.for === "sweep") needs.add("history").add("bank");
       else if (wait?.for !== "payment" || ledger.held.has(wait.id) || ledger.isBehind) needs.add("history");
     }
     for (const [id, { sinceMs }] of this.#deliveries) {

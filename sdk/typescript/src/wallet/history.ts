@@ -3,7 +3,7 @@
 
 import { callWhenFree, hearMost } from "../client/archives.js";
 import { cursorFrom, fromBase64 } from "../client/http.js";
-import { Scope } from "../client/time.js";
+import { pause, Scope } from "../client/time.js";
 import { ensure } from "../error.js";
 import type { Account } from "../protocol/account.js";
 import { verifyAllowance } from "../protocol/allowance.js";
@@ -34,23 +34,26 @@ export function readHistory(
   reader: HistoryReader,
   signal: AbortSignal,
 ): Promise<number> {
-  return hearMost(archives, signal, async (archive, signal) => {
-    const scope = new Scope(signal).endAfter(reader.patienceMs);
-    try {
-      await readSettled(archive, reader, scope);
-      await readList(archive, reader, scope);
-    } finally {
-      scope.end();
-    }
-  });
+  // One timer serves all the archives, since checking the proofs of one keeps this thread from hearing the others.
+  const patience = new Scope(signal).endAfter(reader.patienceMs);
+  const onProgress = () => patience.signal.aborted || patience.endAfter(reader.patienceMs);
+  return hearMost(archives, patience.signal, async (archive, signal) => {
+    await readSettled(archive, reader, signal, onProgress);
+    await readList(archive, reader, signal, onProgress);
+  }).finally(patience.end);
 }
 
-async function readSettled(archive: string, reader: HistoryReader, scope: Scope): Promise<void> {
+async function readSettled(
+  archive: string,
+  reader: HistoryReader,
+  signal: AbortSignal,
+  onProgress: () => void,
+): Promise<void> {
   const { network, account, ledger } = reader;
   for (let more = true; more; ) {
     const from = ledger.known;
     const path = `/v1/accounts/${account}/settled?from=${from}`;
-    const page = await callWhenFree<{ proofs: string[]; more: boolean }>(archive, path, scope.signal);
+    const page = await callWhenFree<{ proofs: string[]; more: boolean }>(archive, path, signal);
     for (const proof of page.proofs.map(fromBase64)) {
       const terms = voidsIn(network, proof).map(({ endorsement }) => endorsement.payment.terms);
       // Each archive gives the same proofs, and one check is enough.
@@ -63,25 +66,29 @@ async function readSettled(archive: string, reader: HistoryReader, scope: Scope)
         "wrong_account",
         `${archive} gives a proof that settles nothing of this account's`,
       );
+      const { known } = ledger;
       reader.onSettlement(verdict);
+      if (ledger.known > known) onProgress();
+      await pause(0, signal);
+      signal.throwIfAborted();
     }
     more = page.more;
     ensure(!more || ledger.known > from, "malformed", `the history at ${archive} does not go on`);
-    if (ledger.known > from) scope.endAfter(reader.patienceMs);
   }
 }
 
 type Page = { payments: { payment: string; votes: number }[]; next: string | null };
 
-async function readList(archive: string, reader: HistoryReader, scope: Scope): Promise<void> {
+async function readList(
+  archive: string,
+  reader: HistoryReader,
+  signal: AbortSignal,
+  onProgress: () => void,
+): Promise<void> {
   const [{ network, account, ledger }, seen] = [reader, new Set<Hex>()];
   const path = `/v1/accounts/${account}/payments?direction=outgoing&above=${ledger.known}&limit=${PAGE}`;
   for (let cursor: string | null = ""; cursor !== null; ) {
-    const page: Page = await callWhenFree(
-      archive,
-      `${path}&${new URLSearchParams({ cursor })}`,
-      scope.signal,
-    );
+    const page: Page = await callWhenFree(archive, `${path}&${new URLSearchParams({ cursor })}`, signal);
     cursor = page.next === null ? null : cursorFrom(page.next);
     for (const listed of page.payments) {
       const payment = decode(Payment, fromBase64(listed.payment));
@@ -96,7 +103,7 @@ async function readList(archive: string, reader: HistoryReader, scope: Scope): P
         verifyAllowance(network, terms);
       }
       reader.onListed(id, payment);
-      scope.endAfter(reader.patienceMs);
+      onProgress();
     }
   }
 }

@@ -47,12 +47,14 @@ const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 4000;
 /** How often a task that only waits for its turn is judged again. Thousands may wait behind thousands of receipts. */
 const REJUDGE_MS = 500;
+/** How long the network's word on the time stays fresh. A steady clock stops while its machine sleeps. */
+const CHECKED_FOR = 10_000_000n;
 
 export interface Now {
   /** Microseconds since the Unix epoch. It dates payments, and may be wrong. */
   time: bigint;
   steadyMs: number;
-  /** Whether `time` comes from the network, since the machine's clock has proved wrong. */
+  /** Whether `time` has just come from the network, since the machine's clock has proved wrong. */
   isChecked?: boolean;
 }
 
@@ -94,7 +96,7 @@ export class Payer {
   #fruitlessRuns = 0;
   #pausedUntilMs = 0;
   /** The network's time at some moment, once the machine's has proved wrong. */
-  #anchor: Now | undefined;
+  #anchor: { machine: Now; time: bigint } | undefined;
 
   constructor(
     private readonly network: Network,
@@ -130,20 +132,23 @@ export class Payer {
   /** The time by which the wallet goes. */
   corrected(now: Now): Now {
     if (!this.#anchor) return now;
-    const elapsed = BigInt(Math.round((now.steadyMs - this.#anchor.steadyMs) * 1000));
-    return { time: this.#anchor.time + elapsed, steadyMs: now.steadyMs, isChecked: true };
+    const { machine, time } = this.#anchor;
+    const elapsed = BigInt(Math.round((now.steadyMs - machine.steadyMs) * 1000));
+    const isChecked = machine.time <= now.time && now.time < machine.time + CHECKED_FOR;
+    return { time: time + elapsed, steadyMs: now.steadyMs, isChecked };
   }
 
   /** What stands between the wallet and its next run. */
   wait(now: Now): Wait | undefined {
     const { isBehind, transfers, known, allowance } = this.ledger;
     const [open] = transfers;
+    // The pause comes first. What was read before it would be stale again, and the next run would die too.
+    if (now.steadyMs < this.#pausedUntilMs) return { for: "turn" };
     if (isBehind) return { for: "history" };
     if (open) return { for: "payment", id: open.id };
     if (allowance && known < allowance.floor)
       return { for: "proofs", range: { start: known, end: allowance.floor } };
-    if (known < this.#reached) return { for: allowance ? "sweep" : "bank" };
-    return now.steadyMs < this.#pausedUntilMs ? { for: "turn" } : undefined;
+    return known < this.#reached ? { for: allowance ? "sweep" : "bank" } : undefined;
   }
 
   /** Signs as one run the tasks whose turn has come, and says what each task is to do. */
@@ -188,7 +193,10 @@ export class Payer {
         ? [{ start: known, end: this.#reached }]
         : [...transfers].filter(({ id }) => calledOff.has(id)).map(claimOf);
     const isLive = ({ id, payment: { terms } }: OutgoingPayment) =>
-      !adopted.has(id) && terms.issuedAt <= now.time + MAX_ISSUED_AHEAD && now.time < terms.deadline;
+      !adopted.has(id) &&
+      terms.allowance.generation >= allowance.generation &&
+      terms.issuedAt <= now.time + MAX_ISSUED_AHEAD &&
+      now.time < terms.deadline;
     const live = [...cancels].filter(isLive).map(claimOf);
     const pieces = wanted
       .reduce<Range[]>(joined, [])
@@ -244,7 +252,7 @@ export class Payer {
     }
     const isLate = diedOfDeadline(fate);
     if (isLate && fate.timestamp > this.corrected(machine).time)
-      this.#anchor = { ...machine, time: fate.timestamp };
+      this.#anchor = { machine, time: fate.timestamp };
     // Every other reason for a no lasts, so the same range would only get it again.
     if (!isLate) this.handleDoubt();
     if (isCancel(terms)) this.#fruitlessRuns++;
@@ -307,7 +315,7 @@ export class Payer {
 
   /** A time that most archives have not passed. A clock that is well beyond it is given up. */
   handleTime(machine: Now, time: bigint): void {
-    if (this.corrected(machine).time > time + MAX_ISSUED_AHEAD) this.#anchor = { ...machine, time };
+    if (this.corrected(machine).time > time + MAX_ISSUED_AHEAD) this.#anchor = { machine, time };
   }
 
   /** Calls off the payments that validators will not vote on, as a verified amendment or the archives' time shows. */
@@ -315,7 +323,7 @@ export class Payer {
     for (const { id, payment } of this.ledger.transfers) {
       if (this.ledger.held.has(id)) continue;
       const isEarly = time !== undefined && payment.terms.issuedAt > time + MAX_ISSUED_AHEAD;
-      if (isEarly) this.#anchor = { ...machine, time };
+      if (isEarly) this.#anchor = { machine, time };
       if (isEarly || this.#refusal(payment.terms.payee)?.code === "suspended") this.callOff(id, "wallet");
     }
   }
