@@ -110,7 +110,9 @@ impl Rig {
         self.kill(Role::Archive, 0..3);
         let page = json!({"payments": [], "next": null, "caught_up_to": u64::MAX >> 12, "horizon": null});
         let nothing = axum::routing::get(async move || axum::Json(page));
+        let no_proofs = async || axum::Json(json!({"proofs": [], "to": "0", "more": false}));
         let router = axum::Router::new()
+            .route("/v1/accounts/{account}/settled", axum::routing::get(no_proofs))
             .route("/v1/accounts/{account}/payments", nothing.clone())
             .route("/v1/payments", nothing);
         let (liar, address) = (Runtime::new().unwrap(), self.node(Role::Archive.node(0)).http_listen);
