@@ -11,6 +11,7 @@ from . import (  # noqa: F401 (their checks)
     beside,
     clocks,
     disks,
+    endings,
     finality,
     gaps,
     holes,

@@ -13,11 +13,11 @@ from .registry import STUCK, check
 @check("P7")
 def the_audit_is_the_log_that_the_definitions_give(h: History):
     ledger, rows = h.ledger, {row["id"]: row for row in h.audit if row["state"] != "lost"}
-    lost = {id for loss in ledger.losses for id in loss.ids} - ledger.payments.keys()
+    lost = {id for loss in ledger.losses for id in loss.ids} - ledger.listed.keys()
     listed = {row["id"] for row in h.audit if row["state"] == "lost"}
     yield from (f"the audit and the loss notices differ on whether {id} is lost" for id in lost ^ listed)
-    yield from (f"the audit and the logs differ on whether {id} exists" for id in rows.keys() ^ ledger.payments.keys())
-    for id in rows.keys() & ledger.payments.keys():
+    yield from (f"the audit and the logs differ on whether {id} exists" for id in rows.keys() ^ ledger.listed.keys())
+    for id in rows.keys() & ledger.listed.keys():
         state = "confirmed" if id in ledger.confirmed else "dead" if ledger.is_dead(id) else "open"
         row = rows[id]
         said = "open" if row["state"] in ("pending", "contested") else row["state"]

@@ -120,7 +120,7 @@ class History:
         """For each payment, every timestamp and range that anyone reported for it as confirmed, and who did."""
         timings = defaultdict(list)
         for receipt in self.proofs(proof.Endorsement):
-            votes = {validator: vote.timestamp for validator, vote in receipt.votes.items()}
+            votes = {validator: vote.first_yes for validator, vote in receipt.votes.items()}
             timings[receipt.payment.id].append(("receipts", self.quorum.timing(votes)))
         reports = [(name, e) for name, events in self.readers.items() for e in events if e["event"] == "confirmed"]
         reports += [("blinkered", event) for event in self.blinkered if event["event"] == "confirmed"]
@@ -184,7 +184,10 @@ class History:
         return {event["id"] for event in self.events["handed in"] + self.events["archived"]}
 
     def honest_logs_suffice(self, id: str) -> bool:
-        return self.quorum.n - len(self.unreliable | self.ledger.against[id]) >= self.quorum.alpha
+        unopposed = set(range(self.quorum.n)) - self.ledger.against[id]
+        return any(
+            len(it - self.unreliable) >= self.quorum.alpha for it in (unopposed, *self.ledger.yeses[id].values())
+        )
 
     def start(self, reader: str) -> int:
         return stated(self.readers[reader], "start")

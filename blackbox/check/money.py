@@ -4,7 +4,8 @@ import itertools
 from collections import Counter, defaultdict
 
 from ..protocol.account import Account
-from ..protocol.payment import Payment, allowance_holds
+from ..protocol.allowance import Allowance
+from ..protocol.payment import Payment
 from ..protocol.proof import Death
 from .history import History
 from .ledger import rival_pairs
@@ -17,7 +18,7 @@ TOTALS = ("deposited", "received", "released")
 def no_money_is_confirmed_twice(h: History):
     known = h.ledger.payments | {sent["payment"].id: sent["payment"] for sent in h.events["sent"]}
     called_confirmed = {id: known[id] for id in h.timings if id in known} | h.confirmed
-    yield from (f"{one.id} and {other.id} overlap" for one, other in rival_pairs(called_confirmed.values()))
+    yield from (f"{one.id} and {other.id} are rivals" for one, other in rival_pairs(called_confirmed.values()))
     yield from (f"the background load saw {r['check']['examples']}" for r in h.background if r and r["violations"])
 
 
@@ -55,13 +56,13 @@ def _most_releasable(h: History, own: list[Payment]) -> int:
     """By the release rule, supposing that each unreliable validator has stamped every point in secret."""
 
     def enough(validators: set[int]) -> bool:
-        return len(validators | h.unreliable) >= h.quorum.fatal
+        return len(validators | h.unreliable) >= h.quorum.alpha
 
-    void = [p for p in own if p.payee == p.payer or enough(h.ledger.against[p.id])]
+    void = [p for p in own if p.payee == p.payer or any(map(enough, h.ledger.noes[p.id].values()))]
     paid = [p for p in own if p.id in h.confirmed and p.payee != p.payer]
 
     def is_releasable(x: int) -> bool:
-        voters = [h.ledger.votes[p.id] for p in void if p.offset <= x < p.end]
+        voters = [h.ledger.yeses[p.id][0] for p in void if p.offset <= x < p.end]
         return bool(voters) and enough(set().union(*voters)) and not any(p.offset <= x < p.end for p in paid)
 
     # All the points between two neighbouring edges are alike.
@@ -100,12 +101,12 @@ def a_bank_mints_nothing(h: History):
     entitlements = _entitlements(h)
     for event in _standings(h):
         account, body = event["account"], event["body"]
-        limit, signature = int(body["limit"]), bytes.fromhex(body["signature"])
+        allowance = Allowance.from_json(body)
         if event.get("forbidden"):
             yield f"{account} took a changed or unauthorised deposit"
-        if limit != sum(int(body[total]) for total in TOTALS):
+        if allowance.limit != sum(int(body[total]) for total in TOTALS):
             yield f"{account} has a limit that is not the sum of {body}"
-        if not allowance_holds(h.network, Account.parse(account), limit, signature):
+        if not allowance.holds(h.network, Account.parse(account)):
             yield f"{account} has an allowance that does not hold"
         for total, (_, most) in entitlements[account].items():
             if int(body[total]) > most:

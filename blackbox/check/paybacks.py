@@ -1,10 +1,9 @@
 """Payment requests, refunds, and what tills and banks pay back."""
 
-import re
 from collections import Counter, defaultdict
 
 from ..protocol.payment import Payment
-from .clocks import TOLERANCE
+from ..protocol.request import Named
 from .history import History
 from .registry import STUCK, check
 
@@ -27,15 +26,18 @@ def _naming(h: History) -> dict[tuple[str, bytes], list[Payment]]:
 
 def _changed_outcomes(h: History):
     for (shop, reference), lines in _requests(h).items():
-        restored = [event["at"] for event in h.events["put back"] if event["account"] == shop and not event["mirrored"]]
+        restored = [event["at"] for event in h.events["put back"] if event["account"] == shop]
         ended = None
         for line in lines:
             is_ended = line["state"] in ("paid", "expired")
             if not is_ended and line["state"] != "open":
                 yield f"{reference.decode()} is {line['state']}, which is neither open nor an end"
-            if ended and (line["state"], line["id"]) != (ended["state"], ended["id"]):
-                # A backup with no mirror may say that it does not know, but may give no other answer.
-                if is_ended or not any(ended["at"] < at < line["at"] for at in restored):
+            # Of two right payments a backup may name either, for as long as neither has gone back.
+            is_restored = ended and any(ended["at"] < at < line["at"] for at in restored)
+            is_other = ended and line["id"] != ended["id"] and not (is_restored or h.pay_backs.get(ended["id"]))
+            if ended and (line["state"] != ended["state"] or is_other):
+                # A backup may say that it does not know, but may give no other answer.
+                if is_ended or not is_restored:
                     yield f"{reference.decode()} was {ended['state']} {ended['id']}, then {line['state']} {line['id']}"
             ended = line if is_ended else ended
 
@@ -50,11 +52,13 @@ def a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment(h: Histor
         uris[key[0], label] |= {line["uri"] for line in lines}
         if len(uris[key[0], label]) > 1:
             yield f"{label} was opened twice"
-        if not re.fullmatch(re.escape(label) + r"\.[a-z2-7]{13}", key[1].decode()):
+        if not (named := Named.parse(key[1])) or named[:2] != (label.encode(), lines[0]["expires_at"]):
             yield f"{label} has the reference {key[1].decode()}"
+            continue
         for line in lines:
-            right = {payment.id for payment in naming[key] if payment.amount == line["amount"]}
-            timely = {id for id in right if min(timing.min for _, timing in h.timings[id]) < line["expires_at"]}
+            timely = {p.id for p in naming[key] if p.amount == line["amount"] and named.dates_fit(p)}
+            if line["state"] == "expired" and timely:
+                yield f"{line['reference']} has expired, though {timely} paid it"
             if line["id"] not in timely if line["state"] == "paid" else line["id"]:
                 yield f"{line['reference']} is {line['state']} by {line['id']}"
             if line["state"] == "expired" and line["at"] < line["expires_at"]:
@@ -79,7 +83,7 @@ def a_wallet_pays_a_request_once_and_not_after_its_expiry(h: History):
     purses, naming = {event["account"] for event in h.events["purse"]}, _naming(h)
     for key, (request, *_) in _requests(h).items():
         own = [payment for payment in naming[key] if str(payment.payer) in purses]
-        if len(own) > 1 or any(payment.issued_at > request["expires_at"] + TOLERANCE for payment in own):
+        if len(own) > 1 or any(payment.deadline > request["expires_at"] for payment in own):
             yield f"a wallet signed {[payment.id for payment in own]} for {request['reference']}"
 
 

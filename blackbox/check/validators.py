@@ -2,13 +2,13 @@
 
 import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 
 from ..journal import SECOND
 from ..protocol.account import Account
 from ..protocol.proof import Death, Endorsement
 from .history import History, indexes
-from .ledger import rival_pairs, stamped
+from .ledger import cast, rival_pairs, stamped
 from .registry import STUCK, check
 
 MOST_AHEAD = 30 * SECOND
@@ -39,6 +39,7 @@ def each_log_is_one_signed_chain(h: History):
 def every_vote_given_out_is_in_the_log(h: History):
     endorsements = h.proofs(Endorsement) + [rival for death in h.proofs(Death) for rival in death.rivals]
     given = {item for endorsement in endorsements for item in endorsement.votes.items() if item[0] in h.honest}
+    given |= {(v, no) for death in h.proofs(Death) for v, no in death.noes.items() if v in h.honest and no.is_logged}
     for validator, vote in given:
         log = h.export.logs[validator]
         if vote.sequence >= len(log):
@@ -61,6 +62,22 @@ def honest_validators_stamp_by_the_rules(h: History):
             yield f"validator {validator} stamped the rivals {one.id} and {other.id}"
 
 
+@check("P5")
+def honest_validators_vote_once_in_each_round_and_date_a_payment_once(h: History):
+    for validator in h.honest:
+        choices, dates, yeses = defaultdict(set), defaultdict(set), defaultdict(dict)
+        for _, payment, round, first_yes in cast(h.export, validator):
+            choices[payment.id, round].add(first_yes is None)
+            if first_yes is not None:
+                dates[payment.id].add(first_yes)
+                yeses[round][payment.id] = payment
+        yield from (f"validator {validator} said yes and no to {key}" for key, it in choices.items() if len(it) > 1)
+        yield from (f"validator {validator} dates {id} at {sorted(it)}" for id, it in dates.items() if len(it) > 1)
+        for round in yeses.keys() - {0}:
+            for one, other in rival_pairs(yeses[round].values()):
+                yield f"validator {validator} said yes to the rivals {one.id} and {other.id} in round {round}"
+
+
 @check("P8")
 def nothing_is_stamped_below_a_floor(h: History):
     for validator in h.honest:
@@ -71,7 +88,7 @@ def nothing_is_stamped_below_a_floor(h: History):
                 if payment.offset < floors.get(payment.payer, 0):
                     yield f"validator {validator} stamped {payment.id} below the floor {floors[payment.payer]}"
             for payment in payments:
-                floors[payment.payer] = max(payment.floor, floors.get(payment.payer, 0))
+                floors[payment.payer] = max(payment.allowance.floor, floors.get(payment.payer, 0))
 
 
 def accused(h: History) -> set[int]:

@@ -32,11 +32,16 @@ def _paid_out(h: History, payments: list[Payment]) -> list[Payment]:
 
 
 def _is_dead(h: History, line: dict, own: list[Payment], by: int) -> bool:
-    """Going by its range, since a payment that every validator refused is in no log."""
-    start, end = line["offset"], line["offset"] + line["amount"]
-    rivals = [p for p in own if p.id != line["id"] and max(start, p.offset) < min(end, p.end)]
-    against = {v for rival in rivals for v, time in h.ledger.votes.get(rival.id, {}).items() if time <= by + TOLERANCE}
-    return len(against | h.unreliable) >= h.quorum.fatal
+    """Going by its range too, since a payment that every validator refused is in no log. Nor are its noes: a
+    validator says no if it has said yes to anything above the payment's start, outside of its run."""
+    start, id, against = line["offset"], line["id"], defaultdict(set)
+    above = [p.id for p in own if p.end > start and (not p.is_cancel or p.offset < start + line["amount"])]
+    votes = [vote for vote in h.ledger.casts.get(id, []) if vote.first_yes is None]
+    for rival in h.ledger.rivals[id] if id in h.ledger.payments else above:
+        votes += [vote for vote in h.ledger.casts.get(rival, []) if vote.first_yes is not None]
+    for vote in (vote for vote in votes if vote.seal.timestamp <= by + TOLERANCE):
+        against[vote.round].add(vote.seal.validator)
+    return any(len(voters | h.unreliable) >= h.quorum.alpha for voters in against.values())
 
 
 @check("wallet")

@@ -275,7 +275,7 @@ def hosted(seconds: int, *schedule: dict, validators: int = VALIDATORS) -> Scena
 
     def start(rig: Rig) -> None:
         places = [f"--on={role}=127.0.0.1" for role in ("validator", "gateway", "archive", "bank")]
-        plan = [f"--validators={validators}", "--archives=2", "--banks=2", f"--base-port={free_ports(100)}"]
+        plan = [f"--validators={validators}", "--archives=3", "--banks=2", f"--base-port={free_ports(100)}"]
         subprocess.run([rig.lab, "plan", "--dir", rig.folder, *plan, *places], check=True, capture_output=True)
         (rig.folder / "faults.json").write_text(json.dumps(schedule))
         zero = int(time.time()) + HOST_HEAD_START_S

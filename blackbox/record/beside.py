@@ -17,13 +17,15 @@ from pathlib import Path
 
 from ..journal import SECOND, json_lines, liars, now, read
 from ..protocol.account import Account
-from ..protocol.payment import Payment, allowance_hash
+from ..protocol.allowance import Allowance
+from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
 from ..protocol.wire import decode
 from ..watch import state_of
 from .books import save_evidence
 from .http import call
 from .impostors import server
+from .impostors.accounts import standing
 from .observers import Observers, archives_have_passed, past_perfect
 from .session import Session, encoded
 from .stories import Stories
@@ -132,10 +134,8 @@ class LargeWallets(Wallets):
     async def _give_allowance(self, reader, writer) -> None:
         path, _ = await server.request(self.session.network, reader)
         account = Account.parse(path.split("/")[3])
-        hashed = allowance_hash(self.session.network, account, FUNDS)
-        signature = self.session.bank_keys[account.bank].sign(b"tl/allowance", hashed).hex()
-        totals = {"deposited": str(FUNDS), "received": "0", "held": "0", "released": "0", "limit": str(FUNDS)}
-        server.respond(writer, 200, {"account": str(account), "signature": signature, **totals})
+        allowance = Allowance(FUNDS).signed(self.session.network, self.session.bank_keys[account.bank], account)
+        server.respond(writer, 200, standing(str(account), FUNDS, allowance.signature))
 
     async def close(self) -> None:
         """Looks up all that the archive has from the wallet, and lets the till show it."""

@@ -1,7 +1,4 @@
-"""Shops that ask for payments and refund them, while their tills are killed at random and go back to a backup.
-
-Half of them mirror their requests.
-"""
+"""Shops that ask for payments and refund them, while their tills are killed at random and go back to a backup."""
 
 import asyncio
 import itertools
@@ -14,7 +11,8 @@ from .http import call
 from .purse import FUNDS, Purse
 from .session import PATIENCE_S, Session
 
-PRICE, OPEN_S = 100, 4
+# A wallet signs nothing that has under 5 s left.
+PRICE, OPEN_S = 100, 8
 ENDED = ("paid", "expired")
 # For each request, what comes for it: when, in seconds from its expiry, and how much.
 ORDERS = {
@@ -26,7 +24,7 @@ ORDERS = {
     "by-wallet": [],
 }
 # A shop's story takes about this long, so none begins later before the end.
-STORY_S = 8
+STORY_S = 12
 
 
 class Shop:
@@ -35,15 +33,12 @@ class Shop:
         self.purse, self.payer = (Purse(session, f"{role}-{number}", sdk=False) for role in ("checkout", "shopper"))
         self.customer, self.sent, self.requests = Customer(session), [], {}
         self.refund_codes: set[int] = set()
-        self.mirror = session.folder / f"{self.purse.name}-mirror" if number % 2 else None
 
     async def run(self) -> None:
         await self.purse.create_unused()
         # It has money of its own, so only its own care keeps it from paying back too much.
         await asyncio.gather(self.purse.owner.open(FUNDS), self.customer.open(FUNDS), self.payer.open())
         await self.purse.wallet("balance")
-        if self.mirror:
-            self.mirror.mkdir()
         for order in ORDERS:
             while order not in self.requests:
                 await self._ask(order)
@@ -64,22 +59,23 @@ class Shop:
     def _put_back(self, backup) -> None:
         shutil.rmtree(self.session.folder / self.purse.name)
         backup.rename(self.session.folder / self.purse.name)
-        self.session.journal.write("put back", account=self.purse.account, mirrored=bool(self.mirror))
+        self.session.journal.write("put back", account=self.purse.account)
 
     async def _ask(self, order: str) -> None:
         terms = ["--amount", PRICE, "--reference", f"{order}-{self.number}", "--expires-in-s", OPEN_S]
-        terms += ["--mirror", self.mirror.absolute()] if self.mirror else []
         for line in (await self.purse.command("request", *terms))["lines"]:
             self.requests[order] = line
 
     async def _pay(self, order: str, at_s: float, amount: int) -> None:
         request, customer = self.requests[order], self.customer
         await asyncio.sleep((request["expires_at"] - now()) / SECOND + at_s)
-        reference = request["reference"].encode()
-        payment = customer.sign(self.purse.owner.account, customer.claim(amount), amount, reference=reference)
-        self.sent.append(payment)
-        self.session.announce(payment, "honest")
-        await self.session.deliver(payment)
+        terms = {"reference": request["reference"].encode(), "issued_at": now()}
+        is_in_time = terms["issued_at"] < request["expires_at"]
+        terms |= {"deadline": request["expires_at"]} if is_in_time else {}
+        payment = customer.sign(self.purse.owner.account, customer.claim(amount), amount, **terms)
+        self.session.announce(payment, "hurried" if is_in_time else "honest")
+        if await self.session.see_out(payment):
+            self.sent.append(payment)
 
     async def _pay_by_wallet(self) -> None:
         """One request twice, and then another after its expiry."""

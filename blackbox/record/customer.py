@@ -1,10 +1,13 @@
 """An account that the checker signs for itself, and its dealings with its bank."""
 
 import asyncio
+import os
+import tomllib
 
 from ..journal import OVERTIME_S, SECOND, now
 from ..protocol.account import Account
-from ..protocol.payment import Payment, allowance_hash
+from ..protocol.allowance import Allowance
+from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
 from .http import Answer, call
 from .session import Session
@@ -43,13 +46,24 @@ class Customer:
         banks = [bank for bank in sorted(session.tokens or session.bank_keys) if bank < session.network.founders]
         self.account = Account(session.random.choice(banks) if bank is None else bank, self.key.public)
         self.offset = 0
-        self.limit = 0
-        self.allowance = b""
+        self.allowance = Allowance(0)
+        # Unless told, all of its payments are of one run, and so may be sent in any order.
+        self.run = os.urandom(16)
+
+    @property
+    def limit(self) -> int:
+        return self.allowance.limit
+
+    def allowance_with_floor(self, floor: int) -> Allowance | None:
+        """A bank waits an hour before it raises a floor, so this needs the bank's key."""
+        bank, file = self.session.bank_keys.get(self.account.bank), self.session.keys / f"bank-{self.account.bank}.key"
+        if file.exists():
+            bank = SecretKey(bytes.fromhex(tomllib.loads(file.read_text())["signing"]))
+        return bank and self.allowance._replace(floor=floor).signed(self.session.network, bank, self.account)
 
     async def open(self, amount: int = 0) -> "Customer":
         if bank := self.session.bank_keys.get(self.account.bank):
-            hashed = allowance_hash(self.session.network, self.account, amount)
-            self.limit, self.allowance = amount, bank.sign(b"tl/allowance", hashed)
+            self.allowance = Allowance(amount).signed(self.session.network, bank, self.account)
             return self
         name = str(self.account)
         opening = deposit(self.session, name, "opening", amount) if amount else insist(self.session, name, "PUT")
@@ -60,7 +74,7 @@ class Customer:
         self._take(await insist(self.session, str(self.account)))
 
     def _take(self, standing: dict) -> None:
-        self.limit, self.allowance = int(standing["limit"]), bytes.fromhex(standing["signature"])
+        self.allowance = Allowance.from_json(standing)
 
     def claim(self, amount: int) -> int:
         """The offset of the next `amount` of the account's line."""
@@ -73,10 +87,10 @@ class Customer:
             "payee": payee,
             "offset": offset,
             "amount": amount,
-            "floor": 0,
+            "known": 0,
+            "run": self.run,
             "issued_at": now(),
             "reference": self.session.random.randbytes(4),
-            "limit": self.limit,
             "allowance": self.allowance,
         }
         return Payment.signed(network or self.session.network, self.key, self.session.id_prefix, **(terms | changes))

@@ -71,7 +71,7 @@ async def run(session: Session) -> None:
     account.note("another account", neighbour.payment(5), await neighbour.send(neighbour.payment(5)))
     account.note("after filling", refused, await account.fill_holes_for(refused, refusal))
     account.note("refused", *await account.make_holes(points))
-    closing = account.payment(top := next(points), floor=top)
+    closing = account.payment(top := next(points), known=top, allowance=account.owner.allowance_with_floor(top))
     account.note("with a floor", closing, await account.send(closing))
     spent_again = account.owner.sign(account.payee, 1, 1)
     account.note("spent again", spent_again, await account.send(spent_again))

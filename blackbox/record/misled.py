@@ -83,7 +83,7 @@ class Misled:
 
     async def false_allowances(self, purse: Purse) -> None:
         """A limit that the bank never signed, and a richer account's allowance."""
-        for signature in (purse.owner.allowance, self.payee.allowance):
+        for signature in (purse.owner.allowance.signature, self.payee.allowance.signature):
             liar = await false_bank(self.session, purse.owner, self.payee.limit, signature)
             network = self.session.network_with(f"{purse.name}-bank", banks=[liar] * len(self.session.network.banks))
             await purse.wallet("balance", network=network, deceived_by="bank", timeout_s=5)
@@ -91,11 +91,13 @@ class Misled:
             await purse.wallet("list", may_list=1)
 
     async def false_histories(self, purse: Purse) -> None:
-        """It comes back from its key, and one archive of the two leaves out, kills, forges or misplaces payments."""
+        """It comes back from its key, and one archive leaves out, kills, forges or misplaces payments."""
         session, account = self.session, self.payee.account
         paid: list[Payment] = []
         for bill, amount in BILLS.items():
-            paid.append(purse.owner.sign(account, 5 + purse.owner.claim(amount), amount, reference=bill.encode()))
+            paid.append(
+                purse.owner.sign(account, 5 + purse.owner.claim(amount), amount, known=5, reference=bill.encode())
+            )
             session.announce(paid[-1], "honest")
             await session.deliver(paid[-1])
         await asyncio.sleep(ARCHIVES_HEAR_S)

@@ -9,7 +9,8 @@ import itertools
 import tomllib
 
 from ..protocol.account import Account
-from ..protocol.payment import Payment, allowance_hash
+from ..protocol.allowance import Allowance
+from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
 from .customer import Customer, ask_bank
 from .purse import Purse
@@ -33,8 +34,7 @@ class Newcomer:
 
     async def open(self) -> None:
         await self.outsider.open(FUNDS)
-        hashed = allowance_hash(self.session.network, self.insider.account, FUNDS)
-        self.insider.limit, self.insider.allowance = FUNDS, self.key.sign(b"tl/allowance", hashed)
+        self.insider.allowance = Allowance(FUNDS).signed(self.session.network, self.key, self.insider.account)
 
     async def run(self) -> None:
         every = self.session.every
@@ -68,7 +68,7 @@ class Newcomer:
     async def _forge(self, _due: int) -> None:
         """No verifier checks an added bank's allowance, so everything rests on the validators."""
         forger = Customer(self.session, bank=self.index)
-        payment = forger.sign(self.outsider.account, 0, 1, limit=FUNDS, allowance=self.insider.allowance)
+        payment = forger.sign(self.outsider.account, 0, 1, allowance=self.insider.allowance)
         self.session.journal.write("forged allowance", id=payment.id, **vars(await self.session.post(payment, 0)))
 
     async def _bills(self) -> None:

@@ -19,7 +19,7 @@ class SecondThoughts:
     def __init__(self, session: Session, sdk: bool):
         self.session, self.sdk = session, sdk
         self.payee = Customer(session).account
-        self.purses: list[tuple[Purse, bool]] = []
+        self.purses: list[Purse] = []
         stories = [self.cancel, self.overtaken, self.cancel_too_late, self.cancel_in_a_race, self.lose_it]
         # That story damages the Rust wallet's files.
         self.stories = enumerate(itertools.cycle(stories if sdk else [*stories, self.damage_it]))
@@ -31,8 +31,8 @@ class SecondThoughts:
         await self.session.every(STORY_EVERY_S[self.sdk], self._next)
 
     async def close(self) -> None:
-        for purse, exact in self.purses:
-            await purse.close(exact)
+        for purse in self.purses:
+            await purse.close()
 
     async def _next(self, _due: int) -> None:
         number, story = next(self.stories)
@@ -41,12 +41,9 @@ class SecondThoughts:
         saved = await purse.save(self.payee, AMOUNT, BILL)
         await story(purse, saved)
         await self._ask_for_proofs(purse, saved["id"])
-        if story != self.cancel_in_a_race:
-            await purse.insist(self.payee, AMOUNT, BILL, owed=True)
-        else:  # The vote may have split, and then this must go on waiting.
-            await purse.pay(self.payee, AMOUNT, BILL, 1)
+        await purse.insist(self.payee, AMOUNT, BILL, owed=True)
         await purse.insist(self.payee, 5, "a later bill", owed=True)
-        self.purses.append((purse, story != self.cancel_in_a_race))
+        self.purses.append(purse)
 
     async def cancel(self, purse: Purse, saved: dict) -> None:
         """A payment that nobody has seen. The cancel is cut short once, as by a crash."""
@@ -55,7 +52,7 @@ class SecondThoughts:
 
     async def overtaken(self, purse: Purse, saved: dict) -> None:
         """Another device spends the middle of its range. The rest is to be reclaimed, and no more."""
-        rival = purse.owner.sign(self.payee, saved["offset"] + 20, 30, reference=b"a rival")
+        rival = purse.owner.sign(self.payee, saved["offset"] + 20, 30, known=saved["offset"], reference=b"a rival")
         self.session.announce(rival, "honest")
         await self.session.deliver(rival)
         await purse.wallet("resume")
@@ -78,7 +75,9 @@ class SecondThoughts:
 
     async def lose_it(self, purse: Purse, saved: dict) -> None:
         """A later payment goes through, and then all but the key is lost, so nobody knows what the range was for."""
-        later = purse.owner.sign(self.payee, saved["offset"] + AMOUNT, 30, reference=b"from another device")
+        later = purse.owner.sign(
+            self.payee, saved["offset"] + AMOUNT, 30, known=saved["offset"], reference=b"from another device"
+        )
         self.session.announce(later, "honest")
         await self.session.deliver(later)
         await self._let_the_archives_hear()

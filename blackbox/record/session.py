@@ -146,6 +146,20 @@ class Session:
                 copy.cancel()
         self.confirmed.append(payment)
 
+    async def see_out(self, payment: Payment) -> bool:
+        """Delivers a payment that may die, and says whether it was confirmed."""
+        delivery = asyncio.create_task(self.deliver(payment))
+        try:
+            for turn in itertools.count():
+                if (await asyncio.wait([delivery], timeout=RETRY_AFTER_S))[0]:
+                    return True
+                if now() > payment.deadline:
+                    status = await self.look_up(payment, turn % len(self.network.archives))
+                    if "dead" in (status.body.get("state"), (await self.submit(payment, turn)).body.get("code")):
+                        return False
+        finally:
+            delivery.cancel()
+
     async def _attempt(self, payment: Payment, gateway: int) -> Answer:
         answer = await self.submit(payment, gateway)
         if answer.status != 200:

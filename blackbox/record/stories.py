@@ -2,7 +2,7 @@
 
 `honest` must confirm, and `early` must once its time has come. `abandoned` is sent only once. `rival` shares money with
 another and may confirm. `hopeless` must never confirm, because it is invalid, its money is spent or below a floor, or
-it is dated an hour ahead.
+it has expired or is dated an hour ahead. `hurried` has so short a deadline that it may confirm or die.
 """
 
 import asyncio
@@ -41,6 +41,7 @@ class Stories:
             every(0.6, self.deposit_twice),
             every(0.5, self.walk_away),
             every(1.5, self.pay_by_a_wrong_clock),
+            every(0.3, self.pay_in_a_hurry),
             every(3.0, self.pay_backwards),
             every(2.0, self.raise_the_floor),
         )
@@ -76,11 +77,19 @@ class Stories:
         await self._once(self._next_payment(self.random.choice(self.payers)), "abandoned")
 
     async def pay_by_a_wrong_clock(self, _due: int) -> None:
-        """Payments do not expire, and may be dated up to 30 s ahead. One dated further ahead has to wait."""
-        kind, ahead_s = self.random.choice([("honest", -400 * 86_400), ("honest", 20), ("early", 33)])
+        """Payments live for an hour, and may be dated up to 30 s ahead. One dated further ahead has to wait."""
+        expired = self._next_payment(self.random.choice(self.cheats), issued_at=now() - 2 * 3600 * SECOND)
+        await self._once(expired, "hopeless")
+        kind, ahead_s = self.random.choice([("honest", -1800), ("honest", 20), ("early", 33)])
         payment = self._next_payment(self.random.choice(self.payers), issued_at=now() + ahead_s * SECOND)
         self.session.announce(payment, kind)
         await self.session.deliver(payment)
+
+    async def pay_in_a_hurry(self, _due: int) -> None:
+        """Its deadline passes about when the validators get it."""
+        issued_at, life_us = now(), self.random.randint(0, 20_000)
+        cheat = self.random.choice(self.cheats)
+        await self._once(self._next_payment(cheat, issued_at=issued_at, deadline=issued_at + life_us), "hurried")
 
     async def pay_backwards(self, _due: int) -> None:
         """Each leaves a hole below it, which the next fills."""
@@ -92,9 +101,10 @@ class Stories:
         """A floor closes the hole below it, and nothing above it."""
         payer = await Customer(self.session).open(300)
         payee = self._payee(payer)
-        await self._honestly(payer.sign(payee, 200, 100, floor=100))
-        await self._once(payer.sign(payee, 99, 1), "hopeless")
-        await self._honestly(payer.sign(payee, 100, 100))
+        if raised := payer.allowance_with_floor(100):
+            await self._honestly(payer.sign(payee, 200, 100, known=100, allowance=raised))
+            await self._once(payer.sign(payee, 99, 1), "hopeless")
+            await self._honestly(payer.sign(payee, 100, 100, known=100))
 
     async def _race(self, cheat: Customer, first: Payment, second: Payment) -> None:
         await asyncio.gather(self._once(first, "rival", 0), self._once(second, "rival", 1))
@@ -143,12 +153,13 @@ class Stories:
             [
                 lambda: replace(real, signature=self._next_signature(payer)),  # the same id as the real one
                 lambda: replace(real, payee=self.cheats[0].account),
-                lambda: payer.sign(payee, offset, amount, limit=payer.limit + 1),
+                lambda: payer.sign(payee, offset, amount, allowance=payer.allowance._replace(limit=payer.limit + 1)),
                 lambda: payer.sign(payee, offset, amount, allowance=self.cheats[0].allowance),
                 lambda: payer.sign(payee, offset, payer.limit - offset + 1),
                 lambda: payer.sign(payee, offset + 1, 2**64 - 1),
                 lambda: payer.sign(payee, offset, 0),
-                lambda: payer.sign(payee, offset, amount, floor=offset + 1),
+                lambda: payer.sign(payee, offset, amount, known=offset + 1),
+                lambda: payer.sign(payee, offset, amount, deadline=now() + 3700 * SECOND),
                 lambda: payer.sign(payee, offset, amount, network=elsewhere),
                 lambda: payer.sign(payee, payer.claim(1), 1, issued_at=now() + 3600 * SECOND),
             ]

@@ -8,14 +8,19 @@ from ..session import Session, encoded
 from .server import listen, request, respond
 
 
+def standing(account: str, limit: int, signature: bytes) -> dict:
+    """A bank's answer for an account that has had one deposit."""
+    totals = {"limit": str(limit), "deposited": str(limit), "received": "0", "released": "0"}
+    return totals | {"account": account, "signature": signature.hex(), "floor": "0", "generation": "0", "term": 0}
+
+
 async def false_bank(session: Session, owner: Customer, limit: int, signature: bytes) -> dict:
     """Returns its entry for a network file."""
 
     async def serve(reader, writer) -> None:
         await request(session.network, reader)
         session.journal.write("lied to", account=str(owner.account), by="bank")
-        totals = {"limit": str(limit), "deposited": str(limit), "received": "0", "released": "0"}
-        respond(writer, 200, totals | {"account": str(owner.account), "signature": signature.hex(), "horizon": None})
+        respond(writer, 200, standing(str(owner.account), limit, signature))
 
     return {"http": f"http://{await listen(serve)}"}
 
@@ -26,7 +31,7 @@ async def false_history(session: Session, owner: Customer, payments: list[Paymen
     def row(payment: Payment) -> dict:
         terms = {name: str(getattr(payment, name)) for name in ("id", "payer", "payee", "offset", "amount")}
         times = dict.fromkeys(("min", "max", "timestamp", "caught_up_to"), payment.issued_at)
-        return terms | times | {"payment": encoded(payment), "state": state, "votes": 1000}
+        return terms | times | {"payment": encoded(payment), "state": state, "votes": 1000, "noes": 0, "round": 0}
 
     async def serve(reader, writer) -> None:
         _, asked = await request(session.network, reader)

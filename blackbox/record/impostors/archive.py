@@ -42,7 +42,11 @@ class Archive:
         self.session.journal.write("false status", id=payment.id, state=state)
         terms = {name: str(getattr(payment, name)) for name in ("id", "payer", "payee", "offset", "amount")}
         times = dict.fromkeys(("min", "max", "timestamp", "caught_up_to"), payment.issued_at)
-        return terms | times | {"payment": encoded(payment), "state": state, "proof": proof, "votes": 1000}
+        return (
+            terms
+            | times
+            | {"payment": encoded(payment), "state": state, "proof": proof, "votes": 1000, "noes": 0, "round": 0}
+        )
 
     async def _stream(self, account: str, reader, writer) -> None:
         writer.write(head(200, "text/event-stream"))

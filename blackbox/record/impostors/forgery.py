@@ -63,7 +63,7 @@ class Pieces:
         return self._file(RECEIPT, self._endorsement())
 
     def as_the_death_of(self, payment: Payment) -> str:
-        return self._file(DEATH, payment.encode() + listed([self._endorsement()]))
+        return self._file(DEATH, payment.encode() + listed([self._endorsement()]) + listed([]))
 
     def batch(self) -> bytes:
         certificates = listed([part.bundle + listed(part.votes) for part in self.parts])

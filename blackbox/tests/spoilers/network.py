@@ -7,6 +7,7 @@ from ...check import CHECKS, History
 from ...check.history import Fault
 from ...check.ledger import stamped
 from ...journal import SECOND
+from ...protocol.ballot import Ballot
 from ...protocol.log import Loss, Stamp
 from ...protocol.proof import Endorsement, Vote
 from .registry import caught_by
@@ -39,10 +40,10 @@ def call_confirmed(h: History, id: str) -> None:
     h.readers["reader-first"].append(confirmations(h)[0] | {"id": id})
 
 
-def stamp_in_secret(h: History, payment, validators=(1,)) -> None:
+def stamp_in_secret(h: History, payment, validators=(1,), ballot=Ballot()) -> None:
     h.export.bodies[b"secret"] = [payment]
     for validator in validators:
-        h.export.logs[validator][-1].stamps.append(Stamp(b"secret", b""))
+        h.export.logs[validator][-1].stamps.append(Stamp(b"secret", ballot))
 
 
 def change_seal(h: History, validator: int, sequence: int, **changes) -> None:
@@ -423,8 +424,8 @@ def verify_refuses_everything(h):
 
 @caught_by("nothing_is_stamped_below_a_floor")
 def a_floor_is_ignored(h):
-    raised = next(payment for _, payment in stamped(h.export, 1) if payment.floor)
-    stamp_in_secret(h, replace(raised, offset=raised.floor - 1, amount=1, floor=0))
+    raised = next(payment for _, payment in stamped(h.export, 1) if payment.allowance.floor)
+    stamp_in_secret(h, replace(raised, offset=raised.allowance.floor - 1, amount=1))
 
 
 @caught_by("readers_finish_what_a_payer_abandons")
@@ -576,3 +577,33 @@ def a_node_ignores_its_disk(h):
 def a_second_source_does_not_mend_a_fork(h):
     a_liar_goes_free(h)
     h.commands("two sources")[0].update(code=1, error="validator 1 has forked")
+
+
+@caught_by(ONCE := "honest_validators_vote_once_in_each_round_and_date_a_payment_once")
+def a_yes_is_followed_by_a_no(h):
+    stamp_in_secret(h, next(stamped(h.export, 1))[1], ballot=Ballot(b"\1", 0, b"\1"))
+
+
+@caught_by(ONCE)
+def a_later_round_dates_a_payment_anew(h):
+    stamp_in_secret(h, next(stamped(h.export, 1))[1], ballot=Ballot(round=7))
+
+
+@caught_by(ENDS := "every_payment_ends_and_the_archives_have_its_proof")
+def a_payment_is_left_with_one_vote_past_its_deadline(h):
+    payment = sent(h, "honest")["payment"]
+    h.ledger.payments[payment.id] = replace(payment, deadline=payment.issued_at)
+    del h.ledger.casts[payment.id][1:]
+
+
+@caught_by("a_payment_ends_five_seconds_after_its_deadline_or_a_rival")
+def an_end_comes_a_minute_late(h):
+    payment = sent(h, "honest")["payment"]
+    h.ledger.payments[payment.id], casts = replace(payment, deadline=payment.issued_at), h.ledger.casts[payment.id]
+    casts[:] = [it._replace(seal=it.seal._replace(timestamp=it.seal.timestamp + 60 * SECOND)) for it in casts]
+
+
+@caught_by("no_honest_validator_stamps_a_payment_after_its_deadline")
+def a_deadline_is_ignored(h):
+    payment = sent(h, "honest")["payment"]
+    h.ledger.payments[payment.id] = replace(payment, deadline=payment.issued_at - 60 * SECOND)
