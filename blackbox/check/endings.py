@@ -1,0 +1,68 @@
+"""E1 and E3: every payment ends, and none is confirmed that missed its deadline."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from ..journal import SECOND
+from .history import History
+from .liveness import RECOVERY, circumstances, outages
+from .registry import SLOW, STUCK, check
+
+ENDS_WITHIN = 5 * SECOND
+
+
+def _due(h: History) -> Iterator[tuple[str, int]]:
+    """Each payment with an honest yes, and its deadline or the start of its conflict, if the recording covers that."""
+    ledger, until = h.ledger, h.events["started"][0]["until"]
+    for id, payment in ledger.payments.items():
+        own = [time for validator, time in ledger.votes[id].items() if validator not in h.unreliable]
+        if own and not payment.is_cancel:
+            rivals = [time for rival in ledger.rivals[id] for time in ledger.votes.get(rival, {}).values()]
+            if (due := max(min(own), min([payment.deadline, *rivals]))) <= until:
+                yield id, due
+
+
+def _ended_at(h: History, id: str) -> float:
+    """When the logs first had a quorum of one round, for it or against it."""
+    ledger = h.ledger
+    votes = [(vote, vote.first_yes is not None) for vote in ledger.casts[id]]
+    votes += [
+        (vote, False) for rival in ledger.rivals[id] for vote in ledger.casts[rival] if vote.first_yes is not None
+    ]
+    voters: dict[tuple[int, bool], set[int]] = defaultdict(set)
+    for vote, is_yes in sorted(votes, key=lambda it: it[0].seal.timestamp):
+        voters[vote.round, is_yes].add(vote.seal.validator)
+        if len(voters[vote.round, is_yes]) >= h.quorum.alpha:
+            return vote.seal.timestamp
+    return math.inf
+
+
+@check("E1", STUCK)
+def every_payment_ends_and_the_archives_have_its_proof(h: History) -> Iterator[str]:
+    due = dict(_due(h))
+    yield from (f"{id} is open: {dict(h.ledger.yeses[id])}" for id in due if _ended_at(h, id) == math.inf)
+    for lookup in h.events["lookup"]:
+        payment, state = lookup["payment"], lookup["body"].get("state")
+        is_due = lookup.get("last") and payment.id in due and h.ledger.payments[payment.id] == payment
+        if is_due and state not in ("confirmed", "dead"):
+            yield f"archive-{lookup['archive']} ends with {state} for {payment.id}"
+
+
+@check("E1", SLOW)
+def a_payment_ends_five_seconds_after_its_deadline_or_a_rival(h: History) -> Iterator[str]:
+    excused = outages(h)
+    for id, due in _due(h):
+        resumed = max([due, *(end + RECOVERY for start, end in excused if start <= due + ENDS_WITHIN)])
+        if resumed + ENDS_WITHIN < (ended := _ended_at(h, id)) < math.inf:
+            yield f"{id[:12]} took {(ended - due) // 1000} ms {circumstances(h, due)}"
+
+
+@check("E3")
+def no_honest_validator_stamps_a_payment_after_its_deadline(h: History) -> Iterator[str]:
+    """And none is confirmed without such a stamp from before it."""
+    for id, payment in h.ledger.payments.items():
+        first = [vote for vote in h.ledger.casts[id] if vote.round == 0 and vote.first_yes is not None]
+        times = [vote.seal.timestamp for vote in first if vote.seal.validator not in h.liars]
+        if max(times, default=0) > payment.deadline or (id in h.confirmed and not times):
+            yield f"{id} has the deadline {payment.deadline}, and honest stamps at {times}"
