@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tallyline_link::{Awaited, Error, Link, Listener, Receiver, Sender, SharedRate};
 use tallyline_protocol::wire::{
     self, Attempt, Failure, FromGateway, LONGEST_BACKOFF, SIGN_OF_LIFE_AFTER, ToGateway,
@@ -31,6 +32,7 @@ const BLAMED_PAYMENTS_PER_S: u32 = 1000;
 struct Rates {
     doubted: SharedRate,
     blamed: SharedRate,
+    throttled: Counter,
 }
 
 struct Wallet {
@@ -48,6 +50,8 @@ pub(crate) async fn serve(listener: Listener, relay: &Relay, monitor: &Monitor) 
     let rates = Rates {
         doubted: SharedRate::new(DOUBTED_PAYMENTS_PER_S),
         blamed: SharedRate::new(BLAMED_PAYMENTS_PER_S),
+        throttled: monitor
+            .counter("gateway_throttled_reads", "Times that a wallet's link was made to wait during a flood"),
     };
     let mut links = JoinSet::new();
     loop {
@@ -99,6 +103,7 @@ impl Wallet {
             let covered = self.reputation.lock().spend(attempt, rest.len());
             if covered == 0 {
                 let rate = if self.reputation.lock().is_blamed() { &rates.blamed } else { &rates.doubted };
+                rates.throttled.inc();
                 tokio::select! {
                     () = rate.spend(1) => {}
                     () = judged => continue,

@@ -69,7 +69,6 @@ fn payments_that_are_final_on_votes_outside_every_cut_are_each_settled_once() {
     // No archive may spread a payment while the votes are being arranged.
     rig.kill(Role::Archive, 0..3);
     one_vote_short(&rig, forked);
-    let mut receipt = one_vote_short(&rig, hidden);
     rig.restart(Role::Archive, 0..3);
     let liar = Liar::start(&mut rig, &to_archives, &[]);
     let settle =
@@ -81,7 +80,9 @@ fn payments_that_are_final_on_votes_outside_every_cut_are_each_settled_once() {
     let first = eventually("the first is overdue", || Some(owed(settle("").json())).filter(|it| it[0] != 0));
     assert_eq!(first, json!([1, 10]));
 
-    // Only its payer has the receipt of the second, and the settlement says that it is missing.
+    // Only its payer has the receipt of the second, and the settlement says that it is missing. An archive would end it.
+    rig.kill(Role::Archive, 0..3);
+    let mut receipt = one_vote_short(&rig, hidden);
     let id = hidden.id(rig.devnet.network()).to_string();
     eventually("the second is overdue", || {
         let ran = settle("");
@@ -96,5 +97,12 @@ fn payments_that_are_final_on_votes_outside_every_cut_are_each_settled_once() {
     let again = settle("--receipt late");
     assert!(!again.stderr.contains(&id));
     assert_eq!(owed(again.json()), json!([0, 0]));
+
+    // The archives then have it confirmed again in a later round, which the logs do show.
+    rig.restart(Role::Archive, 0..3);
+    eventually("the logs confirm both", || {
+        (rig.run("audit --network network.toml --json").json()["confirmed"] == 2).then_some(())
+    });
+    assert_eq!(owed(settle("").json()), json!([0, 0]));
     settle("--check").expect(0);
 }

@@ -40,7 +40,7 @@ pub enum Event {
     Marker { id: PaymentId },
     /// How far a reader had followed a validator when it stopped.
     Head { validator: ValidatorIndex, timestamp: Timestamp },
-    /// Whose votes a reader held for one payment of a double spend, a few seconds after the first of them.
+    /// Whose yeses of round 0 a reader held for one payment of a double spend, a few seconds after the first of them.
     Voters { id: PaymentId, validators: Vec<u16> },
     /// All the honest payments that were due in one second, where the history holds only a sample of them.
     Census { stage: Stage, second: u64, count: u64, sum: u64 },

@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tallyline_protocol::{Receipt, Timestamp, Vote};
+use tallyline_protocol::{Choice, Receipt, Tally, Timestamp, Vote};
 
 /// What a reader held of one payment at one moment.
 pub struct Holding {
-    /// For each validator, whether the reader had its vote.
-    pub voted: Vec<bool>,
+    /// The votes that the reader had.
+    pub voted: Tally,
     /// For each validator, the time before which a vote should have reached the reader.
     pub due_before: Arc<[Timestamp]>,
 }
@@ -19,7 +19,11 @@ pub struct Holding {
 impl Holding {
     /// Whether it lacked some of the receipt's votes, and none that an honest validator's log had brought it.
     pub fn lacks_only_hidden_votes(&self, receipt: &Receipt, liars: &BTreeSet<u16>) -> bool {
-        let mut lacking = receipt.0.votes().filter(|vote| !self.voted[vote.validator.as_usize()]).peekable();
+        let mut lacking = receipt
+            .0
+            .votes()
+            .filter(|vote| !self.voted.voters(vote.round(), Choice::Yes).contains(vote.validator))
+            .peekable();
         let is_hidden = |vote: &Vote| {
             liars.contains(&vote.validator.0) || vote.timestamp >= self.due_before[vote.validator.as_usize()]
         };

@@ -16,7 +16,7 @@ use anyhow::Result;
 use foldhash::{HashMap, HashSet};
 use holding::Holding;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Network, PaymentId, Receipt, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Choice, Network, PaymentId, Receipt, Round, Timestamp, ValidatorIndex};
 use tallyline_reader::{Core, Event, Options, Reader, Seen};
 use tokio::time::Interval;
 
@@ -133,15 +133,14 @@ impl Payee {
             let heads = network.validators().map(head);
             let heads =
                 heads.map(|seal| seal.map_or(Timestamp::ZERO, |seal| seal.header.timestamp)).collect();
-            (ids.into_iter().map(|id| (id, voters(core, &id))).collect::<Vec<_>>(), heads)
+            (ids.into_iter().map(|id| (id, core.view.tally(&id))).collect::<Vec<_>>(), heads)
         });
         let (polled, heads) = poll.await;
         let due_before = std::mem::replace(&mut self.polled_heads, heads);
         for (id, voted) in polled {
             self.unpolled.pop_front();
-            let validators = (0..).zip(voted.iter().flatten()).filter(|(_, voted)| **voted);
-            self.history
-                .record(history::Event::Voters { id, validators: validators.map(|it| it.0).collect() });
+            let voters = voted.iter().flat_map(|voted| voted.voters(Round::FIRST, Choice::Yes).iter());
+            self.history.record(history::Event::Voters { id, validators: voters.map(|it| it.0).collect() });
             if let Some(voted) = voted.filter(|_| !self.rivals.contains(&id)) {
                 // A payment that is forgotten and seen again has lost its earlier votes.
                 self.holdings.entry(id).or_insert(Holding { voted, due_before: due_before.clone() });
@@ -184,7 +183,7 @@ impl Payee {
             let is_up = |it: ValidatorIndex| !struck.contains(&it.0) || core.follower.progress(it).connected;
             (
                 network.validators().map(|(validator, _)| is_up(validator)).collect::<Vec<_>>(),
-                voters(core, &id),
+                core.view.tally(&id),
             )
         });
         let (up, voted) = held.await;
@@ -273,9 +272,4 @@ fn is_marker(seen: &Seen) -> bool {
     let terms = &seen.payment().terms;
     let is_tagged = matches!(terms.reference.as_bytes(), [0xfe, rest @ ..] if rest.len() == 33);
     terms.payer == terms.payee && terms.amount.0 == 1 && is_tagged
-}
-
-/// For each validator, whether the reader has its vote, unless it does not remember the payment.
-fn voters(core: &Core, id: &PaymentId) -> Option<Vec<bool>> {
-    Some(core.view.votes(id)?.iter().map(Option::is_some).collect())
 }

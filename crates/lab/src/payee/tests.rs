@@ -1,15 +1,20 @@
 use std::collections::BTreeSet;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, Timestamp};
+use tallyline_protocol::{Bundle, Choice, Round, Tally, Timestamp, ValidatorIndex};
 
 use super::holding::Holding;
 
 /// Validator 0 lies.
-fn may_be_shown(lacking: &[usize], due_before: Timestamp) -> bool {
+fn may_be_shown(lacking: &[u16], due_before: Timestamp) -> bool {
     let sample = Sample::new(1, 6);
     let receipt = sample.receipt(&Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, 1)]), 0);
-    let voted = (0..6).map(|validator| !lacking.contains(&validator)).collect();
+    let mut voted = Tally::default();
+    voted.add(
+        Round::FIRST,
+        Choice::Yes,
+        (0..6).filter(|it| !lacking.contains(it)).map(ValidatorIndex).collect(),
+    );
     Holding { voted, due_before: [due_before; 6].into() }
         .lacks_only_hidden_votes(&receipt, &BTreeSet::from([0]))
 }
