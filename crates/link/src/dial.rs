@@ -104,6 +104,20 @@ pub(crate) async fn stranded(activity: &Activity, peer: SocketAddr) {
     }
 }
 
+/// See [`crate::Link::unanswered_for`].
+pub(crate) async fn unanswered_for(activity: &Activity, patience: Duration) {
+    let (mut reads, mut waited) = (activity.reads(), Duration::ZERO);
+    while waited <= patience {
+        sleep(INTERVAL).await;
+        let is_silent = std::mem::replace(&mut reads, activity.reads()) == reads;
+        waited = if is_silent && activity.is_waiting.load(Ordering::Relaxed) {
+            waited + INTERVAL
+        } else {
+            Duration::ZERO
+        };
+    }
+}
+
 fn is_unreachable(error: &io::Error) -> bool {
     use ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, TimedOut};
     matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable | ConnectionRefused)

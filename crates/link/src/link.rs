@@ -134,6 +134,16 @@ impl Link {
         }
     }
 
+    /// Waits until something has been sent and nothing has come back for `patience`. It takes the place of [`Self::stranded`]
+    /// where even a busy peer answers at once.
+    pub fn unanswered_for(&self, patience: Duration) -> impl Future<Output = Error> + use<> {
+        let activity = self.receiver.activity.clone();
+        async move {
+            dial::unanswered_for(&activity, patience).await;
+            Error::TimedOut
+        }
+    }
+
     /// A count of the answers that the client waits for, which its server keeps. The link is not idle while there are any.
     pub fn awaited(&self) -> Awaited {
         Awaited::new(self.sender.slot.clone())

@@ -17,7 +17,7 @@ use foldhash::{HashMap, HashSet};
 use holding::Holding;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Choice, Network, PaymentId, Receipt, Round, Timestamp, ValidatorIndex};
-use tallyline_reader::{Core, Event, Options, Reader, Seen};
+use tallyline_reader::{Event, Options, Reader, Seen};
 use tokio::time::Interval;
 
 use crate::clock::{self, second_of};

@@ -1,6 +1,7 @@
 //! Keeping one route connected, and verifying what comes back by it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use tallyline_link::{Backoff, Link, Receiver, Sender};
@@ -14,6 +15,9 @@ use super::{Shared, VerifiedDeaths, http};
 
 /// Receipts that have already arrived are verified together, up to this many bundles.
 const MAX_POOLED_CERTIFICATES: usize = 8;
+/// A gateway that runs gives a sign of life within a round trip. One that was paused has had its kernel drop our bytes, and TCP
+/// would go on backing off for as long again as the pause. What is queued on that link is stale by then anyway.
+const REDIAL_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) type Queue = mpsc::Receiver<(Attempt, Vec<Payment>)>;
 
@@ -82,13 +86,13 @@ async fn through_gateway(gateway: ServiceInfo, index: usize, mut queue: Queue, s
             link = dial(&gateway, &mut backoff) => link,
             never = http::carry(&gateway, index, &mut queue, shared) => match never {},
         };
-        let (stranded, (receiver, sender)) = (link.stranded(), link.split());
+        let (silent, (receiver, sender)) = (link.unanswered_for(REDIAL_AFTER), link.split());
         let connected = Connected::new(index, &mut queue, shared);
         let Err(error) = tokio::select! {
             biased;
             ended = send(sender, &mut queue) => ended,
             ended = receive(receiver, index, shared, &mut backoff) => ended,
-            error = stranded => Err(error.into()),
+            error = silent => Err(error.into()),
         };
         drop(connected);
         tracing::info!(gateway = gateway.name, %error, "lost a gateway");
