@@ -16,7 +16,7 @@ pub struct Ticket(pub u64);
 pub enum Task {
     /// Pay a bill once.
     Pay(Bill),
-    /// Pay back a payment to this account once.
+    /// Pay back a payment to this account once. First give the payer an allowance that includes that payment.
     PayBack(Box<Return>),
     /// Learn what the archives know of the account, if any answers. It signs nothing.
     Look,
@@ -129,7 +129,9 @@ pub enum Declined {
     Waiting(Wait),
     #[error("payment {0} is dead")]
     Dead(PaymentId),
-    #[error("under 5 s were left of the time given, so nothing was signed")]
+    #[error(
+        "under 5 s of the time given were left once earlier payments and the bank had been waited for, so nothing was signed"
+    )]
     TooLate,
     #[error(
         "the request has expired, or does within 5 s, and this wallet knows of no payment for it; ask for a new one"

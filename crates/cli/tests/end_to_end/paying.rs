@@ -202,5 +202,5 @@ fn an_evenly_split_vote_ends_both_rivals_with_proofs_and_locks_no_account() {
         assert!(refused.stderr.contains("not a receipt"), "{refused:?}");
     }
     rig.submit(0, &rig.payment(10, 10)).unwrap();
-    rig.assert_audit(1);
+    rig.assert_audit(2);
 }
