@@ -208,7 +208,8 @@ fn a_stretch_that_votes_depend_on_is_copied_in_one_round_trip() {
     rig.restart(Validator, 0..1);
     rig.wait_ready();
     let said = fs::read_to_string(&rig.node(Validator.node(0)).log).unwrap();
-    assert_eq!(said.matches("took damaged or missing").count(), 1);
+    // The stretch may begin in a body, which no vote depends on. The scrubber copies that entry by itself.
+    assert!(matches!(said.matches("took damaged or missing").count(), 1 | 2), "{said}");
     rig.assert_taken(30, 2);
 }
 
