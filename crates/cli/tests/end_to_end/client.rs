@@ -4,8 +4,8 @@ use tallyline_devnet::Role;
 use tallyline_link::{Backoff, Receiver, Sender, connect};
 use tallyline_protocol::wire::{self, Answer, FromValidator, Greeting, ToValidator};
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, Bundle, BundleError, Confirmation, Offset, Payment, ProofFile,
-    PublicKey, Range, Run, SecretKey, Sequence, Terms, Verdict, sample,
+    Account, Allowance, Amount, BankIndex, Bundle, BundleError, Choice, Confirmation, Offset, Payment,
+    ProofFile, PublicKey, Range, Run, SecretKey, Sequence, Terms, Verdict, sample,
 };
 use tallyline_service::api::BINARY;
 use tallyline_service::{Clock, Problem, SystemClock};
@@ -126,16 +126,15 @@ impl Rig {
         }
     }
 
-    /// Checks that every validator remembers that this range is taken.
+    /// Checks that every validator remembers that this range is taken, wholly or in part.
     #[track_caller]
     pub fn assert_taken(&self, offset: u64, amount: u64) {
         for validator in 0..self.devnet.plan().validators {
             let answer = self.offer(validator, &[self.payment(offset, amount)]).unwrap();
-            assert_eq!(
-                (answer.vote, answer.refusals),
-                (None, vec![(0, wire::Refusal::Overlaps)]),
-                "{validator}"
-            );
+            let said = (answer.vote.map(|vote| vote.choice(0)), &answer.refusals[..]);
+            let is_taken =
+                matches!(said, (None, [(0, wire::Refusal::Overlaps)]) | (Some(Some(Choice::No)), []));
+            assert!(is_taken, "validator {validator}: {said:?}");
         }
     }
 }
