@@ -72,6 +72,8 @@ fn a_till_keeps_every_taking_that_it_reported() {
         power.cut();
     }
     rig.kill(Role::Archive, 0..3);
+    // With no archive it cannot tell what has gone back, and says so.
+    reported.iter_mut().for_each(|taking| assert_eq!(taking["returned"].take(), 0));
     assert_eq!(rig.wallet("bob", "watch --count 4"), reported);
 }
 
