@@ -65,7 +65,7 @@ pub struct Tuning {
     pub recent_payments: usize,
     /// How many holes one account may have, from 32 up to the default.
     pub most_holes: usize,
-    /// How many accounts and holes one bank may have together. Each takes about 35 bytes of memory.
+    /// How many accounts and holes one bank may have together. Each takes about 42 bytes of memory.
     pub ranges_a_bank: usize,
     /// How many votes of later rounds are kept for one archive's proposals, at up to 300 bytes of memory each. One bank may have a quarter.
     pub later_votes: usize,

@@ -1,4 +1,4 @@
-//! A Tallyline validator. It checks payments, stamps those whose money it has not stamped before, and streams
+//! A Tallyline validator. It checks payments, votes yes or no on them in round 0 and on archives' proposals, and streams
 //! its log to whoever asks. It never connects to another validator.
 //!
 //! [`rules`] holds every decision, with no sockets, threads or clocks. `server` drives it with real ones.

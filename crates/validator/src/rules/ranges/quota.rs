@@ -8,7 +8,7 @@ use tallyline_protocol::BankIndex;
 
 use super::packing::MAX_PACKED;
 
-/// About 2.4 GB of memory, if each is an account.
+/// About 2.8 GB of memory, if each is an account.
 pub const RANGES_A_BANK: usize = 1 << 26;
 
 pub(super) struct Quota {
