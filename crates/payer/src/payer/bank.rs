@@ -6,7 +6,7 @@ use tallyline_protocol::{Allowance, Amount, Timestamp};
 
 use super::{PATIENCE, POLL, Payer};
 use crate::question::Question;
-use crate::{Action, BankAnswer, Declined, Entry, Now, Ticket, Wait};
+use crate::{Action, BankAnswer, Declined, Entry, Now, Task, Ticket, Wait};
 
 /// How many proofs one short answer brings about.
 const AT_ONCE: usize = 32;
@@ -89,9 +89,15 @@ impl Payer {
 
     /// A task needs the limit to be higher by `lacking`. It waits for what the bank owes, and briefly for a credit.
     pub(super) fn await_money(&mut self, now: Now, ticket: Ticket, lacking: u64) {
+        let released = self.line.released.amount();
+        let (is_owed, job) = (lacking <= self.bank.owed(released).0, self.jobs.get_mut(ticket));
+        // A pay-back comes with a fresh allowance, and a till that waited would keep other programs out of the wallet.
+        let is_pay_back = matches!(job.task, Task::PayBack(_));
+        if is_pay_back && !is_owed && released.0 == 0 && self.line.allowance.is_some() {
+            return self
+                .answer(ticket, Err(Declined::Insufficient { spendable: self.line.balance().spendable }));
+        }
         self.bank.question.want();
-        let is_owed = lacking <= self.bank.owed(self.line.released.amount()).0;
-        let job = self.jobs.get_mut(ticket);
         job.wait = Some(if is_owed && lacking > 0 { Wait::Release } else { Wait::Bank });
         let (since, serial) = *job.short.get_or_insert((now.steady, self.bank.question.next_serial()));
         let is_late = now.steady.since(since) >= PATIENCE;
@@ -99,7 +105,7 @@ impl Payer {
             _ if !self.bank.question.has_answered(serial) => return,
             BankAnswer::Refused => Declined::NoAllowance,
             BankAnswer::Silent if is_late => Declined::NoAllowance,
-            BankAnswer::Account { .. } if is_late && !is_owed => {
+            BankAnswer::Account { .. } if (is_late || is_pay_back) && !is_owed => {
                 Declined::Insufficient { spendable: self.line.balance().spendable }
             }
             _ => return,
