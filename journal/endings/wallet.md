@@ -28,6 +28,7 @@ simulator could not run. A second device cancelled the whole balance, even to sh
   A receipt or a release now ends its rivals at once, since its votes are their proof of death.
 - A cancel under a revoked generation counted as on its way for its whole hour, and held up every bill. The simulator found that.
 - Pay-backs first shared a bill's three seconds of waiting for a credit. A till then kept other programs out of the wallet for that long.
+- After repeated deaths it first read the list and then paused, and so signed on stale knowledge. It now pauses first. The numbers below are from before that change.
 - Asking for the list at the first refusal, beside the lookup, looked necessary for devices that take turns. It was not built, since a turn costs only 3 to 18 ms more than a lone payment.
 
 ## Numbers

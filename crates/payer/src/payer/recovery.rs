@@ -94,16 +94,17 @@ impl Payer {
     /// What stands in the way of a new run.
     pub(super) fn obstacle(&self) -> Option<Wait> {
         let (known, floor) = (self.line.known(), self.line.floor());
-        if self.line.is_behind {
+        // The pause comes first, or the list would be stale by the time of signing.
+        if self.signer.paused_until.is_some() {
+            Some(Wait::Pause)
+        } else if self.line.is_behind {
             Some(Wait::History)
         } else if known < floor {
             Some(Wait::Proofs(Range { start: known, end: floor }))
         } else if let Some(&(_, id)) = self.line.open.first() {
             Some(Wait::Payment(id))
-        } else if known < self.line.goal() {
-            Some(Wait::Sweep)
         } else {
-            self.signer.paused_until.map(|_| Wait::Pause)
+            (known < self.line.goal()).then_some(Wait::Sweep)
         }
     }
 

@@ -21,6 +21,23 @@ fn two_devices_take_turns_and_cancel_nothing() {
     world.assert_nothing_is_stuck(&mut devices[0]);
 }
 
+/// The phone wins the first five races, and then pays every 200 ms, which is shorter than the tablet's pause.
+#[test]
+fn a_device_that_has_lost_many_races_still_pays_beside_a_busy_one() {
+    let mut world = World::new();
+    let [mut phone, mut tablet] = [(); 2].map(|()| world.device());
+    let (ticket, _) = world.sign(&mut tablet, Task::Pay(world.bill(1, "tea")));
+    for step in 0..100 {
+        let is_signed = tablet.payer.following(ticket).is_some();
+        let signings = tablet.payer.payments().iter().filter(|it| !it.is_adopted).count();
+        if if is_signed { signings <= 5 } else { step % 3 == 0 } {
+            world.pay(&mut phone, 1, "").unwrap();
+        }
+        world.step(&mut tablet);
+    }
+    assert!(tablet.answers[&ticket].is_ok());
+}
+
 #[test]
 fn a_vote_that_two_devices_split_in_any_way_pays_each_bill_once() {
     for (split, amount, bill) in (0..=6).flat_map(|at| [(at, 30, "rent"), (at, 10, "tea"), (at, 45, "tea")]) {
