@@ -71,13 +71,15 @@ fn payments_that_are_final_on_votes_outside_every_cut_are_each_settled_once() {
     one_vote_short(&rig, forked);
     rig.restart(Role::Archive, 0..3);
     let liar = Liar::start(&mut rig, &to_archives, &[]);
-    let settle =
-        |more: &str| rig.run(&format!("settle --network network.toml --statements books --json {more}"));
+    let settle = |rig: &Rig, more: &str| {
+        rig.run(&format!("settle --network network.toml --statements books --json {more}"))
+    };
     let owed =
         |mut statement: Value| json!([statement["payments"].take(), statement["positions"][1]["net"].take()]);
 
     // The archives have confirmed the first, on their side of the fork.
-    let first = eventually("the first is overdue", || Some(owed(settle("").json())).filter(|it| it[0] != 0));
+    let first =
+        eventually("the first is overdue", || Some(owed(settle(&rig, "").json())).filter(|it| it[0] != 0));
     assert_eq!(first, json!([1, 10]));
 
     // Only its payer has the receipt of the second, and the settlement says that it is missing. An archive would end it.
@@ -85,7 +87,7 @@ fn payments_that_are_final_on_votes_outside_every_cut_are_each_settled_once() {
     let mut receipt = one_vote_short(&rig, hidden);
     let id = hidden.id(rig.devnet.network()).to_string();
     eventually("the second is overdue", || {
-        let ran = settle("");
+        let ran = settle(&rig, "");
         let is_named = ran.stderr.contains(&id);
         assert_eq!(owed(ran.json()), json!([0, 0]));
         is_named.then_some(())
@@ -93,8 +95,8 @@ fn payments_that_are_final_on_votes_outside_every_cut_are_each_settled_once() {
     receipt.parts[0].votes.push(liar.hidden_vote(&alone(&rig, hidden)));
     let file = ProofFile::Receipt(Receipt(receipt)).encode(rig.devnet.network());
     fs::write(rig.devnet.dir().join("late"), file).unwrap();
-    assert_eq!(owed(settle("--receipt late").json()), json!([1, 7]));
-    let again = settle("--receipt late");
+    assert_eq!(owed(settle(&rig, "--receipt late").json()), json!([1, 7]));
+    let again = settle(&rig, "--receipt late");
     assert!(!again.stderr.contains(&id));
     assert_eq!(owed(again.json()), json!([0, 0]));
 
@@ -103,6 +105,6 @@ fn payments_that_are_final_on_votes_outside_every_cut_are_each_settled_once() {
     eventually("the logs confirm both", || {
         (rig.run("audit --network network.toml --json").json()["confirmed"] == 2).then_some(())
     });
-    assert_eq!(owed(settle("").json()), json!([0, 0]));
-    settle("--check").expect(0);
+    assert_eq!(owed(settle(&rig, "").json()), json!([0, 0]));
+    settle(&rig, "--check").expect(0);
 }
