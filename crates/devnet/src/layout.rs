@@ -79,6 +79,7 @@ pub(crate) fn assemble(
     let quorum = Quorum::most_tolerant(plan.validators)?;
     Network::new(NetworkFile {
         amendments: Vec::new(),
+        delivery: Vec::new(),
         name: "devnet".to_owned(),
         byzantine: quorum.byzantine(),
         omission: quorum.omission(),

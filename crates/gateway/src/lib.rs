@@ -5,6 +5,7 @@
 
 mod archives;
 mod config;
+mod followers;
 mod http;
 mod links;
 mod metrics;
@@ -52,7 +53,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
             "the network file does not list this gateway, so validators will serve it as a stranger"
         );
     }
-    let listener = Listener::bind(config.listen, &identity, links::MAX_FRAME_BYTES).await?;
+    let followers = network.file().delivery.iter().map(|node| node.link_key).collect();
+    let listener =
+        Listener::bind_reserving(followers, config.listen, &identity, links::MAX_FRAME_BYTES).await?;
     let server = Server::bind(config.http).await?;
     tracing::info!(links = %listener.local_addr(), http = %server.local_addr(), "listening");
 
@@ -67,7 +70,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         served = server.serve(routes.merge(monitor.router()), shutdown) => Ok(served?),
         () = metrics::report_readiness(&monitor, network.quorum(), &relay) => Ok(()),
         never = amendments.follow() => match never {},
-        () = links::serve(listener, &relay, &monitor) => Ok(()),
+        () = links::serve(listener, &network, &relay, &monitor) => Ok(()),
     }
 }
 

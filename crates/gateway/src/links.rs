@@ -12,13 +12,14 @@ use tallyline_link::{Awaited, Error, Link, Listener, Receiver, Sender, SharedRat
 use tallyline_protocol::wire::{
     self, Attempt, Failure, FromGateway, LONGEST_BACKOFF, SIGN_OF_LIFE_AFTER, ToGateway,
 };
-use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Payment};
+use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Network, Payment};
 use tallyline_relay::{Relay, Replies, Submitter, TIMEOUT};
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::followers;
 use crate::reputation::{Alarm, POINTS, Reputation, is_waste, price, repeats};
 
 /// The largest submission, with its variant number.
@@ -44,7 +45,7 @@ struct Wallet {
 }
 
 /// Serves links until it is dropped.
-pub(crate) async fn serve(listener: Listener, relay: &Relay, monitor: &Monitor) {
+pub(crate) async fn serve(listener: Listener, network: &Network, relay: &Relay, monitor: &Monitor) {
     let open = monitor.gauge("gateway_client_links", "Wallets' links that are open");
     let alarm = Arc::new(Mutex::new(Alarm::new(Instant::now())));
     let rates = Rates {
@@ -56,11 +57,13 @@ pub(crate) async fn serve(listener: Listener, relay: &Relay, monitor: &Monitor) 
     let mut links = JoinSet::new();
     loop {
         tokio::select! {
-            link = listener.accept() => {
+            link = listener.accept() => if link.peer().is_some_and(|key| network.is_delivery_node(&key)) {
+                links.spawn(followers::serve(link, relay.certified()));
+            } else {
                 let (reputation, submitted, judged) = Default::default();
                 let wallet = Wallet { alarm: alarm.clone(), reputation, submitted, judged, awaited: link.awaited() };
                 links.spawn(wallet.serve(link, relay.session(), rates.clone()));
-            }
+            },
             Some(_ended) = links.join_next() => {}
         }
         open.set(links.len() as i64);

@@ -74,8 +74,18 @@ struct Acceptor {
 impl Listener {
     /// Listens on `address` as `identity`, for anyone. Its links refuse frames over `max_frame` bytes.
     pub async fn bind(address: SocketAddr, identity: &SecretKey, max_frame: usize) -> Result<Self> {
-        let anyone = AccessList { listed: Vec::new(), strangers: MAX_STRANGERS };
-        Self::bind_for(anyone, address, identity, max_frame).await
+        Self::bind_reserving(Vec::new(), address, identity, max_frame).await
+    }
+
+    /// [`Self::bind`], but the `listed` keys always get a link.
+    pub async fn bind_reserving(
+        listed: Vec<PublicKey>,
+        address: SocketAddr,
+        identity: &SecretKey,
+        max_frame: usize,
+    ) -> Result<Self> {
+        let anyone = AccessList { listed, strangers: MAX_STRANGERS };
+        Self::open(anyone, OPEN_WINDOW_BYTES, address, identity, max_frame).await
     }
 
     /// [`Self::bind`], for those that `access_list` lets in.
@@ -85,15 +95,26 @@ impl Listener {
         identity: &SecretKey,
         max_frame: usize,
     ) -> Result<Self> {
+        let window_bytes =
+            if access_list.listed.is_empty() { OPEN_WINDOW_BYTES } else { STRANGER_WINDOW_BYTES };
+        Self::open(access_list, window_bytes, address, identity, max_frame).await
+    }
+
+    async fn open(
+        access_list: AccessList,
+        window_bytes: usize,
+        address: SocketAddr,
+        identity: &SecretKey,
+        max_frame: usize,
+    ) -> Result<Self> {
         let (links, accepted) = mpsc::channel(MAX_PENDING_HANDSHAKES);
-        let is_for_anyone = access_list.listed.is_empty();
         let own_slots = |key| (key, Slots::idle_after(LINKS_A_LISTED_KEY, Duration::ZERO));
         let acceptor = Arc::new(Acceptor {
             tls: tls::server(identity),
             max_frame,
             listed: access_list.listed.into_iter().map(own_slots).collect(),
             strangers: Slots::within_descriptors(access_list.strangers, 4, STRANGER_IDLE),
-            window_bytes: if is_for_anyone { OPEN_WINDOW_BYTES } else { STRANGER_WINDOW_BYTES },
+            window_bytes,
             home: Handle::current(),
             links,
         });

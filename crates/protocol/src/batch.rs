@@ -89,13 +89,19 @@ impl ReceiptBatch {
 
     /// Checks every vote, every path, and every payment's quorum.
     pub fn verify(self, network: &Network) -> Result<VerifiedBatch, ProofError> {
+        Certificate::verify_all(network, &self.certificates)?;
+        self.count_checked_votes(network.quorum())
+    }
+
+    /// Checks every path and every payment's quorum. The caller has checked the votes' signatures.
+    pub(crate) fn count_checked_votes(self, quorum: Quorum) -> Result<VerifiedBatch, ProofError> {
         let count = |entry: &BatchEntry| {
             let yeses = self.votes_on(entry, Choice::Yes);
             let yeses = yeses.map(|(index, vote)| (vote.round(), vote.validator, vote.first_yes(index)));
-            let (round, timestamps) = quorum_of_one_round(network.quorum(), yeses)?;
-            Confirmation::from_checked_votes(network.quorum(), entry.id, round, &timestamps)
+            let (round, timestamps) = quorum_of_one_round(quorum, yeses)?;
+            Confirmation::from_checked_votes(quorum, entry.id, round, &timestamps)
         };
-        let confirmations = self.judge_each(network, count, |shared, id| shared.id = id)?;
+        let confirmations = self.judge_each(count, |shared, id| shared.id = id)?;
         Ok(VerifiedBatch { batch: self, confirmations })
     }
 
@@ -119,17 +125,12 @@ impl ReceiptBatch {
         ProofFile::Receipt(self.receipt(network.quorum(), entry, payment)).encode(network)
     }
 
-    /// Checks every vote and path, and has `judge` count each entry's votes.
+    /// Checks every path, and has `judge` count each entry's votes.
     fn judge_each<T: Copy>(
         &self,
-        network: &Network,
         judge: impl Fn(&BatchEntry) -> Result<T, ProofError>,
         set_id: impl Fn(&mut T, PaymentId),
     ) -> Result<Vec<T>, ProofError> {
-        let votes =
-            self.certificates.iter().flat_map(|held| held.votes.iter().map(|vote| (held.bundle, vote)));
-        Vote::verify_all(network, votes)?;
-
         // Payments that sit in one bundle, and that every vote says yes to in round 0, all have the same votes.
         let disputed: Vec<_> = self.certificates.iter().map(Certificate::disputed).collect();
         let mut shared: Vec<Option<T>> = vec![None; self.certificates.len()];
@@ -213,7 +214,8 @@ impl DeathBatch {
             let (round, timestamps) = quorum_of_one_round(network.quorum(), noes)?;
             Ok(Death::from_checked_votes(entry.id, round, &timestamps, false))
         };
-        self.0.judge_each(network, count, |shared, id| shared.id = id)
+        Certificate::verify_all(network, &self.0.certificates)?;
+        self.0.judge_each(count, |shared, id| shared.id = id)
     }
 
     /// The stand-alone proof of `entry`'s death, with no more votes than it needs. It is as good as the batch is.
@@ -223,6 +225,12 @@ impl DeathBatch {
 }
 
 impl Certificate {
+    /// Checks every vote's signature.
+    pub(crate) fn verify_all(network: &Network, certificates: &[Self]) -> Result<(), ProofError> {
+        let votes = certificates.iter().flat_map(|held| held.votes.iter().map(|vote| (held.bundle, vote)));
+        Vote::verify_all(network, votes)
+    }
+
     /// The positions to which some vote gives no yes, if all are logged votes of round 0.
     fn disputed(&self) -> Option<Positions> {
         self.votes.iter().try_fold(Positions::NONE, |mut all, vote| {
@@ -269,6 +277,13 @@ impl VerifiedBatch {
     /// One confirmation for each entry, in order.
     pub fn confirmations(&self) -> &[Confirmation] {
         &self.confirmations
+    }
+
+    /// Keeps the entries at the positions where `kept` is true.
+    pub(crate) fn retain(&mut self, kept: &[bool]) {
+        let all = self.batch.entries.drain(..).zip(self.confirmations.drain(..));
+        (self.batch.entries, self.confirmations) =
+            all.zip(kept).filter_map(|(entry, kept)| kept.then_some(entry)).unzip();
     }
 }
 

@@ -83,9 +83,13 @@ impl Extract {
 
 /// The id leaves out the signature, so a bundle that only liars stamped may hold a forged copy. Where all copies
 /// are the same, the quorum vouches for it.
-fn check_copy(network: &Network, payment: &Payment, places: &[Place]) -> Result<(), ProofError> {
+pub(crate) fn check_copy<'a>(
+    network: &Network,
+    payment: &Payment,
+    places: impl IntoIterator<Item = &'a Place>,
+) -> Result<(), ProofError> {
     let own = payment.signature_hash();
-    if places.iter().any(|place| place.signature_hash != own) {
+    if places.into_iter().any(|place| place.signature_hash != own) {
         payment.verify(network)?;
     }
     Ok(())

@@ -40,6 +40,7 @@ mod lost;
 pub mod merkle;
 mod network;
 mod packed;
+mod parcel;
 pub mod pasted;
 mod payback;
 mod payment;
@@ -84,9 +85,11 @@ pub use hash::{BundleRoot, Digest, Domain, Hasher, NetworkId, PaymentId, SealHas
 pub use known::KnownValid;
 pub use lost::{LossNotice, LostBody};
 pub use network::{
-    BankInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo, explain_toml,
+    BankInfo, DeliveryInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo,
+    explain_toml,
 };
 pub use packed::{PackedReceipt, PackedVote};
+pub use parcel::{OpenParcel, Parcel, ParcelError, VerifiedCertificates, VerifiedParcel};
 pub use payback::PayBack;
 pub use payment::{
     Format, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Salt, SignatureHash, Terms,

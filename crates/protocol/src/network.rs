@@ -1,7 +1,7 @@
 //! The network file: who validates, who issues allowances, and where to find them.
 //!
 //! The network id covers what signatures depend on: the name, β, γ, and the validators' and banks' signing
-//! keys in order. The currency, addresses, link keys, gateways and archives stay outside it, so that they can change
+//! keys in order. The currency, addresses, link keys and the untrusted nodes stay outside it, so that they can change
 //! without making every past receipt foreign. So do amendments, which carry a quorum's signatures instead.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +43,9 @@ pub struct NetworkFile {
     /// Well-known archives. They are not trusted either.
     #[serde(default)]
     pub archives: Vec<ServiceInfo>,
+    /// The nodes that bring receipts to tills and banks. They are not trusted. With none, the archives do that work.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub delivery: Vec<DeliveryInfo>,
     /// The newest amendment that is known for each bank that has any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub amendments: Vec<SignedAmendment>,
@@ -88,6 +91,18 @@ pub struct ServiceInfo {
     pub link_key: PublicKey,
     /// `host:port` of its links.
     pub address: String,
+    /// The base URL of its API.
+    pub http: String,
+}
+
+/// A delivery node's public part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeliveryInfo {
+    /// For people.
+    pub name: String,
+    /// The key by which gateways and archives know it. It takes no links itself.
+    pub link_key: PublicKey,
     /// The base URL of its API.
     pub http: String,
 }
@@ -164,7 +179,8 @@ impl Network {
         let validator_keys: Vec<_> = file.validators.iter().map(|validator| validator.key).collect();
         let bank_keys: Vec<_> = file.banks.iter().map(|bank| bank.key).collect();
         let link_keys = (file.validators.iter().map(|validator| &validator.link_key))
-            .chain(file.gateways.iter().chain(&file.archives).map(|service| &service.link_key));
+            .chain(file.gateways.iter().chain(&file.archives).map(|service| &service.link_key))
+            .chain(file.delivery.iter().map(|node| &node.link_key));
 
         let mut seen = BTreeSet::new();
         for key in validator_keys.iter().chain(&bank_keys).chain(link_keys) {
@@ -180,6 +196,7 @@ impl Network {
         (file.validators.iter_mut().flat_map(|validator| &mut validator.http))
             .chain(file.banks.iter_mut().flat_map(|bank| &mut bank.http))
             .chain(file.gateways.iter_mut().chain(&mut file.archives).map(|service| &mut service.http))
+            .chain(file.delivery.iter_mut().map(|node| &mut node.http))
             .for_each(trim_url);
         let amendments = std::mem::take(&mut file.amendments);
         let mut network = Self { file, id, quorum, added: BTreeMap::new() };
@@ -241,6 +258,11 @@ impl Network {
         self.file.archives.iter().position(|archive| archive.link_key == *link_key)
     }
 
+    /// Whether this is the link key of a listed delivery node.
+    pub fn is_delivery_node(&self, link_key: &PublicKey) -> bool {
+        self.file.delivery.iter().any(|node| node.link_key == *link_key)
+    }
+
     /// Every validator, with its index.
     pub fn validators(&self) -> impl Iterator<Item = (ValidatorIndex, &ValidatorInfo)> {
         (0..).map(ValidatorIndex).zip(&self.file.validators)
@@ -266,7 +288,8 @@ impl Network {
     pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
         let validators = self.file.validators.iter().flat_map(|it| [it.key, it.link_key]);
         let services = self.file.gateways.iter().chain(&self.file.archives).map(|it| it.link_key);
-        validators.chain(services).chain(self.banks().map(|(_, bank)| bank.key))
+        let delivery = self.file.delivery.iter().map(|it| it.link_key);
+        validators.chain(services).chain(delivery).chain(self.banks().map(|(_, bank)| bank.key))
     }
 }
 

@@ -67,6 +67,7 @@ impl Sample {
             banks: (0..).zip(&banks).map(bank).collect(),
             gateways: Vec::new(),
             archives: Vec::new(),
+            delivery: Vec::new(),
             amendments: Vec::new(),
         };
         Self { network: Network::new(file).expect("sample keys differ"), validators, banks, seed }

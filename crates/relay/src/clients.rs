@@ -7,11 +7,13 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
 use tallyline_protocol::{Choice, DeathBatch, PaymentId, Timestamp};
 
+use crate::Certified;
 use crate::flight::{Ended, Flight, Key, Positions};
 use crate::intake::{Origin, Waiting};
 use crate::output::{Measure, Output};
@@ -63,6 +65,8 @@ struct Place {
 
 #[derive(Debug, Default)]
 pub(crate) struct Clients {
+    /// Whether delivery nodes want every receipt too.
+    is_followed: bool,
     awaiting: HashMap<Key, Awaited>,
     extra_sessions: usize,
     outputs: VecDeque<Output>,
@@ -92,6 +96,10 @@ impl Awaited {
 }
 
 impl Clients {
+    pub fn new(is_followed: bool) -> Self {
+        Self { is_followed, ..Self::default() }
+    }
+
     pub fn payments_awaited(&self) -> usize {
         self.awaiting.len()
     }
@@ -202,6 +210,12 @@ impl Clients {
         for (session, positions) in by_session {
             self.outputs
                 .extend(proofs.of(&positions).into_iter().map(|batch| Output::Reply(session, reply(batch))));
+        }
+        if self.is_followed && choice == Choice::Yes {
+            let positions = Vec::from_iter(ended.iter());
+            let batches = proofs.of(&positions);
+            let certified = Certified::new(flight.bundle().clone(), positions, batches);
+            self.outputs.push_back(Output::Certified(Arc::new(certified)));
         }
     }
 

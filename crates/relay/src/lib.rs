@@ -20,6 +20,7 @@
 
 mod budget;
 mod cadence;
+mod certified;
 mod clients;
 mod collector;
 mod dispatcher;
@@ -34,6 +35,7 @@ mod shelf;
 mod shell;
 mod window;
 
+pub use certified::Certified;
 pub use clients::Client;
 pub use dispatcher::Dispatcher;
 pub use flight::TIMEOUT;

@@ -1,10 +1,13 @@
 //! What a relay asks of its shell, and what it reports about its own work.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tallyline_protocol::ValidatorIndex;
 use tallyline_protocol::wire::FromGateway;
+
+use crate::Certified;
 
 /// What the shell must do.
 #[derive(Debug)]
@@ -13,6 +16,8 @@ pub enum Output {
     Send(ValidatorIndex, Bytes),
     /// Pass this to a session, if it is still there.
     Reply(u64, FromGateway),
+    /// Pass this to every delivery node. It comes only if the network lists any.
+    Certified(Arc<Certified>),
     /// Count this, or not. Nothing depends on it.
     Measure(Measure),
 }

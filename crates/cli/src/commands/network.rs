@@ -111,6 +111,7 @@ fn assemble(args: &Assemble) -> Result<Network> {
     let (name, currency) =
         (args.name.clone(), Currency { code: args.currency.clone(), decimals: args.decimals });
     Ok(Network::new(NetworkFile {
+        delivery: Vec::new(),
         name,
         byzantine,
         omission,

@@ -8,13 +8,13 @@ use bytes::Bytes;
 use tallyline_link::Outbox;
 use tallyline_protocol::wire::{self, PlacesWanted, ToValidator};
 use tallyline_protocol::{BundleRoot, Network, SecretKey, Timestamp, ValidatorIndex};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{broadcast, mpsc, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use super::session::{Sessions, Submission};
 use super::validator_link::{Event, ValidatorLink};
-use crate::{Dispatcher, Done, Measure, Output};
+use crate::{Certified, Dispatcher, Done, Measure, Output};
 
 const QUEUED_EVENTS: usize = 512;
 /// How many events or submissions are taken before the others get a look.
@@ -30,6 +30,7 @@ pub(super) struct Driver {
     network: watch::Receiver<Arc<Network>>,
     dispatcher: Dispatcher,
     sessions: Sessions,
+    certified: broadcast::Sender<Arc<Certified>>,
     connected: watch::Sender<usize>,
     answering: watch::Sender<usize>,
     /// By validator: how many keepalive intervals have begun since it was last heard.
@@ -46,6 +47,7 @@ impl Driver {
         network: watch::Receiver<Arc<Network>>,
         dispatcher: Dispatcher,
         sessions: Sessions,
+        certified: broadcast::Sender<Arc<Certified>>,
         connected: watch::Sender<usize>,
         answering: watch::Sender<usize>,
         measured: Box<dyn FnMut(Measure) + Send>,
@@ -55,6 +57,7 @@ impl Driver {
             network,
             dispatcher,
             sessions,
+            certified,
             connected,
             answering,
             quiet_for: vec![0; outboxes.len()],
@@ -165,6 +168,7 @@ impl Driver {
             match output {
                 Output::Send(validator, frame) => self.send(validator, frame),
                 Output::Reply(session, reply) => self.sessions.reply(session, reply),
+                Output::Certified(certified) => _ = self.certified.send(certified),
                 Output::Measure(measure) => {
                     if let Measure::Distrusted(validator) = measure {
                         tracing::warn!(%validator, "a validator sent a false vote or body, and is ignored for now");

@@ -14,15 +14,17 @@ use session::Submission;
 pub use session::{Replies, Submitter};
 use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
 use tallyline_protocol::{DeathBatch, Network, Payment, ProofFile, ReceiptBatch, SecretKey};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{broadcast, mpsc, watch};
 
 pub use validator_link::URGENT_REDIAL;
 
 use crate::flight::TIMEOUT;
-use crate::{Client, Dispatcher, Measure, Origin};
+use crate::{Certified, Client, Dispatcher, Measure, Origin};
 
 /// Submissions are taken in microseconds, so this only has to cover a hiccup.
 const QUEUED_SUBMISSIONS: usize = 256;
+/// How many bundles a delivery node may fall behind: about a second of them.
+const QUEUED_CERTIFIED: usize = 256;
 
 /// How one payment has ended, as a batch of one.
 #[derive(Clone, Debug)]
@@ -39,6 +41,7 @@ pub struct Relay {
     network: Arc<Network>,
     submissions: mpsc::Sender<Submission>,
     sessions: session::Sessions,
+    certified: broadcast::Sender<Arc<Certified>>,
     connected: watch::Receiver<usize>,
     answering: watch::Receiver<usize>,
 }
@@ -61,10 +64,18 @@ impl Relay {
         let (count_answering, answering) = watch::channel(0);
         let sessions = session::Sessions::default();
         let dispatcher = Dispatcher::new(network.clone());
-        let driver =
-            Driver::new(amended, dispatcher, sessions.clone(), count, count_answering, Box::new(measured));
+        let certified = broadcast::Sender::new(QUEUED_CERTIFIED);
+        let driver = Driver::new(
+            amended,
+            dispatcher,
+            sessions.clone(),
+            certified.clone(),
+            count,
+            count_answering,
+            Box::new(measured),
+        );
         tokio::spawn(driver.run(identity, submitted));
-        Self { network, submissions, sessions, connected, answering }
+        Self { network, submissions, sessions, certified, connected, answering }
     }
 
     /// A stream of payments in and replies out, which takes its own turn among the relay's clients.
@@ -98,6 +109,11 @@ impl Relay {
             Some(FromGateway::Failed(mut failed)) => Err(failed.swap_remove(0).1),
             Some(FromGateway::Alive) | None => Err(Failure::NoQuorum),
         }
+    }
+
+    /// Every bundle's receipts from now on, if the network lists delivery nodes.
+    pub fn certified(&self) -> broadcast::Receiver<Arc<Certified>> {
+        self.certified.subscribe()
     }
 
     /// How many validators have a link, as that changes.

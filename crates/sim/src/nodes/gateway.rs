@@ -109,7 +109,7 @@ impl Node for Gateway {
                     context.send(LinkId(session), &reply);
                 }
                 Output::Measure(measure) if context.is_under_load() => context.meter().measures.push(measure),
-                Output::Measure(_) => {}
+                Output::Measure(_) | Output::Certified(_) => {}
             }
         }
         let due = self.signs_of_life.extract_if(.., |_, at| *at <= context.now).collect::<Vec<_>>();
