@@ -1,0 +1,99 @@
+//! Filling in from an archive what no gateway has brought: payments that ended in a later round, that a wallet sent to the
+//! validators itself, or whose gateway died or hides them.
+//!
+//! The archive names every confirmed payment, which costs it 32 bytes. Only the missing ones are fetched with their votes.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use tallyline_link::{Error, Receiver, Sender};
+use tallyline_protocol::wire::{FromArchive, ToArchive};
+use tallyline_protocol::{PaymentId, ServiceInfo, Timestamp};
+use tallyline_service::api::archive::MAX_CURSOR_BYTES;
+use tallyline_service::api::delivery::{MAX_WANTED, PATIENCE};
+use tallyline_service::{Clock, SystemClock};
+use tokio::time::sleep;
+
+use crate::intake::{Conversation, Intake};
+use crate::metrics::Counted;
+use crate::shelf::RECENT;
+
+/// The pause between two lists.
+const POLL: Duration = Duration::from_millis(40);
+/// How long a gateway has to bring a payment that an archive has named. Each archive waits this much longer than the one before
+/// it, so that a payment is usually fetched once.
+const HEAD_START: Duration = Duration::from_millis(40);
+const MOST_HEAD_STARTS: u32 = 4;
+/// So few payments are fetched without asking whether the node may have had them.
+const FEW: usize = 256;
+
+struct Following<'a> {
+    intake: &'a Intake,
+    head_start: Duration,
+    /// Empty until the first answer.
+    cursor: String,
+}
+
+pub(crate) async fn follow(intake: Intake, archive: ServiceInfo, rank: u32) {
+    let head_start = HEAD_START * MOST_HEAD_STARTS.min(rank + 1);
+    intake.keep_linked(&archive, Following { intake: &intake, head_start, cursor: String::new() }).await;
+}
+
+impl Conversation for Following<'_> {
+    async fn hold(&mut self, mut link: (Receiver, Sender)) -> Result<Infallible, Error> {
+        let (Intake { shelf, metrics, .. }, mut heard) = (self.intake, None);
+        loop {
+            let question = ToArchive::Confirmed { cursor: self.cursor.clone(), since: SystemClock.now() - RECENT };
+            let FromArchive::Confirmed { mut ids, issued_at, cursor, more } = ask(&mut link, &question).await? else {
+                return Err(wrong_answer());
+            };
+            heard.get_or_insert_with(|| Counted::new(&metrics.archives));
+            ids.retain(|id| !shelf.holds(id));
+            if !ids.is_empty() && (ids.len() <= FEW || !self.may_have_forgotten(issued_at)) {
+                if !more {
+                    sleep(self.head_start).await;
+                }
+                self.fetch(&mut link, ids).await?;
+            }
+            self.cursor = Some(cursor).filter(|it| it.len() <= MAX_CURSOR_BYTES).ok_or_else(wrong_answer)?;
+            if !more {
+                sleep(POLL).await;
+            }
+        }
+    }
+}
+
+impl Following<'_> {
+    /// An archive that is far behind names payments that the node has delivered and dropped. Fetching them all again would
+    /// keep that archive behind for good.
+    fn may_have_forgotten(&self, issued_at: Timestamp) -> bool {
+        SystemClock.now().since(issued_at) > self.intake.shelf.holdings(Instant::now()).reach
+    }
+
+    async fn fetch(&self, link: &mut (Receiver, Sender), ids: Vec<PaymentId>) -> Result<(), Error> {
+        for mut ids in ids.chunks(MAX_WANTED).map(<[_]>::to_vec) {
+            let mut asked = usize::MAX;
+            loop {
+                ids.retain(|id| !self.intake.shelf.holds(id));
+                // An archive that has lost its journal's tail no longer has all that it named, and will name it again.
+                if ids.is_empty() || ids.len() == std::mem::replace(&mut asked, ids.len()) {
+                    break;
+                }
+                let FromArchive::Parcels(parcels) = ask(link, &ToArchive::Parcels(ids.clone())).await? else {
+                    return Err(wrong_answer());
+                };
+                self.intake.metrics.from_archives.inc_by(self.intake.take(parcels).await?);
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn ask((answers, questions): &mut (Receiver, Sender), question: &ToArchive) -> Result<FromArchive, Error> {
+    questions.send(question).await?;
+    answers.next_unless_silent(2 * PATIENCE).await
+}
+
+fn wrong_answer() -> Error {
+    Error::Malformed("the archive's answer does not fit the question".to_owned())
+}

@@ -1,0 +1,147 @@
+//! The public API. Its types are in `tallyline_service::api::delivery`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use axum::response::Response;
+use axum::routing::get;
+use futures_util::stream;
+use tallyline_protocol::{Account, BankIndex};
+use tallyline_service::Problem;
+use tallyline_service::api::archive::KEEP_ALIVE;
+use tallyline_service::api::delivery::{Audience, Binary, Page, StreamQuery, wanted};
+use tokio::time::{Instant, sleep_until, timeout_at};
+use utoipa::OpenApi;
+
+use crate::metrics::{Counted, Metrics};
+use crate::shelf::{Reading, Shelf};
+
+/// Ids only check another node's work, so a busy account's are gathered for this long.
+const IDS_PAUSE: Duration = Duration::from_millis(100);
+/// A bank syncs its disk for each page, so its receipts are gathered too.
+const BANK_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Tallyline delivery node",
+        description = "A delivery node is untrusted. Check the receipts that it serves, and ask the archives whether any is missing."
+    ),
+    paths(follow_account, account_receipts, follow_bank, bank_receipts)
+)]
+struct Api;
+
+#[derive(Clone)]
+struct Node {
+    shelf: Arc<Shelf>,
+    metrics: Arc<Metrics>,
+}
+
+struct Stream {
+    reading: Reading,
+    metrics: Arc<Metrics>,
+    /// The least time between two pages, unless the first was full.
+    pause: Duration,
+    /// When the last page was made, unless the next is due at once.
+    level_at: Option<Instant>,
+    _open: Counted,
+}
+
+pub(crate) fn routes(shelf: Arc<Shelf>, metrics: Arc<Metrics>) -> Router {
+    let monitor = metrics.monitor.router();
+    Router::new()
+        .route("/v1/accounts/{account}/receipts", get(follow_account).post(account_receipts))
+        .route("/v1/banks/{bank}/receipts", get(follow_bank).post(bank_receipts))
+        .with_state(Node { shelf, metrics })
+        .merge(monitor)
+        .merge(tallyline_service::http::openapi(Api::openapi()))
+}
+
+/// The payments that others make to an account, each as it is confirmed, as an endless run of pages. The first page comes at
+/// once, and another at least every 15 s.
+#[utoipa::path(get, path = "/v1/accounts/{account}/receipts",
+    params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), StreamQuery),
+    responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
+        (status = "default", body = Problem, content_type = "application/problem+json")))]
+async fn follow_account(State(node): State<Node>, Path(account): Path<Account>, Query(query): Query<StreamQuery>) -> Result<Response, Problem> {
+    node.follow(Audience::Account(account), query, Duration::ZERO)
+}
+
+/// The same for payments from or to a bank's accounts.
+#[utoipa::path(get, path = "/v1/banks/{bank}/receipts", params(("bank" = u16, Path, maximum = 65535), StreamQuery),
+    responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
+        (status = "default", body = Problem, content_type = "application/problem+json")))]
+async fn follow_bank(State(node): State<Node>, Path(bank): Path<u16>, Query(query): Query<StreamQuery>) -> Result<Response, Problem> {
+    node.follow(Audience::Bank(BankIndex(bank)), query, BANK_PAUSE)
+}
+
+/// The receipts of some payments to an account. The body is up to 1,024 ids, end to end. Ask again for those that did not fit.
+#[utoipa::path(post, path = "/v1/accounts/{account}/receipts",
+    params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$")),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
+        (status = "default", body = Problem, content_type = "application/problem+json")))]
+async fn account_receipts(State(node): State<Node>, Path(account): Path<Account>, ids: Bytes) -> Result<Page, Problem> {
+    node.fetch(Audience::Account(account), &ids)
+}
+
+/// The same for payments from or to a bank's accounts.
+#[utoipa::path(post, path = "/v1/banks/{bank}/receipts", params(("bank" = u16, Path, maximum = 65535)),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
+        (status = "default", body = Problem, content_type = "application/problem+json")))]
+async fn bank_receipts(State(node): State<Node>, Path(bank): Path<u16>, ids: Bytes) -> Result<Page, Problem> {
+    node.fetch(Audience::Bank(BankIndex(bank)), &ids)
+}
+
+impl Node {
+    fn follow(self, audience: Audience, query: StreamQuery, pause: Duration) -> Result<Response, Problem> {
+        let cursor = query.cursor.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose();
+        let cursor = cursor.map_err(|why| Problem::bad_request("malformed", format!("the cursor is malformed: {why}")))?;
+        self.metrics.monitor.readiness().map_err(|reason| Problem::unavailable("not_ready", reason))?;
+        let stream = Stream {
+            reading: self.shelf.read(audience, cursor, query.ids, Instant::now().into_std()),
+            pause: if query.ids { IDS_PAUSE } else { pause },
+            level_at: None,
+            _open: Counted::new(&self.metrics.streams),
+            metrics: self.metrics,
+        };
+        Ok(Page::stream(stream::unfold(stream, async |mut stream| Some((stream.next().await?, stream)))))
+    }
+
+    fn fetch(self, audience: Audience, ids: &[u8]) -> Result<Page, Problem> {
+        Ok(count(&self.metrics, self.shelf.fetch(audience, &wanted(ids)?)))
+    }
+}
+
+impl Stream {
+    /// `None` ends the stream of a node that has stopped hearing, so that its client goes to another.
+    async fn next(&mut self) -> Option<Page> {
+        let page = loop {
+            let Some(level_at) = self.level_at else { break self.reading.page() };
+            if timeout_at(level_at + KEEP_ALIVE, self.reading.news()).await.is_err() {
+                self.metrics.monitor.readiness().ok()?;
+                break self.reading.page();
+            }
+            if level_at.elapsed() < self.pause {
+                sleep_until(level_at + self.pause).await;
+            }
+            let page = self.reading.page();
+            if page.gap || !page.is_empty() {
+                break page;
+            }
+        };
+        self.level_at = (!page.more).then(Instant::now);
+        Some(count(&self.metrics, page))
+    }
+}
+
+fn count(metrics: &Metrics, page: Page) -> Page {
+    metrics.receipts_sent.inc_by(page.parcels.iter().map(|parcel| parcel.payments.len() as u64).sum());
+    metrics.ids_sent.inc_by(page.ids.len() as u64);
+    metrics.gaps.inc_by(page.gap.into());
+    page
+}

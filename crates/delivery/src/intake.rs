@@ -1,0 +1,66 @@
+//! What following a gateway and following an archive have in common: the link, and verifying what comes over it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tallyline_link::{Backoff, Error, Receiver, Sender, connect};
+use tallyline_protocol::{Network, Parcel, ParcelError, SecretKey, ServiceInfo};
+use tallyline_service::api::delivery::MAX_PAGE_BYTES;
+use tokio::task::spawn_blocking;
+
+use crate::metrics::Metrics;
+use crate::shelf::Shelf;
+
+#[derive(Clone)]
+pub(crate) struct Intake {
+    pub network: Arc<Network>,
+    pub identity: SecretKey,
+    pub shelf: Arc<Shelf>,
+    pub metrics: Arc<Metrics>,
+}
+
+/// What is said on each link to one source.
+pub(crate) trait Conversation {
+    fn hold(&mut self, link: (Receiver, Sender)) -> impl Future<Output = Result<Infallible, Error>> + Send;
+}
+
+impl Intake {
+    /// Holds the conversation on one link after another.
+    pub async fn keep_linked(&self, source: &ServiceInfo, mut conversation: impl Conversation) {
+        let mut backoff = Backoff::new();
+        loop {
+            let began = Instant::now();
+            let Err(error) = match connect(&source.address, &source.link_key, Some(&self.identity), MAX_PAGE_BYTES).await {
+                Ok(link) => conversation.hold(link.split()).await,
+                Err(error) => Err(error),
+            };
+            if matches!(error, Error::Malformed(_)) {
+                tracing::warn!(source.name, %error, "a source of receipts lies");
+                self.metrics.false_parcels.inc();
+            } else {
+                tracing::debug!(source.name, %error, "the link to a source of receipts ended");
+            }
+            if began.elapsed() > Backoff::LONGEST {
+                backoff.reset();
+            }
+            backoff.wait().await;
+        }
+    }
+
+    /// Verifies parcels and shelves them. Returns how many of their payments were new.
+    ///
+    /// Clients verify too. But a false parcel that was passed on would take the true one's place, and turn them from this node.
+    pub async fn take(&self, parcels: Vec<Parcel>) -> Result<u64, Error> {
+        if parcels.is_empty() {
+            return Ok(0);
+        }
+        let (network, shelf) = (self.network.clone(), self.shelf.clone());
+        let shelve = move |parcel: Parcel| {
+            let verified = parcel.verify(&network)?;
+            Ok::<_, ParcelError>(shelf.add(parcel, &verified, Instant::now()))
+        };
+        let added = spawn_blocking(move || parcels.into_iter().map(shelve).sum::<Result<u64, _>>());
+        added.await.map_err(|_| Error::Closed)?.map_err(|error| Error::Malformed(error.to_string()))
+    }
+}

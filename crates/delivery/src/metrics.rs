@@ -1,0 +1,69 @@
+//! What a delivery node counts, and when it is ready.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use tallyline_service::Monitor;
+
+use crate::shelf::Holdings;
+
+pub(crate) struct Metrics {
+    pub monitor: Monitor,
+    pub gateways: Gauge,
+    pub archives: Gauge,
+    pub streams: Gauge,
+    pub from_gateways: Counter,
+    pub from_archives: Counter,
+    pub false_parcels: Counter,
+    pub receipts_sent: Counter,
+    pub ids_sent: Counter,
+    pub gaps: Counter,
+    held_bytes: Gauge,
+    held_ms: Gauge,
+}
+
+/// Counts in a gauge for as long as it lives.
+pub(crate) struct Counted(Gauge);
+
+impl Metrics {
+    pub fn new() -> Self {
+        let monitor = Monitor::new();
+        Self {
+            gateways: monitor.gauge("delivery_gateways", "Gateways that the node hears from"),
+            archives: monitor.gauge("delivery_archives", "Archives that the node hears from"),
+            streams: monitor.gauge("delivery_streams", "Open streams of tills and banks"),
+            from_gateways: monitor.counter("delivery_from_gateways", "Payments that a gateway brought first"),
+            from_archives: monitor.counter("delivery_from_archives", "Payments that had to be fetched from an archive"),
+            false_parcels: monitor.counter("delivery_false_parcels", "Times that a gateway or an archive sent what did not verify"),
+            receipts_sent: monitor.counter("delivery_receipts_sent", "Payments sent with their votes"),
+            ids_sent: monitor.counter("delivery_ids_sent", "Payments sent as ids only"),
+            gaps: monitor.counter("delivery_gaps", "Times that a client was too far behind, and was sent to the archives"),
+            held_bytes: monitor.gauge("delivery_held_bytes", "The memory that receipts take"),
+            held_ms: monitor.gauge("delivery_held_ms", "The age of the oldest receipt that is held"),
+            monitor,
+        }
+    }
+
+    /// A node that hears from nobody would keep its clients waiting in vain, so it is not ready.
+    pub fn show(&self, holdings: Holdings) {
+        self.held_bytes.set(holdings.bytes as i64);
+        self.held_ms.set(holdings.age.as_millis() as i64);
+        if self.gateways.get() + self.archives.get() > 0 {
+            self.monitor.set_ready();
+        } else {
+            self.monitor.set_not_ready("it hears from no gateway and no archive; their network files must list this node");
+        }
+    }
+}
+
+impl Counted {
+    pub fn new(gauge: &Gauge) -> Self {
+        gauge.inc();
+        Self(gauge.clone())
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}

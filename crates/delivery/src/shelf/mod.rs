@@ -1,0 +1,294 @@
+//! The receipts that a node holds, numbered in the order that it heard them. Nothing here does I/O or reads a clock.
+//!
+//! A stream has no queue of its own. It is a position in its audience's list, and reads on when its client has room. So a
+//! slow client costs no memory and holds up nobody. If the shelf has dropped what a stream had yet to read, the stream says so.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::fmt;
+use std::hash::{BuildHasher, Hash};
+use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use foldhash::quality::RandomState;
+use parking_lot::{Mutex, MutexGuard};
+use tallyline_protocol::{Parcel, PaymentId, VerifiedParcel};
+use tallyline_service::api::delivery::{Audience, FULL_PAGE_BYTES, MAX_WANTED, Page};
+use tokio::sync::Notify;
+
+/// A stream with no cursor starts this far back. That covers a client's move from one node to another.
+pub(crate) const RECENT: Duration = Duration::from_secs(5);
+const MAX_AGE: Duration = Duration::from_secs(60);
+/// What a payment takes in the tables below, besides its encoding.
+const OVERHEAD_BYTES: usize = 330;
+/// So many that no table is large enough for its growth to stall a stream.
+const SHARDS: usize = 256;
+
+pub(crate) struct Shelf {
+    /// Tells this process's cursors from those of an earlier one.
+    run: u64,
+    max_bytes: usize,
+    /// Locked before any table, and for the whole of a change.
+    order: Mutex<Order>,
+    /// Every payment below this number is in the tables. Streams read no further, so they see a parcel whole or not at all.
+    end: AtomicU64,
+    by_id: Sharded<PaymentId, Item>,
+    lists: Sharded<Audience, List>,
+}
+
+#[derive(Default)]
+struct Order {
+    parcels: VecDeque<Arc<Held>>,
+    bytes: usize,
+    /// When the newest parcel that has been dropped was heard.
+    dropped: Option<Instant>,
+}
+
+/// The payments of a parcel that were new.
+struct Held {
+    /// The number of the first.
+    first: u64,
+    heard: Instant,
+    parcel: Parcel,
+    keys: Vec<(PaymentId, [Option<Audience>; 3])>,
+}
+
+/// One payment of a parcel.
+#[derive(Clone)]
+struct Item(Arc<Held>, usize);
+
+/// One audience's payments, oldest first, and its open streams.
+#[derive(Default)]
+struct List {
+    items: VecDeque<Item>,
+    /// The number after the last item that was dropped.
+    dropped_to: u64,
+    streams: Vec<Arc<Notify>>,
+}
+
+struct Sharded<K, V>(RandomState, Vec<Mutex<HashMap<K, V>>>);
+
+/// "Every payment below this number has been handled."
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Cursor {
+    run: u64,
+    next: u64,
+}
+
+pub(crate) struct Holdings {
+    pub bytes: usize,
+    /// Of the oldest receipt.
+    pub age: Duration,
+    /// All that was heard within this time is still held.
+    pub reach: Duration,
+}
+
+/// One stream's place in its audience's list.
+pub(crate) struct Reading {
+    shelf: Arc<Shelf>,
+    audience: Audience,
+    next: u64,
+    /// Payments below this number are only named.
+    proofs_from: u64,
+    has_gap: bool,
+    news: Arc<Notify>,
+}
+
+impl Shelf {
+    pub fn new(max_bytes: usize) -> Self {
+        let (order, end) = Default::default();
+        Self { run: tallyline_protocol::random::value(), max_bytes, order, end, by_id: Sharded::new(), lists: Sharded::new() }
+    }
+
+    /// Adds the payments of `parcel` that are not held, wakes their streams, and returns how many there were.
+    pub fn add(&self, Parcel { certificates, payments }: Parcel, verified: &VerifiedParcel, now: Instant) -> u64 {
+        assert_eq!(payments.len(), verified.payments().len(), "it is this parcel that was verified");
+        let (mut order, mut seen) = (self.order.lock(), foldhash::HashSet::default());
+        let keys = verified.iter().map(|(confirmation, payment)| (confirmation.id(), Audience::of(&payment.terms)));
+        let (keys, payments): (Vec<_>, _) = keys.zip(payments).filter(|((id, _), _)| !self.holds(id) && seen.insert(*id)).unzip();
+        let (first, count) = (self.end.load(Ordering::Relaxed), keys.len() as u64);
+        if count == 0 {
+            return 0;
+        }
+        let heard = order.parcels.back().map_or(now, |last| last.heard.max(now));
+        let (held, mut woken) = (Arc::new(Held { first, heard, parcel: Parcel { certificates, payments }, keys }), Vec::new());
+        for (index, (id, audiences)) in held.keys.iter().enumerate() {
+            self.by_id.lock(id).insert(*id, Item(held.clone(), index));
+            for audience in audiences.iter().flatten() {
+                let mut lists = self.lists.lock(audience);
+                let list = lists.entry(*audience).or_default();
+                if list.items.back().is_none_or(|last| !Arc::ptr_eq(&last.0, &held)) {
+                    woken.extend(list.streams.iter().cloned());
+                }
+                list.items.push_back(Item(held.clone(), index));
+            }
+        }
+        order.bytes += held.bytes();
+        order.parcels.push_back(held);
+        self.end.store(first + count, Ordering::Release);
+        self.drop_oldest(&mut order, now);
+        drop(order);
+        woken.iter().for_each(|stream| stream.notify_one());
+        count
+    }
+
+    pub fn forget_old(&self, now: Instant) {
+        self.drop_oldest(&mut self.order.lock(), now);
+    }
+
+    pub fn holds(&self, id: &PaymentId) -> bool {
+        self.by_id.lock(id).contains_key(id)
+    }
+
+    pub fn holdings(&self, now: Instant) -> Holdings {
+        let order = self.order.lock();
+        Holdings {
+            bytes: order.bytes,
+            age: order.parcels.front().map_or(Duration::ZERO, |oldest| now - oldest.heard),
+            reach: order.dropped.map_or(MAX_AGE, |dropped| MAX_AGE.min(now - dropped)),
+        }
+    }
+
+    /// A page with the first few of these payments that are held, and that the audience gets.
+    pub fn fetch(&self, audience: Audience, ids: &[PaymentId]) -> Page {
+        let held = ids.iter().filter_map(|id| self.by_id.lock(id).get(id).cloned());
+        let mut items = Vec::from_iter(held.filter(|Item(held, index)| held.keys[*index].1.contains(&Some(audience))));
+        items.sort_by_key(Item::number);
+        items.dedup_by_key(|item| item.number());
+        fill(items.iter(), 0).0
+    }
+
+    /// Starts a stream. With no cursor it first names what is [`RECENT`].
+    pub fn read(self: &Arc<Self>, audience: Audience, cursor: Option<Cursor>, only_ids: bool, now: Instant) -> Reading {
+        let (order, news) = (self.order.lock(), Arc::<Notify>::default());
+        self.lists.lock(&audience).entry(audience).or_default().streams.push(news.clone());
+        let end = self.end.load(Ordering::Relaxed);
+        let first_of = |position| order.parcels.get(position).map_or(end, |held: &Arc<Held>| held.first);
+        let resumed = cursor.filter(|it| it.run == self.run && (first_of(0)..=end).contains(&it.next));
+        let recent = first_of(order.parcels.partition_point(|held| held.heard + RECENT < now));
+        let proofs_from = if only_ids { u64::MAX } else { resumed.map_or(end, |_| 0) };
+        let (next, has_gap) = (resumed.map_or(recent, |it| it.next), resumed != cursor);
+        Reading { shelf: self.clone(), audience, next, proofs_from, has_gap, news }
+    }
+
+    fn drop_oldest(&self, order: &mut Order, now: Instant) {
+        let Order { parcels, bytes, dropped } = order;
+        while let Some(held) = parcels.pop_front_if(|held| *bytes > self.max_bytes || held.heard + MAX_AGE < now) {
+            (*bytes, *dropped) = (*bytes - held.bytes(), Some(held.heard));
+            for (number, (id, audiences)) in (held.first..).zip(&held.keys) {
+                self.by_id.lock(id).remove(id);
+                for audience in audiences.iter().flatten() {
+                    self.change_list(*audience, |list| {
+                        assert_eq!(list.items.pop_front().map(|item| item.number()), Some(number), "lists are in order");
+                        list.dropped_to = number + 1;
+                    });
+                }
+            }
+        }
+    }
+
+    /// Changes a list that exists, and removes it if that leaves it unused.
+    fn change_list(&self, audience: Audience, change: impl FnOnce(&mut List)) {
+        let mut lists = self.lists.lock(&audience);
+        let Entry::Occupied(mut list) = lists.entry(audience) else { panic!("a list stays while it is in use") };
+        change(list.get_mut());
+        if list.get().items.is_empty() && list.get().streams.is_empty() {
+            list.remove();
+        }
+    }
+}
+
+/// Puts items on a page until it is full: as ids below the number `proofs_from`, and then with their votes. Also returns the number
+/// of the first that was left over.
+fn fill<'a>(items: impl Iterator<Item = &'a Item>, proofs_from: u64) -> (Page, Option<u64>) {
+    let (mut page, mut bytes, mut last) = (Page::default(), 0, None);
+    for item @ Item(held, index) in items {
+        if bytes >= FULL_PAGE_BYTES || page.ids.len() == MAX_WANTED {
+            return (page, Some(item.number()));
+        }
+        if item.number() < proofs_from {
+            page.ids.push(held.keys[*index].0);
+            continue;
+        }
+        let Parcel { certificates, payments } = &held.parcel;
+        if last.replace(held.first) != Some(held.first) {
+            bytes += certificates.len();
+            page.parcels.push(Parcel { certificates: certificates.clone(), payments: Vec::new() });
+        }
+        bytes += payments[*index].len();
+        page.parcels.last_mut().expect("it has just been added").payments.push(payments[*index].clone());
+    }
+    (page, None)
+}
+
+impl Reading {
+    /// The next page, which may be empty.
+    pub fn page(&mut self) -> Page {
+        let end = self.shelf.end.load(Ordering::Acquire);
+        let lists = self.shelf.lists.lock(&self.audience);
+        let List { items, dropped_to, .. } = &lists[&self.audience];
+        let unread = items.range(items.partition_point(|item| item.number() < self.next)..);
+        let (page, left_over) = fill(unread.take_while(|item| item.number() < end), self.proofs_from);
+        let gap = std::mem::take(&mut self.has_gap) || *dropped_to > self.next;
+        self.next = left_over.unwrap_or(end).max(*dropped_to);
+        drop(lists);
+        let cursor = Cursor { run: self.shelf.run, next: self.next }.to_string();
+        Page { cursor, more: left_over.is_some(), gap, ..page }
+    }
+
+    /// Returns at once if the audience has been paid since the last call.
+    pub async fn news(&self) {
+        self.news.notified().await;
+    }
+}
+
+impl Drop for Reading {
+    fn drop(&mut self) {
+        self.shelf.change_list(self.audience, |list| list.streams.retain(|news| !Arc::ptr_eq(news, &self.news)));
+    }
+}
+
+impl Held {
+    fn bytes(&self) -> usize {
+        self.parcel.bytes() + OVERHEAD_BYTES * self.keys.len()
+    }
+}
+
+impl Item {
+    fn number(&self) -> u64 {
+        self.0.first + self.1 as u64
+    }
+}
+
+impl<K: Hash, V> Sharded<K, V> {
+    fn new() -> Self {
+        Self(RandomState::default(), std::iter::repeat_with(Mutex::default).take(SHARDS).collect())
+    }
+
+    /// The table that has this key.
+    fn lock(&self, key: &K) -> MutexGuard<'_, HashMap<K, V>> {
+        self.1[self.0.hash_one(key) as usize % SHARDS].lock()
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}-{:x}", self.run, self.next)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let number = |digits| u64::from_str_radix(digits, 16).ok();
+        let cursor = text.split_once('-').and_then(|(run, next)| Some(Self { run: number(run)?, next: number(next)? }));
+        cursor.ok_or("no delivery node gave it")
+    }
+}

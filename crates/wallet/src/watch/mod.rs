@@ -1,0 +1,192 @@
+//! Hearing of an account's payments, with no disk. A [`Till`](crate::Till) is a [`Watch`] and a store.
+//!
+//! A watch takes proofs from one delivery node and ids from another. If the second names a payment that the first does not bring
+//! within 200 ms, the watch fetches it from the second, and the two change places. So one node that dies, stalls or hides a
+//! payment costs a fraction of a second.
+//!
+//! No node is believed about what is missing. At the start, and then every minute, the watch reads the ids that each archive has
+//! for the account, and fetches what it lacks. Only an archive's own word moves a saved cursor, so one honest archive is enough
+//! for every payment to arrive. While no delivery node answers, the archives take the nodes' place.
+
+mod checking;
+mod heard;
+mod roles;
+mod sources;
+mod stream;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tallyline_protocol::{Account, Network, PaymentId, VerifiedParcel};
+use tallyline_service::api::client;
+use tallyline_service::api::delivery::Audience;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use self::checking::Checker;
+use self::heard::HeardIds;
+use self::roles::{Roles, Seat};
+use crate::Error;
+
+/// How many parcels may wait for the caller. Beyond that the streams are not read.
+const MAX_UNTAKEN: usize = 256;
+
+/// Where each archive's list resumes, by the archive's base URL.
+pub type Cursors = BTreeMap<String, String>;
+
+/// What a [`Watch`] yields.
+#[derive(Clone, Debug)]
+pub enum Heard {
+    /// Verified payments from others to the account.
+    Payments(VerifiedParcel),
+    /// Save this only together with every payment that came before it, or after them.
+    Cursor {
+        /// The archive's base URL.
+        archive: String,
+        /// Where its list resumes.
+        cursor: String,
+    },
+}
+
+/// Starts watches. Those of one watcher share an HTTP client, and check the signatures of the same votes only once.
+#[derive(Clone)]
+pub struct Watcher {
+    http: reqwest::Client,
+    checker: Arc<Checker>,
+}
+
+/// Follows one account until it is dropped.
+///
+/// It yields each payment once for as long as it remembers the id, which is until a while after every archive has listed it.
+/// A server can show an older one again, and a new watch repeats what came after its cursors. A till filters those out.
+pub struct Watch {
+    heard: mpsc::Receiver<Heard>,
+    shared: Arc<Shared>,
+    _tasks: JoinSet<()>,
+}
+
+/// Tells which payments the archives have listed, and so have no need to be handed.
+#[derive(Clone)]
+pub(crate) struct Listed(Arc<Shared>);
+
+/// What the streams of one watch have in common.
+struct Shared {
+    watcher: Watcher,
+    audience: Audience,
+    ids: Mutex<HeardIds>,
+    roles: watch::Sender<Roles>,
+    reachable: watch::Sender<usize>,
+    /// Held for a fetch, so that several sources that name the same payments do not all send them.
+    fetching: tokio::sync::Mutex<()>,
+    heard: mpsc::Sender<Heard>,
+}
+
+impl Watcher {
+    /// It fails if the network lists no archive.
+    pub fn new(network: Arc<Network>) -> Result<Self, Error> {
+        if network.file().archives.is_empty() {
+            return Err(Error::NoArchive);
+        }
+        Ok(Self { http: client::new().map_err(Error::Archive)?, checker: Arc::new(Checker::new(network)) })
+    }
+
+    /// A watcher with the same HTTP client, whose watches share no checks with this one's.
+    pub fn checking_alone(&self) -> Self {
+        Self { http: self.http.clone(), checker: Arc::new(Checker::new(self.checker.network.clone())) }
+    }
+
+    /// Follows `account` from `cursors`. With none it starts at the account's first payment. Needs a Tokio runtime.
+    pub fn watch(&self, account: Account, mut cursors: Cursors) -> Watch {
+        let (file, (sender, heard)) = (self.checker.network.file(), mpsc::channel(MAX_UNTAKEN));
+        let roles = Roles::new(file.delivery.len(), file.archives.len(), account.key.0[0].into());
+        let seats = Vec::from_iter(roles.seats());
+        let shared = Arc::new(Shared {
+            watcher: self.clone(),
+            audience: Audience::Account(account),
+            ids: Mutex::new(HeardIds::new(file.archives.len())),
+            reachable: watch::Sender::new(roles.reachable()),
+            roles: watch::Sender::new(roles),
+            fetching: tokio::sync::Mutex::default(),
+            heard: sender,
+        });
+        let mut tasks = JoinSet::new();
+        for seat in seats {
+            match seat {
+                Seat::Node(lane) => tasks.spawn(sources::follow_nodes(shared.clone(), lane)),
+                Seat::Archive(index) => {
+                    let cursor = cursors.remove(&file.archives[index].http);
+                    tasks.spawn(sources::follow_archive(shared.clone(), index, cursor))
+                }
+            };
+        }
+        Watch { heard, shared, _tasks: tasks }
+    }
+}
+
+impl Watch {
+    /// The next payments or cursor. Cancel-safe.
+    pub async fn next(&mut self) -> Heard {
+        self.heard.recv().await.expect("the watch holds a sender")
+    }
+
+    /// The same, if there is no need to wait.
+    pub fn try_next(&mut self) -> Option<Heard> {
+        self.heard.try_recv().ok()
+    }
+
+    /// The next payments, for a caller that saves no cursors. Cancel-safe.
+    pub async fn next_payments(&mut self) -> VerifiedParcel {
+        loop {
+            if let Heard::Payments(parcel) = self.next().await {
+                return parcel;
+            }
+        }
+    }
+
+    /// How many of its delivery nodes and archives have not failed since they last answered.
+    pub fn reachable(&self) -> watch::Receiver<usize> {
+        self.shared.reachable.subscribe()
+    }
+
+    /// Ends once each delivery node and archive has been read to its end or has failed, and not all have failed. Payments must be
+    /// taken meanwhile if there are more than a few hundred.
+    pub fn caught_up(&self) -> impl Future<Output = ()> + use<> {
+        let mut roles = self.shared.roles.subscribe();
+        async move { drop(roles.wait_for(Roles::is_caught_up).await) }
+    }
+
+    pub(crate) fn listed(&self) -> Listed {
+        Listed(self.shared.clone())
+    }
+}
+
+impl Listed {
+    /// Whether the archive at this position of the network file has listed the payment. If it has just been heard, this
+    /// waits until that archive has next been read, or until [`Self::hurry`].
+    pub async fn by(&self, archive: usize, id: PaymentId) -> bool {
+        let Some((heard_at, false)) = self.0.ids.lock().standing(&id, archive) else {
+            return self.0.ids.lock().standing(&id, archive).is_some();
+        };
+        drop(self.0.roles.subscribe().wait_for(|roles| roles.has_read_since(archive, heard_at)).await);
+        self.0.ids.lock().standing(&id, archive).is_some_and(|(_, is_listed)| is_listed)
+    }
+
+    /// Ends the waits for every payment so far.
+    pub fn hurry(&self) {
+        self.0.change(|roles| roles.handle_hurry(Instant::now()));
+    }
+}
+
+impl Shared {
+    /// Wakes the other streams only if something has changed.
+    fn change(&self, change: impl FnOnce(&mut Roles)) {
+        self.roles.send_if_modified(|roles| {
+            let before = roles.clone();
+            change(roles);
+            self.reachable.send_if_modified(|count| std::mem::replace(count, roles.reachable()) != *count);
+            *roles != before
+        });
+    }
+}

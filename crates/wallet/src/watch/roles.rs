@@ -1,0 +1,156 @@
+//! Which of a watch's sources sends proofs, and which are read at all. Nothing here does I/O or reads a clock.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Changing places takes new connections. Overloaded nodes, which are each late in turn, must not get a storm of those.
+const LEAST_TURN: Duration = Duration::from_secs(2);
+/// A busy account reads the archives after so many payments. That bounds the ids in memory, and what a restart fetches again.
+const MAX_UNLISTED: usize = 1 << 15;
+
+/// One of a watch's streams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Seat {
+    /// One of the two lanes to delivery nodes. A lane moves on when its node fails.
+    Node(usize),
+    /// The archive at this position of the network file.
+    Archive(usize),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Roles {
+    nodes: Group,
+    archives: Group,
+    listed_nodes: usize,
+    /// Each lane's node, as a position in the account's order of them.
+    ranks: [usize; 2],
+    /// Counts the reasons to read the archives out of turn.
+    pub summons: u64,
+    hurried_at: Option<Instant>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Group {
+    sources: Vec<Source>,
+    /// The one that is asked for proofs.
+    lead: usize,
+    changed_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Source {
+    state: State,
+    /// When the last stream was opened that has reached its end or failed.
+    read_at: Option<Instant>,
+}
+
+/// How a source's stream stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum State {
+    /// It is being opened, or is not needed now.
+    #[default]
+    Closed,
+    /// Its first page has come.
+    Open,
+    /// It is open, and has been read to its end once.
+    Level,
+    /// It has failed, and has not answered since.
+    Down,
+}
+
+impl Roles {
+    /// For a network with so many delivery nodes and archives. `spread` differs between accounts.
+    pub fn new(listed_nodes: usize, archives: usize, spread: usize) -> Self {
+        let group = |count, lead| Group { sources: vec![Source::default(); count], lead, changed_at: None };
+        let (nodes, archives) = (group(listed_nodes.min(2), 0), group(archives, spread % archives));
+        Self { nodes, archives, listed_nodes, ranks: [0, 1], summons: 0, hurried_at: None }
+    }
+
+    pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
+        (0..self.nodes.sources.len()).map(Seat::Node).chain((0..self.archives.sources.len()).map(Seat::Archive))
+    }
+
+    /// The source that is asked for proofs.
+    pub fn lead(&self) -> Seat {
+        if self.has_a_node() { Seat::Node(self.nodes.lead) } else { Seat::Archive(self.archives.lead) }
+    }
+
+    /// Whether a payment that this source names may be about to come from another.
+    pub fn another_proves(&self, seat: Seat) -> bool {
+        self.lead() != seat && matches!(self.source(self.lead()).state, State::Open | State::Level)
+    }
+
+    /// Whether the archives' streams stay open. They do unless two delivery nodes can check each other.
+    pub fn holds_archives(&self) -> bool {
+        self.listed_nodes < 2 || !self.has_a_node()
+    }
+
+    pub fn rank(&self, lane: usize) -> usize {
+        self.ranks[lane]
+    }
+
+    pub fn reachable(&self) -> usize {
+        self.seats().filter(|&seat| self.source(seat).state != State::Down).count()
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.reachable() > 0 && self.seats().all(|seat| self.source(seat).read_at.is_some())
+    }
+
+    /// Whether there is no use in waiting for this archive to list what was heard at that time.
+    pub fn has_read_since(&self, archive: usize, time: Instant) -> bool {
+        self.holds_archives() || self.archives.sources[archive].read_at.max(self.hurried_at) >= Some(time)
+    }
+
+    /// A stream that was opened at `opened_at` has come to `state`.
+    pub fn handle_state(&mut self, seat: Seat, state: State, opened_at: Instant) {
+        let (group, index) = self.group_of(seat);
+        let source = &mut group.sources[index];
+        source.state = state;
+        if matches!(state, State::Level | State::Down) {
+            source.read_at = Some(opened_at);
+        }
+    }
+
+    /// This source has proved a payment that the lead had not brought in time.
+    pub fn handle_overtaking(&mut self, seat: Seat, now: Instant) {
+        let (group, index) = self.group_of(seat);
+        if group.lead != index && group.changed_at.is_none_or(|at| at + LEAST_TURN <= now) {
+            (group.lead, group.changed_at) = (index, Some(now));
+        }
+    }
+
+    /// Puts a lane on the first node from this rank on that the other lane does not have.
+    pub fn move_lane(&mut self, lane: usize, rank: usize) {
+        let is_taken = self.listed_nodes > 1 && rank % self.listed_nodes == self.ranks[1 - lane];
+        self.ranks[lane] = (rank + usize::from(is_taken)) % self.listed_nodes;
+    }
+
+    /// Whether a stream that has brought `before` payments, and now `more`, should have the archives read.
+    pub fn is_due_after(before: usize, more: usize) -> bool {
+        before % MAX_UNLISTED + more >= MAX_UNLISTED
+    }
+
+    pub fn handle_hurry(&mut self, now: Instant) {
+        self.hurried_at = Some(now);
+    }
+
+    fn has_a_node(&self) -> bool {
+        self.nodes.sources.iter().any(|source| source.state != State::Down)
+    }
+
+    fn source(&self, seat: Seat) -> Source {
+        match seat {
+            Seat::Node(lane) => self.nodes.sources[lane],
+            Seat::Archive(index) => self.archives.sources[index],
+        }
+    }
+
+    fn group_of(&mut self, seat: Seat) -> (&mut Group, usize) {
+        match seat {
+            Seat::Node(lane) => (&mut self.nodes, lane),
+            Seat::Archive(index) => (&mut self.archives, index),
+        }
+    }
+}

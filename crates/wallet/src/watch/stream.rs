@@ -1,0 +1,197 @@
+//! One open stream, from a delivery node or an archive: verifying its proofs, and fetching what it names and nobody has proved.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tallyline_protocol::{Parcel, PaymentId};
+use tallyline_service::api::client::CallError;
+use tallyline_service::api::delivery::{GRACE, Page, Source, StreamQuery, verify_all};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::roles::{Roles, Seat, State};
+use super::{Heard, Shared};
+
+/// A stream is read no further while so many of its pages wait.
+const MAX_WAITING_PAGES: usize = 256;
+
+pub(super) struct Stream<'a> {
+    shared: &'a Shared,
+    seat: Seat,
+    source: Source<'a>,
+    /// Every payment before it has been yielded.
+    cursor: &'a mut Option<String>,
+    opened_at: Instant,
+    state: State,
+    pub has_answered: bool,
+    /// How many payments it has been the first to bring.
+    brought: usize,
+}
+
+/// Why a stream was closed, if it did not fail.
+pub(super) enum Ending {
+    /// It must send proofs in place of ids, or the reverse.
+    NewRole,
+    /// An archive has no more for now. If it is not whole, it is busy or catching up.
+    Read { is_whole: bool },
+}
+
+/// A page whose cursor has not been passed.
+struct Waiting {
+    /// When the payments that are still missing are fetched.
+    due: Instant,
+    /// All that the page names or proves.
+    ids: Vec<PaymentId>,
+    cursor: String,
+    more: bool,
+}
+
+impl<'a> Stream<'a> {
+    pub fn new(shared: &'a Shared, seat: Seat, url: &'a str, cursor: &'a mut Option<String>) -> Self {
+        let source = Source { http: &shared.watcher.http, url, audience: shared.audience };
+        Self { shared, seat, source, cursor, opened_at: Instant::now(), state: State::Closed, has_answered: false, brought: 0 }
+    }
+
+    pub async fn follow(&mut self) -> Result<Ending, CallError> {
+        let ending = self.read().await;
+        match &ending {
+            Ok(_) if self.has_answered => self.set_state(State::Closed),
+            Ok(_) => {}
+            Err(error) => {
+                if matches!(error, CallError::Malformed(_)) {
+                    tracing::warn!(server = self.source.url, %error, "a source of receipts lies");
+                } else {
+                    tracing::debug!(server = self.source.url, %error, "cannot follow a source of receipts");
+                }
+                self.cursor.take_if(|_| error.is_bad_request());
+                self.set_state(State::Down);
+            }
+        }
+        ending
+    }
+
+    async fn read(&mut self) -> Result<Ending, CallError> {
+        let (seat, mut roles) = (self.seat, self.shared.roles.subscribe());
+        let proves = roles.borrow().lead() == seat;
+        let mut pages = self.source.open(&StreamQuery { cursor: self.cursor.clone(), ids: !proves }).await?;
+        let (mut waiting, mut end) = (VecDeque::<Waiting>::new(), None);
+        loop {
+            // Pages go on being read while one waits. Otherwise a lead that is a little late with each could be ever later.
+            while let Some(page) = waiting.pop_front_if(|page| page.due <= Instant::now() || self.lacking(&page.ids).is_empty()) {
+                end = (!page.more || page.ids.is_empty()).then_some(Ending::Read { is_whole: !page.more });
+                self.pass(page).await?;
+            }
+            let (lead, holds_archives) = {
+                let roles = roles.borrow_and_update();
+                (roles.lead(), roles.holds_archives())
+            };
+            if (lead == seat) != proves {
+                return Ok(Ending::NewRole);
+            }
+            if let Some(end) = end.take_if(|_| matches!(seat, Seat::Archive(_)) && !holds_archives) {
+                return Ok(end);
+            }
+            let due = waiting.front().map(|page| page.due);
+            tokio::select! {
+                page = pages.next(), if waiting.len() < MAX_WAITING_PAGES => waiting.push_back(self.receive(page?).await?),
+                () = async { sleep_until(due.unwrap_or(self.opened_at)).await }, if due.is_some() => {}
+                _ = roles.changed() => {}
+            }
+        }
+    }
+
+    async fn receive(&mut self, Page { parcels, mut ids, cursor, more, gap }: Page) -> Result<Waiting, CallError> {
+        let grace = if self.shared.roles.borrow().another_proves(self.seat) { GRACE } else { Duration::ZERO };
+        let due = Instant::now() + grace;
+        ids.extend(self.take(&parcels).await?);
+        if !std::mem::replace(&mut self.has_answered, true) {
+            self.set_state(State::Open);
+        }
+        if gap {
+            self.shared.change(|roles| roles.summons += 1);
+        }
+        Ok(Waiting { due, ids, cursor, more })
+    }
+
+    /// Fetches what is still missing of a page, and moves the cursor past it.
+    async fn pass(&mut self, Waiting { ids, cursor, more, .. }: Waiting) -> Result<(), CallError> {
+        let before = self.brought;
+        if !self.lacking(&ids).is_empty() {
+            Box::pin(self.fetch(&ids)).await?;
+        }
+        if self.brought > before && self.state == State::Level {
+            self.shared.change(|roles| roles.handle_overtaking(self.seat, Instant::now()));
+        }
+        if let Seat::Archive(index) = self.seat
+            && !ids.is_empty()
+        {
+            self.shared.ids.lock().handle_listed(index, &ids, Instant::now());
+            let (archive, cursor) = (self.source.url.to_owned(), cursor.clone());
+            let _the_watch_is_gone = self.shared.heard.send(Heard::Cursor { archive, cursor }).await;
+        }
+        *self.cursor = Some(cursor);
+        if !more && self.state != State::Level {
+            self.set_state(State::Level);
+        }
+        Ok(())
+    }
+
+    async fn fetch(&mut self, ids: &[PaymentId]) -> Result<(), CallError> {
+        let mut asked = usize::MAX;
+        loop {
+            // A source that stalls in its turn holds up the others only this long.
+            let _turn = timeout(GRACE, self.shared.fetching.lock()).await;
+            let lacking = self.lacking(ids);
+            if lacking.is_empty() {
+                return Ok(());
+            }
+            // An archive has then taken its word back, and will name them again if they are the account's. A delivery node has
+            // dropped them, or made them up.
+            if lacking.len() >= std::mem::replace(&mut asked, lacking.len()) {
+                self.shared.change(|roles| roles.summons += u64::from(matches!(self.seat, Seat::Node(_))));
+                return Ok(());
+            }
+            self.take(&self.source.fetch(&lacking).await?).await?;
+        }
+    }
+
+    /// Verifies and yields the payments that are new. Returns the ids of all.
+    async fn take(&mut self, parcels: &[Parcel]) -> Result<Vec<PaymentId>, CallError> {
+        let (checker, mut ids, mut opened) = (self.shared.watcher.checker.clone(), Vec::new(), Vec::new());
+        for parcel in parcels {
+            let mut parcel = parcel.open(&checker.network)?;
+            if let Some((id, _)) = parcel.payments().find(|(_, payment)| !self.shared.audience.gets(&payment.terms)) {
+                return Err(CallError::Malformed(format!("{id} is not a payment to this account")));
+            }
+            ids.extend(parcel.payments().map(|(id, _)| id));
+            let heard = self.shared.ids.lock();
+            parcel.retain(|id, _| !heard.contains(&id));
+            opened.push(parcel);
+        }
+        for mut parcel in verify_all(opened, move |parcel| checker.verify(parcel)).await? {
+            // An id is noted and its payment queued in one step, so no other stream's cursor can get ahead of the payment.
+            let Ok(place) = self.shared.heard.reserve().await else { return Err(CallError::Silent) };
+            let (mut heard, now) = (self.shared.ids.lock(), Instant::now());
+            parcel.retain(|id| heard.insert(id, now));
+            let news = parcel.payments().len();
+            if news > 0 {
+                place.send(Heard::Payments(parcel));
+            }
+            drop(heard);
+            if Roles::is_due_after(self.brought, news) {
+                self.shared.change(|roles| roles.summons += 1);
+            }
+            self.brought += news;
+        }
+        Ok(ids)
+    }
+
+    fn lacking(&self, ids: &[PaymentId]) -> Vec<PaymentId> {
+        let heard = self.shared.ids.lock();
+        ids.iter().copied().filter(|id| !heard.contains(id)).collect()
+    }
+
+    fn set_state(&mut self, state: State) {
+        self.state = state;
+        self.shared.change(|roles| roles.handle_state(self.seat, state, self.opened_at));
+    }
+}
