@@ -36,6 +36,35 @@ pub enum AddressError {
     Mistyped,
 }
 
+impl Account {
+    /// The account from which a bank pays its deposits and its orders, and to which withdrawals go. Nobody has its key: the bank
+    /// spends from it as its allowance's `signer`.
+    pub const fn treasury(bank: BankIndex) -> Self {
+        Self { bank, key: key_that_spells("tallyline treasury") }
+    }
+
+    /// The account to which a bank's treasury pays its orders. Nothing is ever spent from it.
+    pub const fn orders(bank: BankIndex) -> Self {
+        Self { bank, key: key_that_spells("tallyline orders") }
+    }
+
+    /// Whether this is its bank's [treasury](Self::treasury).
+    pub fn is_treasury(&self) -> bool {
+        *self == Self::treasury(self.bank)
+    }
+
+    /// Whether this is one of the two accounts that are the bank's own.
+    pub fn is_the_banks(&self) -> bool {
+        self.is_treasury() || *self == Self::orders(self.bank)
+    }
+}
+
+const fn key_that_spells(text: &str) -> PublicKey {
+    let mut key = [0; 32];
+    key.split_at_mut(text.len()).0.copy_from_slice(text.as_bytes());
+    PublicKey(key)
+}
+
 impl fmt::Display for Account {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let bytes = [&self.bank.0.to_be_bytes()[..], &self.key.0].concat();
