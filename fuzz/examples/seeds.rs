@@ -266,6 +266,7 @@ fn main() {
     write_witness_link();
     write_wallet();
     let page = |(index, proof): (usize, &ProofFile)| FeedPage {
+        named: None,
         cursor: String::new(),
         more: false,
         caught_up_to: Timestamp::ZERO,

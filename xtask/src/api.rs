@@ -1,4 +1,4 @@
-//! Schemathesis against the OpenAPI documents that a real gateway, archive and bank serve.
+//! Schemathesis against the OpenAPI documents that a real gateway, archive, delivery node and bank serve.
 
 use std::fs;
 use std::path::Path;
@@ -24,7 +24,7 @@ pub fn test() -> Result<()> {
     let paid = tallyline("pay --from alice --to bob --amount 1 --json", dir).output()?;
     let paid: Value = serde_json::from_slice(&paid.stdout).context("the first payment failed")?;
 
-    for role in ["gateway", "archive", "bank"] {
+    for role in ["gateway", "archive", "delivery", "bank"] {
         let node = manifest["nodes"].as_array().into_iter().flatten().find(|node| node["role"] == role);
         let http = node.and_then(|node| node["http"].as_str()).context("the devnet lacks a node")?;
         let mut check = Command::new(&schemathesis);

@@ -33,6 +33,10 @@ pub(crate) enum Pool {
     Status,
     /// Receipts, streams and histories.
     Proofs,
+    /// Tills' lists of ids, and their receipts by the bundle.
+    Streams,
+    /// The same for delivery nodes.
+    Delivery,
     /// The proofs of accounts' lines.
     Lines,
     /// Banks' feeds.
@@ -60,7 +64,7 @@ pub(crate) struct Frontend {
     pub stalls: Arc<[Stall]>,
     /// Triggered when a read finds a block of the index that fails its checksum.
     pub index_damaged: Shutdown,
-    pools: Arc<[Semaphore; 9]>,
+    pools: Arc<[Semaphore; 11]>,
 }
 
 impl Frontend {

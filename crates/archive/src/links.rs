@@ -29,6 +29,8 @@ enum Hangup {
     Link(#[from] tallyline_link::Error),
     #[error(transparent)]
     Frontend(#[from] Problem),
+    #[error("only a listed delivery node may ask that")]
+    NoDeliveryNode,
     #[error("the client is not reading")]
     Stalled(#[from] tokio::time::error::Elapsed),
 }
@@ -44,9 +46,10 @@ pub(crate) async fn serve(listener: &Listener, frontend: Frontend) {
 
 async fn serve_one(link: Link, frontend: Frontend) {
     let evicted = link.evicted();
+    let delivers = link.peer().is_some_and(|key| frontend.store.network.is_delivery_node(&key));
     let (mut requests, mut answers) = link.split();
     let error = tokio::select! {
-        Err(error) = converse(&mut requests, &frontend, &mut answers) => error,
+        Err(error) = converse(&mut requests, &frontend, &mut answers, delivers) => error,
         error = evicted => error.into(),
     };
     tracing::debug!(%error, "a client's link ended");
@@ -55,9 +58,18 @@ async fn serve_one(link: Link, frontend: Frontend) {
     }
 }
 
-async fn converse(requests: &mut Receiver, frontend: &Frontend, answers: &mut Sender) -> Result<(), Hangup> {
+async fn converse(
+    requests: &mut Receiver,
+    frontend: &Frontend,
+    answers: &mut Sender,
+    delivers: bool,
+) -> Result<(), Hangup> {
     loop {
-        timeout(REQUEST_TIMEOUT, answer(requests.next().await?, frontend, answers)).await??;
+        let request = requests.next().await?;
+        if !delivers && matches!(request, ToArchive::Confirmed { .. } | ToArchive::Parcels(_)) {
+            return Err(Hangup::NoDeliveryNode);
+        }
+        timeout(REQUEST_TIMEOUT, answer(request, frontend, answers)).await??;
     }
 }
 
@@ -93,6 +105,15 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -
             FromArchive::Deaths(
                 Default::default(),
                 frontend.query(Pool::Bulk, |context| context.deaths(ids)).await?,
+            )
+        }
+        ToArchive::Confirmed { cursor, since } => {
+            frontend.read(Pool::Delivery, |held| held.all_confirmed(cursor.parse().ok(), since)).await?
+        }
+        ToArchive::Parcels(ids) => {
+            let ids = &ids[..ids.len().min(wire::MAX_RECEIPT_REQUESTS)];
+            FromArchive::Parcels(
+                frontend.read_votes(Pool::Delivery, |context| context.parcels(ids, |_| true)).await?.0,
             )
         }
         ToArchive::FirstHeld(from) => FromArchive::FirstHeld(

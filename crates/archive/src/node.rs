@@ -46,7 +46,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let server = Server::bind(config.http.clone()).await?;
     // A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.
     let validators = network.validators().map(|(_, validator)| validator.link_key);
-    let listed = validators.chain(network.file().archives.iter().map(|it| it.link_key)).collect();
+    let delivery = network.file().delivery.iter().map(|it| it.link_key);
+    let listed =
+        validators.chain(network.file().archives.iter().map(|it| it.link_key)).chain(delivery).collect();
     let access_list = AccessList { listed, strangers: links::MAX_STRANGERS };
     let listener =
         Listener::bind_for(access_list, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal, account_tag};
+use crate::query::{Announcements, Certificates};
 use crate::recall::Recall;
 use crate::recent::Recent;
 use crate::scrubber::Needed;
@@ -23,6 +24,8 @@ pub(crate) struct Store {
     pub recent: RwLock<Recent>,
     pub recall: RwLock<Recall>,
     pub needed: Mutex<Needed>,
+    pub announcements: Mutex<Announcements>,
+    pub certificates: Mutex<Certificates>,
     /// By account tag. There is at most one entry for each open stream.
     subscribers: Mutex<HashMap<u64, watch::Sender<()>>>,
 }
@@ -44,6 +47,8 @@ impl Store {
             recent: RwLock::default(),
             recall: RwLock::default(),
             needed: Mutex::default(),
+            announcements: Mutex::default(),
+            certificates: Mutex::default(),
             subscribers: Mutex::default(),
         }
     }

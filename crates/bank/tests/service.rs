@@ -74,6 +74,7 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
         }
         let Holdings { proofs, horizon, is_broken, is_behind, .. } = holdings;
         Json((!is_broken).then(|| FeedPage {
+            named: None,
             cursor: "end".to_owned(),
             more: false,
             caught_up_to: if is_behind { Timestamp::ZERO } else { SystemClock.now() },

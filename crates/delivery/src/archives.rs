@@ -43,8 +43,11 @@ impl Conversation for Following<'_> {
     async fn hold(&mut self, mut link: (Receiver, Sender)) -> Result<Infallible, Error> {
         let (Intake { shelf, metrics, .. }, mut heard) = (self.intake, None);
         loop {
-            let question = ToArchive::Confirmed { cursor: self.cursor.clone(), since: SystemClock.now() - RECENT };
-            let FromArchive::Confirmed { mut ids, issued_at, cursor, more } = ask(&mut link, &question).await? else {
+            let question =
+                ToArchive::Confirmed { cursor: self.cursor.clone(), since: SystemClock.now() - RECENT };
+            let FromArchive::Confirmed { mut ids, issued_at, cursor, more } =
+                ask(&mut link, &question).await?
+            else {
                 return Err(wrong_answer());
             };
             heard.get_or_insert_with(|| Counted::new(&metrics.archives));
@@ -89,7 +92,10 @@ impl Following<'_> {
     }
 }
 
-async fn ask((answers, questions): &mut (Receiver, Sender), question: &ToArchive) -> Result<FromArchive, Error> {
+async fn ask(
+    (answers, questions): &mut (Receiver, Sender),
+    question: &ToArchive,
+) -> Result<FromArchive, Error> {
     questions.send(question).await?;
     answers.next_unless_silent(2 * PATIENCE).await
 }

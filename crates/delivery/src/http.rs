@@ -66,7 +66,11 @@ pub(crate) fn routes(shelf: Arc<Shelf>, metrics: Arc<Metrics>) -> Router {
     params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), StreamQuery),
     responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
-async fn follow_account(State(node): State<Node>, Path(account): Path<Account>, Query(query): Query<StreamQuery>) -> Result<Response, Problem> {
+async fn follow_account(
+    State(node): State<Node>,
+    Path(account): Path<Account>,
+    Query(query): Query<StreamQuery>,
+) -> Result<Response, Problem> {
     node.follow(Audience::Account(account), query, Duration::ZERO)
 }
 
@@ -74,7 +78,11 @@ async fn follow_account(State(node): State<Node>, Path(account): Path<Account>, 
 #[utoipa::path(get, path = "/v1/banks/{bank}/receipts", params(("bank" = u16, Path, maximum = 65535), StreamQuery),
     responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
-async fn follow_bank(State(node): State<Node>, Path(bank): Path<u16>, Query(query): Query<StreamQuery>) -> Result<Response, Problem> {
+async fn follow_bank(
+    State(node): State<Node>,
+    Path(bank): Path<u16>,
+    Query(query): Query<StreamQuery>,
+) -> Result<Response, Problem> {
     node.follow(Audience::Bank(BankIndex(bank)), query, BANK_PAUSE)
 }
 
@@ -84,7 +92,11 @@ async fn follow_bank(State(node): State<Node>, Path(bank): Path<u16>, Query(quer
     request_body(content = Binary, content_type = "application/octet-stream"),
     responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
-async fn account_receipts(State(node): State<Node>, Path(account): Path<Account>, ids: Bytes) -> Result<Page, Problem> {
+async fn account_receipts(
+    State(node): State<Node>,
+    Path(account): Path<Account>,
+    ids: Bytes,
+) -> Result<Page, Problem> {
     node.fetch(Audience::Account(account), &ids)
 }
 
@@ -100,7 +112,8 @@ async fn bank_receipts(State(node): State<Node>, Path(bank): Path<u16>, ids: Byt
 impl Node {
     fn follow(self, audience: Audience, query: StreamQuery, pause: Duration) -> Result<Response, Problem> {
         let cursor = query.cursor.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose();
-        let cursor = cursor.map_err(|why| Problem::bad_request("malformed", format!("the cursor is malformed: {why}")))?;
+        let cursor = cursor
+            .map_err(|why| Problem::bad_request("malformed", format!("the cursor is malformed: {why}")))?;
         self.metrics.monitor.readiness().map_err(|reason| Problem::unavailable("not_ready", reason))?;
         let stream = Stream {
             reading: self.shelf.read(audience, cursor, query.ids, Instant::now().into_std()),

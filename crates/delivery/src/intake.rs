@@ -31,7 +31,14 @@ impl Intake {
         let mut backoff = Backoff::new();
         loop {
             let began = Instant::now();
-            let Err(error) = match connect(&source.address, &source.link_key, Some(&self.identity), MAX_PAGE_BYTES).await {
+            let Err(error) = match connect(
+                &source.address,
+                &source.link_key,
+                Some(&self.identity),
+                MAX_PAGE_BYTES,
+            )
+            .await
+            {
                 Ok(link) => conversation.hold(link.split()).await,
                 Err(error) => Err(error),
             };

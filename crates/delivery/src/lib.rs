@@ -47,7 +47,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let network = Arc::new(load_network(&config.network)?);
     let identity = NodeKeys::load(&config.keys)?.link;
     if !network.is_delivery_node(&identity.public()) {
-        let reason = "no `[[delivery]]` entry has this node's link key, so no gateway or archive would serve it";
+        let reason =
+            "no `[[delivery]]` entry has this node's link key, so no gateway or archive would serve it";
         return Err(ConfigError::new(&config.network, reason).into());
     }
     let server = Server::bind(config.http).await?.keeping_no_files();
@@ -55,7 +56,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 
     let shelf = Arc::new(Shelf::new(config.memory_mib.get().saturating_mul(1 << 20)));
     let metrics = Arc::new(Metrics::new());
-    let intake = Intake { network: network.clone(), identity, shelf: shelf.clone(), metrics: metrics.clone() };
+    let intake =
+        Intake { network: network.clone(), identity, shelf: shelf.clone(), metrics: metrics.clone() };
     let mut tasks = JoinSet::new();
     for gateway in &network.file().gateways {
         tasks.spawn(gateways::follow(intake.clone(), gateway.clone()));

@@ -32,11 +32,18 @@ impl Metrics {
             archives: monitor.gauge("delivery_archives", "Archives that the node hears from"),
             streams: monitor.gauge("delivery_streams", "Open streams of tills and banks"),
             from_gateways: monitor.counter("delivery_from_gateways", "Payments that a gateway brought first"),
-            from_archives: monitor.counter("delivery_from_archives", "Payments that had to be fetched from an archive"),
-            false_parcels: monitor.counter("delivery_false_parcels", "Times that a gateway or an archive sent what did not verify"),
+            from_archives: monitor
+                .counter("delivery_from_archives", "Payments that had to be fetched from an archive"),
+            false_parcels: monitor.counter(
+                "delivery_false_parcels",
+                "Times that a gateway or an archive sent what did not verify",
+            ),
             receipts_sent: monitor.counter("delivery_receipts_sent", "Payments sent with their votes"),
             ids_sent: monitor.counter("delivery_ids_sent", "Payments sent as ids only"),
-            gaps: monitor.counter("delivery_gaps", "Times that a client was too far behind, and was sent to the archives"),
+            gaps: monitor.counter(
+                "delivery_gaps",
+                "Times that a client was too far behind, and was sent to the archives",
+            ),
             held_bytes: monitor.gauge("delivery_held_bytes", "The memory that receipts take"),
             held_ms: monitor.gauge("delivery_held_ms", "The age of the oldest receipt that is held"),
             monitor,
@@ -50,7 +57,9 @@ impl Metrics {
         if self.gateways.get() + self.archives.get() > 0 {
             self.monitor.set_ready();
         } else {
-            self.monitor.set_not_ready("it hears from no gateway and no archive; their network files must list this node");
+            self.monitor.set_not_ready(
+                "it hears from no gateway and no archive; their network files must list this node",
+            );
         }
     }
 }

@@ -26,6 +26,10 @@ pub(crate) fn config(devnet: &Devnet, node: &Node) -> Result<Table> {
         ),
         Role::Validator => merge(&mut config, &validator(devnet, index)?),
         Role::Gateway | Role::Archive => {}
+        Role::Delivery => {
+            config.remove("listen");
+            merge(&mut config, &toml! { http.max_connections = 65_536 });
+        }
         Role::Bank => {
             config.remove("listen");
             merge(&mut config, &bank(devnet, index)?);

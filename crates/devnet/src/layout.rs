@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use tallyline_protocol::{
-    BankInfo, Currency, Network, NetworkError, NetworkFile, Quorum, SecretKey, ServiceInfo, ValidatorInfo,
+    BankInfo, Currency, DeliveryInfo, Network, NetworkError, NetworkFile, Quorum, SecretKey, ServiceInfo,
+    ValidatorInfo,
 };
 use tallyline_service::NodeKeys;
 
@@ -71,6 +72,7 @@ pub(crate) fn assemble(
         address: node.address.clone(),
         http: node.http.clone(),
     };
+    let delivery = |ServiceInfo { name, link_key, http, .. }| DeliveryInfo { name, link_key, http };
     let bank = |(id, keys): (&NodeId, &NodeKeys)| BankInfo {
         name: id.to_string(),
         key: keys.signing.public(),
@@ -79,7 +81,6 @@ pub(crate) fn assemble(
     let quorum = Quorum::most_tolerant(plan.validators)?;
     Network::new(NetworkFile {
         amendments: Vec::new(),
-        delivery: Vec::new(),
         name: "devnet".to_owned(),
         byzantine: quorum.byzantine(),
         omission: quorum.omission(),
@@ -88,5 +89,6 @@ pub(crate) fn assemble(
         banks: keys.iter().filter(|(id, _)| id.role == Role::Bank).map(bank).collect(),
         gateways: of(Role::Gateway).map(service).collect(),
         archives: of(Role::Archive).map(service).collect(),
+        delivery: of(Role::Delivery).map(service).map(delivery).collect(),
     })
 }

@@ -16,11 +16,13 @@ pub enum Role {
     Gateway,
     Archive,
     Bank,
+    Delivery,
 }
 
 impl Role {
     /// Every role, in starting order.
-    pub const ALL: [Self; 5] = [Self::Witness, Self::Validator, Self::Gateway, Self::Archive, Self::Bank];
+    pub const ALL: [Self; 6] =
+        [Self::Witness, Self::Validator, Self::Gateway, Self::Archive, Self::Bank, Self::Delivery];
 
     /// The role's name, which is also its subcommand.
     pub fn name(self) -> &'static str {
@@ -30,6 +32,7 @@ impl Role {
             Self::Gateway => "gateway",
             Self::Archive => "archive",
             Self::Bank => "bank",
+            Self::Delivery => "delivery",
         }
     }
 

@@ -23,6 +23,9 @@ pub struct Plan {
     pub gateways: usize,
     /// How many archives.
     pub archives: usize,
+    /// How many delivery nodes.
+    #[serde(default)]
+    pub delivery: usize,
     /// How many banks run a service. They come first in the network file.
     pub banks: usize,
     /// How many further banks have only a key.
@@ -56,6 +59,7 @@ impl Default for Plan {
             validators: 6,
             gateways: 2,
             archives: 3,
+            delivery: 2,
             banks: 2,
             key_only_banks: 0,
             base_port: None,
@@ -74,6 +78,7 @@ impl Plan {
             Role::Gateway => self.gateways,
             Role::Archive => self.archives,
             Role::Bank => self.banks,
+            Role::Delivery => self.delivery,
         }
     }
 

@@ -113,7 +113,7 @@ impl Listener {
             tls: tls::server(identity),
             max_frame,
             listed: access_list.listed.into_iter().map(own_slots).collect(),
-            strangers: Slots::within_descriptors(access_list.strangers, 4, STRANGER_IDLE),
+            strangers: Slots::within_descriptors(access_list.strangers, 25, STRANGER_IDLE),
             window_bytes,
             home: Handle::current(),
             links,

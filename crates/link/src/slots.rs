@@ -105,18 +105,25 @@ pub fn source(address: IpAddr) -> IpAddr {
 impl Slots {
     /// Room for `capacity` HTTP connections, in half of this process's descriptors.
     pub fn new(capacity: usize) -> Self {
-        Self::within_descriptors(capacity, 2, IDLE)
+        Self::within_descriptors(capacity, 50, IDLE)
+    }
+
+    /// The same in nine tenths of them.
+    pub fn in_most_descriptors(capacity: usize) -> Self {
+        Self::within_descriptors(capacity, 90, IDLE)
     }
 
     /// Room in which a connection that has been quiet for `idle` gives way to any newcomer.
     pub fn idle_after(capacity: usize, idle: Duration) -> Self {
-        Self::within_descriptors(capacity, 1, idle)
+        Self::within_descriptors(capacity, 100, idle)
     }
 
-    /// The same, but in one of so many `parts` of this process's descriptors. Clients must never take them all, or a node
+    /// The same, but in so many `percent` of this process's descriptors. Clients must never take them all, or a node
     /// could neither open a file nor reach its peers again, just when an outage has brought a crowd.
-    pub(crate) fn within_descriptors(wanted: usize, parts: u64, idle: Duration) -> Self {
-        let part = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| (limit / parts) as usize);
+    pub(crate) fn within_descriptors(wanted: usize, percent: u64, idle: Duration) -> Self {
+        let part = getrlimit(Resource::Nofile)
+            .current
+            .map_or(usize::MAX, |limit| (limit.saturating_mul(percent) / 100) as usize);
         if part < wanted {
             tracing::info!(wanted, allowed = part, "the limit on open files allows fewer connections");
         }

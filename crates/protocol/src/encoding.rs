@@ -34,6 +34,16 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     postcard::to_extend(value, Vec::with_capacity(256)).expect("our types always encode").into()
 }
 
+/// Encodes a value after its length, which is a big-endian `u32`. The value takes about `room` bytes.
+pub fn encode_frame<T: Serialize>(value: &T, room: usize) -> Bytes {
+    let mut frame = Vec::with_capacity(4 + room);
+    frame.extend([0; 4]);
+    let mut frame = postcard::to_extend(value, frame).expect("our types always encode");
+    let length = u32::try_from(frame.len() - 4).expect("callers bound their frames");
+    frame[..4].copy_from_slice(&length.to_be_bytes());
+    frame.into()
+}
+
 /// Decodes a value that fills `bytes` exactly. Memory use is proportional to the input's length.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match postcard::take_from_bytes(bytes) {

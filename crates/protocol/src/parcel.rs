@@ -60,10 +60,19 @@ pub enum ParcelError {
 impl Parcel {
     /// Encodes a batch together with the payment of each entry, in order.
     pub fn new<'a>(batch: &ReceiptBatch, payments: impl IntoIterator<Item = &'a Payment>) -> Self {
-        let encode = |(entry, payment): (&BatchEntry, _)| encoding::encode(&(payment, &entry.places));
-        let payments: Vec<_> = batch.entries.iter().zip(payments).map(encode).collect();
-        assert_eq!(payments.len(), batch.entries.len(), "each entry has its payment");
-        Self { certificates: encoding::encode(&batch.certificates), payments }
+        let mut parcel = Self { certificates: encoding::encode(&batch.certificates), payments: Vec::new() };
+        batch
+            .entries
+            .iter()
+            .zip(payments)
+            .for_each(|(entry, payment)| _ = parcel.push(payment, &entry.places));
+        assert_eq!(parcel.payments.len(), batch.entries.len(), "each entry has its payment");
+        parcel
+    }
+
+    /// Adds a payment, and returns how many bytes that took.
+    pub fn push(&mut self, payment: &Payment, places: &[BatchPlace]) -> usize {
+        self.payments.push_mut(encoding::encode(&(payment, places))).len()
     }
 
     /// Its encoded length, but for a few bytes.

@@ -2,6 +2,7 @@
 //!
 //! - A [`Wallet`] is a key and a log. It saves a payment, sends it, and verifies the receipt.
 //! - A [`Till`] is a payee's verified record of the payments made to it. It gives each of its [`Requests`] one outcome.
+//! - A [`Watch`] is a till with no disk: it yields the verified payments to an account.
 //! - A [`Courier`] is delivery alone, for whoever signs and saves payments by other means.
 //!
 //! The decisions, [`tallyline_payer::Payer`] and [`Dispatcher`], do no I/O. `examples/` has a wallet and a till.
@@ -16,6 +17,7 @@ mod queue;
 pub mod retry;
 mod till;
 mod wallet;
+mod watch;
 
 pub use courier::{
     Confirmed, Counts, Courier, CourierOptions, Dead, Deliveries, Delivery, Dispatcher, Full, Outcome, Route,
@@ -32,6 +34,7 @@ pub use till::{
     Disposition, Events, Holdup, Inbox, Order, RequestState, Requests, Returned, Taking, Terminal, Till,
 };
 pub use wallet::{Pending, Wallet, WalletOptions};
+pub use watch::{Cursors, Heard, Listed, Watch, Watcher};
 
 /// How often to look at what cannot be waited on: another process's files, or a bank's balance. People do not notice it.
 pub const POLL: std::time::Duration = std::time::Duration::from_millis(50);

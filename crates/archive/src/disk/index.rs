@@ -14,6 +14,7 @@ use tallyline_protocol::{
     Account, Amount, BankIndex, BundleRoot, Claim, Domain, Kind, Offset, Payment, PaymentId, Quorum, Record,
     Run, SealHeader, Sequence, Stamp, Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet, Vote, wire,
 };
+use tallyline_service::api::delivery::Audience;
 use tallyline_store::{Disk, RealDisk};
 
 use super::losses::Losses;
@@ -26,7 +27,7 @@ use crate::tally::{BundleTally, HeldBallot, News, Trust};
 pub(crate) const TABLES: u8 = 22;
 /// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
 /// checkpoint, or the rule for which rows exist changes.
-const LAYOUT: &[u8] = b"archive index 4\n";
+const LAYOUT: &[u8] = b"archive index 5\n";
 
 #[cfg(test)]
 thread_local! {
@@ -59,8 +60,8 @@ pub(crate) struct Index {
     pub outgoing: Table<3, Listed>,
     /// Payer, end of a range, an entry that was handed in and releases it → the range's start.
     pub releases: Table<3, Offset>,
-    /// Payee, location in the outcome that confirms the payment.
-    pub incoming: Table<2, ()>,
+    /// Payee, location in the outcome that confirms the payment → its id, if the payee's tills get it.
+    pub incoming: Table<2, Option<PaymentId>>,
     /// [`Search`], `issued_at`, id → any location that holds the payment. It is listed from its first vote, so a search
     /// also meets what is pending, and unlisted while it is [ruled out](Self::rule_out). A payment with no reference has no row.
     pub references: Table<3, Location>,
@@ -544,7 +545,13 @@ impl Index {
     }
 
     /// `payments` are those of the outcome's bundle. Returns the tags of the accounts that were paid.
-    pub fn add_outcome(&self, address: Address, outcome: &Outcome, payments: &[Payment]) -> Result<Vec<u64>> {
+    pub fn add_outcome(
+        &self,
+        address: Address,
+        outcome: &Outcome,
+        payments: &[Payment],
+        id: impl Fn(usize) -> PaymentId,
+    ) -> Result<Vec<u64>> {
         self.tallies.update([outcome.bundle.0], |tally| {
             tally.verdicts.confirmed.unite(&outcome.confirmed);
             tally.verdicts.invalid.unite(&outcome.invalid);
@@ -560,9 +567,11 @@ impl Index {
         }
         let payees = || outcome.confirmed.iter().map(|index| payments[index].terms.payee);
         let tags: Vec<_> = payees().map(|payee| account_tag(&payee)).collect();
-        let rows =
-            outcome.confirmed.iter().zip(&tags).map(|(index, &tag)| ([tag, address.location(index).0], ()));
-        self.incoming.scatter(rows);
+        let row = |(index, &tag): (usize, _)| {
+            let terms = &payments[index].terms;
+            ([tag, address.location(index).0], Audience::Account(terms.payee).gets(terms).then(|| id(index)))
+        };
+        self.incoming.scatter(outcome.confirmed.iter().zip(&tags).map(row).collect::<Vec<_>>());
         let exception =
             |index: usize| ([payments[index].terms.payee.bank.0.into(), address.location(index).0], ());
         self.exceptions.insert(outcome.scattered.iter().map(exception));

@@ -35,7 +35,11 @@ pub(super) async fn feed(
 ) -> Answer<Response> {
     let bank = known_bank(&frontend, &amendments, bank)?;
     let turn = || turns.take(client, Kind::Feed(bank));
-    long_poll(&frontend, Pool::Feeds, turn, query, |context, cursor| context.feed(bank, cursor)).await
+    let only_ids = query.ids;
+    let read = |context: &mut QueryContext, cursor| {
+        if only_ids { context.feed_of_ids(bank, cursor) } else { context.feed(bank, cursor) }
+    };
+    long_poll(&frontend, Pool::Feeds, turn, query, read).await
 }
 
 /// Votes for dead payments and unconfirmed cancels from a bank's accounts, and confirmed payments to them whose votes

@@ -9,6 +9,7 @@ mod banks;
 mod lines;
 mod logs;
 mod payments;
+mod receipts;
 mod requests;
 mod turns;
 
@@ -62,6 +63,9 @@ type Answer<T> = Result<T, Problem>;
         payments::import,
         accounts::history,
         accounts::incoming,
+        receipts::follow,
+        receipts::of_account,
+        receipts::of_bank,
         lines::settled,
         lines::import,
         requests::expiry,
@@ -94,6 +98,8 @@ pub(crate) fn routes(frontend: Frontend, amendments: Amendments, identity: Secre
         .route("/v1/receipts", post(payments::import))
         .route("/v1/accounts/{account}/payments", get(accounts::history))
         .route("/v1/accounts/{account}/incoming", get(accounts::incoming))
+        .route("/v1/accounts/{account}/receipts", get(receipts::follow).post(receipts::of_account))
+        .route("/v1/banks/{bank}/receipts", post(receipts::of_bank))
         .route("/v1/accounts/{account}/settled", get(lines::settled))
         .route("/v1/releases", post(lines::import))
         .route("/v1/expiry", get(requests::expiry).layer(Extension(Arc::new(identity))))

@@ -34,7 +34,15 @@ pub(super) async fn follow(
 ) -> Answer<Response> {
     let (account, cursor) = (parse("account", &account)?, parse_cursor(query.cursor.as_deref())?);
     let subscription = frontend.store.subscribe(&account);
-    let mut takings = Takings { frontend, account, subscription, only_ids: query.ids, cursor, unsent: None, had_more: true };
+    let mut takings = Takings {
+        frontend,
+        account,
+        subscription,
+        only_ids: query.ids,
+        cursor,
+        unsent: None,
+        had_more: true,
+    };
     let first = takings.read().await?;
     let rest = stream::unfold(takings, async |mut takings| Some((takings.next().await?, takings)));
     Ok(Page::stream(stream::iter([first]).chain(rest)))
@@ -46,7 +54,11 @@ pub(super) async fn follow(
     request_body(content = Binary, content_type = "application/octet-stream"),
     responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
-pub(super) async fn of_account(State(frontend): State<Frontend>, Path(account): Path<String>, ids: Bytes) -> Answer<Page> {
+pub(super) async fn of_account(
+    State(frontend): State<Frontend>,
+    Path(account): Path<String>,
+    ids: Bytes,
+) -> Answer<Page> {
     fetch(&frontend, Pool::Streams, Audience::Account(parse("account", &account)?), &ids).await
 }
 
@@ -56,13 +68,18 @@ pub(super) async fn of_account(State(frontend): State<Frontend>, Path(account): 
     request_body(content = Binary, content_type = "application/octet-stream"),
     responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
-pub(super) async fn of_bank(State(frontend): State<Frontend>, Path(bank): Path<u16>, ids: Bytes) -> Answer<Page> {
+pub(super) async fn of_bank(
+    State(frontend): State<Frontend>,
+    Path(bank): Path<u16>,
+    ids: Bytes,
+) -> Answer<Page> {
     fetch(&frontend, Pool::Feeds, Audience::Bank(BankIndex(bank)), &ids).await
 }
 
 async fn fetch(frontend: &Frontend, pool: Pool, audience: Audience, ids: &[u8]) -> Answer<Page> {
     let (ids, readiness) = (wanted(ids)?, frontend.require_ready());
-    let (parcels, _) = frontend.read_votes(pool, |context| context.parcels(&ids, |terms| audience.gets(terms))).await?;
+    let (parcels, _) =
+        frontend.read_votes(pool, |context| context.parcels(&ids, |terms| audience.gets(terms))).await?;
     if parcels.is_empty() {
         readiness?;
     }
@@ -93,7 +110,9 @@ impl Takings {
                 _ = timeout_at(speak_by, self.subscription.wait()).await;
             }
             match self.read().await {
-                Ok(page) if !page.is_empty() || page.more != had_more || speak_by <= Instant::now() => return Some(page),
+                Ok(page) if !page.is_empty() || page.more != had_more || speak_by <= Instant::now() => {
+                    return Some(page);
+                }
                 Ok(_) if self.frontend.require_ready().is_err() => {
                     _ = timeout_at(Instant::now() + READINESS_POLL, self.subscription.wait()).await;
                 }
@@ -111,7 +130,8 @@ impl Takings {
     async fn read(&mut self) -> Answer<Page> {
         let is_ready = self.frontend.require_ready().is_ok();
         let read = |context: &mut QueryContext| {
-            let mut page = self.unsent.clone().map_or_else(|| context.takings(&self.account, self.cursor), Ok)?;
+            let mut page =
+                self.unsent.clone().map_or_else(|| context.takings(&self.account, self.cursor), Ok)?;
             if !self.only_ids {
                 let (parcels, done) = context.parcels(&page.ids, |terms| terms.payee == self.account)?;
                 page.ids.drain(..done);

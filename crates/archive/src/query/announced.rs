@@ -49,7 +49,8 @@ impl Store {
         is_wanted: impl Fn(&[BankIndex]) -> bool,
     ) -> Result<(Vec<Announced>, Location)> {
         let range = [from.address().0]..=[end.address().0 - 1];
-        let (rows, mut listed) = (self.index.outcomes.scan(range, Direction::Ascending, MAX_OUTCOMES + 1)?, Vec::new());
+        let (rows, mut listed) =
+            (self.index.outcomes.scan(range, Direction::Ascending, MAX_OUTCOMES + 1)?, Vec::new());
         for (count, ([address], banks)) in rows.into_iter().enumerate() {
             if count == MAX_OUTCOMES || listed.len() >= MAX_LISTED {
                 return Ok((listed, Address(address).location(0)));
@@ -80,7 +81,9 @@ impl Store {
     /// Where the newest run of outcomes begins whose bundles each have a payment that was issued after `since`.
     fn first_outcome_since(&self, since: Timestamp, end: Location) -> Result<Location> {
         let mut first = end;
-        for ([address], _) in self.index.outcomes.scan([0]..=[end.address().0 - 1], Direction::Descending, MAX_OUTCOMES)? {
+        for ([address], _) in
+            self.index.outcomes.scan([0]..=[end.address().0 - 1], Direction::Descending, MAX_OUTCOMES)?
+        {
             if self.index.tally(self.outcome(Address(address))?.bundle, |tally| tally.issued_at)? < since {
                 break;
             }
@@ -95,7 +98,8 @@ impl Store {
         }
         let outcome = self.outcome(address)?;
         let contents = self.contents(outcome.bundle)?;
-        let confirmed = contents.payments().iter().enumerate().filter(|(index, _)| outcome.confirmed.contains(*index));
+        let confirmed =
+            contents.payments().iter().enumerate().filter(|(index, _)| outcome.confirmed.contains(*index));
         let all: Arc<[_]> = confirmed
             .map(|(index, payment)| Announced {
                 id: contents.id(index, &self.network),
@@ -126,7 +130,11 @@ impl QueryContext<'_> {
     /// The ids of the next payments that an account's tills get.
     pub fn takings(&mut self, payee: &Account, cursor: Cursor) -> Result<Page> {
         let (tag, (from, end)) = (account_tag(payee), self.store.unread(cursor));
-        let rows = self.store.index.incoming.scan([tag, from.0]..=[tag, end.0 - 1], Direction::Ascending, MAX_WANTED + 1)?;
+        let rows = self.store.index.incoming.scan(
+            [tag, from.0]..=[tag, end.0 - 1],
+            Direction::Ascending,
+            MAX_WANTED + 1,
+        )?;
         let next = rows.get(MAX_WANTED).map_or(end, |&([_, location], _)| Location(location));
         // A till stops offering a receipt to the archive that has listed it, so the votes must be durable.
         if let Some(&([_, newest], _)) = rows.last() {

@@ -61,6 +61,17 @@ impl QueryContext<'_> {
         self.finish(page, next, end)
     }
 
+    /// The same, with the payments only named.
+    pub fn feed_of_ids(&mut self, bank: BankIndex, cursor: Cursor) -> Result<(FeedPage, bool)> {
+        self.raise_horizon(bank);
+        let unread @ (_, end) = self.store.unread(cursor);
+        let (listed, next) = self.store.announced(unread, |banks| banks.contains(&bank))?;
+        let named =
+            Vec::from_iter(listed.iter().filter(|it| !it.is_scattered).map(|it| (it.issued_at, it.id)));
+        let (page, _) = self.finish(Page::default(), next, end)?;
+        Ok((FeedPage { named: Some(Base64(wire::encode(&named))), ..page }, !named.is_empty()))
+    }
+
     /// The same for the bank's exceptions.
     pub fn exceptions(&mut self, bank: BankIndex, cursor: Cursor) -> Result<(FeedPage, bool)> {
         self.raise_horizon(bank);
@@ -110,6 +121,7 @@ impl QueryContext<'_> {
             extract: Base64(wire::encode(&Extract { records, payments: page.payments })),
             proofs: page.proofs,
             void: page.void,
+            named: None,
         };
         Ok((page, has_news))
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use tallyline_protocol::{Account, Fate, Offset, Payment, Terms};
+use tallyline_protocol::{Account, Fate, Offset, Payment, PaymentId, Terms};
 use tallyline_service::api::archive::{History, Incoming};
 
 use super::QueryContext;
@@ -100,7 +100,7 @@ impl QueryContext<'_> {
     /// A page of the payments that a table lists under `tag`. Those that do not match only share the tag.
     fn confirmed(
         &mut self,
-        table: &Table<2, ()>,
+        table: &Table<2, Option<PaymentId>>,
         tag: u64,
         is_match: impl Fn(&Terms) -> bool,
         from: HistoryCursor,
@@ -109,7 +109,7 @@ impl QueryContext<'_> {
         let horizon = self.horizon.max(self.store.recall.read().horizons.get(&tag).copied());
         let rows = table.scan([tag, 0]..=[tag, from.1], Direction::Descending, limit + 1)?;
         let (mut payments, mut unread) = (Vec::new(), rows.iter());
-        for &([_, location], ()) in unread.by_ref().take(limit) {
+        for &([_, location], _) in unread.by_ref().take(limit) {
             let payment = self.announced(Location(location))?;
             if is_match(&payment.terms) {
                 let known = self.with_votes(payment)?;
@@ -120,7 +120,7 @@ impl QueryContext<'_> {
             }
         }
         let run = self.store.summary.read().runs.current();
-        let next = unread.next().map(|&([_, location], ())| HistoryCursor(run, location).to_string());
+        let next = unread.next().map(|&([_, location], _)| HistoryCursor(run, location).to_string());
         Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon })
     }
 
@@ -130,7 +130,7 @@ impl QueryContext<'_> {
         let range = [tag, from.0]..=[tag, end.0 - 1];
         let rows = self.store.index.incoming.scan(range, Direction::Ascending, STREAM_PAYMENTS)?;
         let (mut payments, mut last) = (Vec::new(), None);
-        for ([_, location], ()) in rows {
+        for ([_, location], _) in rows {
             let cursor = *last.insert(self.store.cursor(Location(location).next()));
             let payment = self.announced(Location(location))?;
             if payment.terms.payee == *payee {

@@ -41,7 +41,11 @@ pub(crate) struct Certificates {
 impl QueryContext<'_> {
     /// The receipts of those of these payments that are confirmed and wanted, until a page is full. Also returns how many
     /// of the ids it got through.
-    pub fn parcels(&mut self, ids: &[PaymentId], is_wanted: impl Fn(&Terms) -> bool) -> Result<(Vec<Parcel>, usize)> {
+    pub fn parcels(
+        &mut self,
+        ids: &[PaymentId],
+        is_wanted: impl Fn(&Terms) -> bool,
+    ) -> Result<(Vec<Parcel>, usize)> {
         let (mut parcels, mut by_bundle, mut bytes) = (Vec::new(), HashMap::default(), 0);
         for (count, &id) in ids.iter().enumerate() {
             if bytes >= FULL_PAGE_BYTES {
@@ -50,16 +54,19 @@ impl QueryContext<'_> {
             if let Some((payment, copy, certified)) = self.certified_copy(id, &is_wanted)? {
                 let parcel = *by_bundle.entry((copy.address(), certified.ballots)).or_insert_with(|| {
                     bytes += certified.certificates.len();
-                    parcels.push(Parcel { certificates: certified.certificates.clone(), payments: Vec::new() });
+                    parcels
+                        .push(Parcel { certificates: certified.certificates.clone(), payments: Vec::new() });
                     parcels.len() - 1
                 });
-                let place = BatchPlace { certificate: 0, place: self.bundle(copy.address())?.place(copy.index()) };
+                let place =
+                    BatchPlace { certificate: 0, place: self.bundle(copy.address())?.place(copy.index()) };
                 bytes += parcels[parcel].push(&payment, &[place]);
             } else if let Some(known) = self.find(id)?
                 && known.is_confirmed(self.quorum)
                 && is_wanted(&known.payment.terms)
             {
-                let batch = ReceiptBatch::of_one(id, self.plain_receipt(&known)?.0.parts).or(Err(Error::DamagedIndex))?;
+                let batch = ReceiptBatch::of_one(id, self.plain_receipt(&known)?.0.parts)
+                    .or(Err(Error::DamagedIndex))?;
                 let parcel = Parcel::new(&batch, [&known.payment]);
                 bytes += parcel.bytes();
                 parcels.push(parcel);
@@ -109,7 +116,8 @@ impl QueryContext<'_> {
 
     /// Takes a quorum of the shortest votes that leave nothing out. Failing that, it takes each validator's first.
     fn certify(&mut self, address: Address, tally: &BundleTally) -> Result<Certified> {
-        let (bundle, needed, mut voters) = (self.bundle(address)?, self.quorum.size(), ValidatorSet::default());
+        let (bundle, needed, mut voters) =
+            (self.bundle(address)?, self.quorum.size(), ValidatorSet::default());
         let first_round = tally.ballots().iter().filter(|ballot| ballot.round() == Round::FIRST);
         let mut ballots = Vec::from_iter(first_round.filter(|ballot| voters.insert(ballot.validator)));
         ballots.sort_by_key(|ballot| (!ballot.exclusions().is_empty(), ballot.weight));
@@ -119,7 +127,10 @@ impl QueryContext<'_> {
         let mut votes = Vec::<Vote>::new();
         for ballot in ballots {
             let record = self.records.get(ballot.source, || self.store.record(ballot.source))?;
-            let stamp = record.stamps.iter().position(|it| (it.bundle, it.ballot.round()) == (bundle.root(), Round::FIRST));
+            let stamp = record
+                .stamps
+                .iter()
+                .position(|it| (it.bundle, it.ballot.round()) == (bundle.root(), Round::FIRST));
             votes.push(record.vote(stamp.ok_or(Error::DamagedIndex)?));
         }
         let has_quorum = |&index: &usize| votes.iter().filter(|vote| vote.covers(index)).count() >= needed;

@@ -219,7 +219,8 @@ impl Indexer {
                 if !outcome.fits(contents.payments()) {
                     return Err(Error::DamagedJournal(address.0));
                 }
-                paid = self.store.index.add_outcome(address, outcome, contents.payments())?;
+                let id = |index| contents.id(index, &self.store.network);
+                paid = self.store.index.add_outcome(address, outcome, contents.payments(), id)?;
                 if let Some(forged) = &outcome.forged {
                     self.apply_check(outcome.bundle, &contents, forged)?;
                 }

@@ -44,7 +44,11 @@ impl Bookmark {
     }
 
     pub fn query(&self) -> FeedQuery {
-        FeedQuery { cursor: self.cursor.clone(), wait_ms: Some(if self.has_ended { WAIT_MS } else { 0 }) }
+        FeedQuery {
+            cursor: self.cursor.clone(),
+            wait_ms: Some(if self.has_ended { WAIT_MS } else { 0 }),
+            ids: false,
+        }
     }
 
     /// A page has been verified and saved.

@@ -14,6 +14,7 @@ use super::health::Kind;
 fn page(cursor: &str, more: bool) -> FeedPage {
     let (extract, proofs) = (Base64(Default::default()), Vec::new());
     FeedPage {
+        named: None,
         cursor: cursor.to_owned(),
         more,
         caught_up_to: Timestamp::ZERO,

@@ -166,11 +166,11 @@ async fn latest(network: &Path) -> Result<Arc<Network>> {
 impl Proposal {
     fn draft(&self, network: &Network) -> Result<Amendment> {
         let (bank, BankInfo { name, key, http }, suspended) = if let Some(path) = &self.add {
-            let PublicPart { banks, validators, gateways, archives } = config::load(path)?;
+            let PublicPart { banks, validators, gateways, archives, delivery } = config::load(path)?;
             ensure!(
-                validators.is_empty() && gateways.is_empty() && archives.is_empty(),
+                validators.is_empty() && gateways.is_empty() && archives.is_empty() && delivery.is_empty(),
                 Usage(format!(
-                    "{} also has a validator, gateway or archive, which an amendment cannot add; give a copy that has only its [[banks]] table",
+                    "{} also has a validator, gateway, archive or delivery node, which an amendment cannot add; give a copy that has only its [[banks]] table",
                     path.display()
                 ))
             );

@@ -34,6 +34,9 @@ pub struct Args {
     /// How many gateways [default: 2]
     #[arg(long, value_parser = clap::value_parser!(u16).range(..=1024))]
     gateways: Option<u16>,
+    /// How many delivery nodes; with none, tills and banks hear from the archives [default: 2]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(..=1024))]
+    deliveries: Option<u16>,
     /// The first port to use; each node takes three [default: a free stretch]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -44,6 +47,7 @@ impl Args {
         Plan {
             validators: self.validators.map_or(plan.validators, usize::from),
             gateways: self.gateways.map_or(plan.gateways, usize::from),
+            delivery: self.deliveries.map_or(plan.delivery, usize::from),
             base_port: self.base_port.or(plan.base_port),
             ..plan
         }
@@ -86,10 +90,12 @@ pub async fn start(devnet: &Devnet, processes: &mut Processes) -> Result<()> {
 fn resume(args: &Args) -> Result<Devnet> {
     forget_manifest(&args.dir);
     let devnet = Devnet::open(&args.dir)?;
-    let plan @ Plan { validators, gateways, base_port, .. } = devnet.plan();
+    let plan @ Plan { validators, gateways, delivery, base_port, .. } = devnet.plan();
     if args.applied_to(plan.clone()) != *plan {
         let (dir, base_port) = (args.dir.display(), base_port.unwrap_or_default());
-        let made_with = format!("--validators {validators} --gateways {gateways} --base-port {base_port}");
+        let made_with = format!(
+            "--validators {validators} --gateways {gateways} --deliveries {delivery} --base-port {base_port}"
+        );
         bail!(Usage(format!("{dir} was made with {made_with}; resume it as it is, or use a new folder")));
     }
     Ok(devnet)
@@ -135,7 +141,12 @@ async fn supervise(devnet: &Devnet, processes: &mut Processes, is_resumed: bool)
 fn introduce(devnet: &Devnet) {
     let (quorum, dir) = (devnet.network().quorum(), devnet.dir().display());
     eprintln!("Ready: {} validators, of which {} confirm a payment.", quorum.validators(), quorum.size());
-    for (label, role) in [("Gateway", Role::Gateway), ("Archive", Role::Archive), ("Bank", Role::Bank)] {
+    for (label, role) in [
+        ("Gateway", Role::Gateway),
+        ("Archive", Role::Archive),
+        ("Delivery", Role::Delivery),
+        ("Bank", Role::Bank),
+    ] {
         if let Some(node) = devnet.node(role.node(0)) {
             eprintln!("  {label:<10}{}", node.http);
         }

@@ -63,6 +63,8 @@ pub enum Command {
     Gateway(node::Args),
     /// Run an archive, which stores the logs and serves history
     Archive(node::Args),
+    /// Run a delivery node, which brings receipts to tills and banks
+    Delivery(node::Args),
     /// Run a bank's service, which keeps its ledger and issues allowances
     Bank(node::Args),
 }
@@ -88,6 +90,7 @@ impl Command {
             Self::Witness(args) => node::witness(args),
             Self::Gateway(args) => node::gateway(args),
             Self::Archive(args) => node::archive(args),
+            Self::Delivery(args) => node::delivery(args),
             Self::Bank(args) => node::bank(args),
         }
     }
@@ -95,9 +98,12 @@ impl Command {
     /// Nodes log what they do. Other commands print results, and log only trouble.
     pub fn log_level(&self) -> &'static str {
         match self {
-            Self::Validator(_) | Self::Witness(_) | Self::Gateway(_) | Self::Archive(_) | Self::Bank(_) => {
-                "info"
-            }
+            Self::Validator(_)
+            | Self::Witness(_)
+            | Self::Gateway(_)
+            | Self::Archive(_)
+            | Self::Delivery(_)
+            | Self::Bank(_) => "info",
             _ => "warn",
         }
     }

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tallyline_protocol::{BankInfo, Currency, Network, NetworkFile, Quorum, ServiceInfo, ValidatorInfo};
+use tallyline_protocol::{
+    BankInfo, Currency, DeliveryInfo, Network, NetworkFile, Quorum, ServiceInfo, ValidatorInfo,
+};
 use tallyline_service::{config, load_network, write_atomic};
 
 pub const EXAMPLES: &str = "Examples:
@@ -72,18 +74,21 @@ pub struct PublicPart {
     pub gateways: Vec<ServiceInfo>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<ServiceInfo>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub delivery: Vec<DeliveryInfo>,
 }
 
 impl PublicPart {
     /// The member's name. With a second validator or archive it would have a second vote, and with a control character
     /// it could redraw the screen on which the others check that.
     fn member(&self) -> Result<&str> {
-        let Self { validators, banks, gateways, archives } = self;
-        let counts = [validators.len(), banks.len(), gateways.len(), archives.len()];
+        let Self { validators, banks, gateways, archives, delivery } = self;
+        let counts = [validators.len(), banks.len(), gateways.len(), archives.len(), delivery.len()];
         ensure!(counts.iter().all(|&count| count <= 1), "a member may have only one entry for each role");
         let names = (validators.iter().map(|it| &it.name))
             .chain(banks.iter().map(|it| &it.name))
-            .chain(gateways.iter().chain(archives).map(|it| &it.name));
+            .chain(gateways.iter().chain(archives).map(|it| &it.name))
+            .chain(delivery.iter().map(|it| &it.name));
         let mut names = names.collect::<BTreeSet<_>>().into_iter();
         let name = names.next().context("it has no entry")?;
         ensure!(names.next().is_none(), "its entries have different names");
@@ -104,14 +109,13 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn assemble(args: &Assemble) -> Result<Network> {
-    let PublicPart { validators, banks, gateways, archives } = join(&args.parts)?;
+    let PublicPart { validators, banks, gateways, archives, delivery } = join(&args.parts)?;
     let most = Quorum::most_tolerant(validators.len())?;
     let (byzantine, omission) =
         args.byzantine.zip(args.omission).unwrap_or((most.byzantine(), most.omission()));
     let (name, currency) =
         (args.name.clone(), Currency { code: args.currency.clone(), decimals: args.decimals });
     Ok(Network::new(NetworkFile {
-        delivery: Vec::new(),
         name,
         byzantine,
         omission,
@@ -120,6 +124,7 @@ fn assemble(args: &Assemble) -> Result<Network> {
         banks,
         gateways,
         archives,
+        delivery,
         amendments: Vec::new(),
     })?)
 }
@@ -134,12 +139,14 @@ fn join(paths: &[PathBuf]) -> Result<PublicPart> {
         all.banks.extend(part.banks);
         all.gateways.extend(part.gateways);
         all.archives.extend(part.archives);
+        all.delivery.extend(part.delivery);
     }
     all.validators.sort_by_key(|validator| (validator.name.clone(), validator.key));
     all.banks.sort_by_key(|bank| (bank.name.clone(), bank.key));
     for services in [&mut all.gateways, &mut all.archives] {
         services.sort_by_key(|service| (service.name.clone(), service.link_key));
     }
+    all.delivery.sort_by_key(|node| (node.name.clone(), node.link_key));
     Ok(all)
 }
 

@@ -1,4 +1,4 @@
-//! `tallyline validator`, `witness`, `gateway`, `archive` and `bank`: one node, until SIGTERM or Ctrl-C.
+//! `tallyline validator`, `witness`, `gateway`, `archive`, `delivery` and `bank`: one node, until SIGTERM or Ctrl-C.
 
 use std::path::PathBuf;
 
@@ -68,6 +68,11 @@ pub fn gateway(args: Args) -> Result<()> {
 
 pub fn archive(args: Args) -> Result<()> {
     use tallyline_archive::{Config, THREADS, run};
+    serve(THREADS, Config::load(&args.config)?, run)
+}
+
+pub fn delivery(args: Args) -> Result<()> {
+    use tallyline_delivery::{Config, THREADS, run};
     serve(THREADS, Config::load(&args.config)?, run)
 }
 

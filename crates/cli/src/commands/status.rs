@@ -78,15 +78,18 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let banks =
         network.banks().filter_map(|(index, info)| Some(bank(probe, index, info, info.http.as_ref()?)));
-    let rows: [Vec<Row>; 4] = tokio::join!(
+    let delivery = (file.delivery.iter().enumerate())
+        .map(|(index, node)| own_word(probe, Row::new("delivery", index, &node.name), &node.http));
+    let rows: [Vec<Row>; 5] = tokio::join!(
         join_all(network.validators().map(|(index, info)| validator(network, probe, index, info))),
         services("gateway", &file.gateways),
         services("archive", &file.archives),
         join_all(banks),
+        join_all(delivery),
     )
     .into();
 
-    let [sealing, gateways, archives, banks] =
+    let [sealing, gateways, archives, banks, delivering] =
         rows.each_ref().map(|rows| rows.iter().filter(|row| row.ready || row.serving).count());
     let (quorum, validators, listed_banks) = (network.quorum().size(), rows[0].len(), rows[3].len());
     let obstacles = [
@@ -111,8 +114,15 @@ pub async fn run(args: Args) -> Result<()> {
         suspended
             .iter()
             .for_each(|bank| println!("Bank {bank} is suspended, so its accounts cannot pay other banks'."));
-        if archives == 0 {
-            println!("No archive is ready, so tills hear of no payments, and banks credit none.");
+        match (archives, delivering) {
+            (0, 0) => println!("No archive is ready, so tills hear of no payments, and banks credit none."),
+            (0, _) => println!(
+                "No archive is ready, so tills and banks hear only of new payments, and no request expires."
+            ),
+            (_, 0) if !file.delivery.is_empty() => {
+                println!("No delivery node is ready, so every till and bank loads the archives.")
+            }
+            _ => {}
         }
         if banks < listed_banks {
             println!("The customers of a bank that is down can spend only the allowances that they hold.");

@@ -71,6 +71,7 @@ fn the_reference_is_up_to_date() {
         section::<tallyline_witness::Config>("Witness"),
         section::<tallyline_gateway::Config>("Gateway"),
         section::<tallyline_archive::Config>("Archive"),
+        section::<tallyline_delivery::Config>("Delivery node"),
         section::<tallyline_bank::Config>("Bank"),
         section::<tallyline_service::HttpConfig>("The `http` table"),
     ]

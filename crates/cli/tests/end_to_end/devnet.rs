@@ -28,7 +28,7 @@ fn a_devnet_leaves_a_dead_node_to_its_argv_and_resumes_after_a_stop() {
     let dir = folder.path();
     let (mut devnet, nodes) = start(dir);
     let count = |role| nodes.iter().filter(|node| node.id.role == role).count();
-    assert_eq!(Role::ALL.map(count), [6, 6, 1, 2, 2]);
+    assert_eq!(Role::ALL.map(count), [6, 6, 1, 3, 2, 2]);
     assert!(run(dir, "devnet --dir net").expect(1).stderr.contains("already running"));
 
     let gateway = nodes.iter().find(|node| node.id.role == Role::Gateway).unwrap();

@@ -32,6 +32,7 @@ fn separate_banks_form_a_network_from_public_parts() {
             let node = ports.node(role.node(member)).unwrap();
             match role {
                 Role::Bank => format!("--bank {} --one-disk ", node.http_listen),
+                Role::Delivery => format!("--delivery {} ", node.http_listen),
                 _ => format!("--{} {} ", role.name(), node.listen),
             }
         };

@@ -11,6 +11,7 @@ mod checkout;
 mod client;
 mod configuration;
 mod crashes;
+mod delivery;
 mod devnet;
 mod disks;
 mod disputes;

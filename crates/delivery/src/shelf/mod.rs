@@ -103,21 +103,36 @@ pub(crate) struct Reading {
 impl Shelf {
     pub fn new(max_bytes: usize) -> Self {
         let (order, end) = Default::default();
-        Self { run: tallyline_protocol::random::value(), max_bytes, order, end, by_id: Sharded::new(), lists: Sharded::new() }
+        Self {
+            run: tallyline_protocol::random::value(),
+            max_bytes,
+            order,
+            end,
+            by_id: Sharded::new(),
+            lists: Sharded::new(),
+        }
     }
 
     /// Adds the payments of `parcel` that are not held, wakes their streams, and returns how many there were.
-    pub fn add(&self, Parcel { certificates, payments }: Parcel, verified: &VerifiedParcel, now: Instant) -> u64 {
+    pub fn add(
+        &self,
+        Parcel { certificates, payments }: Parcel,
+        verified: &VerifiedParcel,
+        now: Instant,
+    ) -> u64 {
         assert_eq!(payments.len(), verified.payments().len(), "it is this parcel that was verified");
         let (mut order, mut seen) = (self.order.lock(), foldhash::HashSet::default());
-        let keys = verified.iter().map(|(confirmation, payment)| (confirmation.id(), Audience::of(&payment.terms)));
-        let (keys, payments): (Vec<_>, _) = keys.zip(payments).filter(|((id, _), _)| !self.holds(id) && seen.insert(*id)).unzip();
+        let keys =
+            verified.iter().map(|(confirmation, payment)| (confirmation.id(), Audience::of(&payment.terms)));
+        let (keys, payments): (Vec<_>, _) =
+            keys.zip(payments).filter(|((id, _), _)| !self.holds(id) && seen.insert(*id)).unzip();
         let (first, count) = (self.end.load(Ordering::Relaxed), keys.len() as u64);
         if count == 0 {
             return 0;
         }
         let heard = order.parcels.back().map_or(now, |last| last.heard.max(now));
-        let (held, mut woken) = (Arc::new(Held { first, heard, parcel: Parcel { certificates, payments }, keys }), Vec::new());
+        let (held, mut woken) =
+            (Arc::new(Held { first, heard, parcel: Parcel { certificates, payments }, keys }), Vec::new());
         for (index, (id, audiences)) in held.keys.iter().enumerate() {
             self.by_id.lock(id).insert(*id, Item(held.clone(), index));
             for audience in audiences.iter().flatten() {
@@ -158,14 +173,21 @@ impl Shelf {
     /// A page with the first few of these payments that are held, and that the audience gets.
     pub fn fetch(&self, audience: Audience, ids: &[PaymentId]) -> Page {
         let held = ids.iter().filter_map(|id| self.by_id.lock(id).get(id).cloned());
-        let mut items = Vec::from_iter(held.filter(|Item(held, index)| held.keys[*index].1.contains(&Some(audience))));
+        let mut items =
+            Vec::from_iter(held.filter(|Item(held, index)| held.keys[*index].1.contains(&Some(audience))));
         items.sort_by_key(Item::number);
         items.dedup_by_key(|item| item.number());
         fill(items.iter(), 0).0
     }
 
     /// Starts a stream. With no cursor it first names what is [`RECENT`].
-    pub fn read(self: &Arc<Self>, audience: Audience, cursor: Option<Cursor>, only_ids: bool, now: Instant) -> Reading {
+    pub fn read(
+        self: &Arc<Self>,
+        audience: Audience,
+        cursor: Option<Cursor>,
+        only_ids: bool,
+        now: Instant,
+    ) -> Reading {
         let (order, news) = (self.order.lock(), Arc::<Notify>::default());
         self.lists.lock(&audience).entry(audience).or_default().streams.push(news.clone());
         let end = self.end.load(Ordering::Relaxed);
@@ -179,13 +201,19 @@ impl Shelf {
 
     fn drop_oldest(&self, order: &mut Order, now: Instant) {
         let Order { parcels, bytes, dropped } = order;
-        while let Some(held) = parcels.pop_front_if(|held| *bytes > self.max_bytes || held.heard + MAX_AGE < now) {
+        while let Some(held) =
+            parcels.pop_front_if(|held| *bytes > self.max_bytes || held.heard + MAX_AGE < now)
+        {
             (*bytes, *dropped) = (*bytes - held.bytes(), Some(held.heard));
             for (number, (id, audiences)) in (held.first..).zip(&held.keys) {
                 self.by_id.lock(id).remove(id);
                 for audience in audiences.iter().flatten() {
                     self.change_list(*audience, |list| {
-                        assert_eq!(list.items.pop_front().map(|item| item.number()), Some(number), "lists are in order");
+                        assert_eq!(
+                            list.items.pop_front().map(|item| item.number()),
+                            Some(number),
+                            "lists are in order"
+                        );
                         list.dropped_to = number + 1;
                     });
                 }
@@ -196,7 +224,9 @@ impl Shelf {
     /// Changes a list that exists, and removes it if that leaves it unused.
     fn change_list(&self, audience: Audience, change: impl FnOnce(&mut List)) {
         let mut lists = self.lists.lock(&audience);
-        let Entry::Occupied(mut list) = lists.entry(audience) else { panic!("a list stays while it is in use") };
+        let Entry::Occupied(mut list) = lists.entry(audience) else {
+            panic!("a list stays while it is in use")
+        };
         change(list.get_mut());
         if list.get().items.is_empty() && list.get().streams.is_empty() {
             list.remove();
@@ -250,7 +280,8 @@ impl Reading {
 
 impl Drop for Reading {
     fn drop(&mut self) {
-        self.shelf.change_list(self.audience, |list| list.streams.retain(|news| !Arc::ptr_eq(news, &self.news)));
+        self.shelf
+            .change_list(self.audience, |list| list.streams.retain(|news| !Arc::ptr_eq(news, &self.news)));
     }
 }
 
@@ -288,7 +319,9 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let number = |digits| u64::from_str_radix(digits, 16).ok();
-        let cursor = text.split_once('-').and_then(|(run, next)| Some(Self { run: number(run)?, next: number(next)? }));
+        let cursor = text
+            .split_once('-')
+            .and_then(|(run, next)| Some(Self { run: number(run)?, next: number(next)? }));
         cursor.ok_or("no delivery node gave it")
     }
 }

@@ -102,6 +102,9 @@ pub struct NetworkOptions {
     /// How many archives [default: 3]
     #[arg(long)]
     archives: Option<u16>,
+    /// How many delivery nodes [default: 0]
+    #[arg(long)]
+    deliveries: Option<u16>,
     /// How many banks run their service; the fleet's other banks have only a key [default: 0]
     #[arg(long)]
     banks: Option<u16>,
@@ -165,6 +168,7 @@ impl NetworkOptions {
             validators: self.validators.into(),
             gateways: count(self.gateways, Role::Gateway, 2),
             archives: count(self.archives, Role::Archive, 3),
+            delivery: count(self.deliveries, Role::Delivery, 0),
             banks,
             key_only_banks: BANKS.saturating_sub(banks),
             tuning,

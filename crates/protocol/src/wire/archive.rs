@@ -11,6 +11,7 @@ use crate::file::ProofFile;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::lost::LossNotice;
 use crate::network::MAX_VALIDATORS;
+use crate::parcel::Parcel;
 use crate::receipt::{Endorsement, Receipt};
 use crate::seal::{Record, Seal};
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
@@ -24,7 +25,7 @@ pub const MAX_IMPORTED: usize = 16;
 /// No frame holds more bundles, even of one payment each.
 const MAX_BODIES: usize = 8192;
 
-/// From a starting validator, a reader, an auditor or another archive.
+/// From a starting validator, a reader, an auditor, a delivery node or another archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToArchive {
     /// Asks for the newest seal that the archive holds of this validator.
@@ -45,6 +46,15 @@ pub enum ToArchive {
     FirstHeld(Vec<Sequence>),
     /// Asks for one [`FromArchive::Deaths`], about at most [`MAX_RECEIPT_REQUESTS`] payments.
     Deaths(Vec<PaymentId>),
+    /// Asks for one [`FromArchive::Confirmed`].
+    Confirmed {
+        /// That of the last answer.
+        cursor: String,
+        /// If the cursor is empty, the list starts with the payments that were issued at about this time.
+        since: Timestamp,
+    },
+    /// Asks for one [`FromArchive::Parcels`], about at most [`MAX_RECEIPT_REQUESTS`] payments.
+    Parcels(Vec<PaymentId>),
 }
 
 /// From an archive, which may lie.
@@ -84,4 +94,17 @@ pub enum FromArchive {
     FirstHeld(Vec<Option<Sequence>>),
     /// Proofs of death for some of the payments asked for: by the bundle where noes suffice, and singly where rivals are needed.
     Deaths(DeathBatch, Vec<DeathProof>),
+    /// The next payments that the archive has confirmed, in its own order.
+    Confirmed {
+        /// Their ids.
+        ids: Vec<PaymentId>,
+        /// The median of their times of issue.
+        issued_at: Timestamp,
+        /// Where the next list starts.
+        cursor: String,
+        /// Whether that one is ready now.
+        more: bool,
+    },
+    /// Receipts for the first few of the payments asked for that are confirmed. This frame may take 4 MiB.
+    Parcels(Vec<Parcel>),
 }

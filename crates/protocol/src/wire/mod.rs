@@ -13,7 +13,7 @@ pub use validator::{
     PlacesFound, PlacesWanted, Refusal, STRANGER_CREDIT, Start, ToValidator,
 };
 
-pub use crate::encoding::{DecodeError, decode, decode_canonical, encode};
+pub use crate::encoding::{DecodeError, decode, decode_canonical, encode, encode_frame};
 
 /// No frame on a public link is longer than this.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;

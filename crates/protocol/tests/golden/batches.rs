@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 use tallyline_protocol::{
-    BatchEntry, BatchPlace, Bundle, Certificate, DeathBatch, ProofError, ProofFile, ReceiptBatch, Stamp,
-    Verdict,
+    BatchEntry, BatchPlace, Bundle, Certificate, DeathBatch, Parcel, ParcelError, ProofError, ProofFile,
+    ReceiptBatch, Stamp, Verdict,
 };
 
 use crate::{SAMPLE, at, bundle_with, code, encoded, network, pin, stamp_in, verdict};
@@ -72,4 +72,52 @@ fn batches() {
         ]);
     }
     pin("batches.jsonl", &cases);
+}
+
+#[test]
+fn parcels() {
+    let first = &stamp_in(&bundle(), 0, &[2, 3], &[]);
+    let second = &stamp_in(&bundle(), 1, &[2, 3], &[(0, 10), (1, 20)]);
+    let parcel = |positions: &[usize], stamps: &[_]| {
+        Parcel::new(
+            &batch(positions, stamps),
+            &Vec::from_iter(positions.iter().map(|&at| bundle().payments()[at])),
+        )
+    };
+    let spoiled = |encoded: &mut bytes::Bytes, at: usize| {
+        let mut copy = encoded.to_vec();
+        copy[at] ^= 1;
+        *encoded = copy.into();
+    };
+    let quorum = [(0..9, first)];
+    let [mut false_vote, mut false_signature, mut other_place] = [(); 3].map(|()| parcel(&[0], &quorum));
+    let (last_vote, last_hash) = (false_vote.certificates.len() - 9, other_place.payments[0].len() - 1);
+    spoiled(&mut false_vote.certificates, last_vote);
+    spoiled(&mut other_place.payments[0], last_hash);
+    spoiled(
+        &mut false_signature.payments[0],
+        tallyline_protocol::wire::encode(&bundle().payments()[0]).len() - 9,
+    );
+    let cases = [
+        ("round 0", true, parcel(&[0, 1], &quorum)),
+        ("round 1 beside votes of round 0", true, parcel(&[0, 1], &[(0..5, first), (2..11, second)])),
+        ("a quorum of two rounds", false, parcel(&[0], &[(0..5, first), (5..9, second)])),
+        ("a validator twice", false, parcel(&[0], &[(0..8, first), (7..8, first)])),
+        ("a payment that the votes leave out", false, parcel(&[0, 2], &quorum)),
+        ("a false vote", false, false_vote),
+        ("a false signature of the payer", false, false_signature),
+        ("a place in another bundle", false, other_place),
+    ];
+    let case = |(name, holds, parcel): (&str, bool, Parcel)| {
+        let expect = match parcel.verify(network()) {
+            Ok(all) => (0..all.payments().len())
+                .map(|at| verdict(&ProofFile::Receipt(all.receipt(network().quorum(), at))))
+                .collect(),
+            Err(ParcelError::Proof(error)) => json!({"error": code(error)}),
+            Err(error) => panic!("{name}: {error}"),
+        };
+        assert_eq!(expect.is_array(), holds, "{name}");
+        json!({"name": name, "bytes": encoded(&parcel), "expect": expect})
+    };
+    pin("parcels.jsonl", &cases.map(case));
 }

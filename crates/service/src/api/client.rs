@@ -22,6 +22,9 @@ pub enum CallError {
     /// The node could not be reached, or was too slow.
     #[error("{0}; retry later")]
     Unreachable(#[from] reqwest::Error),
+    /// A stream has ended, or has brought nothing for too long.
+    #[error("the server has stopped answering; retry later")]
+    Silent,
     /// Something in front of the node answered for it, as a proxy does while the node is down.
     #[error("a proxy or another server answered {0} in the node's place; retry later")]
     Intercepted(StatusCode),
@@ -37,7 +40,7 @@ impl CallError {
         let status = match self {
             Self::Refused(problem) => problem.status,
             Self::Intercepted(status) => status.as_u16(),
-            Self::Unreachable(_) | Self::Malformed(_) => return false,
+            Self::Unreachable(_) | Self::Silent | Self::Malformed(_) => return false,
         };
         [StatusCode::BAD_REQUEST, StatusCode::URI_TOO_LONG, StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE]
             .iter()

@@ -20,7 +20,8 @@ use reqwest::header::CONNECTION;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
-    Account, BankIndex, DeliveryInfo, Network, OpenParcel, Parcel, ParcelError, PaymentId, Terms, VerifiedParcel, wire,
+    Account, BankIndex, DeliveryInfo, Network, OpenParcel, Parcel, ParcelError, PaymentId, Terms,
+    VerifiedParcel, wire,
 };
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -180,7 +181,10 @@ impl IntoResponse for Page {
 pub fn wanted(body: &[u8]) -> Result<Vec<PaymentId>, Problem> {
     match body.as_chunks() {
         (ids, []) if ids.len() <= MAX_WANTED => Ok(ids.iter().copied().map(PaymentId).collect()),
-        _ => Err(Problem::bad_request("malformed", format!("send up to {MAX_WANTED} ids of 32 bytes each, end to end"))),
+        _ => Err(Problem::bad_request(
+            "malformed",
+            format!("send up to {MAX_WANTED} ids of 32 bytes each, end to end"),
+        )),
     }
 }
 
@@ -239,7 +243,8 @@ impl PageDecoder {
 
     /// The next whole page. After an error the stream is of no more use.
     pub fn poll_page(&mut self) -> Result<Option<Page>, CallError> {
-        let length = |start: &[u8]| start.first_chunk().map(|length| 4 + u32::from_be_bytes(*length) as usize);
+        let length =
+            |start: &[u8]| start.first_chunk().map(|length| 4 + u32::from_be_bytes(*length) as usize);
         while !self.unread.is_empty() {
             let start = if self.partial.is_empty() { &self.unread[..] } else { &self.partial };
             let length = length(start);
@@ -259,9 +264,11 @@ impl PageDecoder {
     }
 
     fn decode(bytes: &[u8]) -> Result<Page, CallError> {
-        let page: Page = wire::decode(bytes).map_err(|error| CallError::Malformed(format!("a page: {error}")))?;
+        let page: Page =
+            wire::decode(bytes).map_err(|error| CallError::Malformed(format!("a page: {error}")))?;
         let fits = page.cursor.len() <= MAX_CURSOR_BYTES && page.ids.len() <= MAX_WANTED;
-        fits.then_some(page).ok_or_else(|| CallError::Malformed("a page's cursor or list of ids is too long".to_owned()))
+        fits.then_some(page)
+            .ok_or_else(|| CallError::Malformed("a page's cursor or list of ids is too long".to_owned()))
     }
 }
 

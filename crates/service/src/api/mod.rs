@@ -3,6 +3,7 @@
 pub mod archive;
 pub mod bank;
 pub mod client;
+pub mod delivery;
 pub mod gateway;
 pub mod text;
 

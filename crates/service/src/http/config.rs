@@ -21,7 +21,7 @@ pub struct HttpConfig {
     /// The most requests a second from one address; 0 for no limit. `/ready` and `/metrics` are not counted.
     #[serde(default = "requests_per_second")]
     pub requests_per_second: u32,
-    /// The most open connections, of which one remote address gets a quarter. It is at most half the limit on open files.
+    /// The most open connections, of which one remote address gets a quarter. It is at most half the limit on open files, or at a delivery node nine tenths.
     #[serde(default = "max_connections")]
     pub max_connections: usize,
     /// The origins whose pages may call the API: `"*"` for any, or an empty list for none.

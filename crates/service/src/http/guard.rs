@@ -20,6 +20,7 @@ use tower_http::cors::{AllowOrigin, CorsLayer};
 use super::rate::RateLimit;
 use super::waiting::AwaitedBody;
 use super::{HttpConfig, Problem};
+use crate::api::delivery::PAGES;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 pub(super) const MAX_BODY_BYTES: usize = 256 << 10;
@@ -78,7 +79,7 @@ impl Guard {
 /// Unless told otherwise, a proxy holds events back until it has a buffer's worth to pass on or to compress.
 fn streams_unbuffered(mut response: Response) -> Response {
     let headers = response.headers_mut();
-    if headers.get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
+    if headers.get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream" || value == PAGES) {
         headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
         headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-transform"));
     }

@@ -37,6 +37,7 @@ pub struct Server {
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     max_body_bytes: usize,
+    slots: fn(usize) -> Slots,
 }
 
 impl Server {
@@ -45,12 +46,17 @@ impl Server {
         let tls = config.tls.as_ref().map(acceptor).transpose().map_err(io::Error::other)?;
         let listener = tcp::listen(config.listen)?;
         config.listen = listener.local_addr()?;
-        Ok(Self { config, listener, tls, max_body_bytes: MAX_BODY_BYTES })
+        Ok(Self { config, listener, tls, max_body_bytes: MAX_BODY_BYTES, slots: Slots::new })
     }
 
     /// For a node that has a route whose requests may be longer than the usual limit.
     pub fn allowing_bodies_of(self, bytes: usize) -> Self {
         Self { max_body_bytes: self.max_body_bytes.max(bytes), ..self }
+    }
+
+    /// For a node with no disk and few links, whose clients may have nearly all of its descriptors.
+    pub fn keeping_no_files(self) -> Self {
+        Self { slots: Slots::in_most_descriptors, ..self }
     }
 
     /// The address in use.
@@ -61,7 +67,7 @@ impl Server {
     /// Serves `routes` until `shutdown`. Handlers may extract `ConnectInfo<SocketAddr>`.
     pub async fn serve(self, routes: Router, shutdown: Shutdown) -> io::Result<()> {
         let guard = Arc::new(Guard::new(routes, &self.config, self.max_body_bytes)?);
-        let slots = Slots::new(self.config.max_connections);
+        let slots = (self.slots)(self.config.max_connections);
         let mut connections = JoinSet::new();
         while let Some(accepted) = shutdown.until(self.listener.accept()).await {
             while connections.try_join_next().is_some() {}

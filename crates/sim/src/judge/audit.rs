@@ -106,7 +106,11 @@ impl Judge {
                 )
             }
             // Only another archive asks these.
-            ToArchive::Imported(_) | ToArchive::FirstHeld(_) | ToArchive::Deaths(_) => return Vec::new(),
+            ToArchive::Imported(_)
+            | ToArchive::FirstHeld(_)
+            | ToArchive::Deaths(_)
+            | ToArchive::Confirmed { .. }
+            | ToArchive::Parcels(_) => return Vec::new(),
             ToArchive::Heads | ToArchive::NewestSeal(_) => {
                 return vec![FromArchive::Heads(self.archived_heads())];
             }

@@ -51,9 +51,12 @@ impl HeardIds {
             return false;
         }
         let is_spent = |it: &Standing| {
-            (it.listed_by == self.all_archives && it.listed_at + AFTER_LISTING < now) || it.heard_at + MAX_AGE < now
+            (it.listed_by == self.all_archives && it.listed_at + AFTER_LISTING < now)
+                || it.heard_at + MAX_AGE < now
         };
-        while let Some(oldest) = self.order.pop_front_if(|id| self.ids.len() >= MAX_IDS || is_spent(&self.ids[id])) {
+        while let Some(oldest) =
+            self.order.pop_front_if(|id| self.ids.len() >= MAX_IDS || is_spent(&self.ids[id]))
+        {
             self.ids.remove(&oldest);
         }
         self.ids.insert(id, Standing { heard_at: now, listed_at: now, listed_by: 0 });
@@ -63,7 +66,9 @@ impl HeardIds {
 
     pub fn handle_listed(&mut self, archive: usize, ids: &[PaymentId], now: Instant) {
         for id in ids {
-            self.ids.entry(*id).and_modify(|it| (it.listed_at, it.listed_by) = (now, it.listed_by | bit(archive)));
+            self.ids
+                .entry(*id)
+                .and_modify(|it| (it.listed_at, it.listed_by) = (now, it.listed_by | bit(archive)));
         }
     }
 }

@@ -69,7 +69,7 @@ pub struct Watch {
 
 /// Tells which payments the archives have listed, and so have no need to be handed.
 #[derive(Clone)]
-pub(crate) struct Listed(Arc<Shared>);
+pub struct Listed(Arc<Shared>);
 
 /// What the streams of one watch have in common.
 struct Shared {
@@ -157,7 +157,8 @@ impl Watch {
         async move { drop(roles.wait_for(Roles::is_caught_up).await) }
     }
 
-    pub(crate) fn listed(&self) -> Listed {
+    /// What the archives have listed of its payments.
+    pub fn listed(&self) -> Listed {
         Listed(self.shared.clone())
     }
 }

@@ -68,7 +68,9 @@ impl Roles {
     }
 
     pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
-        (0..self.nodes.sources.len()).map(Seat::Node).chain((0..self.archives.sources.len()).map(Seat::Archive))
+        (0..self.nodes.sources.len())
+            .map(Seat::Node)
+            .chain((0..self.archives.sources.len()).map(Seat::Archive))
     }
 
     /// The source that is asked for proofs.

@@ -50,9 +50,11 @@ pub(super) async fn follow_nodes(shared: Arc<Shared>, lane: usize) {
 /// Reads one archive to its end now and then, and without a break while the delivery nodes are not enough.
 pub(super) async fn follow_archive(shared: Arc<Shared>, index: usize, mut cursor: Option<String>) {
     cursor.take_if(|saved| saved.len() > MAX_CURSOR_BYTES);
-    let (url, mut roles) = (&shared.watcher.checker.network.file().archives[index].http, shared.roles.subscribe());
+    let (url, mut roles) =
+        (&shared.watcher.checker.network.file().archives[index].http, shared.roles.subscribe());
     // Tills that start together must not come back together.
-    let (mut rest, mut retry_after, mut backoff) = (random::within(PROMISED..VISIT_EVERY), Duration::ZERO, Backoff::new());
+    let (mut rest, mut retry_after, mut backoff) =
+        (random::within(PROMISED..VISIT_EVERY), Duration::ZERO, Backoff::new());
     loop {
         let (summons, began) = (roles.borrow().summons, Instant::now());
         let mut stream = Stream::new(&shared, Seat::Archive(index), url, &mut cursor);

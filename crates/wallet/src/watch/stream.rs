@@ -48,7 +48,16 @@ struct Waiting {
 impl<'a> Stream<'a> {
     pub fn new(shared: &'a Shared, seat: Seat, url: &'a str, cursor: &'a mut Option<String>) -> Self {
         let source = Source { http: &shared.watcher.http, url, audience: shared.audience };
-        Self { shared, seat, source, cursor, opened_at: Instant::now(), state: State::Closed, has_answered: false, brought: 0 }
+        Self {
+            shared,
+            seat,
+            source,
+            cursor,
+            opened_at: Instant::now(),
+            state: State::Closed,
+            has_answered: false,
+            brought: 0,
+        }
     }
 
     pub async fn follow(&mut self) -> Result<Ending, CallError> {
@@ -76,7 +85,9 @@ impl<'a> Stream<'a> {
         let (mut waiting, mut end) = (VecDeque::<Waiting>::new(), None);
         loop {
             // Pages go on being read while one waits. Otherwise a lead that is a little late with each could be ever later.
-            while let Some(page) = waiting.pop_front_if(|page| page.due <= Instant::now() || self.lacking(&page.ids).is_empty()) {
+            while let Some(page) =
+                waiting.pop_front_if(|page| page.due <= Instant::now() || self.lacking(&page.ids).is_empty())
+            {
                 end = (!page.more || page.ids.is_empty()).then_some(Ending::Read { is_whole: !page.more });
                 self.pass(page).await?;
             }
@@ -99,7 +110,10 @@ impl<'a> Stream<'a> {
         }
     }
 
-    async fn receive(&mut self, Page { parcels, mut ids, cursor, more, gap }: Page) -> Result<Waiting, CallError> {
+    async fn receive(
+        &mut self,
+        Page { parcels, mut ids, cursor, more, gap }: Page,
+    ) -> Result<Waiting, CallError> {
         let grace = if self.shared.roles.borrow().another_proves(self.seat) { GRACE } else { Duration::ZERO };
         let due = Instant::now() + grace;
         ids.extend(self.take(&parcels).await?);
@@ -159,7 +173,9 @@ impl<'a> Stream<'a> {
         let (checker, mut ids, mut opened) = (self.shared.watcher.checker.clone(), Vec::new(), Vec::new());
         for parcel in parcels {
             let mut parcel = parcel.open(&checker.network)?;
-            if let Some((id, _)) = parcel.payments().find(|(_, payment)| !self.shared.audience.gets(&payment.terms)) {
+            if let Some((id, _)) =
+                parcel.payments().find(|(_, payment)| !self.shared.audience.gets(&payment.terms))
+            {
                 return Err(CallError::Malformed(format!("{id} is not a payment to this account")));
             }
             ids.extend(parcel.payments().map(|(id, _)| id));

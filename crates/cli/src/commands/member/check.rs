@@ -62,6 +62,7 @@ pub fn run(args: Args) -> Result<()> {
         check("witness.toml", |check| check.witness()),
         check("gateway.toml", |check| check.gateway()),
         check("archive.toml", |check| check.archive()),
+        check("delivery.toml", |check| check.delivery()),
         check("bank.toml", |check| check.bank()),
         check(PUBLIC_PART, |check| check.public_part()),
     ];
@@ -138,6 +139,16 @@ impl FileCheck<'_> {
         self.service("archive", &self.network.file().archives, key, config.listen, &config.http)
     }
 
+    fn delivery(&mut self) -> Result<String> {
+        let config = tallyline_delivery::Config::load(&self.path)?;
+        let key = self.keys(&config.network, &config.keys, &config.http)?.link.public();
+        let (index, listed) =
+            (self.network.file().delivery.iter().enumerate().find(|(_, node)| node.link_key == key))
+                .context("no delivery node in the network file has its link key")?;
+        self.compare_ports(config.http.listen, &listed.http);
+        Ok(format!("delivery node {index}, at {}", listed.http))
+    }
+
     fn bank(&mut self) -> Result<String> {
         let config = tallyline_bank::Config::load(&self.path)?;
         let key = self.keys(&config.network, &config.keys, &config.http)?.signing.public();
@@ -171,12 +182,14 @@ impl FileCheck<'_> {
         (part.validators.iter_mut().flat_map(|validator| &mut validator.http))
             .chain(part.banks.iter_mut().flat_map(|bank| &mut bank.http))
             .chain(part.gateways.iter_mut().chain(&mut part.archives).map(|service| &mut service.http))
+            .chain(part.delivery.iter_mut().map(|node| &mut node.http))
             .for_each(|url| url.truncate(url.trim_end_matches('/').len()));
         for (role, unchanged) in [
             ("validator", part.validators.iter().all(|entry| file.validators.contains(entry))),
             ("bank", part.banks.iter().all(|entry| self.network.banks().any(|(_, bank)| bank == entry))),
             ("gateway", part.gateways.iter().all(|entry| file.gateways.contains(entry))),
             ("archive", part.archives.iter().all(|entry| file.archives.contains(entry))),
+            ("delivery node", part.delivery.iter().all(|entry| file.delivery.contains(entry))),
         ] {
             ensure!(unchanged, "the network file lacks or has changed the entry of this member's {role}");
         }

@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tallyline_protocol::{BankInfo, PublicKey, SecretKey, ServiceInfo, ValidatorInfo};
+use tallyline_protocol::{BankInfo, DeliveryInfo, PublicKey, SecretKey, ServiceInfo, ValidatorInfo};
 use tallyline_service::{NodeConfig, NodeKeys, config, create_private, load_network, write_atomic};
 use tallyline_store::create_folder_durably;
 use toml::{Table, toml};
@@ -17,6 +17,7 @@ use crate::commands::network::PublicPart;
 use crate::exit::Usage;
 
 const BANK_PORT: u16 = 7501;
+const DELIVERY_PORT: u16 = 7601;
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("roles").required(true).multiple(true)))]
@@ -28,7 +29,7 @@ const BANK_PORT: u16 = 7501;
       --mirror /var/lib/tallyline/bank-mirror
 
 Each HOST is where others reach that node, and may end in :PORT. A node serves HTTP on the port after that one, except
-for a bank, which has nothing else. Run it again, with --overwrite, to add a role or to move a node. Keys are always kept:
+for a bank and a delivery node, which have nothing else. Run it again, with --overwrite, to add a role or to move a node. Keys are always kept:
 for a role whose key has moved to another machine, it publishes the same public key, and writes no config.")]
 pub struct Args {
     /// The folder for the keys and configs
@@ -49,6 +50,9 @@ pub struct Args {
     /// Run an archive here [port: 7400]
     #[arg(long, value_name = "HOST", group = "roles")]
     archive: Option<Host>,
+    /// Run a delivery node here [port: 7601]
+    #[arg(long, value_name = "HOST", group = "roles")]
+    delivery: Option<Host>,
     /// Run a bank's service here [port: 7501]
     #[arg(long, value_name = "HOST", group = "roles", requires = "second_copy")]
     bank: Option<Host>,
@@ -112,6 +116,9 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(host) = &args.archive {
         member.part.archives = vec![member.add_service("archive", host, 7400)?];
     }
+    if let Some(host) = &args.delivery {
+        member.add_delivery(host)?;
+    }
     if let Some(host) = &args.bank {
         member.add_bank(host)?;
     }
@@ -145,6 +152,7 @@ fn published(args: &Args) -> Result<PublicPart> {
         part.banks.extend(network.banks().map(|(_, it)| it).filter(|it| it.name == *name).cloned());
         part.gateways.extend(file.gateways.iter().filter(|it| it.name == *name).cloned());
         part.archives.extend(file.archives.iter().filter(|it| it.name == *name).cloned());
+        part.delivery.extend(file.delivery.iter().filter(|it| it.name == *name).cloned());
     }
     Ok(part)
 }
@@ -253,6 +261,16 @@ impl Member<'_> {
             },
         );
         Ok(ServiceInfo { name: self.args.name.clone(), link_key, address: host.address(port), http })
+    }
+
+    fn add_delivery(&mut self, host: &Host) -> Result<()> {
+        let published = self.published.delivery.first().map(|it| it.link_key);
+        let link_key = self.public_keys("delivery", published, |keys| keys.link.public())?;
+        let (mut table, http) = self.public_http(host, host.port.unwrap_or(DELIVERY_PORT));
+        table.extend(toml! { max_connections = 65_536 });
+        self.configure("delivery", toml! { http = table });
+        self.part.delivery.push(DeliveryInfo { name: self.args.name.clone(), link_key, http });
+        Ok(())
     }
 
     fn add_bank(&mut self, host: &Host) -> Result<()> {

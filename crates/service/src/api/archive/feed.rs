@@ -8,8 +8,8 @@ use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use tallyline_protocol::wire::DecodeError;
 use tallyline_protocol::{
-    Confirmation, Extract, FileError, Network, Payment, ProofError, ProofFile, Timestamp, Void, VoidVotes,
-    wire,
+    Confirmation, Extract, FileError, Network, Payment, PaymentId, ProofError, ProofFile, Timestamp, Void,
+    VoidVotes, wire,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -30,6 +30,10 @@ pub struct FeedQuery {
     /// How long to wait if there is nothing new: 10,000 unless told, and never over 25,000.
     #[param(format = "uint32", maximum = 4294967295u32)]
     pub wait_ms: Option<u32>,
+    /// Whether the feed should only name its payments, for a bank that has their proofs from a delivery node. Exceptions always
+    /// come whole.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ids: bool,
 }
 
 /// Confirmed payments to a bank's accounts, and votes for void payments from them.
@@ -53,6 +57,9 @@ pub struct FeedPage {
     /// Votes for dead payments and unconfirmed cancels, in their wire encoding. One that gains votes comes again.
     #[serde(deserialize_with = "bounded")]
     pub void: Vec<Base64>,
+    /// If only ids were asked for: a list of each payment's time of issue and id, in its wire encoding.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named: Option<Base64>,
 }
 
 /// What a [`FeedPage`] proves. A lying archive may still repeat or omit payments, or give another bank's.
@@ -79,6 +86,11 @@ pub enum FeedError {
 }
 
 impl FeedPage {
+    /// The payments that it only names.
+    pub fn names(&self) -> Result<Vec<(Timestamp, PaymentId)>, DecodeError> {
+        self.named.as_ref().map_or(Ok(Vec::new()), |named| wire::decode(&named.0))
+    }
+
     /// Checks every item of the page, and fails if any does.
     pub fn verify(&self, network: &Network) -> Result<Feed, FeedError> {
         let (feed, errors) = self.verify_each(network);

@@ -15,6 +15,7 @@
 //! | `POST /v1/releases` | [`Proof`] → [`Filed`], once it is durable |
 //! | `GET /v1/expiry` | [`ExpiryQuery`] → [`RequestState`] |
 //! | `GET /v1/accounts/{account}/incoming` | [`CursorQuery`] → server-sent `payment` events, each an [`Incoming`] |
+//! | `GET`, `POST /v1/accounts/{account}/receipts`; `POST /v1/banks/{bank}/receipts` | See [`super::delivery`] |
 //! | `GET /v1/banks/{bank}/feed`, `…/exceptions` | [`FeedQuery`] → [`FeedPage`] |
 //! | `GET /v1/bundles/{root}` | [`BundleBody`] |
 //! | `GET /v1/validators/{index}/log` | [`LogQuery`] → [`LogPage`] |

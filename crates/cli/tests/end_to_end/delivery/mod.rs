@@ -1,0 +1,328 @@
+//! Delivery nodes that die, stall, hide and lie, while payments keep coming. Each payment must reach its payee once.
+
+mod front;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use tallyline_devnet::{Plan, Probe, Role};
+use tallyline_protocol::{
+    Account, Allowance, Network, NetworkFile, PROMISED, Payment, PaymentId, Round, Terms, sample,
+};
+use tallyline_service::api::client;
+use tallyline_service::api::delivery::{Audience, Source, StreamQuery};
+use tallyline_wallet::{Cursors, Watcher};
+use tokio::runtime::Runtime;
+
+use self::front::{Conduct, Front};
+use crate::client::payer;
+use crate::program::eventually;
+use crate::rig::Rig;
+
+/// A network, and one shop that is paid.
+struct Scene {
+    /// Runs the payee's side, whatever the test's own thread waits for.
+    payee: Runtime,
+    rig: Rig,
+    shop: Account,
+    offset: u64,
+}
+
+/// What one watch has yielded, and when.
+#[derive(Clone, Default)]
+struct Record(Arc<Mutex<Vec<(PaymentId, Instant)>>>);
+
+/// When each payer had its receipt.
+type Paid = BTreeMap<PaymentId, Instant>;
+
+impl Scene {
+    fn new(delivery: usize) -> Self {
+        Self::of(Plan { delivery, banks: 0, key_only_banks: 2, ..Plan::default() })
+    }
+
+    fn of(plan: Plan) -> Self {
+        let rig = Rig::start(&plan);
+        let payee =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let scene = Self { payee, shop: rig.terms(0, 1).payee, rig, offset: 0 };
+        (0..plan.delivery).for_each(|node| scene.wait_for_gateways(node));
+        scene
+    }
+
+    fn wait_for_gateways(&self, node: usize) {
+        eventually("the node hears both gateways", || {
+            (self.metric(Role::Delivery, node, "delivery_gateways") == 2).then_some(())
+        });
+    }
+
+    fn file(&self) -> NetworkFile {
+        self.rig.devnet.network().file().clone()
+    }
+
+    fn metric(&self, role: Role, index: usize, name: &str) -> u64 {
+        let text = self
+            .rig
+            .runtime
+            .block_on(Probe::new().metrics(&self.rig.node(role.node(index)).http))
+            .unwrap_or_default();
+        text.lines()
+            .find_map(|line| line.strip_prefix(&format!("tallyline_{name} "))?.parse().ok())
+            .unwrap_or(0)
+    }
+
+    /// Puts a front before each of these URLs.
+    fn intercept<'a>(&self, urls: impl Iterator<Item = &'a mut String>) -> Vec<Arc<Front>> {
+        let intercept = |url: &mut String| {
+            let front = self.payee.block_on(Front::start(url));
+            url.clone_from(&front.url);
+            front
+        };
+        urls.map(intercept).collect()
+    }
+
+    /// A network file whose archives show nothing, so that whatever arrives has come by a delivery node.
+    fn with_blind_archives(&self) -> NetworkFile {
+        let mut file = self.file();
+        self.intercept(file.archives.iter_mut().map(|it| &mut it.http))
+            .iter()
+            .for_each(|it| it.behave(Conduct::Hides));
+        file
+    }
+
+    /// The nodes' indexes, in the order in which the shop uses them.
+    fn order(&self, file: &NetworkFile) -> Vec<usize> {
+        let network = Network::new(file.clone()).unwrap();
+        let index = |node| file.delivery.iter().position(|it| it == node).unwrap();
+        Audience::Account(self.shop).nodes(&network).into_iter().map(index).collect()
+    }
+
+    fn watch(&self, file: &NetworkFile) -> Record {
+        let (record, _entered) = (Record::default(), self.payee.enter());
+        let mut watch = Watcher::new(Network::new(file.clone()).unwrap().into())
+            .unwrap()
+            .watch(self.shop, Cursors::new());
+        let (caught_up, heard) = (watch.caught_up(), record.0.clone());
+        self.payee.spawn(async move {
+            loop {
+                let parcel = watch.next_payments().await;
+                heard.lock().unwrap().extend(parcel.iter().map(|(it, _)| (it.id(), Instant::now())));
+            }
+        });
+        self.payee.block_on(caught_up);
+        record
+    }
+
+    fn payment(&mut self) -> Payment {
+        self.offset += 1;
+        Terms { payee: self.shop, ..self.rig.terms(self.offset - 1, 1) }
+            .sign(self.rig.devnet.network(), &payer())
+    }
+
+    /// Pays the shop in bursts of four, through both gateways.
+    fn pay(&mut self, bursts: usize) -> Paid {
+        let mut paid = Paid::new();
+        for burst in 0..bursts {
+            let payments = [(); 4].map(|()| self.payment());
+            let post = async |payment| loop {
+                if let Ok(confirmation) = self.rig.post(burst % 2, payment).await {
+                    break (confirmation.id(), Instant::now());
+                }
+            };
+            paid.extend(self.rig.runtime.block_on(join_all(payments.iter().map(&post))));
+        }
+        paid
+    }
+
+    /// Sends the validators full bundles of payments to the shop, each from a payer of its own.
+    fn flood(&self, count: u64) {
+        let (network, bank) =
+            (self.rig.devnet.network(), self.rig.devnet.keys(Role::Bank.node(0)).unwrap().signing);
+        let template = Terms { payee: self.shop, ..self.rig.terms(0, 1) };
+        let payment = |number| {
+            let key = sample::key(1, "payer", number);
+            let payer = Account { key: key.public(), ..template.payer };
+            let allowance = Allowance::issue(network, &bank, &payer, template.range().end);
+            Terms { payer, allowance, ..template }.sign(network, &key)
+        };
+        for bundle in Vec::from_iter((0..count).map(payment)).chunks(1000) {
+            (0..6).for_each(|validator| drop(self.rig.offer(validator, bundle).unwrap()));
+        }
+    }
+}
+
+impl Record {
+    /// Waits for these payments, and returns how long after its payer the slowest came. No payment may have come twice.
+    #[track_caller]
+    fn has(&self, paid: &Paid) -> Duration {
+        eventually("the shop has every payment", || {
+            let heard = self.0.lock().unwrap();
+            let once = BTreeMap::from_iter(heard.iter().copied());
+            assert_eq!(once.len(), heard.len(), "a payment came twice");
+            paid.iter()
+                .map(|(id, at)| Some(once.get(id)?.duration_since(*at)))
+                .try_fold(Duration::ZERO, |most, it| Some(most.max(it?)))
+        })
+    }
+
+    #[track_caller]
+    fn has_in_time(&self, paid: &Paid, when: &str) {
+        let delay = self.has(paid);
+        assert!(delay < PROMISED, "a payment took {delay:?} longer than its payer's receipt {when}");
+    }
+}
+
+#[test]
+fn proofs_come_once_from_one_node_and_the_archives_give_none() {
+    let mut scene = Scene::new(3);
+    let mut file = scene.file();
+    let archives = scene.intercept(file.archives.iter_mut().map(|it| &mut it.http));
+    let (record, order) = (scene.watch(&file), scene.order(&file));
+    record.has(&scene.pay(25));
+    let sent =
+        |rank: usize, what| scene.metric(Role::Delivery, order[rank], &format!("delivery_{what}_sent_total"));
+    eventually("the second node has named them", || (sent(0, "ids") + sent(1, "ids") >= 100).then_some(()));
+    // On a busy machine the first node can be late with a few, which then come twice.
+    assert!((100..150).contains(&(sent(0, "receipts") + sent(1, "receipts"))));
+    assert_eq!(sent(2, "receipts") + sent(2, "ids"), 0);
+    for archive in archives {
+        assert!(archive.requests.load(SeqCst) <= 5 && archive.parcels.load(SeqCst) <= 2);
+    }
+}
+
+#[test]
+fn a_node_that_is_killed_or_paused_costs_under_a_second() {
+    let mut scene = Scene::new(2);
+    let file = scene.with_blind_archives();
+    let (order, mut all) = (scene.order(&file), Paid::new());
+    let throughout = scene.watch(&scene.file());
+    for node in order {
+        let (id, record) = (Role::Delivery.node(node), scene.watch(&file));
+        scene.rig.processes.pause(id).unwrap();
+        let paid = scene.pay(10);
+        record.has_in_time(&paid, "with a node paused");
+        all.extend(paid);
+        scene.rig.processes.resume(id).unwrap();
+
+        let record = scene.watch(&file);
+        let mut paid = scene.pay(2);
+        scene.rig.kill(Role::Delivery, node..node + 1);
+        paid.extend(scene.pay(10));
+        record.has_in_time(&paid, "with a node killed");
+        all.extend(paid);
+        scene.rig.restart(Role::Delivery, node..node + 1);
+        scene.rig.wait_ready();
+        scene.wait_for_gateways(node);
+    }
+    throughout.has(&all);
+}
+
+#[test]
+fn a_node_that_hides_or_lies_costs_under_a_second() {
+    let mut scene = Scene::new(2);
+    let mut all = BTreeSet::new();
+    for conduct in [Conduct::Hides, Conduct::Forges, Conduct::Invents, Conduct::Repeats, Conduct::Dawdles] {
+        let records = [0, 1].map(|rank| {
+            let mut file = scene.with_blind_archives();
+            let fronts = scene.intercept(file.delivery.iter_mut().map(|it| &mut it.http));
+            let record = scene.watch(&file);
+            fronts[scene.order(&file)[rank]].behave(conduct);
+            record
+        });
+        let paid = scene.pay(15);
+        all.extend(paid.keys().copied());
+        for (rank, record) in records.iter().enumerate() {
+            record.has_in_time(&paid, &format!("while node {rank} {conduct:?}"));
+            assert!(record.0.lock().unwrap().iter().all(|(id, _)| all.contains(id)));
+        }
+    }
+}
+
+#[test]
+fn a_payment_that_every_node_hides_comes_from_the_one_honest_archive() {
+    let mut scene = Scene::new(2);
+    let mut file = scene.file();
+    let liars = file
+        .delivery
+        .iter_mut()
+        .map(|it| &mut it.http)
+        .chain(file.archives[1..].iter_mut().map(|it| &mut it.http));
+    scene.intercept(liars).iter().for_each(|it| it.behave(Conduct::Hides));
+    let record = scene.watch(&file);
+    record.has(&scene.pay(3));
+}
+
+#[test]
+fn with_no_node_or_only_a_hiding_one_the_archives_deliver_though_two_of_them_hide() {
+    for (nodes, killed) in [(0, 0), (1, 0), (2, 2)] {
+        let mut scene = Scene::new(nodes);
+        let watch = |honest: usize| {
+            let mut file = scene.file();
+            let archives = file
+                .archives
+                .iter_mut()
+                .enumerate()
+                .filter(|(at, _)| *at != honest)
+                .map(|(_, it)| &mut it.http);
+            let liars = archives.chain(file.delivery.iter_mut().map(|it| &mut it.http));
+            scene.intercept(liars).iter().for_each(|it| it.behave(Conduct::Hides));
+            scene.watch(&file)
+        };
+        let records = [0, 1, 2].map(watch);
+        scene.rig.kill(Role::Delivery, 0..killed);
+        let paid = scene.pay(10);
+        // The archives sync their disks first. The minute's visit would take far longer than this.
+        records.iter().for_each(|record| assert!(record.has(&paid) < 10 * PROMISED, "with {nodes} nodes"));
+    }
+}
+
+#[test]
+fn a_node_delivers_what_no_gateway_has_sent_and_what_ends_in_a_later_round() {
+    let mut scene = Scene::new(2);
+    let record = scene.watch(&scene.with_blind_archives());
+    let network = scene.rig.devnet.network().clone();
+    let direct = scene.payment();
+    scene.rig.stamp_at(0..6, direct);
+    record.has(&Paid::from([(direct.id(&network), Instant::now())]));
+
+    scene.rig.kill(Role::Archive, 0..3);
+    let (loser, winner) = (scene.rig.payment(scene.offset, 1), scene.payment());
+    scene.rig.stamp_at(0..2, loser);
+    scene.rig.stamp_at(2..6, winner);
+    scene.rig.restart(Role::Archive, 0..3);
+    record.has(&Paid::from([(winner.id(&network), Instant::now())]));
+
+    let (http, url) = (&client::new().unwrap(), &network.file().delivery[0].http);
+    let fetch = |audience| {
+        scene.payee.block_on(Source { http, url, audience }.fetch(&[winner.id(&network)])).unwrap().pop()
+    };
+    let parcel =
+        eventually("this node has it too", || fetch(Audience::Account(scene.shop))).verify(&network).unwrap();
+    assert!(parcel.receipt(network.quorum(), 0).verify(&network).unwrap().round() > Round::FIRST);
+    assert_eq!(fetch(Audience::Account(loser.terms.payee)), None);
+    assert_eq!(scene.metric(Role::Delivery, 0, "delivery_from_gateways_total"), 0);
+}
+
+#[test]
+fn a_node_that_can_hold_almost_nothing_says_so_and_no_payment_is_skipped() {
+    let tuning = BTreeMap::from([(Role::Delivery, toml::toml! { memory_mib = 1 })]);
+    let mut scene = Scene::of(Plan { tuning, banks: 0, key_only_banks: 2, ..Plan::default() });
+    let (file, http) = (scene.file(), &client::new().unwrap());
+    let source = Source { http, url: &file.delivery[0].http, audience: Audience::Account(scene.shop) };
+    let first_page =
+        async |cursor| source.open(&StreamQuery { cursor, ids: true }).await.unwrap().next().await.unwrap();
+    let before = scene.payee.block_on(first_page(None));
+    let record = scene.watch(&file);
+    let paid = scene.pay(5);
+    scene.flood(3000);
+    eventually("the first payments have been dropped", || {
+        scene.payee.block_on(first_page(Some(before.cursor.clone()))).gap.then_some(())
+    });
+    assert!(!before.gap && scene.metric(Role::Delivery, 0, "delivery_held_bytes") <= 1 << 20);
+    eventually("the shop has them all", || {
+        (record.0.lock().unwrap().len() >= paid.len() + 3000).then_some(())
+    });
+    record.has(&paid);
+}
