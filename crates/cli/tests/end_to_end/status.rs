@@ -37,7 +37,7 @@ fn status_fails_without_any_gateway_or_any_bank_and_not_for_less() {
         rig.restart(role, 0..2);
         rig.wait_ready();
     }
-    rig.kill(Archive, 0..2);
+    rig.kill(Archive, 0..3);
     assert!(rig.run(STATUS).stdout.contains("No archive is ready"));
 
     rig.status_once(|status| status.code == Some(0) && status.stdout.matches("SERVING, but").count() == 2);
