@@ -8,7 +8,7 @@ from pathlib import Path
 SECOND = 1_000_000
 # What overruns the time that it is allowed is waited for this much longer, to tell late from never.
 OVERTIME_S = 120
-LIES = {"backdate", "postdate", "equivocate", "withhold"}
+LIES = {"backdate", "postdate", "equivocate", "withhold", "deny"}
 
 
 def now() -> int:

@@ -10,6 +10,7 @@ from . import (  # noqa: F401 (their checks)
     backups,
     beside,
     clocks,
+    devices,
     disks,
     endings,
     finality,
@@ -88,5 +89,7 @@ def _figures(h: History) -> dict:
         "median_ms": round(timed[len(timed) // 2] / 1000, 0) if timed else None,
         "slowest_ms": round(timed[-1] / 1000, 0) if timed else None,
         "wallets_slowest_ms": max(commands) // 1000 if commands else None,
+        "in_later_rounds": len(ends := endings.times_to_end(h)),
+        "their_median_and_slowest_ms": [took // 1000 for took in ends[len(ends) // 2 :][:1] + ends[-1:]],
         "load_average": round(max((load["average"] for load in h.events["load"]), default=0)),
     }

@@ -3,7 +3,6 @@
 import math
 from collections import defaultdict
 
-from ..protocol.payment import Payment
 from .history import History
 from .liveness import LIMIT, circumstances, deadline_for, latencies, outages
 from .registry import SLOW, STUCK, check
@@ -18,17 +17,16 @@ def _in_effect(h: History) -> list[dict]:
     return found
 
 
-def _barred(h: History, payment: Payment, surely: bool) -> list[tuple[int, float]]:
-    """When validators must refuse it, or else when they may: an amendment takes a while to publish."""
+def barred(h: History, payers_bank: int, payees_bank: int, surely: bool) -> list[tuple[int, float]]:
+    """When validators must refuse a payment, or else when they may: an amendment takes a while to publish."""
+    if not h.has("newcomer"):
+        return []
     bank, events = h.events["newcomer"][0]["bank"], _in_effect(h)
     begins, ends = ("at", "asked") if surely else ("asked", "at")
     starts, stops = [0, *(event[begins] for event in events)], [*(event[ends] for event in events), math.inf]
-    leaves = payment.payer.bank == bank != payment.payee.bank
-    barred = [
-        bank in (payment.payer.bank, payment.payee.bank),
-        *(leaves and e["amendment"]["suspended"] for e in events),
-    ]
-    return [(start, stop) for start, stop, is_barred in zip(starts, stops, barred) if is_barred]
+    leaves = payers_bank == bank != payees_bank
+    bars = [bank in (payers_bank, payees_bank), *(leaves and e["amendment"]["suspended"] for e in events)]
+    return [(start, stop) for start, stop, is_barred in zip(starts, stops, bars) if is_barred]
 
 
 @check("amendments")
@@ -59,7 +57,7 @@ def an_amendment_is_published_with_a_quorum_and_not_without(h: History):
 @check("amendments")
 def nothing_is_stamped_for_an_unknown_or_suspended_bank(h: History):
     for id, payment in h.ledger.payments.items() if h.has("newcomer") else ():
-        for start, end in _barred(h, payment, surely=True):
+        for start, end in barred(h, payment.payer.bank, payment.payee.bank, surely=True):
             if voters := [v for v, at in h.ledger.votes[id].items() if start < payment.issued_at and at < end]:
                 yield f"validators {voters} stamped {id}, from bank {payment.payer.bank} to bank {payment.payee.bank}"
 
@@ -77,7 +75,7 @@ def a_payment_takes_a_second_from_when_the_amendments_allow_it(h: History):
     for sent, latency in latencies(h, "amended"):
         freed = due = sent["due"]
         # One bar may follow another: a bank that is added as suspended cannot pay until it is resumed.
-        for start, end in _barred(h, sent["payment"], surely=False):
+        for start, end in barred(h, sent["payment"].payer.bank, sent["payment"].payee.bank, surely=False):
             if start - LIMIT <= freed <= end:
                 freed = end
         if deadline_for(freed, excused) < due + latency < math.inf:

@@ -51,7 +51,7 @@ def no_clock_leap_is_followed_alone(h: History):
 @check("P1")
 def a_few_wrong_clocks_cannot_move_a_timestamp(h: History):
     for receipt, earliest, latest, wrong in _receipts(h):
-        timestamp = h.quorum.timing({v: vote.timestamp for v, vote in receipt.votes.items()}).timestamp
+        timestamp = h.quorum.timing({v: vote.first_yes for v, vote in receipt.votes.items()}).timestamp
         if len(wrong) <= h.quorum.beta and not earliest <= timestamp <= latest:
             yield f"{receipt.payment.id} is dated {timestamp}, and was paid between {earliest} and {latest}"
 

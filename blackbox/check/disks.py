@@ -20,7 +20,7 @@ def a_damaged_entry_is_mended_or_else_named(h: History):
 
 
 @check("pruning")
-def pruning_waits_for_an_archive_that_is_away(h: History):
+def pruning_waits_while_most_archives_are_away(h: History):
     """It must go on afterwards, or it might never have been due."""
     for event in h.events["archive away"]:
         for v, (lacks, first, later) in enumerate(zip(event["lacks"], event["meanwhile"], event["afterwards"])):

@@ -23,6 +23,16 @@ def _due(h: History) -> Iterator[tuple[str, int]]:
                 yield id, due
 
 
+def resumed(h: History, due: int) -> float:
+    """That time, or else when the network has recovered from an outage that it met."""
+    return max([due, *(end + RECOVERY for start, end in outages(h) if start <= due + ENDS_WITHIN and due <= end)])
+
+
+def times_to_end(h: History) -> list[float]:
+    """From its deadline or its conflict, of each payment that took a later round."""
+    return sorted(_ended_at(h, id) - due for id, due in _due(h) if any(cast.round for cast in h.ledger.casts[id]))
+
+
 def _ended_at(h: History, id: str) -> float:
     """When the logs first had a quorum of one round, for it or against it."""
     ledger = h.ledger
@@ -51,10 +61,8 @@ def every_payment_ends_and_the_archives_have_its_proof(h: History) -> Iterator[s
 
 @check("E1", SLOW)
 def a_payment_ends_five_seconds_after_its_deadline_or_a_rival(h: History) -> Iterator[str]:
-    excused = outages(h)
     for id, due in _due(h):
-        resumed = max([due, *(end + RECOVERY for start, end in excused if start <= due + ENDS_WITHIN)])
-        if resumed + ENDS_WITHIN < (ended := _ended_at(h, id)) < math.inf:
+        if resumed(h, due) + ENDS_WITHIN < (ended := _ended_at(h, id)) < math.inf:
             yield f"{id[:12]} took {(ended - due) // 1000} ms {circumstances(h, due)}"
 
 
@@ -66,3 +74,14 @@ def no_honest_validator_stamps_a_payment_after_its_deadline(h: History) -> Itera
         times = [vote.seal.timestamp for vote in first if vote.seal.validator not in h.liars]
         if max(times, default=0) > payment.deadline or (id in h.confirmed and not times):
             yield f"{id} has the deadline {payment.deadline}, and honest stamps at {times}"
+
+
+@check("E1", STUCK)
+def votes_were_really_split_and_the_archive_really_lied(h: History) -> Iterator[str]:
+    """Otherwise the other checks would show nothing about later rounds."""
+    later = {row["state"] for row in h.audit if row.get("round")}
+    if h.has("splits") and not later >= {"confirmed", "dead"}:
+        yield f"later rounds left payments only {sorted(later)}"
+    obeyed = {vote[0] for event in h.events["false proposal"] for vote in event["votes"]} - h.liars
+    if h.has("turncoat") and not (obeyed and h.events["false expiry"]):
+        yield "no honest validator voted on the liar's proposals, or no till asked it about an expiry"

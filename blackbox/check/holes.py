@@ -25,8 +25,8 @@ def too_many_holes_are_refused_and_can_be_closed(h: History):
 
 
 @check("holes", STUCK)
-def a_wallet_a_reader_and_an_archive_each_fill_holes(h: History):
-    """Each is alone with a payment that a validator, which the quorum needs, has refused for the holes that it has."""
+def a_payment_refused_for_holes_is_confirmed(h: History):
+    """A validator that the quorum needs has refused it. Its wallet alone gets it through, and so do the archives."""
     for event in h.events["hole_fill"]:
         if not event["refused"]:
             yield f"the {event['by']}'s payment was never refused, so this shows nothing"

@@ -3,6 +3,7 @@
 import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from typing import NamedTuple
 
 from ..protocol.bounds import Timing
@@ -103,7 +104,7 @@ class Ledger:
                 heads[loss.validator] = min(heads[loss.validator], loss.timestamp)
         deciding = {validator: self.votes[id][validator] for validator in self._deciding(self.yeses[id])}
         timestamp = self.quorum.timing(deciding, heads).timestamp
-        return self.quorum.timing(self.votes[id], heads)._replace(timestamp=timestamp)
+        return replace(self.quorum.timing(self.votes[id], heads), timestamp=timestamp)
 
     def is_dead(self, id: str) -> bool:
         return bool(self._deciding(self.noes[id]))

@@ -7,20 +7,21 @@ from .history import History
 
 # A failure is a wrong answer, something that never happened though it should have, or something that came late.
 WRONG, STUCK, SLOW = "wrong", "stuck", "slow"
+Finder = Callable[[History], Iterator[str]]
 
 
 @dataclass
 class Check:
     promise: str
     failure: str
-    run: Callable[[History], Iterator[str]]
+    run: Finder
 
 
 CHECKS: dict[str, Check] = {}
 
 
-def check(promise: str, failure: str = WRONG):
-    def register(function):
+def check(promise: str, failure: str = WRONG) -> Callable[[Finder], Finder]:
+    def register(function: Finder) -> Finder:
         CHECKS[function.__name__] = Check(promise, failure, function)
         return function
 

@@ -1,10 +1,13 @@
 """The product's wallet and the SDK's: what they say and do when payments go wrong, and when they are lied to."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from ..protocol.account import Account
 from ..protocol.payment import Payment
 from ..protocol.proof import Death, Endorsement, Release
+from .amendments import barred
 from .clocks import TOLERANCE
 from .history import History
 from .liveness import circumstances, deadline_for, outages
@@ -32,13 +35,18 @@ def _paid_out(h: History, payments: list[Payment]) -> list[Payment]:
 
 
 def _is_dead(h: History, line: dict, own: list[Payment], by: int) -> bool:
-    """Going by its range too, since a payment that every validator refused is in no log. Nor are its noes: a
-    validator says no if it has said yes to anything above the payment's start, outside of its run."""
+    """Whether logged noes, and yeses for `own`, had killed it by then.
+
+    A payment that every validator refused is in no log, and nor are its noes. A validator is then taken to have said no
+    if it has said yes to a transfer that ends above the payment's start, or to a cancel that overlaps it.
+    """
     start, id, against = line["offset"], line["id"], defaultdict(set)
-    above = [p.id for p in own if p.end > start and (not p.is_cancel or p.offset < start + line["amount"])]
+    if payment := h.ledger.payments.get(id):
+        rivals = filter(payment.is_rival, own)
+    else:
+        rivals = (p for p in own if p.end > start and (not p.is_cancel or p.offset < start + line["amount"]))
     votes = [vote for vote in h.ledger.casts.get(id, []) if vote.first_yes is None]
-    for rival in h.ledger.rivals[id] if id in h.ledger.payments else above:
-        votes += [vote for vote in h.ledger.casts.get(rival, []) if vote.first_yes is not None]
+    votes += [vote for rival in rivals for vote in h.ledger.casts.get(rival.id, []) if vote.first_yes is not None]
     for vote in (vote for vote in votes if vote.seal.timestamp <= by + TOLERANCE):
         against[vote.round].add(vote.seal.validator)
     return any(len(voters | h.unreliable) >= h.quorum.alpha for voters in against.values())
@@ -46,13 +54,17 @@ def _is_dead(h: History, line: dict, own: list[Payment], by: int) -> bool:
 
 @check("wallet")
 def a_wallet_calls_nothing_paid_or_dead_that_is_not(h: History):
-    payments = _by_payer(h)
+    payments, deadlines = _by_payer(h), {death.payment.id: death.payment.deadline for death in h.proofs(Death)}
     for command in _commands(h):
         for line in command["lines"]:
             if line.get("state") == "confirmed" and line["id"] not in h.confirmed:
                 yield f"{_name(command)} calls {line['id']} confirmed"
-            if line.get("state") == "dead" and not _is_dead(h, line, payments[command["purse"]], command["at"]):
-                yield f"{_name(command)} calls {line['id']} dead"
+            if line.get("state") == "dead":
+                is_shown = "offset" in line and _is_dead(h, line, payments[command["purse"]], command["at"])
+                # The noes that kill a payment for its deadline are in no log.
+                is_overdue = deadlines.get(line["id"], math.inf) < command["at"]
+                if line["id"] in h.confirmed or not (is_shown or is_overdue):
+                    yield f"{_name(command)} calls {line['id']} dead"
         if command["action"] == "pay" and command["code"] == 0:
             paid = {
                 p.id for p in _paid_out(h, payments[command["purse"]]) if p.reference.decode() == command["reference"]
@@ -103,27 +115,28 @@ def a_cancel_says_who_won(h: History):
 
 
 @check("wallet")
-def a_wallet_never_cancels_unasked(h: History):
-    """One that may be an old copy sweeps its line, but cancels none of the bills that it knows to be alive."""
-    asked = {command["purse"] for action in ("cancel", "reclaim") for command in _commands(h, action)}
-    returns = [(c["at"], c["purse"]) for c in _commands(h, "restore")]
-    returns += [(event["at"], event["account"]) for event in h.events["gone back"]]
-    old, payments = {purse: at for at, purse in sorted(returns)}, _by_payer(h)
+def a_wallet_cancels_no_live_payment_unasked(h: History):
+    """It may cancel what dead or forgotten payments have left, and a payment that a suspension bars."""
+    asked, payments = {command["purse"] for command in _commands(h, "cancel")}, _by_payer(h)
+    asked |= {household["account"] for household in h.events["household"]}  # Each lists the others' cancels too.
+    forgetful = {c["purse"] for c in _commands(h, "restore")} | {event["account"] for event in h.events["gone back"]}
 
-    def was_alive(purse: str, bill: dict) -> bool:
-        if bill["state"] != "dead":
-            return True
-        earlier = [p for p in payments[purse] if p.issued_at < bill["issued_at"]]
-        return bill["issued_at"] > old.get(purse, 0) and not _is_dead(h, bill, earlier, bill["issued_at"])
+    def may_cancel(bill: dict, cancel: dict) -> bool:
+        at, banks = cancel["issued_at"], [Account.parse(bill[party]).bank for party in ("payer", "payee")]
+        earlier = [p for p in payments[bill["payer"]] if p.issued_at < at]
+        return _is_dead(h, bill, earlier, at) or any(start <= at <= end for start, end in barred(h, *banks, False))
 
     for command in (command for command in _commands(h, "list") if command["purse"] not in asked):
-        cancels = [line for line in command["lines"] if line["payee"] == line["payer"]]
-        if cancels and command["purse"] not in old:
-            yield f"{_name(command)} has a cancel of its own accord"
-        for bill in (line for line in command["lines"] if line not in cancels and was_alive(command["purse"], line)):
-            start, end = bill["offset"], bill["offset"] + bill["amount"]
-            if any(start < c["offset"] + c["amount"] and c["offset"] < end and c["state"] != "dead" for c in cancels):
-                yield f"{_name(command)} is cancelling {bill['id']} of its own accord"
+        bills = [line for line in command["lines"] if line["payee"] != line["payer"]]
+        for cancel in (line for line in command["lines"] if line["payee"] == line["payer"]):
+            start, end = cancel["offset"], cancel["offset"] + cancel["amount"]
+            hit = [bill for bill in bills if start < bill["offset"] + bill["amount"] and bill["offset"] < end]
+            if not hit and command["purse"] not in forgetful:
+                yield f"{_name(command)} has a cancel for no reason"
+            # A restore finds a payment that was hidden from it by signing a cancel that dies there.
+            elif not (cancel["state"] == "dead" and command["purse"] in forgetful):
+                alive = (bill["id"] for bill in hit if not may_cancel(bill, cancel))
+                yield from (f"{_name(command)} is cancelling {id} of its own accord" for id in alive)
 
 
 @check("P8")

@@ -1,37 +1,25 @@
 """A receipt that no log can confirm, made with a lying validator's key."""
 
 import asyncio
+import contextlib
 import tomllib
 
+from ..protocol.ballot import Ballot
 from ..protocol.log import Stamp
 from ..protocol.payment import Payment
-from ..protocol.signatures import SecretKey, digest, merkle_root
-from ..protocol.wire import Decoder, integer, listed, sized
-from ..record.impostors.link import Link
+from ..protocol.signatures import SecretKey, digest
+from ..protocol.wire import integer, listed
+from ..record.direct import bundle, greet, place, root, vote_in
 from .rig import Net, now
 
 
-def root(payment: Payment) -> bytes:
-    return merkle_root([payment.leaf(payment.signature)])
-
-
 async def offer(net: Net, address: str, payment: Payment, together: asyncio.Barrier) -> bytes | None:
-    """That validator's encoded vote for the payment, in a bundle of its own."""
-    host, port = address.rsplit(":", 1)
-    reader, writer = await asyncio.open_connection(host, int(port))
-    try:
-        await (link := Link(reader, writer)).connect(None)
-        link.send(b"\0" + net.network.id + b"\0\0\1")
-        await link.receive()
+    """That validator's encoded yes for the payment, in a bundle of its own."""
+    with contextlib.closing(await greet(net.network, address)) as link:
         await together.wait()
-        link.send(b"\1" + root(payment) + sized(listed([payment.encode()])))
-        d = Decoder(await link.receive())
-    finally:
-        writer.close()
-    if d.integer() != 1 or d.raw(32) != root(payment) or not d.integer():
-        return None
-    fields, vote = d.with_bytes(lambda d: (d.integer(), d.integer(), d.integer(), d.sized(128), d.integer(), d.raw(64)))
-    return None if fields[3] else vote
+        link.send(b"\1" + bundle(payment))
+        cast = vote_in(net.network, payment, await link.receive())
+    return cast.encoded if cast and cast.is_yes else None
 
 
 def hidden_receipt(net: Net, forger: int, payment: Payment, rival: Payment, sequence: int) -> bytes | None:
@@ -58,7 +46,7 @@ def forged_receipt(net: Net, forger: int, payment: Payment, votes: list[bytes], 
     forged = (
         numbers
         + b"\0\0"
-        + key.sign(b"tl/vote", digest(b"tl/vote", net.network.id + numbers + Stamp(root(payment), b"").leaf()))
+        + key.sign(b"tl/vote", digest(b"tl/vote", net.network.id + numbers + Stamp(root(payment), Ballot()).leaf()))
     )
-    part = payment.signature + b"\0\1\0" + listed([*votes, forged])
+    part = place(payment) + listed([*votes, forged])
     return b"TLY1" + net.network.id + b"\0" + payment.encode() + listed([part])

@@ -101,7 +101,7 @@ class Fault:
 class Net:
     """`away` has (node, kind, start, restarted, ready again) for every fault that was done."""
 
-    def __init__(self, folder: Path, validators: int, gateways=2, archives=2, settings=(), faults=()):
+    def __init__(self, folder: Path, validators: int, gateways=2, archives=3, settings=(), faults=()):
         self.folder, self.dir, self.faults = folder, folder / "net", list(faults)
         self.file = self.dir / "network.toml"
         self.hosted = any(fault.kind in HOSTED for fault in self.faults)

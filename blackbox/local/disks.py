@@ -13,6 +13,7 @@ import time
 import tomllib
 from pathlib import Path
 
+from ..nowhere import nowhere
 from ..protocol.body import decode_body
 from ..protocol.network import Network
 from ..protocol.wire import Decoder
@@ -110,7 +111,7 @@ def fill(rig: Rig, nodes: list[Node]) -> None:
 
 
 def _a_stamped_id(rig: Rig, validator: Node) -> bytes:
-    """From about the middle of its log. A compact body starts with a zero, its count, and four bytes of the network's id."""
+    """From about the middle of its log. A compact body starts with a zero, its count, and the network's prefix."""
     network = Network.load(rig.network)
     content = b"".join(file.read_bytes() for file in sorted(Path(validator.data).glob("*.log")))
     starts = re.compile(rb"\x00[\x01-\x7f]" + re.escape(network.id[:4])).finditer(content, len(content) // 2)
@@ -138,9 +139,9 @@ def _read_until(rig: Rig, validator: Node, condition) -> bool:
     """A reader takes its whole log, and has nobody else to ask for the bodies."""
     validators = tomllib.loads(rig.network.read_text())["validators"]
     text = rig.network.read_text()
-    for port, address in enumerate(re.findall(r'^address = "(.*)"', text, re.MULTILINE), 1):
+    for number, address in enumerate(re.findall(r'^address = "(.*)"', text, re.MULTILINE)):
         if address != validators[validator.index]["address"]:
-            text = text.replace(f'"{address}"', f'"127.0.0.1:{port}"')
+            text = text.replace(f'"{address}"', f'"{nowhere(number)}"')
     (network := rig.folder / f"only-{validator}.toml").write_text(text)
     reader = rig.spawn("reader-of-damage", [rig.tallyline, "follow", "--network", network, "--summary", "--no-resend"])
     met = wait_until(condition, PATIENCE_S)

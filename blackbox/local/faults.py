@@ -13,6 +13,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from ..journal import SECOND, now
+from ..nowhere import nowhere
 from ..protocol.signatures import SecretKey
 from ..record.gibberish import say
 from ..record.http import gauge, text
@@ -58,7 +59,7 @@ def split_gateways(rig: Rig, seconds: float) -> None:
     gateways, validators = rig.named("gateway"), rig.named("validator")
     with rig.fault("gateways cut off from half of the validators", gateways):
         for gateway in gateways:
-            hidden = {_address(v): f"127.0.0.1:{1 + v.index}" for v in validators if v.index % 2 == gateway.index % 2}
+            hidden = {_address(v): nowhere(v.index) for v in validators if v.index % 2 == gateway.index % 2}
             _restart(rig, gateway, rig.edited_config(gateway, {}, hidden))
         time.sleep(seconds)
         for gateway in gateways:
@@ -71,7 +72,7 @@ def cut_from_gateways(rig: Rig, validator: Node, seconds: float) -> None:
     with rig.fault("cut off from the gateways", [validator]):
         for gateway in gateways:
             with rig.fault("restart", [gateway]):
-                _restart(rig, gateway, rig.edited_config(gateway, {}, {_address(validator): "127.0.0.1:1"}))
+                _restart(rig, gateway, rig.edited_config(gateway, {}, {_address(validator): nowhere()}))
         time.sleep(seconds)
         for gateway in gateways:
             with rig.fault("restart", [gateway]):

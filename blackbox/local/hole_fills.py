@@ -1,12 +1,12 @@
 """A validator at its limit on holes, which the quorum comes to need. It is after the last cut, with a load of its own.
 
-Three accounts are stuck in turn, each with only one party that can help: a reader, its own wallet, or the archives.
+Two accounts are stuck in turn, each with only one party that can help. A wallet cancels the settled points of the
+holes. The archives confirm an abandoned payment in a later round, and a reader must then confirm it too.
 """
 
 import asyncio
 import base64
 import contextlib
-import subprocess
 import time
 
 from .. import journal
@@ -40,7 +40,7 @@ async def _eventually(ask):
 class _Stuck:
     def __init__(self, rig: Rig, session: Session):
         self.rig, self.session = rig, session
-        self.purses = {name: Purse(session, name, sdk=False) for name in ("wallet", "reader", "archive")}
+        self.purses = {name: Purse(session, name, sdk=False) for name in ("wallet", "archive")}
         self.seen = session.folder / "reader.jsonl"
         self.payee = Customer(session).account
         (self.holed,), self.archives = rig.named("validator", 5), rig.named("archive")
@@ -50,7 +50,7 @@ class _Stuck:
         await asyncio.gather(*(purse.open() for purse in self.purses.values()))
         with self.seen.open("w") as out:
             argv = [rig.tallyline, "follow", "--network", rig.network, "--payee", self.payee, "--json"]
-            reader = rig.spawn("hole-filling-reader", argv, stdout=out)
+            reader = rig.spawn("payees-reader", argv, stdout=out)
         async with self._unseen():
             await self._pay_every_other_point(0)
         await self._pay_every_other_point(1)
@@ -58,9 +58,9 @@ class _Stuck:
             await asyncio.sleep(1)
             await self.purses["wallet"].wallet("restore")
         rig.kill(rig.named("validator", 0) + self.archives)
-        await self._by_a_reader(reader)
         await self._by_the_wallet()
         await self._by_the_archives()
+        reader.terminate()
         rig.start(rig.named("validator", 0))
 
     @contextlib.asynccontextmanager
@@ -79,36 +79,29 @@ class _Stuck:
 
     async def _by_the_wallet(self) -> None:
         purse, file = self.purses["wallet"], self.session.folder / "wallet.receipt"
-        await purse.owner.refresh()  # The restore has swept the line up to its first limit.
-        _, refused = await self._walk_away("wallet", FUNDS + 10 * MADE)
+        # A cancel far away meets the same refusal, and is no rival of the wallet's payment.
+        refused = await self._is_refused(purse.owner.sign(purse.owner.account, FUNDS - 1, 1))
         await purse.pay(self.payee, 1, "stuck", PATIENCE_S)
         (id,) = [line["id"] for line in (await purse.wallet("list"))["lines"] if line["reference"] == b"stuck".hex()]
         await purse.wallet("proof", id, file)
         receipt = base64.b64encode(file.read_bytes()).decode() if file.exists() else None
         self.rig.journal.write("hole_fill", by="wallet", id=id, refused=refused, receipt=receipt)
 
-    async def _walk_away(self, name: str, point: int = 2 * MADE) -> tuple[Payment, bool]:
-        payment = self.purses[name].owner.sign(self.payee, point, 1)
-        return payment, (await self.session.submit(payment, 0)).body.get("code") == "too_many_holes"
-
-    async def _by_a_reader(self, reader: subprocess.Popen) -> None:
-        payment, refused = await self._walk_away("reader")
-
-        async def is_confirmed() -> bool:
-            return any(e["event"] == "confirmed" and e["id"] == payment.id for e in journal.read(self.seen))
-
-        confirmed = await _eventually(is_confirmed)
-        reader.terminate()
-        reader.wait()
-        receipt = (await self.session.submit(payment, 0)).body.get("receipt") if confirmed else None
-        self.rig.journal.write("hole_fill", by="reader", id=payment.id, refused=refused, receipt=receipt)
+    async def _is_refused(self, payment: Payment) -> bool:
+        return (await self.session.submit(payment, 0)).body.get("code") == "too_many_holes"
 
     async def _by_the_archives(self) -> None:
-        payment, refused = await self._walk_away("archive")
+        payment = self.purses["archive"].owner.sign(self.payee, 2 * MADE, 1)
+        refused = await self._is_refused(payment)
         self.rig.start(self.archives)
 
         async def receipt() -> str | None:
             return (await call("GET", f"{self.archives[0].http}/v1/payments/{payment.id}/receipt")).body.get("proof")
 
+        async def is_read() -> bool:
+            return any(e["event"] == "confirmed" and e["id"] == payment.id for e in journal.read(self.seen))
+
         found = await _eventually(receipt)
         self.rig.journal.write("hole_fill", by="archive", id=payment.id, refused=refused, receipt=found)
+        found = found if await _eventually(is_read) else None
+        self.rig.journal.write("hole_fill", by="reader", id=payment.id, refused=refused, receipt=found)

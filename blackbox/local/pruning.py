@@ -25,18 +25,21 @@ def _each_validators(rig: Rig, figure: str) -> list[float]:
     return [asyncio.run(gauge(node.http, f"tallyline_validator_{figure}")) or 0 for node in rig.named("validator")]
 
 
-def keep_away(rig: Rig, archive: Node, other: Node, seconds: float) -> None:
-    """For far longer than the retention time. The other is down when it returns, so only the validators can fill it."""
-    with rig.fault("kill", [archive]):
-        rig.kill([archive])
+def keep_away(rig: Rig, most: list[Node], rest: list[Node], seconds: float) -> None:
+    """Most archives stay away for far longer than the retention time.
+
+    The rest are down when they return, so only the validators can fill them.
+    """
+    with rig.fault("kill", most):
+        rig.kill(most)
         lacks = _each_validators(rig, "next_sequence")
         time.sleep(seconds)
         meanwhile = _each_validators(rig, "first_sequence")
-        with rig.fault("kill", [other]):
-            rig.kill([other])
-            rig.start([archive])
-            caught_up = wait_until(archive.is_ready, 10)
-            rig.start([other])
+        with rig.fault("kill", rest):
+            rig.kill(rest)
+            rig.start(most)
+            caught_up = wait_until(lambda: all(archive.is_ready() for archive in most), 10)
+            rig.start(rest)
     wait_until(lambda: all(first > next for first, next in zip(_each_validators(rig, "first_sequence"), lacks)), 10)
     afterwards = _each_validators(rig, "first_sequence")
     rig.journal.write("archive away", lacks=lacks, meanwhile=meanwhile, afterwards=afterwards, caught_up=caught_up)
@@ -91,7 +94,7 @@ def lose_all_history(rig: Rig) -> None:
     Both banks lose their disks. That payment's bank loses its mirror too, and the other must have forgotten nothing.
     The first has lost its markers too, so it needs its operator's word, and may have paid that payment back.
     """
-    receipts, (archive, _) = receipts_of(rig), rig.named("archive")
+    receipts, (archive, *_) = receipts_of(rig), rig.named("archive")
     lost, kept = (next(r for r in receipts if r.payment.payee.bank == index) for index in (0, 1))
     bereft, mirrored = banks = rig.named("bank")
     gone, before = rig.named("archive") + banks, mirrors.standings(rig, mirrored)

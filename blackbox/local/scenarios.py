@@ -6,6 +6,7 @@ import subprocess
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from ..journal import SECOND, liars
 from . import amendments, faults, hole_fills, mirrors, privacy, pruning
@@ -151,7 +152,7 @@ def start_lonely(rig: Rig) -> None:
 def absent_archive(rig: Rig) -> None:
     time.sleep(1)
     faults.kill(rig, rig.named("validator", 0), 1)
-    pruning.keep_away(rig, *rig.named("archive", 1), *rig.named("archive", 0), 14)
+    pruning.keep_away(rig, rig.named("archive", 1, 2), rig.named("archive", 0), 14)
     faults.pause(rig, rig.named("validator", 1), 2.5)
     faults.note_what_is_pruned(rig)
 
@@ -261,6 +262,13 @@ def busy_day(rig: Rig) -> None:
     faults.wipe(rig, named("witness", 2) + named("archive", 0))
 
 
+def busy_archives(rig: Rig) -> None:
+    """Each archive goes in turn, together with a validator, while votes are being split."""
+    for index, fault in enumerate([partial(faults.kill, seconds=3), partial(faults.pause, seconds=3), faults.wipe]):
+        time.sleep(3)
+        fault(rig, rig.named("archive", index) + rig.named("validator", index))
+
+
 def floods(rig: Rig) -> None:
     faults.flood(rig, FLOODS, 500, 3)
 
@@ -270,14 +278,15 @@ def one_crash(rig: Rig) -> None:
     faults.kill(rig, rig.named("validator", 0), 2)
 
 
-def hosted(seconds: int, *schedule: dict, validators: int = VALIDATORS) -> Scenario:
+def hosted(seconds: int, *schedule: dict, validators: int = VALIDATORS, extras: tuple[str, ...] = ()) -> Scenario:
     """Faults that need `tallyline-lab host`: wrong clocks, cuts, power loss and liars."""
 
     def start(rig: Rig) -> None:
         places = [f"--on={role}=127.0.0.1" for role in ("validator", "gateway", "archive", "bank")]
         plan = [f"--validators={validators}", "--archives=3", "--banks=2", f"--base-port={free_ports(100)}"]
         subprocess.run([rig.lab, "plan", "--dir", rig.folder, *plan, *places], check=True, capture_output=True)
-        (rig.folder / "faults.json").write_text(json.dumps(schedule))
+        replaced = [{"at_s": 0, "kind": "kill", "archives": [2]}] * ("turncoat" in extras)
+        (rig.folder / "faults.json").write_text(json.dumps([*schedule, *replaced]))
         zero = int(time.time()) + HOST_HEAD_START_S
         options = ["--host", "127.0.0.1", "--faults", rig.folder / "faults.json", "--start-at", zero]
         host = rig.spawn("host", [rig.lab, "host", "--dir", rig.folder, *options], stdout=subprocess.PIPE)
@@ -286,7 +295,8 @@ def hosted(seconds: int, *schedule: dict, validators: int = VALIDATORS) -> Scena
         rig.journal.write("schedule", zero=zero * SECOND, faults=schedule)
         time.sleep(max(0, zero - time.time()))
 
-    return Scenario(seconds, lambda rig: faults.watch_for_absences(rig, seconds), start, suspects=(*liars(schedule),))
+    watch = partial(faults.watch_for_absences, seconds=seconds)
+    return Scenario(seconds, watch, start, extras=extras, suspects=(*liars(schedule),))
 
 
 def _at(at_s: int, for_s: int, kind: str, *validators: int, **details) -> dict:
@@ -318,6 +328,16 @@ SCENARIOS = {
         _at(10, 6, "withhold", 3, 7),
         _at(18, 14, "equivocate", 3, 7),
         _at(26, 2, "kill", 0, 1),
+    ),
+    "splits": Scenario(24, busy_archives, start_few, extras=("splits",)),
+    "splits-and-crashes": Scenario(32, busy_day, extras=("splits",)),
+    "splits-and-turncoat": hosted(30, _at(2, 24, "kill", 3, 7), extras=("splits", "turncoat")),
+    "splits-and-liars": hosted(
+        42,
+        _at(1, 11, "deny", 3, 7),
+        _at(13, 8, "withhold", 3, 7),
+        _at(22, 18, "equivocate", 3, 7),
+        extras=("splits", "turncoat"),
     ),
     "clock-steps": hosted(
         44,

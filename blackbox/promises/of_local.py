@@ -3,10 +3,10 @@
 from ..check import CHECKS, SLOW
 from .results import Result
 
-EVERY_RECORD = "B1 B2 B3 B4 B5 B6 B8 B11 D1 D2 D5 D6 D7 D8 D12 D23 D24 D25 D26 D27 D29 D32 D43 D47"
+EVERY_RECORD = "B1 B2 B3 B4 B5 B6 B8 B11 D1 D2 D5 D6 D7 D8 D12 D23 D24 D25 D26 D27 D29 D32 D43 D47 E1 E3"
 TRIED = {
     "amendments": "D44",
-    "backups": "D35 D36 D37",
+    "backups": "D35 D36 D37 E2",
     "bad-disks": "B13 B21 D17 D18 D45",
     "checkouts": "D30 D33 D34",
     "clock-steps": "D14",
@@ -22,10 +22,10 @@ TRIED = {
     "mirrors": "D18 D28",
     "one-forgets": "D9 D13",
     "overload": "D40",
-    "sdk": "D3 D35 D36 D38 D39",
+    "sdk": "D3 D35 D36 D38 D39 E2",
     "strangers": "D45 D46",
     "upgrade": "D16 D18",
-    "wallets": "D3 D35 D36 D38 D39",
+    "wallets": "D3 D35 D36 D38 D39 E2",
 }
 
 # What a check's finding breaks: by its name, or else by what it is registered under.
@@ -70,7 +70,7 @@ BY_NAME = {
     "a_bank_mints_nothing": "D27",
     "a_payment_sent_again_gets_its_receipt": "D4",
     "a_wallet_sends_nothing_that_it_could_not_save": "D35",
-    "a_wallet_ends_with_its_funds_less_what_it_paid": "D36 D38",
+    "a_wallet_ends_with_its_funds_less_what_it_paid": "E2 D36 D38",
     "a_wallets_proofs_hold_and_a_release_is_of_nothing_paid": "D6 D38",
     "pay_backs_go_to_the_payer_and_never_exceed_the_payment": "D34",
     "a_refund_that_succeeds_is_confirmed_and_some_are_refused": "D34",
@@ -78,7 +78,7 @@ BY_NAME = {
     "a_wallet_signs_nothing_as_a_lone_copy_or_on_a_false_allowance": "D37",
     "a_misled_wallet_knows_its_payments_and_pays_again": "D35 D36",
     "a_cancel_says_who_won": "D38",
-    "a_wallet_never_cancels_unasked": "D38",
+    "a_wallet_cancels_no_live_payment_unasked": "D38",
     "a_wallet_among_liars_alone_concludes_nothing": "D39",
     "the_liars_were_heard": "D39",
     "a_till_misses_nothing_and_a_restored_wallet_pays": "D32 D36",
@@ -99,6 +99,9 @@ BY_NAME = {
     "every_node_stops_cleanly_on_sigterm": "D16",
 }
 BY_LABEL = {
+    "E1": "E1",
+    "E2": "E2",
+    "E3": "E3",
     "P1": "B2",
     "P2": "B4",
     "P3": "B5",

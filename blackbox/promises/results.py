@@ -7,11 +7,13 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-PROMISES = re.findall(r"^\| ([BD]\d+) \|", (ROOT / "docs" / "promise-list.md").read_text(), re.MULTILINE)
+PROMISES = re.findall(r"^\| ([BDE]\d+) \|", (ROOT / "docs" / "promise-list.md").read_text(), re.MULTILINE)
 # The row of a finding that is of no promise in the list.
 OTHER = "other"
 BEYOND = {
     "B12": "it needs many machines: see bench/",
+    "E5": "not kept yet: the log is public",
+    "E6": "`cargo xtask test` migrates what format 1 stored",
     "D49": "`cargo xtask test` runs the README's commands",
 }
 NAMES_SHOWN = 4

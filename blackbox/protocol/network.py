@@ -22,6 +22,7 @@ class Network:
     archives: list[str]
     founders: int
     archive_keys: list[bytes]
+    currency: str
 
     def add_bank(self, key: bytes) -> int:
         self.bank_keys.append(key)
@@ -37,4 +38,5 @@ class Network:
         content = sized(file["name"].encode()) + integer(quorum.beta) + integer(quorum.gamma)
         content += b"".join(integer(len(group)) + b"".join(group) for group in keys)
         archives = [bytes.fromhex(archive["link_key"]) for archive in file.get("archives", [])]
-        return Network(digest(b"tl/network", content), quorum, *keys, *urls, len(keys[1]), archives)
+        currency = file.get("currency", {}).get("code", "XTS")
+        return Network(digest(b"tl/network", content), quorum, *keys, *urls, len(keys[1]), archives, currency)

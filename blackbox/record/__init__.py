@@ -13,14 +13,19 @@ from .blinkered import Blinkered
 from .checkouts import Checkouts
 from .customer import ask_bank
 from .deceived import Deceived
+from .direct import Direct
 from .gibberish import Gibberish
+from .households import HOUSEHOLDS, Household
+from .impostors.turncoat import Turncoat
 from .latecomers import Latecomers
 from .misled import Misled
 from .newcomer import Newcomer
 from .observers import Observers
 from .second_thoughts import SecondThoughts
 from .session import PATIENCE_S, Session
+from .splits import Splits
 from .stories import Stories
+from .terminals import Terminals
 from .tills import Tills
 from .wallets import Wallets
 
@@ -37,6 +42,8 @@ EXTRAS = {
     "afar": "a wallet pays directly from another loopback address, so only for a network on this machine",
     "checkouts": "shops ask for payments, pay back and refund, while their tills are killed and go back to backups",
     "newcomer": "customers use a bank that is added and suspended meanwhile, so only for a network on this machine",
+    "splits": "votes are split, for cheats, for devices that share a key, and for a shop with many terminals",
+    "turncoat": "the recorder lies in the place of the last archive, so only for a network on this machine",
     "holes": "at the end, one account makes holes until it is refused",
 }
 
@@ -63,6 +70,11 @@ class Recording:
         self.users += [Newcomer(session)] if "newcomer" in extras else []
         self.users += [Gibberish(session)] if "frames" in extras else []
         self.users += [Blinkered(session, self.observers)] if "blinkered" in extras else []
+        self.users += [Turncoat(session)] if "turncoat" in extras else []
+        if "splits" in extras:
+            direct = Direct(session)
+            self.users += [Splits(session, direct), Terminals(session, direct)]
+            self.users += [Household(session, direct, number) for number in range(len(HOUSEHOLDS))]
 
     async def run(self, seconds: float, rate: float, until_told: bool) -> None:
         session, wallets, observers = self.session, self.wallets, self.observers

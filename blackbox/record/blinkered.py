@@ -1,5 +1,6 @@
 """A payee's reader from which validator 0 hides its whole log, while it goes on voting for payers."""
 
+from ..nowhere import nowhere
 from .observers import Observers
 from .session import Session
 
@@ -10,9 +11,7 @@ class Blinkered:
 
     async def open(self) -> None:
         others = [{}] * (len(self.session.network.validators) - 1)
-        network = self.session.network_with(
-            "blinkered", validators=[{"address": "127.0.0.1:1"}, *others], archives=None
-        )
+        network = self.session.network_with("blinkered", validators=[{"address": nowhere()}, *others], archives=None)
         await self.observers.follow("blinkered", "follow", network=network)
 
     async def run(self) -> None:

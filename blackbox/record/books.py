@@ -108,6 +108,6 @@ async def _spoil_receipts(session: Session) -> None:
         if receipt := answer.body.get("receipt") or answer.body.get("proof"):
             file = session.folder / "spoiled.receipt"
             file.write_bytes(base64.b64decode(receipt))
-            await session.command("verify", file, step="unspoiled")
+            await session.command("verify", file, "--kind", "receipt,cancel", step="unspoiled")
             file.write_bytes(_flip_a_bit(session, file.read_bytes()))
-            await session.command("verify", file, step="spoiled")
+            await session.command("verify", file, "--kind", "receipt,cancel", step="spoiled")

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import tomllib
 
+from ..nowhere import nowhere
 from ..protocol.signatures import SecretKey
 from ..protocol.wire import integer, listed
 from .customer import Customer
@@ -71,7 +72,7 @@ class Gibberish:
 
     async def _pin_other_keys(self) -> None:
         others = [
-            {"link_key": SecretKey().public.hex(), "http": "http://127.0.0.1:1"} for _ in self.session.network.gateways
+            {"link_key": SecretKey().public.hex(), "http": f"http://{nowhere()}"} for _ in self.session.network.gateways
         ]
         network = self.session.network_with("other-gateways", validators=None, gateways=others)
         bill = self.customer.account, 1, "the bill"

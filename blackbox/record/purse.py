@@ -11,11 +11,11 @@ FUNDS = 100_000
 
 
 class Purse:
-    def __init__(self, session: Session, name: str, sdk: bool, bank: int | None = None):
+    def __init__(self, session: Session, name: str, sdk: bool, bank: int | None = None, owner: Customer | None = None):
         self.session, self.sdk, self.network = session, sdk, session.network_file
         self.name = f"purses/{'sdk' if sdk else 'cli'}-{name}"
         # Signs with the same key, as a second device would.
-        self.owner = Customer(session, SecretKey(), bank)
+        self.owner = owner or Customer(session, SecretKey(), bank)
         self.account = str(self.owner.account)
 
     def create(self) -> None:
@@ -37,7 +37,9 @@ class Purse:
         self.create()
 
     def copy(self) -> str:
-        shutil.copytree(self.session.folder / self.name, self.session.folder / f"{self.name}-copy")
+        folder = self.session.folder / self.name
+        # The SDK's lock is a folder with a socket in it.
+        shutil.copytree(folder, f"{folder}-copy", ignore=shutil.ignore_patterns("*.lock") if self.sdk else None)
         return f"{self.name}-copy"
 
     def lose_all_but_the_key(self) -> None:

@@ -1,19 +1,19 @@
 // The TypeScript SDK behind the same commands and output as `tallyline`'s wallet, so that the same stories and checks
 // serve both. It uses only what the SDK's README lists.
 
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { parseArgs } from "node:util";
-import { Network, SecretKey, Wallet, accountOf, watchIncoming } from "@tallyline/sdk";
+import { Died, Network, SecretKey, Till, Wallet, accountOf, watchIncoming } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
 
-const names = ["network", "wallet", "to", "amount", "reference", "timeout-s"];
-const options = { json: { type: "boolean" }, ...Object.fromEntries(names.map((name) => [name, { type: "string" }])) };
+const names = ["network", "wallet", "to", "amount", "reference", "request", "receipt"];
+names.push("timeout-s", "within-s", "expires-in-s", "expires-at");
+const flags = { json: { type: "boolean" }, wait: { type: "boolean" } };
+const options = { ...flags, ...Object.fromEntries(names.map((name) => [name, { type: "string" }])) };
 const { values, positionals } = parseArgs({ options, allowPositionals: true });
 const [action, id] = positionals[0] === "wallet" ? positionals.slice(1) : positionals;
 
 const network = Network.fromToml(readFileSync(values.network, "utf8"));
-const keyFile = readFileSync(`${values.wallet}/key.toml`, "utf8");
-const [bank, key] = [Number(keyFile.match(/bank = (\d+)/)[1]), new SecretKey(keyFile.match(/secret = "(\w+)"/)[1])];
 
 const print = (line) => console.log(JSON.stringify(line, (_, v) => (typeof v === "bigint" ? Number(v) : v)));
 
@@ -22,6 +22,21 @@ function describe({ id, payment: { terms }, state, verdict }) {
   const reference = Buffer.from(terms.reference).toString("hex");
   return { id, payer, payee, offset, amount, issued_at: issuedAt, reference, state: state ?? verdict };
 }
+
+if (action === "request") {
+  const terminal = JSON.parse(readFileSync(`${values.wallet}/terminal.json`, "utf8"));
+  const till = await Till.open({ network, ...terminal, journal: await FileJournal.open(`${values.wallet}/journal`) });
+  const [expiresAt, expiresInMs] = [BigInt(values["expires-at"]), 1000 * Number(values["expires-in-s"])];
+  const order = { amount: BigInt(values.amount), reference: values.reference, expiresAt, expiresInMs };
+  const reference = new URL((await till.request(order)).uri).searchParams.get("reference");
+  const outcome = await till.outcome(values.reference);
+  print({ reference, state: outcome.state, id: outcome.id ?? null });
+  await till.close();
+  process.exit(outcome.state === "paid" ? 0 : 1);
+}
+
+const keyFile = readFileSync(`${values.wallet}/key.toml`, "utf8");
+const [bank, key] = [Number(keyFile.match(/bank = (\d+)/)[1]), new SecretKey(keyFile.match(/secret = "(\w+)"/)[1])];
 
 if (action === "watch") {
   const journal = await FileJournal.open(`${values.wallet}/till`);
@@ -36,8 +51,18 @@ setTimeout(() => process.exit(1), 1000 * Number(values["timeout-s"] ?? 30));
 const actions = {
   async pay() {
     const began = Date.now();
-    const paid = await wallet.pay({ payee: values.to, amount: BigInt(values.amount), reference: values.reference });
-    print({ ...describe(paid), elapsed_ms: Date.now() - began });
+    const withinMs = values["within-s"] && 1000 * Number(values["within-s"]);
+    try {
+      const paid = await (values.request
+        ? wallet.payRequest(values.request)
+        : wallet.pay({ payee: values.to, amount: BigInt(values.amount), reference: values.reference, withinMs }));
+      print({ ...describe(paid), elapsed_ms: Date.now() - began });
+      if (values.receipt) writeFileSync(values.receipt, paid.proof);
+    } catch (error) {
+      if (error instanceof Died && values.receipt) writeFileSync(values.receipt, error.proof);
+      console.error(`${error.code}: ${error.message}`);
+      process.exitCode = 1;
+    }
   },
   async cancel() {
     const fate = await wallet.cancel(id);

@@ -7,10 +7,12 @@ import itertools
 import json
 import random
 import tomllib
+from collections.abc import Callable
 from functools import cached_property
 from pathlib import Path
 
 from ..journal import OVERTIME_S, SECOND, Journal, json_lines, now
+from ..nowhere import nowhere
 from ..protocol.network import Network
 from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
@@ -45,6 +47,8 @@ class Session:
         self.id_prefix = b""
         # Validators that may give a vote which is in no log.
         self.suspects: set[int] = set()
+        # Called with the votes of each split that the recorder makes.
+        self.on_split: Callable[[list], None] = lambda _: None
         self.began = self.until = 0
         # While this is set, the recording goes on though its time is up.
         self.prolonged = False
@@ -195,11 +199,11 @@ class Session:
 
     def network_with(self, name: str, **roles: list[dict] | None) -> Path:
         """A copy of the network file, with these changes to each member of a role, or with the role out of reach."""
-        file, ports = tomllib.loads(self.network_file.read_text()), itertools.count(1)
+        file, ports = tomllib.loads(self.network_file.read_text()), itertools.count()
         for role, changes in roles.items():
-            for index, member in enumerate(file[role]):
-                nowhere = {"address": f"127.0.0.1:{next(ports)}", "http": f"http://127.0.0.1:{next(ports)}"}
-                member |= changes[index] if changes else {key: nowhere[key] for key in nowhere.keys() & member.keys()}
+            for index, member in enumerate(file[role][: len(changes or file[role])]):
+                closed = {"address": nowhere(next(ports)), "http": f"http://{nowhere(next(ports))}"}
+                member |= changes[index] if changes else {key: closed[key] for key in closed.keys() & member.keys()}
         tables = [("", {key: value for key, value in file.items() if not isinstance(value, list | dict)})]
         tables += [(f"[{key}]", value) for key, value in file.items() if isinstance(value, dict)]
         tables += [(f"[[{role}]]", member) for role, own in file.items() if isinstance(own, list) for member in own]

@@ -14,8 +14,8 @@ def local(scenario: str, findings=(), excused=()) -> Result:
 
 class Table(unittest.TestCase):
     def test_every_promise_of_the_list_has_a_row(self):
-        self.assertEqual(PROMISES, [*(f"B{n}" for n in range(1, 22)), *(f"D{n}" for n in range(1, 50))])
-        self.assertIn("0 held, 0 BROKEN, 70 not checked", table([]))
+        self.assertEqual(PROMISES, [f"{kind}{n + 1}" for kind, rows in zip("BDE", (21, 49, 6)) for n in range(rows)])
+        self.assertIn("0 held, 0 BROKEN, 76 not checked", table([]))
 
     def test_the_runs_name_only_promises_of_the_list(self):
         named = [of_local.EVERY_RECORD, *of_local.TRIED.values(), *of_local.BY_NAME.values(), *of_heavy.ALSO]

@@ -1,6 +1,7 @@
 """What one observer said, against what the others and the log say. The audit alone may agree with itself."""
 
 from collections import defaultdict
+from urllib.parse import parse_qsl, urlsplit
 
 from .verdict import Verdict
 
@@ -31,6 +32,9 @@ def wallets(seen: Verdict) -> None:
 
     for command in (c for c in seen.events["command"] if c["arguments"][0] in ("pay", "refund") and not c["code"]):
         asked = dict(zip(command["arguments"][1::2], command["arguments"][2::2]))
+        if "--request" in asked:
+            uri = urlsplit(asked["--request"])
+            asked |= {"--to": uri.path, "--amount": dict(parse_qsl(uri.query))["amount"]}
         payee = asked.get("--to") or terms(asked["--payment"])[0]
         bill = seen.r.accounts[command["wallet"]], payee, int(asked["--amount"])
         if bill not in [terms(line.get("id")) for line in command["lines"]]:

@@ -49,7 +49,7 @@ def read_own(seen: Verdict) -> None:
             except Refused as error:
                 seen.fail("B1", "a proof does not hold", [f"{id[:12]} from {event['source']}: {error}"])
         if isinstance(found, proof.Endorsement) and found.payment.id == id:
-            timing = seen.quorum.timing({v: vote.timestamp for v, vote in found.votes.items()})
+            timing = seen.quorum.timing({v: vote.first_yes for v, vote in found.votes.items()})
             seen.dated(id, timing.timestamp, timing.min, timing.max)
             _not_postdated(seen, id, timing.timestamp, event["at"])
             seen.receipts.add(id)
@@ -81,7 +81,9 @@ def read_audit(seen: Verdict) -> None:
     """`seen.log` has (payer, payee, offset, amount) for each payment that the last audit confirms."""
     seen.log, seen.unsettled = {}, {}
     if (file := seen.r.folder / "audit.csv").exists():
-        for id, state, payer, payee, offset, amount, votes, timestamp, low, high in list(csv.reader(file.open()))[1:]:
+        for row in list(csv.reader(file.open()))[1:]:
+            id, state, payer, payee, offset, amount, votes, timestamp, low, high, round = row
+            seen.looked["ended in a later round"] += state in ("confirmed", "dead") and round != "0"
             if state == "confirmed":
                 seen.log[id] = payer, payee, int(offset), int(amount)
                 seen.dated(id, int(timestamp), int(low), int(high) if high else None)

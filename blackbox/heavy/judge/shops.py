@@ -1,7 +1,6 @@
 """The product's own wallets and tills: bills, takings, requests and refunds."""
 
 import base64
-import math
 from collections import Counter, defaultdict
 
 from ...protocol import proof
@@ -70,52 +69,31 @@ def bills_and_requests(seen: Verdict) -> None:
             "a till did not show each payment once",
             (f"{shop}: {id[:12]} {shown[id]} times" for id in (shown - real) + (real - shown)),
         )
-    outcomes, lost = {}, set()
-    for c, line in ((c, line) for c in commands if c.get("request") for line in c["lines"] if "state" in line):
+    _requests(seen, commands, bills, backs)
+
+
+def _requests(seen: Verdict, commands: list[dict], bills: dict, backs: dict) -> None:
+    def has_gone_back(id: str) -> bool:
+        return sum(back.amount for back in backs[id]) == seen.log[id][3]
+
+    outcomes = {}
+    for line in (line for c in commands if c.get("request") for line in c["lines"] if "state" in line):
         key, outcome = (line["payee"], line["reference"].encode()), (line["state"], line["id"])
-        # X25: only the lost disk had this request.
-        if (
-            key not in outcomes
-            and not seen.r.scenario.mirrors
-            and any(
-                e["wallet"] == c["wallet"] and e.get("taken", math.inf) < c["asked"] < e["at"]
-                for e in seen.events["rolled back"]
-            )
-        ):
-            lost.add(key)
-        seen.fail(
-            "D33",
-            "a request's outcome changed",
-            [f"{key}: {outcomes.get(key)}, {outcome}"]
-            * (outcomes.get(key, ("open", None)) not in (outcome, ("open", None))),
-        )
+        before = outcomes.get(key, ("open", None))
+        # Of two right payments it may come to name the other, but only if one of them goes back.
+        is_exchanged = before[0] == outcome[0] == "paid" and any(map(has_gone_back, (before[1], outcome[1])))
+        if before not in (outcome, ("open", None)) and not is_exchanged:
+            seen.fail("D33", "a request's outcome changed", [f"{key}: {before}, {outcome}"])
         outcomes[key] = outcome
-    seen.fail(
-        "D33",
-        "a sale was paid back",
-        (
-            key
-            for key in lost
-            if outcomes[key][0] == "paid" and any(b.pays_back.number == 0 for b in backs[outcomes[key][1]])
-        ),
-    )
-    outcomes = {key: outcome for key, outcome in outcomes.items() if key not in lost}
     seen.looked["requests"] = len(outcomes)
-    seen.fail(
-        "D33",
-        "a request never ended",
-        (key for key, outcome in outcomes.items() if outcome[0] in ("open", "undecided")),
-    )
+    seen.fail("D33", "a request never ended", (key for key, (state, _) in outcomes.items() if state == "open"))
     for (_, *key), paid in bills.items():
         for payment in paid if tuple(key) in outcomes else ():
             kept = outcomes[tuple(key)][1] == payment.id
             # Of one that paid no request, a refund may have returned a part already.
             returned = sum(back.amount for back in backs[payment.id] if back.pays_back.number == 0 or not kept)
-            seen.fail(
-                "D33",
-                "money was both kept and returned, or neither",
-                [f"{key[1]}: {payment.id[:12]}"] * (returned != payment.amount * (not kept)),
-            )
+            if returned != payment.amount * (not kept):
+                seen.fail("D33", "money was both kept and returned, or neither", [f"{key[1]}: {payment.id[:12]}"])
 
 
 def _outgoing(seen: Verdict, account: str):

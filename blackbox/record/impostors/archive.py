@@ -29,6 +29,9 @@ class Archive:
             await self._stream(path.split("/")[3], reader, writer)
         elif payment:
             respond(writer, 200, self._status(payment))
+        elif "/settled" in path:
+            proofs = [self.other.receipt()]
+            respond(writer, 200, {"proofs": proofs, "to": str(2**40), "more": False, "caught_up_to": 2**52})
         else:
             respond(writer, 200, {"payments": [], "next": None, "caught_up_to": 2**52})
 

@@ -25,6 +25,7 @@ SPOILED = {
 REFUSALS = {
     "invalid": (b"\0\7", 422, {"code": "invalid_payment", "reason": "forged_payment"}),
     "overlaps": (b"\3", 409, {"code": "overlaps"}),
+    "split": (b"\7", 409, {"code": "split"}),
     "holes": (
         b"\5\1\0" + integer(2**40),
         409,
@@ -79,7 +80,7 @@ class Gateways:
                 writer.transport.abort()
             elif trick == "hangs" or writer.is_closing():
                 pass
-            elif trick in REFUSALS or str(trick).startswith("dead"):  # A link has no word for dead but `Overlaps`.
+            elif trick in REFUSALS or str(trick).startswith("dead"):  # A link carries no yeses for rivals.
                 link.send(b"\1" + listed([bytes.fromhex(payment.id) + REFUSALS.get(trick, REFUSALS["overlaps"])[0]]))
             else:
                 link.send(b"\0" + pieces.batch())
@@ -93,6 +94,8 @@ class Gateways:
 
     async def _http(self, index: int, reader, writer) -> None:
         _, payment = await request(self.session.network, reader)
+        if not payment:  # A wallet opens its connection ahead of time.
+            return writer.write(head(200, "application/json"))
         trick, pieces = await self._decide(index, payment)
         if trick == "dies":
             writer.transport.abort()

@@ -22,6 +22,7 @@ GROUPS, ALGORITHMS = b"\0\x0a", b"\0\x0d"
 CERTIFICATE_TYPES, VERSIONS, KEY_SHARE = (b"\0\x13", b"\0\x14"), b"\0\x2b", b"\0\x33"
 AES_128_GCM_SHA256, ED25519, RAW_KEY, X25519 = b"\x13\x01", b"\x08\x07", b"\2", b"\0\x1d"
 CURVES = {b"\0\x17": ec.SECP256R1(), b"\0\x18": ec.SECP384R1()}
+ALPN, LINK_VERSION = b"\0\x10", b"tallyline/2"
 MOST_IN_A_RECORD = 16_000
 
 
@@ -78,6 +79,15 @@ class Link:
         self._reader, self._writer = reader, writer
         self._transcript, self._unread = hashlib.sha256(), b""
 
+    @staticmethod
+    async def to(address: str, key: SecretKey | None = None) -> "Link":
+        link = Link(*await asyncio.open_connection(*address.rsplit(":", 1)))
+        await link.connect(key)
+        return link
+
+    def close(self) -> None:
+        self._writer.close()
+
     async def accept(self, key: SecretKey) -> None:
         _, hello = await self._record()
         self._transcript.update(hello)
@@ -89,8 +99,9 @@ class Link:
         self._writer.write(bytes([HANDSHAKE, 3, 3]) + _vector(2, self._message(SERVER_HELLO, reply)))
         secret = _next_secret(hmac.digest(bytes(32), bytes(32), "sha256"), shared)
         self._in, self._out = self._keys(secret, b"hs")
-        raw_keys = _vector(2, b"".join(side + _vector(2, RAW_KEY) for side in CERTIFICATE_TYPES))
-        flight = self._message(EXTENSIONS, raw_keys) + self._credentials(key, b"server") + self._finished()
+        raw_keys = b"".join(side + _vector(2, RAW_KEY) for side in CERTIFICATE_TYPES)
+        agreed = _vector(2, raw_keys + ALPN + _vector(2, _vector(2, _vector(1, LINK_VERSION))))
+        flight = self._message(EXTENSIONS, agreed) + self._credentials(key, b"server") + self._finished()
         self._writer.write(self._out.record(HANDSHAKE, flight))
         await self._decrypted()  # the client's Finished
         self._in, self._out = self._keys(_next_secret(secret, bytes(32)), b"ap")
@@ -100,6 +111,7 @@ class Link:
         own = x25519.X25519PrivateKey.generate()
         offers = dict.fromkeys(CERTIFICATE_TYPES, _vector(1, RAW_KEY))
         offers |= {VERSIONS: _vector(1, b"\3\4"), GROUPS: _vector(2, X25519), ALGORITHMS: _vector(2, ED25519)}
+        offers[ALPN] = _vector(2, _vector(1, LINK_VERSION))
         offers[KEY_SHARE] = _vector(2, X25519 + _vector(2, own.public_key().public_bytes_raw()))
         hello = b"\3\3" + os.urandom(32) + b"\0" + _vector(2, AES_128_GCM_SHA256) + b"\1\0"
         hello += _vector(2, b"".join(name + _vector(2, offer) for name, offer in offers.items()))

@@ -14,22 +14,27 @@ BINARY = "application/octet-stream"
 _SERVERS: list[asyncio.Server] = []
 
 
-async def listen(serve) -> str:
+async def listen(serve, port: int = 0) -> str:
     """Runs `serve(reader, writer)` for each connection until the process ends, and returns the address."""
 
     async def quietly(reader, writer):
         with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.closing(writer):
             await serve(reader, writer)
 
-    _SERVERS.append(await asyncio.start_server(quietly, "127.0.0.1", 0))
+    _SERVERS.append(await asyncio.start_server(quietly, "127.0.0.1", port))
     return f"127.0.0.1:{_SERVERS[-1].sockets[0].getsockname()[1]}"
+
+
+async def raw_request(reader: asyncio.StreamReader) -> tuple[str, bytes]:
+    """Its head and its body."""
+    head = (await reader.readuntil(b"\r\n\r\n")).decode()
+    length = re.search(r"content-length: *(\d+)", head, re.IGNORECASE)
+    return head, await reader.readexactly(int(length[1])) if length else b""
 
 
 async def request(network: Network, reader: asyncio.StreamReader) -> tuple[str, Payment | None]:
     """Its path, and the payment that it posts, if any."""
-    head = (await reader.readuntil(b"\r\n\r\n")).decode()
-    length = re.search(r"content-length: *(\d+)", head, re.IGNORECASE)
-    content = await reader.readexactly(int(length[1])) if length else b""
+    head, content = await raw_request(reader)
     if content and not re.search(f"content-type: *{BINARY}", head, re.IGNORECASE):
         content = base64.b64decode(json.loads(content).get("payment", ""))
     return head.split()[1], decode(content, lambda d: Payment.decode(network, d)) if content else None

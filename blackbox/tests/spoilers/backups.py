@@ -104,7 +104,7 @@ def hole_fill(h: History) -> dict:
     return passing(h, HOLE_FILL, "hole_fill", by="archive", **outcome)
 
 
-@caught_by(HOLE_FILL := "a_wallet_a_reader_and_an_archive_each_fill_holes")
+@caught_by(HOLE_FILL := "a_payment_refused_for_holes_is_confirmed")
 def an_archive_fills_no_holes(h):
     hole_fill(h)["receipt"] = None
 

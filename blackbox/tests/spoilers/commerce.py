@@ -143,7 +143,7 @@ def a_till_that_has_forgotten_nothing_is_undecided(h):
 @caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
 def a_late_payment_pays_a_request(h):
     sale = a_sale(h)
-    sale["expires_at"] = min(timing.min for _, timing in h.timings[sale["id"]])
+    vars(h.confirmed[sale["id"]])["deadline"] = sale["expires_at"] + 1
 
 
 @caught_by("what_paid_no_request_goes_back_and_what_paid_one_stays", "checkouts")
@@ -179,7 +179,7 @@ def a_refund_is_only_said_to_be_made(h):
 @caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
 def a_restored_till_changes_its_mind(h):
     sale = a_sale(h)
-    h.events["put back"].append({"account": sale["payee"], "at": h.events["finished"][0]["at"], "mirrored": False})
+    h.events["put back"].append({"account": sale["payee"], "at": h.events["finished"][0]["at"]})
     call_expired(h, sale)
 
 

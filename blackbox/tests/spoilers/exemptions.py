@@ -23,7 +23,8 @@ def be_late(h: History) -> None:
 
 @caught_by("P1 a_receipt_was_shown_to_nobody")
 def a_winner_rests_on_a_hidden_vote(h):
-    h.ledger.against[drop_a_payment(h)].update({0, 1})
+    h.ledger.against[id := drop_a_payment(h)].update({0, 1})
+    h.ledger.yeses[id].clear()
 
 
 @caught_by("P1 a_receipt_had_to_be_handed_in")

@@ -460,7 +460,7 @@ def shift_votes(h: History, by: int, count: int) -> None:
     )
     votes = answer["proof"].votes
     for validator in list(votes)[:count]:
-        votes[validator] = votes[validator]._replace(timestamp=answer["at"] + by)
+        votes[validator] = votes[validator]._replace(timestamp=answer["at"] + by, first_yes=answer["at"] + by)
 
 
 @caught_by("no_clock_leap_is_followed_alone")

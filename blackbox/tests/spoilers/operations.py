@@ -34,7 +34,7 @@ def keep_an_archive_away(h: History) -> dict:
     return passing(h, AWAY, "archive away", lacks=[10], meanwhile=[10], afterwards=[11], caught_up=True)
 
 
-@caught_by(AWAY := "pruning_waits_for_an_archive_that_is_away")
+@caught_by(AWAY := "pruning_waits_while_most_archives_are_away")
 def one_record_is_pruned_too_soon(h):
     keep_an_archive_away(h)["meanwhile"] = [11]
 

@@ -50,7 +50,8 @@ def a_bill_is_paid_anew_before_its_cancel_has_votes(h):
     bill = the_bill(h, "cancel")
     for payment in h.confirmed.values():
         if payment.payer == payment.payee == bill.payer:
-            h.ledger.votes[payment.id] = dict.fromkeys(h.ledger.votes[payment.id], bill.issued_at + SECOND)
+            casts = h.ledger.casts[payment.id]
+            casts[:] = [it._replace(seal=it.seal._replace(timestamp=bill.issued_at + SECOND)) for it in casts]
 
 
 @caught_by("a_cancel_says_who_won")
@@ -63,10 +64,16 @@ def an_unopposed_cancel_fails(h):
     command(h, "cancel", "cancel", expect="dead").update(code=1, lines=[])
 
 
-@caught_by("a_wallet_never_cancels_unasked")
+@caught_by("a_wallet_cancels_no_live_payment_unasked")
 def a_wallet_gives_up_on_its_gateways_and_cancels(h):
     lines = command(h, "list", "all-liars", hopeless=True)["lines"]
     lines.append(lines[0] | {"payee": lines[0]["payer"]})
+
+
+@caught_by("a_wallet_cancels_no_live_payment_unasked")
+def a_cancel_that_won_was_never_asked_for(h):
+    purse = command(h, "cancel", "cancel", expect="dead")["purse"]
+    h.events["command"] = [c for c in h.events["command"] if (c.get("purse"), c.get("action")) != (purse, "cancel")]
 
 
 @caught_by("a_wallet_ends_with_its_funds_less_what_it_paid")
