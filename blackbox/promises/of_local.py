@@ -4,6 +4,7 @@ from ..check import CHECKS, SLOW
 from .results import Result
 
 EVERY_RECORD = "B1 B2 B3 B4 B5 B6 B8 B11 D1 D2 D5 D6 D7 D8 D12 D23 D24 D25 D26 D27 D29 D32 D43 D47 E1 E3"
+SPLITS = "D3 D33 D35 D37 D38 E2"
 TRIED = {
     "amendments": "D44",
     "backups": "D35 D36 D37 E2",
@@ -23,6 +24,10 @@ TRIED = {
     "one-forgets": "D9 D13",
     "overload": "D40",
     "sdk": "D3 D35 D36 D38 D39 E2",
+    "splits": SPLITS,
+    "splits-and-crashes": f"{SPLITS} B18 B19",
+    "splits-and-liars": f"{SPLITS} B9",
+    "splits-and-turncoat": SPLITS,
     "strangers": "D45 D46",
     "upgrade": "D16 D18",
     "wallets": "D3 D35 D36 D38 D39 E2",
@@ -130,7 +135,7 @@ ABOUT_THE_SECOND = {"floods": "D41"}
 
 
 def unearned(excused: dict[str, list[str]]):
-    """The cases that `check` excuses, and no premise marked (i) does."""
+    """The cases that `check` excuses, and no premise does."""
     # X9. The recorder's own customers speak only to gateways, so they cannot reach the validators.
     yield "B6", "no gateway was sound", [c for c in excused["P4 no_gateway_was_sound"] if not c.startswith("a payment")]
     # X5. Only one reader chooses its start.

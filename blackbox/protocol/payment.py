@@ -132,6 +132,16 @@ class Payment:
         return self.payer == other.payer and self.is_old == other.is_old and self.id != other.id
 
     def is_valid(self, network: Network) -> bool:
+        """A judge asks this of each payment once for every validator, so the answer is kept."""
+        if network.id not in self._verdicts:
+            self._verdicts[network.id] = self._is_valid(network)
+        return self._verdicts[network.id]
+
+    @cached_property
+    def _verdicts(self) -> dict[bytes, bool]:
+        return {}
+
+    def _is_valid(self, network: Network) -> bool:
         allowance = self.allowance
         floor = self.known if self.is_old else allowance.floor
         return (

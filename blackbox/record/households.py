@@ -66,8 +66,8 @@ class Household:
         self.bills.append((self.session.random.randint(1, 99), f"bill-{len(self.bills)}"))
         return self.bills[-1]
 
-    async def _pay(self, device: Purse, bill: Bill, **notes: Any) -> None:
-        await device.pay(self.payee.account, *bill, PATIENCE_S, **({"must_pay": True} | notes))
+    async def _pay(self, device: Purse, bill: Bill, must_pay: bool = True, **notes: Any) -> None:
+        await device.pay(self.payee.account, *bill, PATIENCE_S, must_pay=must_pay, **notes)
 
     async def _race(self, bills: list[Bill]) -> None:
         self.splitter.holds = 2
@@ -111,10 +111,12 @@ class Household:
 
     async def _hurry(self) -> None:
         """Only some validators get the payment by its deadline."""
+        await self._pay(self.devices[0], self._new_bill())  # Or it would die at once, of what another device has paid.
         self.splitter.holds, (amount, reference) = 1, self._new_bill()
         file = self.session.folder / f"{self.name}-{reference}.proof"
         terms = ["--to", self.payee.account, "--amount", amount, "--reference", reference, "--receipt", file]
         limits = ["--within-s", WITHIN_S, "--timeout-s", PATIENCE_S]
         result = await self.devices[0].command("pay", *terms, *limits, reference=reference)
         proof = base64.b64encode(file.read_bytes()).decode() if file.exists() else None
-        self.session.journal.write("hurried", name=self.devices[0].name, reference=reference, proof=proof, **result)
+        bill = {"name": self.devices[0].name, "account": str(self.owner.account), "reference": reference}
+        self.session.journal.write("hurried", proof=proof, **bill, **result)

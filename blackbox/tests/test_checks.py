@@ -1,15 +1,18 @@
 """Every check can fail: a real record is spoiled in a different way for each. So can every exemption count.
 
-It records three networks, with the programs in $TALLYLINE_BIN or else target/release.
+It records four networks side by side, with the programs in $TALLYLINE_BIN or else target/release.
 """
 
 import copy
 import gc
 import multiprocessing
 import os
+import shutil
 import tempfile
+import traceback
 import unittest
-from concurrent.futures import ThreadPoolExecutor
+from collections import ChainMap
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from .. import local
@@ -17,41 +20,50 @@ from ..check import CHECKS, EXEMPTIONS, SLOW, History
 from ..local.scenarios import SCENARIOS, SMALLEST
 from .spoilers import SPOILERS
 
-RECORDED = {"smallest": SMALLEST} | {name: SCENARIOS[name] for name in ("amendments", "checkouts")}
+RECORDED = {name: SCENARIOS[name] for name in ("amendments", "splits-and-liars", "checkouts")} | {"smallest": SMALLEST}
 FINDERS = {name: check.run for name, check in CHECKS.items()} | EXEMPTIONS
 TRUE: dict[str, History] = {}
 AT_ONCE = max(1, os.cpu_count() // 8)
+FORK = multiprocessing.get_context("fork")
 
 
-def record(name: str) -> History:
-    with tempfile.TemporaryDirectory() as folder:
-        programs = Path(os.environ.get("TALLYLINE_BIN", "target/release")).resolve()
-        local.run(RECORDED[name], Path(folder) / name, programs, seed=1)
-        return History(Path(folder) / name)
+def find(scenario: str, names: list[str], spoil=lambda _: None) -> dict[str, set[str]] | str:
+    """The findings of those checks, or what went wrong."""
+    try:
+        spoil(TRUE[scenario])
+        return {name: set(FINDERS[name](TRUE[scenario])) for name in names}
+    except Exception:
+        return traceback.format_exc()
 
 
-def find(scenario: str, names: list[str], spoil=lambda _: None) -> dict[str, set[str]]:
-    spoil(TRUE[scenario])
-    return {name: set(FINDERS[name](TRUE[scenario])) for name in names}
+def record_and_spoil(scenario: str) -> tuple[dict, dict]:
+    """The findings in the true record, and in each spoiled one. The record is kept if it has a wrong answer."""
+    folder = Path(tempfile.mkdtemp(prefix="blackbox-")) / scenario
+    local.run(RECORDED[scenario], folder, Path(os.environ.get("TALLYLINE_BIN", "target/release")).resolve(), seed=1)
+    TRUE[scenario] = true = History(folder)
+    # Only the small record's spoilers change proofs and logs. For it, just the verified signatures are remembered.
+    assert (copy.deepcopy(true) if scenario == "smallest" else true).confirmed
+    gc.freeze()
+    spoilers = {number: (own, [name], spoil) for number, (name, own, spoil) in enumerate(SPOILERS) if own == scenario}
+    # Each in a new process, which has its own copy of the record.
+    with FORK.Pool(min(8, os.cpu_count()), maxtasksperchild=1) as pool:
+        found, *spoiled = pool.starmap(find, [(scenario, list(FINDERS)), *spoilers.values()], chunksize=1)
+    assert isinstance(found, dict), found
+    if any(found[name] for name, check in CHECKS.items() if check.failure != SLOW):
+        print(f"The record is in {folder}", flush=True)
+    else:
+        shutil.rmtree(folder.parent)
+    return found, dict(zip(spoilers, spoiled))
 
 
 class EveryCheckCanFail(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
-        with ThreadPoolExecutor(AT_ONCE) as pool:
-            TRUE.update(zip(RECORDED, pool.map(record, RECORDED)))
-        # The spoilers of the larger records change no proof or log, so those are verified only once.
-        assert TRUE["amendments"].confirmed and TRUE["checkouts"].confirmed
-        # Those of the small one do, and so only the signatures that a copy of it has verified are remembered.
-        assert copy.deepcopy(TRUE["smallest"]).confirmed
-        gc.freeze()
-        # Each in a new process, which has its own copy of the records.
-        with multiprocessing.get_context("fork").Pool(2 * AT_ONCE, maxtasksperchild=1) as pool:
-            true = {scenario: pool.apply_async(find, (scenario, list(FINDERS))) for scenario in RECORDED}
-            spoiled = [pool.apply_async(find, (scenario, [name], spoil)) for name, scenario, spoil in SPOILERS]
-            pool.close()
-            pool.join()
-        cls.true, cls.spoiled = {scenario: found.get() for scenario, found in true.items()}, spoiled
+        local.build_sdk()
+        with ProcessPoolExecutor(AT_ONCE, FORK) as pool:
+            results = dict(zip(RECORDED, pool.map(record_and_spoil, RECORDED)))
+        cls.true = {scenario: found for scenario, (found, _) in results.items()}
+        cls.spoiled = ChainMap(*(spoiled for _, spoiled in results.values()))
 
     def test_no_check_is_left_out(self):
         self.assertEqual({check for check, *_ in SPOILERS}, set(FINDERS))
@@ -63,6 +75,7 @@ class EveryCheckCanFail(unittest.TestCase):
                     self.assertEqual(sorted(findings[name])[:3], [])
 
     def test_each_spoiled_record_has_a_new_finding(self):
-        for (name, scenario, spoil), found in zip(SPOILERS, self.spoiled):
+        for number, (name, scenario, spoil) in enumerate(SPOILERS):
             with self.subTest(spoil.__name__):
-                self.assertTrue(found.get()[name] - self.true[scenario][name])
+                self.assertIsInstance(found := self.spoiled[number], dict, found)
+                self.assertTrue(found[name] - self.true[scenario][name])

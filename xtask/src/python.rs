@@ -8,13 +8,32 @@ use anyhow::Result;
 use crate::shell::{command, require_package, root, run, target};
 
 const CRYPTOGRAPHY: &str = "cryptography==48.0.0";
+/// The black box's modules that have annotations throughout.
+const TYPED: [&str; 13] = [
+    "check/devices",
+    "check/endings",
+    "nowhere",
+    "protocol/allowance",
+    "protocol/ballot",
+    "protocol/body",
+    "protocol/request",
+    "record/direct",
+    "record/households",
+    "record/impostors/splitter",
+    "record/impostors/turncoat",
+    "record/splits",
+    "record/terminals",
+];
 
 /// Lints the Python code, and checks the types of what has annotations throughout.
 pub fn lint() -> Result<()> {
-    let tools = install(&["ruff==0.17.8", "mypy==2.5.0"])?;
+    let tools = install(&["ruff==0.17.8", "mypy==2.5.0", CRYPTOGRAPHY])?;
     tool(&tools, "ruff", "format --no-cache --check blackbox upgrade")?;
     tool(&tools, "ruff", "check --no-cache blackbox upgrade")?;
-    tool(&tools, "mypy", "--strict --cache-dir /dev/null upgrade")
+    tool(&tools, "mypy", "--strict --cache-dir /dev/null upgrade")?;
+    let typed = TYPED.map(|module| format!("blackbox/{module}.py")).join(" ");
+    let lenient_with_the_rest = "--follow-imports silent --allow-untyped-calls";
+    tool(&tools, "mypy", &format!("--strict {lenient_with_the_rest} --cache-dir /dev/null {typed}"))
 }
 
 /// Shows on a real network that each of the black box's checks can fail.

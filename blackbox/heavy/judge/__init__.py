@@ -1,4 +1,4 @@
-"""Judges a record against docs/promise-list.md. It allows only the premises marked (i) there.
+"""Judges a record against docs/promise-list.md. It allows only the premises there.
 
 Each check is given `seen`, the verdict so far, and adds to it.
 """
