@@ -28,6 +28,7 @@ ALSO = {
     "D36": ("D3", "D38"),
     "D37": ("D3",),
     "D40": ("B6 an honest payment", "B7 an honest payment", "B7 a payment"),
+    "E2": ("D38", "D27"),
 }
 
 
@@ -80,6 +81,9 @@ def tried(v: Verdict) -> list[str]:
         "D34": looked["pay-backs and refunds"],
         "D36": looked["wallets' bills"] and restores > 0,
         "D37": looked["wallets' bills"] and (restores > 0 or "wallets" in scenario.snapshots),
+        "E1": looked["endings"],
+        "E2": scenario.shops and looked["wallets' bills"],
+        "E3": looked["expired"],
         "D48": looked["processes weighed"],
     }
     return [promise for promises, holds in conditions.items() if holds for promise in promises.split()]
@@ -90,5 +94,5 @@ def result(name: str, verdict: Verdict) -> Result:
     for (promise, what), cases in sorted(verdict.broken.items()):
         begins = lambda start: f"{promise} {what} ".startswith(f"{start} ")  # noqa: E731
         also = [other for other, starts in ALSO.items() if other in found.tried and any(map(begins, starts))]
-        found.fail([promise, *also], f"{promise} {what}: {len(cases)}, such as {cases[0]}", "took over 1 s" in what)
+        found.fail([promise, *also], f"{promise} {what}: {len(cases)}, such as {cases[0]}", "took over" in what)
     return found

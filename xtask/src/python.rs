@@ -9,9 +9,10 @@ use crate::shell::{command, require_package, root, run, target};
 
 const CRYPTOGRAPHY: &str = "cryptography==48.0.0";
 /// The black box's modules that have annotations throughout.
-const TYPED: [&str; 13] = [
+const TYPED: [&str; 14] = [
     "check/devices",
     "check/endings",
+    "heavy/judge/endings",
     "nowhere",
     "protocol/allowance",
     "protocol/ballot",

@@ -4,7 +4,7 @@ Each check is given `seen`, the verdict so far, and adds to it.
 """
 
 from ..record import Record
-from . import books, claims, limits, logs, payments, readers, shops
+from . import books, claims, endings, limits, logs, payments, readers, shops
 from .verdict import Verdict
 
 # In this order, since each may use what those before it have gathered.
@@ -15,6 +15,8 @@ CHECKS = (
     readers.judge_readers,
     payments.ranges,
     limits.speed,
+    endings.every_payment_ends,
+    endings.deadlines_hold,
     logs.signed_logs,
     logs.audits,
     books.money,

@@ -29,8 +29,7 @@ def speed(seen: Verdict) -> None:
     seen.fail_late(
         "B6", "an honest payment took over 1 s with at most f out", [wait for wait in timed if wait[0] > SECOND]
     )
-    # X29. The backlog gets 6 s, and twice the outage's length, since only the spare capacity drains it.
-    drained = seen.outages and seen.outages[-1][1] + 6 * SECOND + 2 * sum(end - start for start, end in seen.outages)
+    drained = seen.drained()
     backlog = [(took, due) for took, due in waits if not seen.is_timed(due) and due + took > drained]
     seen.fail_late("B7", "a payment of an outage still waited long after it", backlog)
     commands = [

@@ -12,11 +12,18 @@ HONEST = {"pay", "hedge", "resend"}
 
 
 def read_fleet(seen: Verdict) -> None:
-    seen.due, seen.got, seen.hopeless, seen.cheats = {}, {}, set(), set()
+    seen.due, seen.hopeless, seen.cheats = {}, set(), set()
     for file in (seen.r.folder / "fleet").glob("fleet-*.jsonl"):
         for event in map(json.loads, file.open()):
             id = event.get("id")
-            if event["event"] == "receipt":
+            if event["event"] == "sent":
+                seen.lives.setdefault(id, (event["due_us"], event["deadline_us"]))
+            if event.get("round"):
+                seen.in_later_rounds.add(id)
+            if event["event"] == "death":
+                seen.died.setdefault(id, event["at_us"])
+                seen.dead[id] = "its payer"
+            elif event["event"] == "receipt":
                 seen.got.setdefault(id, event["at_us"])
                 seen.dated(id, event["timestamp"], event["min"], event["max"])
             elif event["event"] == "sent" and event["kind"] in HONEST:
@@ -26,6 +33,9 @@ def read_fleet(seen: Verdict) -> None:
                 if event["kind"] == "double_spend":
                     seen.double_spends[id] = event["payer"], event["offset"], event["amount"]
     seen.receipts |= seen.got.keys()
+    overdue = (id for id in seen.died.keys() & seen.due.keys() if seen.died[id] > seen.lives[id][1])
+    seen.expired = {id for id in overdue if not seen.is_timed(seen.due[id])}
+    seen.due = {id: due for id, due in seen.due.items() if id not in seen.expired}
     seen.looked["payments"] = len(seen.due)
     seen.looked["faults"] = len(seen.net.story) + sum(
         fault.kind not in ("chaos", "disks_in_turn") for fault in seen.net.faults
@@ -83,7 +93,8 @@ def read_audit(seen: Verdict) -> None:
     if (file := seen.r.folder / "audit.csv").exists():
         for row in list(csv.reader(file.open()))[1:]:
             id, state, payer, payee, offset, amount, votes, timestamp, low, high, round = row
-            seen.looked["ended in a later round"] += state in ("confirmed", "dead") and round != "0"
+            if round not in ("", "0"):
+                seen.in_later_rounds.add(id)
             if state == "confirmed":
                 seen.log[id] = payer, payee, int(offset), int(amount)
                 seen.dated(id, int(timestamp), int(low), int(high) if high else None)
@@ -91,7 +102,7 @@ def read_audit(seen: Verdict) -> None:
                 seen.unsettled[id] = f"{state} with {votes} votes"
                 if state == "dead":
                     seen.dead[id] = "the audit"
-    seen.looked["audited"] = len(seen.log)
+    seen.looked["audited"], seen.looked["in later rounds"] = len(seen.log), len(seen.in_later_rounds)
     # X16: only a cheat's payment may rest on a receipt alone.
     seen.final = (seen.receipts | seen.log.keys()) - (seen.cheats if seen.liars else set())
     seen.fail(

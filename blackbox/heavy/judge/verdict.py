@@ -32,6 +32,14 @@ class Verdict:
         self.dead: dict[str, str] = {}
         # The payer, offset and amount of each payment that the load sent as one half of a double spend.
         self.double_spends: dict[str, tuple] = {}
+        # When each of the load's payments was due, and its deadline.
+        self.lives: dict[str, tuple[int, int]] = {}
+        # When its payer had its receipt, or its proof of death.
+        self.got: dict[str, int] = {}
+        self.died: dict[str, int] = {}
+        # The honest payments whose deadlines passed in an outage.
+        self.expired: set[str] = set()
+        self.in_later_rounds: set[str] = set()
         # How far an honest clock may be from the true time.
         self.skew = max([0] + [abs(f.more["offset_ms"]) * 1000 for f in self.net.faults if f.kind == "skew"]) + 1000
         self.outages = self.times_with(lambda out: len(indexes(out, "validator", "witness")) > self.quorum.beta)
@@ -53,6 +61,11 @@ class Verdict:
     def is_timed(self, due: int, outages=None) -> bool:
         return not any(start - SECOND <= due <= end for start, end in (self.outages if outages is None else outages))
 
+    def drained(self) -> int:
+        """X29. A backlog gets 6 s, and twice the outage's length, since only the spare capacity drains it."""
+        lasted = sum(end - start for start, end in self.outages)
+        return self.outages[-1][1] + 6 * SECOND + 2 * lasted if self.outages else 0
+
     def dated(self, id: str, timestamp: int, low: int, high) -> None:
         high = math.inf if high is None else high
         if (known := self.timing.get(id)) is None:
@@ -60,7 +73,7 @@ class Verdict:
         else:
             known[:] = min(known[0], timestamp), max(known[1], timestamp), max(known[2], low), min(known[3], high)
 
-    def fail_late(self, promise: str, what: str, waits: list[tuple[float, int]]) -> None:
+    def fail_late(self, promise: str, what: str, waits: list[tuple[int, int]]) -> None:
         """Slowest first, with how busy the machine was."""
         for number, (took, due) in enumerate(sorted(waits, reverse=True)):
             near = (

@@ -12,12 +12,16 @@ from ...protocol.wire import decode
 
 BINARY = "application/octet-stream"
 _SERVERS: list[asyncio.Server] = []
+# The event loop alone does not keep a task alive.
+_SERVING: set[asyncio.Task] = set()
 
 
 async def listen(serve, port: int = 0) -> str:
     """Runs `serve(reader, writer)` for each connection until the process ends, and returns the address."""
 
     async def quietly(reader, writer):
+        _SERVING.add(task := asyncio.current_task())
+        task.add_done_callback(_SERVING.discard)
         with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.closing(writer):
             await serve(reader, writer)
 
