@@ -18,6 +18,12 @@ def _commands(h: History, action: str | None = None) -> list[dict]:
     return [c for c in h.events["command"] if "purse" in c and action in (None, c["action"])]
 
 
+def _lists_of_lone_devices(h: History) -> list[dict]:
+    """Devices that share a key list what the others have signed too, and `devices.py` judges them."""
+    shared = {household["account"] for household in h.events["household"]}
+    return [command for command in _commands(h, "list") if command["purse"] not in shared]
+
+
 def _name(command: dict) -> str:
     folder = command["arguments"][command["arguments"].index("--wallet") + 1]
     return f"{folder} ({command['action']}{', ' + command['trick'] if 'trick' in command else ''})"
@@ -80,7 +86,7 @@ def a_bill_is_paid_anew_only_when_its_payment_is_dead(h: History):
         for p in payments[purse["account"]]:
             line = {"id": p.id, "offset": p.offset, "amount": p.amount, "issued_at": p.issued_at}
             bills[purse["account"], p.reference.hex() if p.payee != p.payer else ""][p.id] = line
-    for command in _commands(h, "list"):
+    for command in _lists_of_lone_devices(h):
         for line in command["lines"]:
             bills[command["purse"], line["reference"]].setdefault(line["id"], line)
     forgotten = {command["purse"]: command["at"] for command in _commands(h, "restore")}
@@ -118,7 +124,6 @@ def a_cancel_says_who_won(h: History):
 def a_wallet_cancels_no_live_payment_unasked(h: History):
     """It may cancel what dead or forgotten payments have left, and a payment that a suspension bars."""
     asked, payments = {command["purse"] for command in _commands(h, "cancel")}, _by_payer(h)
-    asked |= {household["account"] for household in h.events["household"]}  # Each lists the others' cancels too.
     forgetful = {c["purse"] for c in _commands(h, "restore")} | {event["account"] for event in h.events["gone back"]}
 
     def may_cancel(bill: dict, cancel: dict) -> bool:
@@ -126,7 +131,7 @@ def a_wallet_cancels_no_live_payment_unasked(h: History):
         earlier = [p for p in payments[bill["payer"]] if p.issued_at < at]
         return _is_dead(h, bill, earlier, at) or any(start <= at <= end for start, end in barred(h, *banks, False))
 
-    for command in (command for command in _commands(h, "list") if command["purse"] not in asked):
+    for command in (command for command in _lists_of_lone_devices(h) if command["purse"] not in asked):
         bills = [line for line in command["lines"] if line["payee"] != line["payer"]]
         for cancel in (line for line in command["lines"] if line["payee"] == line["payer"]):
             start, end = cancel["offset"], cancel["offset"] + cancel["amount"]
