@@ -11,6 +11,9 @@ use tempfile::TempDir;
 
 use crate::error::Error;
 
+/// Begins the note. An index with another layout is made again.
+const LAYOUT: &[u8] = b"audit index 2\n";
+
 /// Nothing is made on disk before the first load.
 pub(crate) struct Index {
     tables: u8,
@@ -43,7 +46,7 @@ impl Index {
 
     /// What the last load said, unless there was none or it does not decode.
     pub fn note<V: DeserializeOwned>(&self) -> Option<V> {
-        decode(self.stored.as_ref()?.view().note()).ok()
+        decode(self.stored.as_ref()?.view().note().strip_prefix(LAYOUT)?).ok()
     }
 
     pub fn get<V: DeserializeOwned>(&self, table: u8, key: &[u8]) -> Result<Option<V>, Error> {
@@ -74,7 +77,7 @@ impl Index {
         let stored = self.stored.insert(stored);
         let mut load = stored.load()?;
         add(&mut load)?;
-        load.commit(&wire::encode(note))?;
+        load.commit(&[LAYOUT, &wire::encode(note)].concat())?;
         Ok(stored.finish_merges()?)
     }
 

@@ -295,6 +295,8 @@ impl Bank {
                 signature,
                 horizon,
                 paid_back_until,
+                paid_before: None,
+                unsettled: Vec::new(),
             }
         }))
     }

@@ -32,7 +32,7 @@ pub enum DataFolder {
     Wallet,
     /// A till's.
     Till,
-    /// An auditor's export, or a folder of statements with their books.
+    /// An auditor's export, or a folder of statements with their books. Those of format 1 are read as they are.
     Audit,
     /// A whole devnet's.
     Devnet,
@@ -50,7 +50,17 @@ impl DataFolder {
         if self.formats(folder)?.is_empty() { Ok(()) } else { self.claim(folder) }
     }
 
-    pub(crate) fn write_number(folder: &Path) -> io::Result<()> {
+    /// Whether the folder has data of format 1. It fails as [`check`](Self::check) does if it has any of an unknown format.
+    pub fn is_old(self, folder: &Path) -> io::Result<bool> {
+        let formats = self.formats(folder)?;
+        if formats.iter().any(|format| ![UNNUMBERED, FORMAT].contains(format)) {
+            self.check(folder)?;
+        }
+        Ok(formats.contains(&UNNUMBERED))
+    }
+
+    /// Gives a folder this program's number, durably, whatever it holds.
+    pub fn write_number(folder: &Path) -> io::Result<()> {
         let write = || {
             if !Self::is_claimed(folder) {
                 create_folder_durably(folder)?;
@@ -93,7 +103,8 @@ impl DataFolder {
         if formats.is_empty() {
             for path in names.iter().filter(|name| self.is_data(name)).map(|name| folder.join(name)) {
                 let part = if matches!(self, Self::Till | Self::Audit) { self } else { Self::Log };
-                formats.extend(if path.is_dir() { part.formats(&path)? } else { vec![UNNUMBERED] });
+                let unnumbered = if matches!(self, Self::Audit) { FORMAT } else { UNNUMBERED };
+                formats.extend(if path.is_dir() { part.formats(&path)? } else { vec![unnumbered] });
             }
             // Another process may have numbered and filled the folder while it was being listed.
             if Self::is_claimed(folder) {

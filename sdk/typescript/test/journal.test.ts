@@ -219,16 +219,21 @@ test("a journal survives a torn last line and a dead process's lock", async (t) 
   await journal.close();
 });
 
-test("a journal of format 1, with its number or with none, is refused and left as it is", async (t) => {
-  for (const first of [{ owner: "a wallet" }, { format: 1, owner: "a wallet" }, { signed: "" }]) {
+test("the lines of format 1 stay as they are, and are read apart from those that follow", async (t) => {
+  for (const first of [{ owner: "a wallet" }, { format: 1, owner: "a wallet" }]) {
     const path = newPath(t);
     await visit(path, [first, ...ENTRIES]);
-    await appendFile(path, "torn");
-    const [before, writer] = [
-      readFileSync(path),
-      new JournalWriter(await FileJournal.open(path), "a wallet"),
-    ];
-    await rejects(writer.read(), { code: "older_format", message: /format 1/ }).finally(() => writer.close());
-    ok(readFileSync(path).equals(before));
+    const [before, expected] = [readFileSync(path), ENTRIES.map((old): unknown => ({ old }))];
+    for (const entry of [{ new: 1 }, { new: 2 }, { new: 3 }]) {
+      const [writer, seen] = [new JournalWriter(await FileJournal.open(path), "a wallet"), [] as unknown[]];
+      await writer.scan(
+        (it) => seen.push(it),
+        (old) => [{ old }],
+      );
+      deepEqual(seen, expected);
+      await writer.write(entry).finally(() => writer.close());
+      expected.push(entry);
+    }
+    ok(readFileSync(path).subarray(0, before.length).equals(before));
   }
 });

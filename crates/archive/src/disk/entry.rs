@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Body, Endorsement, Evidence, LossNotice, MAX_BANKS, NetworkId, Payment, PaymentId, Range, Receipt,
-    Record, ReleaseProof,
+    Record, ReleaseProof, wire,
 };
 
 use crate::address::{Address, Bitmap, Location};
@@ -41,7 +41,7 @@ pub(crate) enum Entry<'a> {
     /// These confirmed payments of a bundle or a receipt have a quorum in logs that never forked, or nobody is left to vote
     /// for them.
     Logged(Address, Bitmap),
-    /// These payments of a bundle are dead, contested or without a yes. No review and no search by reference meets them again, unless they gain a vote.
+    /// These payments of a bundle are dead, contested, without a yes or of format 1. No review and no search by reference meets them again, unless they gain a vote.
     RuledOut(Address, Bitmap),
     /// A random number, written before a checkpoint, by which an index knows its own journal from any other.
     Tag(u64),
@@ -49,10 +49,23 @@ pub(crate) enum Entry<'a> {
     Release(Cow<'a, ReleaseProof>, Vec<Range>),
 }
 
+impl Entry<'static> {
+    /// Reads an entry that any format wrote.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        wire::decode(bytes).ok().or_else(|| {
+            // An outcome of format 1 ends before `examined`.
+            let whole = [bytes, &wire::encode(&Bitmap::default())].concat();
+            wire::decode(&whole).ok().filter(|entry| matches!(entry, Self::Outcome(_)))
+        })
+    }
+}
+
 /// A dead payment, or a cancel without a quorum, has votes that its bank should add up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct VoidReport {
     pub copy: Location,
+    /// Format 1 kept a count of votes here.
+    pub unused: u16,
     /// If it is dead, the rivals that its proof needs. Whoever asks later gets these, with no search.
     pub rivals: Vec<PaymentId>,
     /// Whether this is the first news of its death.

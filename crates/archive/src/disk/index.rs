@@ -11,8 +11,9 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BundleRoot, Claim, Domain, Kind, Offset, Payment, PaymentId, Quorum, Record,
-    Run, SealHeader, Sequence, Stamp, Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet, Vote, wire,
+    Account, Amount, BankIndex, BundleRoot, Claim, Domain, Format, Kind, Offset, Payment, PaymentId, Quorum,
+    Record, Run, SealHeader, Sequence, Stamp, Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet, Vote,
+    wire,
 };
 use tallyline_service::api::delivery::Audience;
 use tallyline_store::{Disk, RealDisk};
@@ -27,7 +28,7 @@ use crate::tally::{BundleTally, HeldBallot, News, Trust};
 pub(crate) const TABLES: u8 = 22;
 /// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
 /// checkpoint, or the rule for which rows exist changes.
-const LAYOUT: &[u8] = b"archive index 5\n";
+const LAYOUT: &[u8] = b"archive index 6\n";
 
 #[cfg(test)]
 thread_local! {
@@ -112,6 +113,11 @@ pub(crate) fn account_tag(account: &Account) -> u64 {
     words(&Domain::Account.hash(account).0)[0]
 }
 
+/// An account has a line for each format, and payments on different lines have nothing to do with each other.
+pub(crate) fn line_tag(account: &Account, format: Format) -> u64 {
+    account_tag(account) ^ u64::from(format == Format::One)
+}
+
 pub(crate) fn search_tag(search: &Search) -> u64 {
     words(&Domain::Payment.hash(&search.list()).0)[0]
 }
@@ -127,7 +133,7 @@ fn awaited_keys(stored @ (_, vote): &(BundleRoot, Vote)) -> [[u64; 3]; 2] {
 }
 
 fn outgoing_key(terms: &Terms, id: &PaymentId) -> [u64; 3] {
-    [account_tag(&terms.payer), terms.range().end.0, id_tag(id)]
+    [line_tag(&terms.payer, terms.format), terms.range().end.0, id_tag(id)]
 }
 
 fn reference_keys(terms: &Terms, id: &PaymentId) -> impl Iterator<Item = [u64; 3]> + use<> {

@@ -106,7 +106,7 @@ impl Journal {
         {
             return Ok(None);
         }
-        let entry = wire::decode(&bytes).map_err(|_| Error::DamagedJournal(address.0))?;
+        let entry = Entry::decode(&bytes).ok_or(Error::DamagedJournal(address.0))?;
         Ok(Some((entry, Address(address.0 + (HEADER_BYTES + length) as u64))))
     }
 

@@ -119,7 +119,7 @@ impl Fixture {
         let (page, _) = context.feed(BankIndex(0), Default::default())?;
         let (exceptions, _) = context.exceptions(BankIndex(0), Default::default())?;
         context.stream(&payee, Default::default())?;
-        context.outgoing(&self.sample.account(0), Offset(0), Default::default(), 500)?;
+        context.outgoing(&self.sample.account(0), Some(Offset(0)), Default::default(), 500)?;
         store.accusations()?;
         for (validator, _) in store.network.validators() {
             // A page stops short of damage, and the next one reports it.

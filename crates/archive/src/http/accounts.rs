@@ -32,7 +32,7 @@ pub(super) async fn history(
         check_cursor(&frontend, from)?;
     }
     let page = frontend.query(Pool::Proofs, |context| match query.direction.unwrap_or_default() {
-        Direction::Outgoing => context.outgoing(&account, query.above.unwrap_or_default(), from, limit),
+        Direction::Outgoing => context.outgoing(&account, query.above, from, limit),
         Direction::Incoming => context.incoming(&account, from, limit),
     });
     page.await.map(Json)

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use tallyline_protocol::ProofFile;
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{Filed, Proof, Settled, SettledQuery};
+use tallyline_service::api::archive::{Filed, OldReceiptsQuery, Proof, Settled, SettledQuery};
 
 use super::{Answer, parse, unprocessable};
 use crate::frontend::{Frontend, Pool};
@@ -29,6 +29,20 @@ pub(super) async fn settled(
         Err(behind) if page.proofs.is_empty() => Err(behind),
         readiness => Ok(Json(Settled { more: page.more || readiness.is_err(), ..page })),
     }
+}
+
+/// The receipts of all that an account paid to others under format 1, the lowest range first.
+#[utoipa::path(get, path = "/v1/accounts/{account}/old-receipts",
+    params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), OldReceiptsQuery),
+    responses((status = 200, body = Settled), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn old_receipts(
+    State(frontend): State<Frontend>,
+    Path(account): Path<String>,
+    Query(query): Query<OldReceiptsQuery>,
+) -> Answer<Json<Settled>> {
+    let (account, from) = (parse("account", &account)?, query.from.unwrap_or_default());
+    frontend.require_ready()?;
+    frontend.query(Pool::Lines, |context| context.old_receipts(&account, from)).await.map(Json)
 }
 
 /// Takes a release, which may rest on votes that liars hide from this archive. Success means that it is durable.

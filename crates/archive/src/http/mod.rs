@@ -67,6 +67,7 @@ type Answer<T> = Result<T, Problem>;
         receipts::of_account,
         receipts::of_bank,
         lines::settled,
+        lines::old_receipts,
         lines::import,
         requests::expiry,
         banks::feed,
@@ -101,6 +102,7 @@ pub(crate) fn routes(frontend: Frontend, amendments: Amendments, identity: Secre
         .route("/v1/accounts/{account}/receipts", get(receipts::follow).post(receipts::of_account))
         .route("/v1/banks/{bank}/receipts", post(receipts::of_bank))
         .route("/v1/accounts/{account}/settled", get(lines::settled))
+        .route("/v1/accounts/{account}/old-receipts", get(lines::old_receipts))
         .route("/v1/releases", post(lines::import))
         .route("/v1/expiry", get(requests::expiry).layer(Extension(Arc::new(identity))))
         .route("/v1/banks/{bank}/feed", get(banks::feed))

@@ -3,13 +3,13 @@
 use std::fmt;
 use std::str::FromStr;
 
-use tallyline_protocol::{Account, Fate, Offset, Payment, PaymentId, Terms};
+use tallyline_protocol::{Account, Fate, Format, Offset, Payment, PaymentId, Terms};
 use tallyline_service::api::archive::{History, Incoming};
 
 use super::QueryContext;
 use crate::address::Location;
 use crate::cursor::{BadCursor, Cursor, Runs, parse_pair};
-use crate::disk::{Direction, Search, Table, account_tag, search_tag};
+use crate::disk::{Direction, Search, Table, account_tag, line_tag, search_tag};
 use crate::error::{Error, Result};
 
 /// Each has a receipt of its own, which bounds what a slow stream holds to about a megabyte.
@@ -26,18 +26,23 @@ const MAX_RIVAL_ROWS: usize = 1024;
 pub(crate) struct HistoryCursor(u64, u64);
 
 impl QueryContext<'_> {
-    /// The valid payments seen from an account that end `above` a point, highest range first.
+    /// The valid payments seen from an account that end `above` a point, highest range first. With no point, those of
+    /// format 1 are among them.
     pub fn outgoing(
         &mut self,
         payer: &Account,
-        above: Offset,
+        above: Option<Offset>,
         from: HistoryCursor,
         limit: usize,
     ) -> Result<History> {
-        let tag = account_tag(payer);
-        let (range, mut horizon) =
-            ([tag, above.0.saturating_add(1), 0]..=[tag, from.0, from.1], self.horizon);
-        let rows = self.store.index.outgoing.scan(range, Direction::Descending, limit + 1)?;
+        let (lowest, mut horizon, mut rows) =
+            (above.unwrap_or_default().0.saturating_add(1), self.horizon, Vec::new());
+        for format in [Format::Two].into_iter().chain(above.is_none().then_some(Format::One)) {
+            let tag = line_tag(payer, format);
+            let range = [tag, lowest, 0]..=[tag, from.0, from.1];
+            rows.extend(self.store.index.outgoing.scan(range, Direction::Descending, limit + 1)?);
+        }
+        rows.sort_by_key(|&([_, end, id], _)| std::cmp::Reverse((end, id)));
         let (mut payments, mut unread) = (Vec::new(), rows.iter());
         for (_, listed) in unread.by_ref().take(limit) {
             let terms = self.payment(listed.location)?.terms;

@@ -12,7 +12,7 @@ use tallyline_protocol::{
 
 use super::QueryContext;
 use crate::address::Location;
-use crate::disk::{Direction, Entry, account_tag, id_tag};
+use crate::disk::{Direction, Entry, id_tag, line_tag};
 use crate::error::{Error, Result};
 use crate::known_payment::KnownPayment;
 
@@ -122,7 +122,8 @@ impl QueryContext<'_> {
     /// Looks for the payment's rivals, even if it is confirmed.
     pub fn search(&mut self, known: &KnownPayment) -> Result<Judgement> {
         let (terms, claim) = (&known.payment.terms, known.payment.terms.claim());
-        let from = [account_tag(&terms.payer), terms.known.min(terms.offset).0.saturating_add(1), 0];
+        let from =
+            [line_tag(&terms.payer, terms.format), terms.known.min(terms.offset).0.saturating_add(1), 0];
         let mut position = self.rows.seek(from);
         let (mut judged, mut opposed) = (Judgement::of(self, known, Vec::new()), Tally::default());
         // A proposal shows each validator its yes on the range, so an overlapping rival is kept even if it adds no no.

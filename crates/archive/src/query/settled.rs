@@ -3,15 +3,15 @@
 use std::cmp::Reverse;
 
 use tallyline_protocol::{
-    Account, Choice, Fate, Kind, MAX_RELEASE_PAYMENTS, Offset, ProofFile, Release, ReleaseProof, Round, Run,
-    ValidatorSet, released,
+    Account, Choice, Fate, Format, Kind, MAX_RELEASE_PAYMENTS, Offset, ProofFile, Release, ReleaseProof,
+    Round, Run, ValidatorSet, released,
 };
 use tallyline_service::api::archive::Settled;
 use tallyline_service::api::text::Base64;
 
 use super::{Judgement, QueryContext};
 use crate::address::Address;
-use crate::disk::{Entry, account_tag};
+use crate::disk::{Entry, account_tag, line_tag};
 use crate::error::{Error, Result};
 use crate::known_payment::KnownPayment;
 
@@ -50,6 +50,30 @@ impl QueryContext<'_> {
             page.proofs.push(proof);
         }
         Ok(page)
+    }
+
+    /// The receipts of what the account paid to others under format 1, from the point `from` of that line on.
+    pub fn old_receipts(&mut self, payer: &Account, from: Offset) -> Result<Settled> {
+        let (mut page, mut bytes) = (Settled { proofs: Vec::new(), to: from.0, more: true }, 0);
+        let (index, tag) = (&self.store.index, line_tag(payer, Format::One));
+        let above = [tag, from.0.saturating_add(1), 0]..=[tag, u64::MAX, u64::MAX];
+        for (count, row) in index.outgoing.walk(above).enumerate() {
+            let ([_, end, _], listed) = row?;
+            // The next page starts above `to`, so this one has every payment that ends there.
+            if end > page.to && (count >= PAGE_PROOFS || bytes >= PAGE_BYTES) {
+                return Ok(page);
+            }
+            page.to = end;
+            if let Some(known) = self.find_at(listed.location)?
+                && (known.payment.terms.payer == *payer && !known.payment.terms.is_self_payment())
+                && known.is_confirmed(self.quorum)
+            {
+                let proof = self.receipt(&known)?;
+                bytes += proof.0.len();
+                page.proofs.push(proof);
+            }
+        }
+        Ok(Settled { more: false, ..page })
     }
 
     /// How far the points from `from` on are settled, with only the two receipts that allow the highest floor: that of the
@@ -111,7 +135,7 @@ impl QueryContext<'_> {
         for row in index.outgoing.walk(above) {
             let (([_, end, _], listed), _) = (row?, rows.next().ok_or(Error::LongSearch)?);
             let claim = listed.claim(end);
-            if claim.kind == Kind::Old || point < claim.range.start {
+            if point < claim.range.start {
                 continue;
             }
             let Some(known) = self.find_at(listed.location)?.filter(|it| it.payment.terms.payer == *payer)

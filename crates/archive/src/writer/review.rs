@@ -277,7 +277,8 @@ impl<'a, 'b> Review<'a, 'b> {
             return self.mark_copies(&known);
         }
         self.report_if_void(index, &known, &judged);
-        if judged.fate == Fate::Pending && known.tally.has_a_yes() {
+        if judged.fate == Fate::Pending && known.tally.has_a_yes() && known.payment.terms.kind() != Kind::Old
+        {
             self.note_doubt(&known, &judged);
             let rivals = (!self.findings.unsearched.contains(index)).then_some(&judged.rivals[..]);
             self.findings.open.push(self.votes.open(known, rivals, ValidatorSet::default()));
@@ -333,6 +334,7 @@ impl<'a, 'b> Review<'a, 'b> {
             let rivals = if is_dead { judged.rival_ids() } else { Vec::new() };
             self.findings.void.push(VoidReport {
                 copy: self.findings.outcome.bundle.location(index),
+                unused: 0,
                 rivals,
                 is_first,
             });

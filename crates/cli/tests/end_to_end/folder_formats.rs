@@ -33,6 +33,10 @@ fn assert_refused(folder: &Path, mut refusal: impl FnMut() -> String) {
         assert_taken_for(other);
         fs::rename(mark(other), mark(FORMAT)).unwrap();
     }
+    // Statements and exports are the same in both formats, so with no number they are read.
+    if folder.join("export.json").exists() || folder.join("log/export.json").exists() {
+        return;
+    }
     let marks: Vec<_> =
         contents(folder).into_keys().filter(|it| it.ends_with(format!("FORMAT-{FORMAT}"))).collect();
     marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());

@@ -101,12 +101,14 @@ impl Recovery {
     }
 
     /// Makes the next bundle to send, if its time has come. A payment past its deadline would only get noes, which are logged
-    /// for an archive alone.
+    /// for an archive alone. One of format 1 would have its whole bundle rejected.
     pub(super) fn handle_timeout(&mut self, network: &Network, counter: &Counter, now: Timestamp) {
         let (store, clock) = (&counter.store, counter.coverage.heads.reachable());
         let pending = |key: Key| -> Option<Payment> {
             let is_pending = store.get(key.bundle).is_some() && store.entry(key).is_waiting();
-            is_pending.then(|| *store.seen(key).payment()).filter(|it| clock <= it.terms.deadline)
+            is_pending
+                .then(|| *store.seen(key).payment())
+                .filter(|it| clock <= it.terms.deadline && it.terms.check_current().is_ok())
         };
         self.resender.iter_mut().for_each(|resender| resender.handle_timeout(network, pending, now));
     }

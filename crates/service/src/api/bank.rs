@@ -16,8 +16,8 @@
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Allowance, Generation, Invalid, MAX_PROOF_BYTES_PER_VOTE, Network, Offset, PublicKey, Signature,
-    Term, Timestamp,
+    Account, Allowance, Generation, Invalid, MAX_PROOF_BYTES_PER_VOTE, Network, Offset, PaymentId, PublicKey,
+    Signature, Term, Timestamp,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -89,6 +89,24 @@ pub struct AccountState {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub paid_back_until: Option<Timestamp>,
+    /// If the account dates from format 1: the sum of its confirmed payments to others on that line. A wallet signs no bill until
+    /// it has receipts for as much.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "text::optional")]
+    #[schema(value_type = Option<String>)]
+    pub paid_before: Option<u128>,
+    /// Its other payments of format 1 that may have a receipt. They are not in `paid_before`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unsettled: Vec<Unsettled>,
+}
+
+/// A payment of format 1 that the last statement of that format lacks, and of which somebody may have a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unsettled {
+    /// Its id.
+    #[schema(value_type = String)]
+    pub payment: PaymentId,
+    /// Whether the bank still holds its amount back. Once the bank has given that back, the payment counts as dead.
+    pub held: bool,
 }
 
 /// The rest of a payment's name, beside its id.

@@ -35,3 +35,22 @@ pub fn serialize<S: Serializer>(value: &impl Display, out: S) -> Result<S::Ok, S
 pub fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(input: D) -> Result<T, D::Error> {
     String::deserialize(input)?.parse().map_err(D::Error::custom)
 }
+
+/// The same for a number that may be absent.
+pub mod optional {
+    use super::{Deserialize, Deserializer, Display, FromStr, Serialize, Serializer};
+
+    /// For `#[serde(with = "text::optional")]`.
+    pub fn serialize<S: Serializer>(value: &Option<impl Display>, out: S) -> Result<S::Ok, S::Error> {
+        value.as_ref().map(ToString::to_string).serialize(out)
+    }
+
+    /// The other half of [`serialize`].
+    pub fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(
+        input: D,
+    ) -> Result<Option<T>, D::Error> {
+        Option::<String>::deserialize(input)?
+            .map(|text| text.parse().map_err(serde::de::Error::custom))
+            .transpose()
+    }
+}

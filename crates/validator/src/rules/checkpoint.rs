@@ -22,7 +22,7 @@ const ENTRY_WEIGHT: u64 = 4096;
 const MAX_SLICE_BYTES: usize = 1 << 20;
 
 pub(super) struct Checkpoint {
-    /// The entry in which each shard last appeared. At the start of the log every shard is empty.
+    /// The entry in which each shard last appeared. One that has not yet done so was empty where the replay started.
     written_at: Vec<Sequence>,
     /// The shard that has waited longest.
     cursor: usize,
@@ -32,9 +32,9 @@ pub(super) struct Checkpoint {
 }
 
 impl Checkpoint {
-    pub(super) fn new(shards: usize, cycle_bytes: u64) -> Self {
+    pub(super) fn new(shards: usize, cycle_bytes: u64, start: Sequence) -> Self {
         let least_spacing = cycle_bytes / shards as u64;
-        Self { written_at: vec![Sequence(0); shards], cursor: 0, owed_bytes: 0, least_spacing }
+        Self { written_at: vec![start; shards], cursor: 0, owed_bytes: 0, least_spacing }
     }
 
     pub(super) fn replay_from(&self) -> Sequence {

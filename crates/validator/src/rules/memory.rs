@@ -16,7 +16,7 @@ use super::ahead::in_order;
 use super::checking::{Asked, Checked, Purpose};
 use super::checkpoint::Checkpoint;
 use super::log_budget::LogBudget;
-use super::payload::{Cast, Payload};
+use super::payload::{Cast, Payload, precedes_every_vote};
 use super::ranges::{AccountKey, Kept, Ranges, Rebuilding, Salt, Search, Slice};
 use super::recent::{self, Logged, Recent};
 use super::voting::Case;
@@ -58,18 +58,24 @@ impl Memory {
     /// Rebuilds the memory from a log that has been reconciled with the witness's.
     pub fn replay(identity: &Identity, pace: &Pace, history: &History) -> Result<Self, Error> {
         let newest = history.newest()?.expect("a reconciled log is never empty");
+        // The table is empty where the log begins, and where format 1 ends. Any other start is that of a checkpoint.
+        let is_empty_at = |sequence| history.entry(sequence).map(|entry| precedes_every_vote(&entry));
+        let (start, is_checkpoint) = match newest.replay_from {
+            _ if is_empty_at(newest.header.sequence)? => (newest.header.sequence, false),
+            start => (start, start > Sequence(0) && !is_empty_at(start)?),
+        };
         let (shards, table) = (1 << pace.shard_bits, Ranges::new(pace.shard_bits, pace.most_holes));
         let mut ranges = Rebuilding::new(
             table.with_quotas(pace.ranges_a_bank, pace.later_votes),
-            newest.replay_from > Sequence(0),
+            is_checkpoint,
             pace.replay_threads,
         );
-        let mut checkpoint = Checkpoint::new(shards, pace.checkpoint_cycle_bytes);
+        let mut checkpoint = Checkpoint::new(shards, pace.checkpoint_cycle_bytes, start);
         let mut recent = Recent::new(pace.recent_payments, history.first());
         let recent_from = recent_from(history, pace.recent_payments)?;
         let read = |sequence| match decode(history, Sequence(sequence), shards) {
             // Before the checkpoint it would only have told which payments are recent.
-            Err(error) if error.damaged().is_some() && sequence < newest.replay_from.0 => Ok(None),
+            Err(error) if error.damaged().is_some() && sequence < start.0 => Ok(None),
             entry => entry.map(Some),
         };
         let take = |entry| {
@@ -85,7 +91,7 @@ impl Memory {
                 ranges.handle_slice(slice);
             }
         };
-        in_order(newest.replay_from.min(recent_from).0..history.next().0, pace.replay_threads, read, take)?;
+        in_order(start.min(recent_from).0..history.next().0, pace.replay_threads, read, take)?;
         let ranges = ranges.finish().ok_or(Error::Foreign(newest.header.sequence))?;
         Ok(Self { tip: newest.header, salt: Salt::new(&identity.key), ranges, recent, checkpoint })
     }

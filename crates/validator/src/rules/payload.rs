@@ -7,6 +7,9 @@ use tallyline_protocol::{BundleRoot, LossNotice, LostBody, PaymentId, SealHeader
 use super::Identity;
 use super::ranges::{AccountKey, Kept};
 
+/// How a payload begins. One of format 1 began with its number of stamps, and these bytes would be too many.
+const MARK: [u8; 2] = [0xff, 0x7f];
+
 /// One new vote, other than a round-0 no. The id finds a yes when its payment is retried, and names it to readers if its body is lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Cast {
@@ -16,7 +19,7 @@ pub(super) struct Cast {
 }
 
 /// An entry's payload.
-#[derive(Default, Deserialize)]
+#[derive(Deserialize)]
 pub(super) struct Payload<'a> {
     /// For each stamp, what it adds to the table.
     pub casts: Vec<Vec<Cast>>,
@@ -35,14 +38,35 @@ impl<'a> Payload<'a> {
     pub fn encode(casts: &[Vec<Cast>], slices: impl FnOnce(usize) -> Vec<u8>) -> bytes::Bytes {
         let casts = wire::encode(&casts);
         let slices = slices(casts.len());
-        [&casts, &wire::encode(&slices.len()), &slices[..]].concat().into()
+        [&MARK[..], &casts, &wire::encode(&slices.len()), &slices[..]].concat().into()
     }
 
+    /// The lines of format 1 are closed, so its entries add nothing to the table.
     pub fn decode(entry: &'a Entry) -> Result<Self, Error> {
-        let payload =
-            if entry.payload.is_empty() { Some(Self::default()) } else { wire::decode(&entry.payload).ok() };
+        let payload = match entry.payload.strip_prefix(&MARK) {
+            Some(payload) => wire::decode(payload).ok(),
+            None => Some(Self { casts: vec![Vec::new(); entry.head.stamps.len()], slices: &[] }),
+        };
         payload.filter(|it| it.casts.len() == entry.head.stamps.len()).ok_or(Error::Foreign(entry.sequence()))
     }
+}
+
+/// Whether the table was still empty after this entry, because it is the first of its log or is of format 1.
+pub(super) fn precedes_every_vote(entry: &Entry) -> bool {
+    !entry.payload.starts_with(&MARK)
+}
+
+/// For each stamp, the payments that it gave a new yes.
+fn yeses(entry: &Entry) -> Result<Vec<Vec<PaymentId>>, Error> {
+    if precedes_every_vote(entry) && !entry.head.stamps.is_empty() {
+        /// An id, an account, a floor and a range.
+        type OldClaim = (PaymentId, [u8; 16], [u64; 3]);
+        let (claims, _slices): (Vec<Vec<OldClaim>>, &[u8]) =
+            wire::decode(&entry.payload).map_err(|_| Error::Foreign(entry.sequence()))?;
+        return Ok(claims.iter().map(|claims| claims.iter().map(|claim| claim.0).collect()).collect());
+    }
+    let ids = |casts: &Vec<Cast>| casts.iter().filter(|cast| cast.is_yes()).map(|cast| cast.id).collect();
+    Ok(Payload::decode(entry)?.casts.iter().map(ids).collect())
 }
 
 /// Signs what the validator knows of a bundle that seal `sequence` stamps, for when the body has rotted on both disks. The
@@ -54,13 +78,11 @@ pub fn loss_notice(
     bundle: BundleRoot,
 ) -> Result<Option<LossNotice>, Error> {
     let entry = history.entry(sequence)?;
-    let stamps = entry.head.stamps.iter().zip(Payload::decode(&entry)?.casts);
-    let on_bundle: Vec<_> =
-        stamps.filter(|(stamp, _)| stamp.bundle == bundle).map(|(_, casts)| casts).collect();
+    let stamps = entry.head.stamps.iter().zip(yeses(&entry)?);
+    let on_bundle: Vec<_> = stamps.filter(|(stamp, _)| stamp.bundle == bundle).map(|(_, ids)| ids).collect();
     let mut seen = foldhash::HashSet::default();
-    let yeses = on_bundle.iter().flatten().filter(|cast| cast.is_yes() && seen.insert(cast.id));
+    let ids = on_bundle.iter().flatten().copied().filter(|&id| seen.insert(id)).collect();
     let SealHeader { validator, term, timestamp, .. } = entry.head.header;
-    let lost =
-        LostBody { validator, term, sequence, timestamp, bundle, ids: yeses.map(|cast| cast.id).collect() };
+    let lost = LostBody { validator, term, sequence, timestamp, bundle, ids };
     Ok((!on_bundle.is_empty()).then(|| lost.sign(&identity.network, &identity.key)))
 }

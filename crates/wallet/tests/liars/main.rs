@@ -101,6 +101,8 @@ fn account_state(sample: &Sample, funded: u64) -> AccountState {
         signature,
         horizon: None,
         paid_back_until: None,
+        paid_before: None,
+        unsettled: Vec::new(),
     }
 }
 

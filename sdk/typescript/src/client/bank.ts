@@ -8,6 +8,7 @@ import { encode } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import type { Paid } from "../protocol/proof.js";
 import { VoidVotes } from "../protocol/release.js";
+import type { Opening } from "../wallet/old-line.js";
 import { call, type Request } from "./http.js";
 import { backoffMs } from "./time.js";
 
@@ -42,6 +43,8 @@ type Totals = {
   horizon: bigint | undefined;
   /** Only a payment issued by this time can have gone back for coming before the account was opened. If none can, it is -1. */
   paidBackUntil: number;
+  /** Present if the account dates from format 1. */
+  opening: Opening | undefined;
 };
 
 /** The allowance of a payment's payee, if that includes the payment. It throws `not_credited` until it does. */
@@ -123,6 +126,8 @@ async function askTotals(
     released: string;
     horizon?: number;
     paid_back_until?: number;
+    paid_before?: string;
+    unsettled?: Opening["unsettled"];
   }>(http, `/v1/accounts/${parseAddress(account)}${path}`, request);
   const shaped =
     [answer?.limit, answer?.floor, answer?.generation, answer?.term].every((number) =>
@@ -143,5 +148,19 @@ async function askTotals(
   ensure(horizon === undefined || Number.isInteger(horizon), "malformed", "the bank's horizon is not a time");
   const paidBackUntil = answer.paid_back_until ?? -1;
   ensure(Number.isInteger(paidBackUntil), "malformed", "the bank's paid_back_until is not a time");
-  return { allowance, released, horizon: horizon === undefined ? undefined : BigInt(horizon), paidBackUntil };
+  const { paid_before: paid, unsettled = [] } = answer;
+  const isList = Array.isArray(unsettled) && unsettled.every((it) => /^[0-9a-f]{64}$/.test(it?.payment));
+  ensure(
+    /^[0-9]{1,39}$/.test(paid ?? "0") && isList,
+    "malformed",
+    "the bank's word on format 1 is malformed",
+  );
+  const opening = paid === undefined ? undefined : { paid, unsettled };
+  return {
+    allowance,
+    released,
+    opening,
+    horizon: horizon === undefined ? undefined : BigInt(horizon),
+    paidBackUntil,
+  };
 }

@@ -21,16 +21,16 @@ export interface Search {
   onFound: (paid: Paid) => unknown;
 }
 
-type Page = { payments: { payment: string }[]; next: string | null };
+type Page = { payments: { payment: string }[]; next: string | null; caught_up_to: number };
 
-/** Reads one archive's answer to its end. An archive that is slow is given ever longer. */
+/** Reads one archive's answer to its end, and returns the time up to which that is complete. An archive that is slow is given ever longer. */
 export async function search(
   network: Network,
   archive: string,
   { query, isWanted, onFound }: Search,
   signal: AbortSignal,
-): Promise<void> {
-  let withinMs = ANSWER_WITHIN_MS;
+): Promise<number> {
+  let [withinMs, caughtUpTo] = [ANSWER_WITHIN_MS, Infinity];
   const get = <T>(path: string): Promise<T> =>
     callWhenFree<T>(archive, path, signal, withinMs).catch((error) => {
       if (!(error instanceof TallylineError && error.code === "unreachable" && error.members.isLate))
@@ -39,7 +39,7 @@ export async function search(
       return get(path);
     });
   for (let cursor = ""; ; await pause(BETWEEN_PAGES_MS, signal)) {
-    const { payments, next } = await get<Page>(
+    const { payments, next, caught_up_to } = await get<Page>(
       `/v1/payments?${new URLSearchParams({ ...query, cursor, limit: String(PAGE) })}`,
     );
     ensure(payments.length <= PAGE, "malformed", `${archive} lists too much`);
@@ -54,7 +54,8 @@ export async function search(
       ensure(fate.verdict === "confirmed", "malformed", `${archive} has no receipt for what it lists`);
       await onFound(fate);
     }
-    if (next === null) return;
+    caughtUpTo = Math.min(caughtUpTo, caught_up_to);
+    if (next === null) return caughtUpTo;
     cursor = cursorFrom(next);
   }
 }

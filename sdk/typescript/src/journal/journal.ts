@@ -44,6 +44,8 @@ export class JournalWriter<Entry> {
   #last: Promise<void> = Promise.resolve();
   #checksum = "";
   #lines = 0;
+  /** Whether a line has named this format. Those before it are of format 1. */
+  #isCurrent = false;
 
   /** A journal's first line names its `owner`, and any other is refused: its entries are believed without being verified. */
   constructor(
@@ -51,8 +53,11 @@ export class JournalWriter<Entry> {
     private readonly owner?: string,
   ) {}
 
-  /** Visits every entry so far. This or `read` must be called once, before any write. */
-  async scan(visit: (entry: Entry) => void): Promise<void> {
+  /** Visits every entry so far. One of format 1 is visited as what `upgrade` makes of it. This or `read` must be called once, before any write. */
+  async scan(
+    visit: (entry: Entry) => void,
+    upgrade: (old: never) => Entry[] = (old) => [old],
+  ): Promise<void> {
     const take = (line: string) => {
       const json = line.slice(CHECKSUM_DIGITS + 1);
       const format = Number(line.match(NAMES_FORMAT)?.[1] ?? 0);
@@ -60,11 +65,10 @@ export class JournalWriter<Entry> {
       ensure(format <= FORMAT, "newer_format", `${newer}: upgrade the SDK. Nothing was changed`);
       this.#lines += 1;
       if (!line.startsWith(this.#chain(json))) throw damaged(`line ${this.#lines} fails its checksum`);
-      const older = `the journal is of format ${format || 1}, which this SDK cannot open. Nothing was changed`;
-      const isCurrent = this.#lines > 1 || this.owner === undefined || format === FORMAT;
-      ensure(isCurrent, "older_format", `${older}: keep it, since it has the receipts of its time`);
+      this.#isCurrent ||= format === FORMAT;
       const entry = JSON.parse(json);
-      if (entry.owner === undefined || this.owner === undefined) return visit(entry);
+      if (entry.owner === undefined || this.owner === undefined)
+        return (this.#isCurrent ? [entry] : upgrade(entry as never)).forEach((it) => void visit(it));
       const whose = `the journal belongs to ${entry.owner}, and not to ${this.owner}`;
       ensure(entry.owner === this.owner, "wrong_account", `${whose}: give each a journal of its own`);
     };
@@ -80,8 +84,9 @@ export class JournalWriter<Entry> {
 
   write(entry: Entry): Promise<void> {
     // If this fails, so does the next.
-    if (this.#lines === 0 && this.owner !== undefined)
-      void this.#append({ format: FORMAT, owner: this.owner });
+    if (!this.#isCurrent && this.owner !== undefined)
+      this.#append({ format: FORMAT, owner: this.owner }).catch(() => {});
+    this.#isCurrent = true;
     return this.#append(entry);
   }
 

@@ -76,6 +76,17 @@ export function parseReference(reference: Uint8Array): RequestName | undefined {
   return name.expiresAt <= U64_MAX && name.lifetimeS < 2 ** 32 ? name : undefined;
 }
 
+/** What stood for a label in a request of format 1, whose reference was that, a dot and 13 letters. */
+export function oldStemOf(label: string): string {
+  const bytes = utf8ToBytes(label);
+  return bytes.length <= 22 ? label : letters(sha256(bytes).subarray(0, 22));
+}
+
+/** The stem of a reference that has that shape. */
+export function parseOldStem(reference: Uint8Array): string | undefined {
+  return new TextDecoder("utf-8", { ignoreBOM: true }).decode(reference).match(/^(.+)\.[a-z2-7]{13}$/s)?.[1];
+}
+
 /** When the request's lifetime begins. */
 export function opensAt({ expiresAt, lifetimeS }: RequestName): bigint {
   return greatest(0n, expiresAt - BigInt(lifetimeS) * 1_000_000n);

@@ -88,6 +88,7 @@ export class Inquiry {
   async #ask(archive: string, signal: AbortSignal): Promise<string | undefined> {
     const [{ network }, { payee }, amount] = [this.till, this.request, String(this.request.amount)];
     const reference = utf8ToBytes(this.request.reference);
+    if (!parseReference(reference)) return this.#askAboutOld(archive, hex.encode(reference), signal);
     const query = new URLSearchParams({
       payee,
       amount,
@@ -105,6 +106,16 @@ export class Inquiry {
     await search(network, archive, { ...this.till, query: { label, payee, amount } }, signal);
     if (signer === undefined) return "archives";
     this.#signers.add(signer);
+    return undefined;
+  }
+
+  /** No archive signs for a request of format 1. Its word will do, since the till pays back whatever is confirmed after all. */
+  async #askAboutOld(archive: string, reference: Hex, signal: AbortSignal): Promise<string | undefined> {
+    const { payee, amount, expiresAt } = this.request;
+    const query = { reference, payee, amount: String(amount) };
+    const caughtUpTo = await search(this.till.network, archive, { ...this.till, query }, signal);
+    if (!(caughtUpTo > expiresAt)) return "archives";
+    this.#signers.add(this.till.archives.indexOf(archive));
     return undefined;
   }
 }

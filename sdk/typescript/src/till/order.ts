@@ -31,6 +31,8 @@ export class OrderRecord {
   readonly expired = new Set<string>();
   /** The right payments, in the order in which they came. */
   readonly payments: Received[] = [];
+  /** Set if its one request is of format 1. That may have been paid, for good, by the payment whose id starts with `sale`. */
+  old: { sale?: Hex } | undefined;
 
   constructor(private readonly payBacksOf: (id: Hex) => PayBacks) {}
 
@@ -41,9 +43,19 @@ export class OrderRecord {
 
   /** The payment that the shop keeps. If it has kept none, this is one that it refunded and did not turn down. */
   sale(amount: bigint): Received | undefined {
-    const right = this.paymentsOf(amount);
+    const right = this.paymentsOf(amount).filter((it) => !this.old || this.#canPayOld(it));
     const isKept = ({ id }: Received) => returnedBy(this.payBacksOf(id)) < amount;
     return right.find(isKept) ?? right.find(({ id }) => !this.#wasTurnedDown(id)) ?? right[0];
+  }
+
+  /** A reference of format 1 has no expiry, so only a till that holds the request can tell how a payment stands to it. */
+  fitToOld({ id, terms }: Received): Fit {
+    const [request] = this.requests;
+    if (request?.reference !== referenceText(terms.reference) || request?.amount !== terms.amount)
+      return "unrelated";
+    if (this.old?.sale) return "right";
+    const isInTime = (terms.format === 1 ? terms.issuedAt : terms.deadline) <= request.expiresAt;
+    return isInTime && this.expired.size === 0 && !this.#wasTurnedDown(id) ? "right" : "wrong_dates";
   }
 
   disposition({ id, terms }: Received, fit: Fit): Disposition {
@@ -55,6 +67,10 @@ export class OrderRecord {
     return (named && named.amount !== terms.amount) || this.#wasTurnedDown(id)
       ? "wrong_amount"
       : "unrequested";
+  }
+
+  #canPayOld(received: Received): boolean {
+    return received.id.startsWith(this.old?.sale ?? "") && this.fitToOld(received) === "right";
   }
 
   #wasTurnedDown(id: Hex): boolean {

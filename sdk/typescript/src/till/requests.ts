@@ -14,8 +14,10 @@ import {
   type Fit,
   fitOf,
   makeRequest,
+  oldStemOf,
   opensAt,
   type PaymentRequest,
+  parseOldStem,
   parseReference,
   parseRequest,
   requestUri,
@@ -41,7 +43,11 @@ export interface Order {
   expiresAt?: bigint;
 }
 
-export type RequestEntry = { request: string; amount: string } | { expired: string };
+export type RequestEntry =
+  { request: string; amount: string; old?: { expiresAt: string; sale?: Hex } } | { expired: string };
+
+/** Keeps the orders of format 1 apart. No label has this character. */
+const OLD = "\ufffd";
 
 export interface Surroundings extends Omit<Inquirer, "isWanted"> {
   account: Account;
@@ -70,16 +76,20 @@ export class Requests {
       this.orderOf(utf8ToBytes(reference), true),
       parseReference(utf8ToBytes(reference))?.expiresAt,
     ];
-    if ("request" in entry)
-      order.requests.push({ payee: this.till.account, amount: BigInt(entry.amount), reference, expiresAt });
-    else order.expired.add(reference);
+    if (!("request" in entry)) return void order.expired.add(reference);
+    const request = { payee: this.till.account, amount: BigInt(entry.amount), reference };
+    // Format 1 wrote its one request again at each change.
+    if (entry.old) [order.old, order.requests.length] = [entry.old, 0];
+    order.requests.push({ ...request, expiresAt: BigInt(entry.old?.expiresAt ?? expiresAt) });
   }
 
   /** The request that has this very reference, or else the latest with this label. */
   find(name: string): PaymentRequest | undefined {
     const label = pastedLabel(name);
     const exact = this.orderOf(utf8ToBytes(label)).requests.find(({ reference }) => reference === label);
-    return exact ?? this.#orders.get(stemOf(label))?.requests.at(-1);
+    const latest = (key: string) => this.#orders.get(key)?.requests.at(-1);
+    // Format 1 took a label just as it was given.
+    return exact ?? latest(stemOf(label)) ?? latest(OLD + oldStemOf(name)) ?? latest(OLD + oldStemOf(label));
   }
 
   get(name: string): PaymentRequest {
@@ -94,7 +104,8 @@ export class Requests {
     const [{ network, account }, secret, latest] = [this.till, this.#ensureSecret(), this.find(label)];
     ensure(typeof amount === "bigint", "malformed", "an amount is a bigint, such as 350n");
     ensure(!latest || latest.amount === amount, "reference_taken", `request ${label} is for another amount`);
-    if (latest && expiresAt === undefined) return latest;
+    const order = this.orderOf(utf8ToBytes(latest?.reference ?? ""));
+    if (latest && (expiresAt === undefined || (order.old && order.expired.size === 0))) return latest;
     ensure(
       Number.isFinite(expiresInMs) && typeof (expiresAt ?? 0n) === "bigint",
       "malformed",
@@ -122,7 +133,7 @@ export class Requests {
 
   /** The till has saved a payment's receipt. */
   handlePayment(received: Received): void {
-    const [{ reference }, fit] = [received.terms, this.#fitOf(received.terms)];
+    const [{ reference }, fit] = [received.terms, this.#fitOf(received)];
     if (fit === "unrelated" && parseReference(reference))
       this.#unexplained.add(new TextDecoder().decode(reference));
     if (fit !== "right") return;
@@ -132,12 +143,12 @@ export class Requests {
   }
 
   dispositionOf(received: Received): Disposition {
-    return this.orderOf(received.terms.reference).disposition(received, this.#fitOf(received.terms));
+    return this.orderOf(received.terms.reference).disposition(received, this.#fitOf(received));
   }
 
   /** The order that a reference names. It is empty if the till knows nothing of it, and is then kept only if `isKept`. */
   orderOf(reference: Uint8Array, isKept = false): OrderRecord {
-    const stem = parseReference(reference)?.stem ?? "";
+    const stem = parseReference(reference)?.stem ?? OLD + (parseOldStem(reference) ?? "");
     const order = this.#orders.get(stem) ?? new OrderRecord(this.till.payBacksOf);
     if (isKept) this.#orders.set(stem, order);
     return order;
@@ -148,7 +159,7 @@ export class Requests {
     if (this.#inquiries.has(request)) return;
     const order = this.orderOf(utf8ToBytes(request.reference));
     const isWanted = (id: Hex, terms: Terms) =>
-      this.#fitOf(terms) === "right" && !order.payments.some((it) => it.id === id);
+      this.#fitOf({ id, terms }) === "right" && !order.payments.some((it) => it.id === id);
     const [inquiry, scope] = [new Inquiry({ ...this.till, isWanted }, request), new Scope(this.till.signal)];
     this.#inquiries.set(request, { inquiry, scope });
     let told: Holdup | undefined;
@@ -165,7 +176,7 @@ export class Requests {
       );
     };
     void inquiry.proveExpiry(scope.signal, tell).then((isProved) => {
-      if (!isProved || scope.signal.aborted) return;
+      if (!isProved || scope.signal.aborted || order.old?.sale) return;
       this.#endInquiry(request);
       this.#record({ expired: request.reference });
     });
@@ -180,7 +191,9 @@ export class Requests {
     this.#inquiries.delete(request);
   }
 
-  #fitOf(terms: Terms): Fit {
+  #fitOf({ id, terms }: Received): Fit {
+    const order = this.orderOf(terms.reference);
+    if (order.old) return order.fitToOld({ id, terms });
     return this.till.secret ? fitOf(this.till.secret, this.till.account, terms) : "unrelated";
   }
 

@@ -11,6 +11,7 @@ import { fetchCredit, fetchTotals } from "../client/bank.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
 import { pause, Scope, until, type Waiting } from "../client/time.js";
 import { ensure } from "../error.js";
+import { fromOldTill } from "../journal/format1.js";
 import { type Journal, JournalWriter, type Recall } from "../journal/journal.js";
 import { type Account, parseAddress } from "../protocol/account.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
@@ -257,17 +258,20 @@ export class Till {
 
   async #start(): Promise<void> {
     const { from = 0 } = this.#options;
-    await this.#writer.scan((entry) => {
-      if ("queue" in entry) for (const queue of this.#queues) queue.apply(entry);
-      else if ("paidBackUntil" in entry) this.#paidBackUntil = entry.paidBackUntil;
-      else if ("proof" in entry) {
-        this.#apply(
-          { id: entry.id, terms: decode(Payment, base64.decode(entry.payment)).terms },
-          this.#writer.recall(entry),
-        );
-        Object.assign(this.#streams.cursors, entry.cursors);
-      } else this.#requests.apply(entry);
-    });
+    await this.#writer.scan(
+      (entry) => {
+        if ("queue" in entry) for (const queue of this.#queues) queue.apply(entry);
+        else if ("paidBackUntil" in entry) this.#paidBackUntil = entry.paidBackUntil;
+        else if ("proof" in entry) {
+          this.#apply(
+            { id: entry.id, terms: decode(Payment, base64.decode(entry.payment)).terms },
+            this.#writer.recall(entry),
+          );
+          Object.assign(this.#streams.cursors, entry.cursors);
+        } else this.#requests.apply(entry);
+      },
+      (old) => fromOldTill(this.#options.network, old),
+    );
     this.#next = [START, ...this.#takings.map(({ mark }) => mark)].findIndex((mark) => isAt(mark, from));
     const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
     ensure(this.#next >= 0, "other_till", `the journal does not lead to ${from}: ${advice}`);

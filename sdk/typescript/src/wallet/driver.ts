@@ -18,6 +18,7 @@ import { type Range, total } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { type HistoryReader, readHistory } from "./history.js";
 import { Ledger, type OutgoingPayment } from "./ledger.js";
+import { heldBack } from "./old-line.js";
 import { type Now, Payer, type Task } from "./payer.js";
 import { Store } from "./store.js";
 import { NotSigned, type Wait } from "./wait.js";
@@ -125,6 +126,12 @@ export class Driver {
   async fate(id: Hex, firstSentMs?: number): Promise<Fate> {
     const outgoing = this.ledger.get(id);
     let fate: Fate | undefined;
+    if (this.ledger.old.pending.has(outgoing)) {
+      await this.askBank(this.#open.signal);
+      await this.readHistory(PATIENCE_MS);
+      await this.clear(() => (this.ledger.old.isShort ? { for: "old_receipts" } : undefined), false);
+      if (outgoing.state === "pending") throw heldBack(id);
+    }
     if (outgoing.state === "pending") {
       this.ensureOpen();
       fate = await new Promise<Fate | undefined>((resolve) => this.want(id, firstSentMs).push(resolve));
@@ -138,6 +145,11 @@ export class Driver {
       !isCancel(outgoing.payment.terms),
       "released",
       `cancel ${id} has no proof and needs none: its range is spent or released`,
+    );
+    ensure(
+      outgoing.payment.terms.format === 2,
+      "dead",
+      `payment ${id} was not confirmed before the network's upgrade, and never will be`,
     );
     return this.#courier.deliver(outgoing.payment, { signal: this.#open.signal, isOld: true });
   }
@@ -164,6 +176,7 @@ export class Driver {
       patienceMs,
       onSettlement,
       onListed: (id, payment) => payer.handleListed(id, payment),
+      onInherited: (id, payment, paid) => payer.handleInherited(now(), id, payment, paid),
     };
     const heard = await readHistory(this.archives, reader, this.#open.signal);
     if (heard > 0 || this.archives.length === 0) payer.handleListEnd(doubts);
@@ -172,7 +185,12 @@ export class Driver {
 
   async askBank(signal?: AbortSignal): Promise<void> {
     const tasks = [...this.#waiters].flatMap(({ task }) => task ?? []);
-    const { allowance, released, horizon } = await fetchTotals(this.options.network, this.account, signal);
+    const { allowance, released, horizon, opening } = await fetchTotals(
+      this.options.network,
+      this.account,
+      signal,
+    );
+    if (opening) this.payer.handleOpening(opening);
     this.payer.handleBank(allowance, released, tasks);
     this.horizon = horizon;
     void this.store.releases.handleWord(released, total(this.ledger.released), this.#open.signal);

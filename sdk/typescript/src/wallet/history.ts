@@ -10,8 +10,8 @@ import { verifyAllowance } from "../protocol/allowance.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { Payment, paymentId, rangeOf, verifyPayment } from "../protocol/payment.js";
-import { type Settlement, verifyProof, voidsIn } from "../protocol/proof.js";
-import { covers } from "../protocol/range.js";
+import { type Paid, type Settlement, verifyProof, voidsIn } from "../protocol/proof.js";
+import { covers, greatest } from "../protocol/range.js";
 import type { Ledger } from "./ledger.js";
 
 const PAGE = 500;
@@ -21,11 +21,12 @@ const REVOKING_FROM = 1n << 63n;
 export interface HistoryReader {
   network: Network;
   account: Account;
-  ledger: Pick<Ledger, "known" | "settled" | "has">;
+  ledger: Pick<Ledger, "known" | "settled" | "has" | "get" | "old" | "allowance">;
   /** How long an archive may go without showing anything new. So a history of any length is read, and a liar cannot go on for ever. */
   patienceMs: number;
   onSettlement: (settlement: Settlement) => void;
   onListed: (id: Hex, payment: Payment) => void;
+  onInherited: (id: Hex, payment: Payment, paid?: Paid) => void;
 }
 
 /** Reads the receipts and releases from `known` on, and then the payments beyond them. Returns how many archives came to the end. */
@@ -38,9 +39,59 @@ export function readHistory(
   const patience = new Scope(signal).endAfter(reader.patienceMs);
   const onProgress = () => patience.signal.aborted || patience.endAfter(reader.patienceMs);
   return hearMost(archives, patience.signal, async (archive, signal) => {
+    // A wallet that has yet to hear its bank asks in case, and does without an answer.
+    await readOldLine(archive, reader, signal, onProgress).catch((error) => {
+      if (reader.ledger.old.isShort) throw error;
+    });
     await readSettled(archive, reader, signal, onProgress);
     await readList(archive, reader, signal, onProgress);
   }).finally(patience.end);
+}
+
+/** Reads the receipts of format 1 if some may be missing, and the payments whose amounts the bank holds back. */
+async function readOldLine(
+  archive: string,
+  { network, account, ledger, onInherited }: HistoryReader,
+  signal: AbortSignal,
+  onProgress: () => void,
+): Promise<void> {
+  const take = (payment: Payment, proof?: Uint8Array) => {
+    const [id, { payer, format }] = [paymentId(network, payment.terms), payment.terms];
+    ensure(payer === account && format === 1, "wrong_account", `${archive} gives a payment of another line`);
+    if (ledger.has(id) && (!proof || ledger.get(id).state !== "pending")) return;
+    const verdict = proof ? verifyProof(network, proof) : void verifyPayment(network, payment);
+    onInherited(id, payment, verdict?.verdict === "confirmed" ? verdict : undefined);
+    onProgress();
+  };
+  const isUntold = !ledger.allowance && ledger.old.paid === 0n;
+  for (let [from, more] = [0n, isUntold || ledger.old.isShort]; more; ) {
+    const path = `/v1/accounts/${account}/old-receipts?from=${from}`;
+    const page = await callWhenFree<{ proofs: string[]; to: string; more: boolean }>(archive, path, signal);
+    for (const proof of page.proofs.map(fromBase64)) {
+      const payment = voidsIn(network, proof)[0]?.endorsement.payment;
+      ensure(
+        payment && payment.terms.offset + payment.terms.amount > from,
+        "malformed",
+        `${archive} repeats itself`,
+      );
+      take(payment, proof);
+      // An old copy has the first receipts already, and there may be very many.
+      from = rangeOf(payment.terms).end;
+      onProgress();
+      await pause(0, signal);
+      signal.throwIfAborted();
+    }
+    [from, more] = [greatest(from, BigInt(page.to)), page.more];
+  }
+  for (const id of ledger.old.heldBack) {
+    type Status = { payment: string; state: string; proof: string };
+    const { payment, state, proof } = await callWhenFree<Status>(
+      archive,
+      `/v1/payments/${id}?proof=true`,
+      signal,
+    );
+    take(decode(Payment, fromBase64(payment)), state === "confirmed" ? fromBase64(proof) : undefined);
+  }
 }
 
 async function readSettled(

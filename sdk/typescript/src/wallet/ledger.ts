@@ -10,6 +10,7 @@ import { payBackOf } from "../protocol/payback.js";
 import { isCancel, Payment, paymentId, rangeOf } from "../protocol/payment.js";
 import { covers, greatest, joined, overlap, type Range } from "../protocol/range.js";
 import { appearance } from "../protocol/reference.js";
+import { OldLine, type Opening } from "./old-line.js";
 
 /** A payment from the wallet's account. */
 export interface OutgoingPayment {
@@ -26,6 +27,11 @@ export type LedgerEntry =
   | { signed: string[]; held?: true }
   /** Another copy of the wallet signed it. */
   | { adopted: string }
+  /** A payment of format 1. It counts for its bill, and has no range on today's line. */
+  | { inherited: string }
+  /** Such a payment has ended with no proof. */
+  | { lapsed: Hex }
+  | { opening: Opening }
   | { sent: Hex }
   | { calledOff: Hex; by: "owner" | "wallet" }
   /** Whether a payment with no reference has lost its caller, who may ask for it again. */
@@ -60,6 +66,7 @@ export class Ledger {
   readonly cancels = new Set<OutgoingPayment>();
   /** The payments, in any state, that reach beyond `known`. */
   readonly ahead = new Set<OutgoingPayment>();
+  readonly old = new OldLine((id) => this.#payments.get(id));
   readonly held = new Set<Hex>();
   readonly adopted = new Set<Hex>();
   readonly abandoned = new Set<Hex>();
@@ -105,13 +112,18 @@ export class Ledger {
       const outgoing = this.#add(entry.adopted);
       this.adopted.add(outgoing.id);
       this.#endIfOvertaken(outgoing);
-    } else if ("sent" in entry) this.held.delete(entry.sent);
+    } else if ("inherited" in entry) this.#add(entry.inherited);
+    else if ("lapsed" in entry) {
+      const outgoing = this.get(entry.lapsed);
+      this.#end(outgoing, isCancel(outgoing.payment.terms) ? "released" : "dead");
+    } else if ("opening" in entry) this.old.opening = entry.opening;
+    else if ("sent" in entry) this.held.delete(entry.sent);
     else if ("calledOff" in entry) this.calledOff.set(entry.calledOff, entry.by);
     else if ("abandoned" in entry) this.abandoned[entry.is ? "add" : "delete"](entry.abandoned);
     else if ("state" in entry) {
       const outgoing = this.get(entry.id);
       this.#end(outgoing, entry.state, entry.atMs);
-      if (entry.state === "confirmed")
+      if (entry.state === "confirmed" && outgoing.payment.terms.format === 2)
         this.#settle(claimOf(outgoing), isCancel(outgoing.payment.terms), entry.atMs);
     } else if ("released" in entry) {
       for (const [start, end] of entry.released)
@@ -129,8 +141,11 @@ export class Ledger {
       state: "pending",
     };
     this.#payments.set(outgoing.id, outgoing);
-    this.ahead.add(outgoing);
-    (isCancel(payment.terms) ? this.cancels : this.transfers).add(outgoing);
+    const sets =
+      payment.terms.format === 1
+        ? [this.old.pending]
+        : [this.ahead, isCancel(payment.terms) ? this.cancels : this.transfers];
+    for (const set of sets) set.add(outgoing);
     if (payment.terms.reference.length > 0 && !isCancel(payment.terms)) {
       const subject = subjectOf(payment.terms);
       this.#bySubject.set(subject, [...this.about(subject), outgoing]);
@@ -159,6 +174,7 @@ export class Ledger {
 
   #end(outgoing: OutgoingPayment, state: OutgoingPayment["state"], settledAtMs?: number): void {
     Object.assign(outgoing, { state, settledAtMs });
+    this.old.handleEnd(outgoing);
     this.transfers.delete(outgoing);
     this.cancels.delete(outgoing);
     this.held.delete(outgoing.id);

@@ -37,6 +37,7 @@ import {
 import { areRivals, runOf } from "../protocol/rivals.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { claimOf, type Ledger, type LedgerEntry, type OutgoingPayment, subjectOf } from "./ledger.js";
+import { heldBack, type Opening } from "./old-line.js";
 import type { Wait } from "./wait.js";
 
 const MAX_RUN_BILLS = 4096;
@@ -145,6 +146,7 @@ export class Payer {
     // The pause comes first. What was read before it would be stale again, and the next run would die too.
     if (now.steadyMs < this.#pausedUntilMs) return { for: "turn" };
     if (isBehind) return { for: "history" };
+    if (this.ledger.old.isShort) return { for: "old_receipts" };
     if (open) return { for: "payment", id: open.id };
     if (allowance && known < allowance.floor)
       return { for: "proofs", range: { start: known, end: allowance.floor } };
@@ -303,6 +305,19 @@ export class Payer {
     for (const task of tasks) this.#askedBank.add(task);
   }
 
+  /** What the bank says of the account's line of format 1. It must come before the first allowance, without which nothing is signed. */
+  handleOpening(opening: Opening): void {
+    if (JSON.stringify(opening) !== JSON.stringify(this.ledger.old.opening)) this.record({ opening });
+    for (const lapsed of this.ledger.old.lapsed) this.record({ lapsed });
+  }
+
+  /** A valid payment of the account's of format 1, with its verified receipt if it has one. */
+  handleInherited(now: Now, id: Hex, payment: Payment, paid?: Fate): void {
+    if (!this.ledger.has(id)) this.record({ inherited: encoded(payment) });
+    if (paid && this.ledger.get(id).state === "pending") this.#recordFate(now, paid);
+    for (const lapsed of this.ledger.old.lapsed) this.record({ lapsed });
+  }
+
   /** Takes a verified allowance, if it is for this key and newer than the last. */
   allow(allowance: Allowance): void {
     const last = this.ledger.allowance;
@@ -344,6 +359,9 @@ export class Payer {
       return { wait: plan.obstacle };
     this.#queuedAtMs.delete(task);
     const judgement = task.judge(now, plan.bySubject);
+    const old = this.#oldPaymentOf(judgement);
+    if (old && !this.#askedBank.has(task)) return { wait: { for: "bank" } };
+    if (old) return this.ledger.old.isShort ? { wait: { for: "old_receipts" } } : { refusal: heldBack(old) };
     if ("follow" in judgement) this.setAbandoned(judgement.follow, false);
     if (!("sign" in judgement)) return judgement;
     const [draft, { drafts, bySubject, obstacle }] = [judgement.sign, plan];
@@ -365,6 +383,13 @@ export class Payer {
     if (subject) bySubject.set(subject, draft);
     plan.end += draft.amount;
     return undefined;
+  }
+
+  /** The pending payment of format 1 that a task depends on. No validator can end it. */
+  #oldPaymentOf(judgement: Judgement): Hex | undefined {
+    const awaited = "wait" in judgement && judgement.wait.for === "payment" ? judgement.wait.id : undefined;
+    const id = "follow" in judgement ? judgement.follow : awaited;
+    return id && this.ledger.old.pending.has(this.ledger.get(id)) ? id : undefined;
   }
 
   #lackMoney(task: Task, amount: bigint, left: bigint): Step {
@@ -428,7 +453,8 @@ export class Payer {
     if (this.ledger.has(id)) return;
     this.#randomRun = undefined;
     this.record({ adopted: encoded(payment) });
-    this.allow(payment.terms.allowance);
+    // The first must come from the bank, with its word on format 1.
+    if (this.ledger.allowance) this.allow(payment.terms.allowance);
   }
 
   #recordFate({ time, steadyMs }: Now, { id, verdict, proof }: Fate): void {

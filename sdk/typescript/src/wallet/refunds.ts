@@ -45,6 +45,7 @@ export class RefundTask implements Task {
     const [ledger, { id, terms }, { amount, number, whileKept }] = [this.ledger, this.original, this.refund];
     // Until then, a refund that ended long ago may look unfinished.
     if (ledger.isBehind) return { wait: { for: "history" } };
+    if (ledger.old.isShort) return { wait: { for: "old_receipts" } };
     const earlier = ledger.about(id).filter(({ payment }) => payment.terms.payee === terms.payer);
     const left = terms.amount - sumOf(earlier);
     const hasAmount = ({ payment }: OutgoingPayment) =>

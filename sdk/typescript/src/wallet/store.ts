@@ -5,6 +5,7 @@ import { type AmendmentEntry, SavedAmendments } from "../client/amendments.js";
 import { forward, type SavedProof } from "../client/archives.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
 import { Scope } from "../client/time.js";
+import { fromOldWallet } from "../journal/format1.js";
 import { type Journal, JournalWriter, type Recall } from "../journal/journal.js";
 import type { Account } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
@@ -65,7 +66,7 @@ export class Store {
         this.options.ledger.apply(entry);
         this.#settlements.push(...this.#index(entry));
       }
-    });
+    }, fromOldWallet);
     const { identity } = this.options.journal;
     if (identity !== undefined && identity !== before) {
       if (before !== undefined) onCopy();
@@ -114,8 +115,8 @@ export class Store {
     const recall = this.#writer.recall(entry);
     if ("id" in entry) this.#fates.set(entry.id, recall);
     if ("id" in entry && entry.state === "dead") return [];
-    if (!("id" in entry) || isCancel(this.options.ledger.get(entry.id).payment.terms))
-      this.releases.saved.push(recall);
+    const terms = "id" in entry && this.options.ledger.get(entry.id).payment.terms;
+    if (!terms || (isCancel(terms) && terms.format === 2)) this.releases.saved.push(recall);
     return [recall];
   }
 }

@@ -6,7 +6,7 @@ import type { Range } from "../protocol/range.js";
 
 /** What must happen before a wallet signs another bill. */
 export type Wait =
-  | { for: "history" | "sweep" | "bank" | "release" | "turn" }
+  | { for: "history" | "old_receipts" | "sweep" | "bank" | "release" | "turn" }
   | { for: "payment"; id: Hex }
   | { for: "proofs"; range: Range };
 
@@ -21,6 +21,8 @@ function describe(wait: Wait): string {
   switch (wait.for) {
     case "history":
       return "an archive to list what its key has paid, since another copy of the wallet may have used it";
+    case "old_receipts":
+      return "an archive with the whole history to give the receipts of all that it paid before the network's upgrade";
     case "payment":
       return `the end of its payment ${wait.id}, which \`fate\` sends and \`cancel\` calls off`;
     case "sweep":

@@ -63,7 +63,7 @@ export class Wallet {
 
   /** Whether the wallet has had a sign that `payments` lacks some, and no archive has listed them since. */
   get isBehind(): boolean {
-    return this.#driver.ledger.isBehind;
+    return this.#driver.ledger.isBehind || this.#driver.ledger.old.isShort;
   }
 
   /** What a new bill would have to wait for, if anything. */
@@ -134,7 +134,9 @@ export class Wallet {
     } = original;
     ensure(terms.payee === this.account, "wrong_payment", `payment ${id} was not to this account`);
     const task = new RefundTask(network, driver.ledger, { id, terms }, refund);
-    driver.payer.allow(await soon(() => fetchCredit(network, original, signal), signal));
+    const allowance = await soon(() => fetchCredit(network, original, signal), signal);
+    if (!driver.ledger.allowance) await driver.askBank(signal);
+    driver.payer.allow(allowance);
     await this.#learnOfAmendments(terms.payer, signal);
     // An old journal would take a refund that has long ended for an unfinished one.
     if (refund.number === undefined) await until(driver.readHistory(GLANCE_MS), signal);

@@ -95,7 +95,7 @@ fn anyones_copies_of_an_accounts_payments_do_not_lengthen_its_history() {
         stage.stamp_but(0..5, &[&own[..], &[stage.sample.payment(2, 1, offset, 1)]].concat(), 0..20);
     }
     let page = QueryContext::new(&stage.writer.store)
-        .outgoing(&own[0].terms.payer, Offset(0), Default::default(), 20)
+        .outgoing(&own[0].terms.payer, None, Default::default(), 20)
         .unwrap();
     assert_eq!((page.payments.len(), page.next), (20, None));
 }
@@ -112,7 +112,7 @@ fn a_liars_forgeries_leave_a_history_at_their_review_and_take_no_true_payment_wi
     stage.stamp_but([5], &unvoted, 0..100);
     stage.wait();
     let page = QueryContext::new(&stage.writer.store)
-        .outgoing(&lone.terms.payer, Offset(0), Default::default(), 2)
+        .outgoing(&lone.terms.payer, None, Default::default(), 2)
         .unwrap();
     assert_eq!((page.payments.len(), page.next), (2, None));
 }
@@ -153,7 +153,7 @@ fn forgeries_without_a_vote_never_enter_a_history() {
         .chunks(1000)
         .for_each(|forged| stage.stamp_but([5], forged, 0..1000));
     let page = QueryContext::new(&stage.writer.store)
-        .outgoing(&own.terms.payer, Offset(0), Default::default(), 1)
+        .outgoing(&own.terms.payer, None, Default::default(), 1)
         .unwrap();
     assert_eq!((page.payments.len(), page.next), (1, None));
 }
@@ -224,7 +224,7 @@ fn work_of_a_history(copies: u64) -> usize {
     stage.writer.indexer.start_checkpoint().and_then(|()| stage.writer.indexer.finish_checkpoint()).unwrap();
     let mut context = QueryContext::new(&stage.writer.store);
     assert_eq!(
-        context.outgoing(&own[0].terms.payer, Offset(0), Default::default(), 10).unwrap().payments.len(),
+        context.outgoing(&own[0].terms.payer, None, Default::default(), 10).unwrap().payments.len(),
         10
     );
     context.work
@@ -262,9 +262,8 @@ fn liars_fresh_forgeries_do_not_lengthen_a_history() {
     }
     let (mut cursor, mut empty) = (Default::default(), 0);
     loop {
-        let page = QueryContext::new(&stage.writer.store)
-            .outgoing(&own.terms.payer, Offset(0), cursor, 500)
-            .unwrap();
+        let page =
+            QueryContext::new(&stage.writer.store).outgoing(&own.terms.payer, None, cursor, 500).unwrap();
         if !page.payments.is_empty() {
             break;
         }
@@ -280,7 +279,7 @@ fn a_known_forgers_vote_lists_a_payment_only_once_it_is_checked_and_still_counts
     let forge = |offset| Payment { terms: Terms { offset: Offset(offset), ..own.terms }, ..own };
     let history = |stage: &Stage, limit| {
         let mut context = QueryContext::new(&stage.writer.store);
-        let page = context.outgoing(&own.terms.payer, Offset(0), Default::default(), limit).unwrap();
+        let page = context.outgoing(&own.terms.payer, None, Default::default(), limit).unwrap();
         assert_eq!(page.next, None, "forgeries are listed");
         Vec::from_iter(page.payments.iter().map(|listed| (listed.amount, listed.noes)))
     };
@@ -317,7 +316,7 @@ fn while_an_archive_catches_up_any_stamp_lists_a_payment_until_it_is_found_to_be
     let history = |stage: &Stage, limit| {
         let page = QueryContext::new(&stage.writer.store).outgoing(
             &own.terms.payer,
-            Offset(0),
+            None,
             Default::default(),
             limit,
         );

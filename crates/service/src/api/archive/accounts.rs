@@ -25,7 +25,7 @@ pub struct HistoryQuery {
     /// Outgoing unless told.
     #[param(inline)]
     pub direction: Option<Direction>,
-    /// Lists only the outgoing payments whose ranges end above this point.
+    /// Lists only the outgoing payments whose ranges end above this point, and none of format 1.
     #[param(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
     pub above: Option<Offset>,
     /// The `next` of the page before.

@@ -46,7 +46,7 @@ pub use payments::{
     Endorsed, Lookup, PaymentStatus, Proof, ReceiptQuery, State, StatusQuery, VoteEntry, Votes, WaitQuery,
 };
 pub use positions::{Position, Positions};
-pub use settled::{Filed, Settled, SettledQuery, Settlement};
+pub use settled::{Filed, OldReceiptsQuery, Settled, SettledQuery, Settlement};
 pub use status::{Gap, Status, ValidatorStatus};
 
 /// A stream of incoming payments is never silent for longer than this, so that a client can tell a dead connection.

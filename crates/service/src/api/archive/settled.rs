@@ -20,6 +20,15 @@ pub struct SettledQuery {
     pub brief: bool,
 }
 
+/// Asks for an account's receipts of format 1.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct OldReceiptsQuery {
+    /// The `to` of the page before.
+    #[param(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
+    pub from: Option<Offset>,
+}
+
 /// Proofs that between them cover every point from the one asked for up to `to`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Settled {

@@ -1,0 +1,61 @@
+// What a wallet knows of the line that its account had under format 1 (protocol §12). No I/O.
+//
+// Validators no longer guard that line, so only the bank's total shows that the wallet knows every bill which was paid on it.
+
+import { TallylineError } from "../error.js";
+import type { Hex } from "../protocol/codec.js";
+import { isCancel } from "../protocol/payment.js";
+import type { OutgoingPayment } from "./ledger.js";
+
+/** The bank's word on how the line closed. `paid` is in decimal, and leaves out the `unsettled` payments. */
+export interface Opening {
+  paid: string;
+  unsettled: { payment: Hex; held: boolean }[];
+}
+
+export class OldLine {
+  opening: Opening | undefined;
+  /** The sum of the confirmed payments to others. */
+  paid = 0n;
+  readonly pending = new Set<OutgoingPayment>();
+
+  constructor(private readonly find: (id: Hex) => OutgoingPayment | undefined) {}
+
+  /** Whether the account has paid a bill, or may have, that the wallet does not know. */
+  get isShort(): boolean {
+    const { paid = "0", unsettled = [] } = this.opening ?? {};
+    const confirmed = unsettled
+      .flatMap((it) => this.find(it.payment) ?? [])
+      .filter((it) => it.state === "confirmed");
+    const beyond = confirmed.reduce((sum, { payment }) => sum + payment.terms.amount, 0n);
+    return this.paid - beyond < BigInt(paid) || this.heldBack.some((id) => !this.find(id));
+  }
+
+  /** The payments whose amounts the bank holds back, and that have not ended. */
+  get heldBack(): Hex[] {
+    const held = this.opening?.unsettled.filter(({ held }) => held).map(({ payment }) => payment) ?? [];
+    return held.filter((id) => (this.find(id)?.state ?? "pending") === "pending");
+  }
+
+  /** The pending payments that nobody can have a receipt for. */
+  get lapsed(): Hex[] {
+    if (this.pending.size === 0 || !this.opening || this.isShort) return [];
+    const held = new Set(this.heldBack);
+    return [...this.pending].map(({ id }) => id).filter((id) => !held.has(id));
+  }
+
+  handleEnd(outgoing: OutgoingPayment): void {
+    const { state, payment } = outgoing;
+    if (this.pending.delete(outgoing) && state === "confirmed" && !isCancel(payment.terms))
+      this.paid += payment.terms.amount;
+  }
+}
+
+export function heldBack(id: Hex): TallylineError {
+  const advice = "the bank holds its amount back, so ask the bank whether it was paid";
+  return new TallylineError(
+    "held_back",
+    `payment ${id} may have been confirmed just before the network's upgrade; ${advice}`,
+    true,
+  );
+}
