@@ -225,8 +225,8 @@ fn a_checkpoint_of_a_shard_that_does_not_exist_is_refused() {
     let mut site = Site::new();
     let mut running = site.start().unwrap();
     let mut entry = site.entry(&mut running, &[]);
-    // No claims, and one slice, of shard 9 of 4, with no accounts of either kind.
-    entry.payload = vec![0, 6, 1, 9, 4, 1, 0, 0].into();
+    // The mark, no votes, and one slice, of shard 9 of 4, with no accounts of either kind.
+    entry.payload = vec![0xff, 0x7f, 0, 6, 1, 9, 4, 1, 0, 0].into();
     site.save_locally(&mut running, &entry);
     let replayed = Memory::replay(&site.identity, &PACE, running.chain.history());
     assert!(matches!(replayed, Err(tallyline_chain::Error::Foreign(_))));
