@@ -28,6 +28,8 @@ pub enum Entry {
     Top(Offset),
     /// On its owner's order, every point below this counts as settled without a proof.
     Skipped(Offset),
+    /// A payment of format 1. It counts for its bill, and claims nothing of the line. One that is pending may come again, ended.
+    Inherited(Box<Payment>, PaymentState),
 }
 
 /// An entry, and the proof to save with it. Every archive is owed the receipts and the releases among those.
@@ -44,7 +46,7 @@ pub struct Record {
 pub struct InvalidEntry;
 
 /// Where a payment stands. Its `Display` says so in plain words.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentState {
     /// It is saved, and has not ended.
@@ -81,7 +83,7 @@ impl fmt::Display for PaymentState {
 }
 
 /// A payment that a payer remembers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutgoingPayment {
     /// Its id.
     pub id: PaymentId,
@@ -95,6 +97,13 @@ pub struct OutgoingPayment {
     pub proof: Option<u64>,
     /// Whether it was signed elsewhere.
     pub is_adopted: bool,
+}
+
+impl OutgoingPayment {
+    /// Whether it is of format 1. No validator votes on such a payment any more.
+    pub fn is_inherited(&self) -> bool {
+        self.payment.terms.check_current().is_err()
+    }
 }
 
 /// Where an account's money is.

@@ -5,7 +5,7 @@
 use tallyline_protocol::{Account, Amount, Network, PayBack, PaymentId, Reference, Terms, Timestamp};
 
 use crate::line::Line;
-use crate::{Bill, Declined, OutgoingPayment, Return};
+use crate::{Bill, Declined, OutgoingPayment, Return, Topic};
 
 /// What a task comes to.
 pub(crate) enum Verdict {
@@ -34,7 +34,12 @@ fn left(original: &Terms, pay_backs: &[(u16, &OutgoingPayment)]) -> Amount {
 
 impl Judge<'_> {
     /// `is_returned` says whether a confirmed payment has been paid back in full.
-    pub fn bill(&self, bill: &Bill, is_returned: impl Fn(PaymentId) -> bool) -> Result<Verdict, Declined> {
+    pub fn bill(
+        &self,
+        bill: &Bill,
+        topic: Option<Topic>,
+        is_returned: impl Fn(PaymentId) -> bool,
+    ) -> Result<Verdict, Declined> {
         if PayBack::from_reference(&bill.reference).is_some() {
             return Err(Declined::ReservedReference);
         }
@@ -43,8 +48,7 @@ impl Judge<'_> {
         }
         let is_same =
             |it: &OutgoingPayment| (amount(it), it.payment.terms.reference) == (bill.amount, bill.reference);
-        let alive = self.line.alive(bill.payee, &bill.reference).into_iter();
-        let counted = alive.filter(|it| is_same(it) || !is_returned(it.id));
+        let counted = self.line.alive(topic).filter(|it| is_same(it) || !is_returned(it.id));
         let Some(known) = counted.min_by_key(|it| (it.state.is_open(), !is_same(it))) else {
             return Ok(Verdict::Sign(bill.amount, bill.reference));
         };

@@ -16,11 +16,14 @@ mod payer;
 mod proofs;
 mod question;
 mod task;
+mod topic;
 mod tracker;
 
 pub use clock::Now;
 pub use entry::{Balance, Entry, InvalidEntry, OutgoingPayment, PaymentState, Record};
+pub use line::{Checkpoint, Filed, Snapshot};
 pub use messages::{Action, BankAnswer, Inquiry, ListQuestion, Listed, Listing, News};
-pub use payer::{LEAST_LIFETIME, Payer};
+pub use payer::{LEAST_LIFETIME, Payer, Stale};
 pub use proofs::{Fate, Paid, Settlement};
 pub use task::{Bill, Declined, Refund, Return, Task, Ticket, Wait};
+pub use topic::Topic;

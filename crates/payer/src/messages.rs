@@ -95,7 +95,11 @@ pub enum BankAnswer {
         /// See [`crate::Balance::horizon`].
         horizon: Option<Timestamp>,
     },
-    /// It gives no allowance, and says that asking again cannot help.
+    /// It has frozen the account.
+    Frozen,
+    /// It has closed the account.
+    Closed,
+    /// It gives no allowance for another reason, and says that asking again cannot help.
     Refused,
     /// It gave no answer that can be used.
     Silent,

@@ -141,6 +141,18 @@ pub enum Declined {
     Barred(BankRefusal),
     #[error("the bank gave no allowance")]
     NoAllowance,
+    #[error("the bank has frozen this account, so nothing was paid; ask the bank")]
+    Frozen,
+    #[error("the bank has closed this account, so nothing was paid")]
+    Closed,
+    #[error(
+        "the bank lets another key spend from this account, so nothing was paid: it has replaced this wallet's key, or has yet to install it"
+    )]
+    OtherKey,
+    #[error(
+        "payment {0} for this bill had not ended when the network was upgraded, and may have been paid; the bank holds its amount back, so ask the bank"
+    )]
+    HeldBack(PaymentId),
     #[error("no archive answered, and the wallet must first learn what its key has paid")]
     NoList,
     #[error("the wallet has no payment {0}")]

@@ -1,8 +1,9 @@
 //! Which open payments are being sent, and when the archives are asked about each. Times are steady.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use foldhash::{HashMap, HashSet};
 use tallyline_protocol::{PROMISED, PaymentId, Timestamp};
 
 /// How many inquiries may be out at once.
@@ -22,10 +23,10 @@ struct Watched {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Tracker {
     /// The payments that the courier has.
-    pub sent: BTreeSet<PaymentId>,
+    pub sent: HashSet<PaymentId>,
     /// The watched payments that no inquiry has come back for.
     pub unheard: BTreeSet<PaymentId>,
-    watched: BTreeMap<PaymentId, Watched>,
+    watched: HashMap<PaymentId, Watched>,
     timers: BTreeSet<(Timestamp, PaymentId)>,
     inquiries: usize,
 }

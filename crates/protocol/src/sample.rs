@@ -247,6 +247,21 @@ impl Sample {
         Receipt(Endorsement { payment: bundle.payments()[index], parts: vec![part] })
     }
 
+    /// The receipts of a whole bundle, as a gateway sends them.
+    pub fn batch(&self, bundle: &Bundle) -> crate::ReceiptBatch {
+        let votes = self.receipt(bundle, 0).0.parts.remove(0).votes.into();
+        let places = |index| vec![crate::BatchPlace { certificate: 0, place: bundle.place(index) }];
+        let entries = bundle
+            .ids()
+            .iter()
+            .enumerate()
+            .map(|(index, &id)| crate::BatchEntry { id, places: places(index) });
+        crate::ReceiptBatch {
+            certificates: vec![crate::Certificate { bundle: bundle.root(), votes }],
+            entries: entries.collect(),
+        }
+    }
+
     /// A proof of death with the smallest quorum of noes.
     pub fn death(&self, bundle: &Bundle, index: usize, round: Round) -> DeathProof {
         let part = self.part(bundle, index, round, Choice::No, 0..self.network.quorum().size() as u16);

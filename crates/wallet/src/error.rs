@@ -70,10 +70,20 @@ pub enum Error {
         "entry {0} of the wallet's log is damaged; keep this folder, copy key.toml to an empty one, and restore the wallet there"
     )]
     DamagedLog(u64),
+    #[error("the index cannot be read or written: {0}")]
+    Index(TablesError),
+    #[error(
+        "the index was damaged ({0}), and has been removed; nothing is lost, and it is made again at the next start"
+    )]
+    DamagedIndex(String),
+    #[error("the wallet cannot read what it has paid before, so it signed nothing: {0}")]
+    History(std::sync::Arc<Error>),
+    #[error("payment {0} is from before the network's upgrade, and has no proof")]
+    NoProof(PaymentId),
     #[error("the wallet's disk failed; open the wallet again to learn what was saved")]
     Stopped,
     #[error("the till cannot be read or written: {0}")]
-    Till(TablesError),
+    Till(#[source] tallyline_store::Error),
     #[error(
         "the till is damaged: move {} aside, and leave the requests beside it ({}); the till then gets the same payments from the archives but may number them differently, so read it from 0 and match them by id",
         .0.display(), .1

@@ -8,9 +8,11 @@
 //! The decisions, [`tallyline_payer::Payer`] and [`Dispatcher`], do no I/O. `examples/` has a wallet and a till.
 
 mod courier;
+mod disk;
 mod error;
 mod history;
 mod identity;
+pub mod import;
 mod inquiry;
 mod mark;
 mod queue;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tallyline_protocol::ProofFile;
+use tallyline_protocol::{Payment, PaymentId, ProofFile};
 use tallyline_service::api::client::CallError;
 use tallyline_service::write_atomic;
 use tokio::sync::{Notify, watch};
@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::disk::Stored;
 use crate::retry::PROMISED;
 use crate::{Error, Inquirer};
 
@@ -30,6 +31,14 @@ pub(crate) enum Source {
     Network,
     /// Its payer. Every archive gets it, since a vote in it that is in no log is evidence.
     Payer,
+}
+
+/// An item's proof. Every archive is owed the receipts and the releases.
+pub(crate) struct Owed {
+    pub proof: Stored,
+    pub source: Source,
+    /// Reads a payment of a batch, given its place there and its id.
+    pub payment: Box<dyn Fn(usize, PaymentId) -> Result<Payment, Error> + Send + Sync>,
 }
 
 /// Works until it is dropped.
@@ -84,7 +93,7 @@ impl WorkQueue {
         Self { count, progress, hurry, _task: AbortOnDropHandle::new(task) }
     }
 
-    /// One queue for each archive, that hands it every receipt which it lacks, and every release. `read` gives an item's proof, if it has one.
+    /// One queue for each archive, that hands it every receipt which it lacks, and every release.
     ///
     /// A receipt is final, but a liar's vote in it may be in no log. Then no archive has the payment as confirmed, and
     /// the payee's bank never credits it.
@@ -93,7 +102,7 @@ impl WorkQueue {
         inquirer: &Arc<Inquirer>,
         count: &watch::Receiver<u64>,
         seal: impl Fn(u64) -> Option<String> + Clone + Send + Sync + 'static,
-        read: impl Fn(u64) -> Result<Option<(ProofFile, Source)>, Error> + Clone + Send + Sync + 'static,
+        read: impl Fn(u64) -> Result<Owed, Error> + Clone + Send + Sync + 'static,
     ) -> Vec<Self> {
         let start = |archive: &tallyline_protocol::ServiceInfo| {
             let (inquirer, url, read) = (inquirer.clone(), archive.http.clone(), read.clone());
@@ -102,26 +111,8 @@ impl WorkQueue {
                 count.clone(),
                 seal.clone(),
                 move |number| {
-                    let (inquirer, url, proof) = (inquirer.clone(), url.clone(), read(number));
-                    async move {
-                        let (receipt, source) = match proof? {
-                            Some((ProofFile::Receipt(receipt), source)) => (receipt, source),
-                            Some((release, _)) => {
-                                return inquirer
-                                    .hand_in_release(&url, &release)
-                                    .await
-                                    .map_err(Error::Archive);
-                            }
-                            None => return Ok(()),
-                        };
-                        let id = receipt.payment().id(inquirer.network());
-                        if source == Source::Network
-                            && inquirer.has_confirmed(&url, id).await.map_err(Error::Archive)?
-                        {
-                            return Ok(());
-                        }
-                        inquirer.hand_over(&url, &receipt).await.map_err(Error::Archive)
-                    }
+                    let (inquirer, url, owed) = (inquirer.clone(), url.clone(), read(number));
+                    async move { forward(&inquirer, &url, owed?).await }
                 },
             )
         };
@@ -221,6 +212,51 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// Hands an archive what it lacks of one item.
+async fn forward(
+    inquirer: &Inquirer,
+    archive: &str,
+    Owed { proof, source, payment }: Owed,
+) -> Result<(), Error> {
+    let lacks = async |id| {
+        Ok::<_, Error>(
+            source == Source::Payer || !inquirer.has_confirmed(archive, id).await.map_err(Error::Archive)?,
+        )
+    };
+    match proof {
+        Stored::File(ProofFile::Receipt(receipt)) => {
+            if lacks(receipt.payment().id(inquirer.network())).await? {
+                inquirer.hand_over(archive, &receipt).await.map_err(Error::Archive)?;
+            }
+        }
+        Stored::File(release @ ProofFile::Release(_)) => {
+            inquirer.hand_in_release(archive, &release).await.map_err(Error::Archive)?
+        }
+        Stored::Batch(batch) => {
+            // Payments that name the same certificates have the same votes, so the logs confirm all of them or none. The one that
+            // is asked about is drawn, so that nobody can hide the others by handing in its receipt.
+            let certificates = |at: usize| batch.entries[at].places.iter().map(|placed| placed.certificate);
+            let places = Vec::from_iter(0..batch.entries.len());
+            for alike in
+                Vec::from_iter(places.chunk_by(|&one, &other| certificates(one).eq(certificates(other))))
+            {
+                if lacks(batch.entries[alike[rand::random_range(0..alike.len())]].id).await? {
+                    for &at in alike {
+                        let entry = &batch.entries[at];
+                        if alike.len() == 1 || lacks(entry.id).await? {
+                            let receipt =
+                                batch.receipt(inquirer.network().quorum(), entry, payment(at, entry.id)?);
+                            inquirer.hand_over(archive, &receipt).await.map_err(Error::Archive)?;
+                        }
+                    }
+                }
+            }
+        }
+        Stored::Nothing | Stored::File(_) | Stored::Earlier(_) => {}
+    }
+    Ok(())
 }
 
 fn read_note(note: &Path, seal: impl Fn(u64) -> Option<String>) -> Option<u64> {

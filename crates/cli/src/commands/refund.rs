@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use tallyline_protocol::{Amount, PayBack, PaymentId};
+use tallyline_protocol::{Amount, PayBack, PaymentId, Reference};
 use tallyline_wallet::{Refund, Requests};
 
 use super::pay::{Paying, explain};
@@ -43,7 +43,7 @@ pub async fn run(args: Args) -> Result<()> {
     let is_all = amount.is_none_or(|amount| amount == terms.amount);
     // A refund that was made while the request was open keeps its number.
     let reference = args.number.map(|number| PayBack { original: args.payment, number }.reference());
-    let is_begun = wallet.payments().iter().any(|it| Some(it.payment.terms.reference) == reference);
+    let is_begun = !wallet.payments_for(terms.payer, reference.unwrap_or(Reference::EMPTY))?.is_empty();
     let owed = requests.pay_back(&original).await.map_err(|error| explain(&network, error))?;
     let refund = match owed {
         Some(pay_back) if is_all && !is_begun => Refund { amount, ..pay_back },

@@ -751,7 +751,10 @@ fn a_till_whose_takings_are_damaged_and_made_anew_keeps_its_requests_and_skips_n
     eventually("the tips owe nothing", noted);
     drop(till);
     let takings = rig.in_till("takings").unwrap();
-    fs::read_dir(takings.join("index")).unwrap().for_each(|it| _ = fs::remove_file(it.unwrap().path()));
+    let files = fs::read_dir(takings.join("log")).unwrap().map(|it| it.unwrap().path());
+    files
+        .filter(|it| it.extension().is_some_and(|it| it == "log"))
+        .for_each(|it| fs::remove_file(it).unwrap());
     let refusal = rig.run("wallet watch --dir . --name bob --count 1").expect(1).stderr;
     assert!(refusal.contains("/takings aside"), "{refusal}");
     fs::remove_dir_all(takings).unwrap();

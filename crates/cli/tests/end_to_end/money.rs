@@ -79,7 +79,7 @@ impl Rig {
         self.with_no_way_to_pay(|rig| {
             let stderr = rig.pay(&format!("--amount {amount} --timeout-s 0")).expect(1).stderr;
             assert!(stderr.contains("do not pay the bill again"), "{stderr}");
-            rig.with_alice(false, async |wallet| wallet.payments().pop().unwrap().payment)
+            rig.with_alice(false, async |wallet| wallet.payments().unwrap().pop().unwrap().payment)
         })
     }
 
@@ -335,7 +335,7 @@ fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() 
     let rig = Rig::whole();
     rig.pay("--amount 10 --reference first").expect(0);
     // Of the next two payments, which are of one run, the first is lost on its way.
-    let first = rig.with_alice(false, async |wallet| wallet.payments()[0].payment.terms);
+    let first = rig.with_alice(false, async |wallet| wallet.payments().unwrap()[0].payment.terms);
     let next = Terms { known: Offset(10), run: Some(Run([1; 16])), reference: Reference::EMPTY, ..first };
     let last = Terms { offset: Offset(210), amount: Amount(30), ..next };
     let key = Identity::load(&rig.devnet.wallet("alice")).unwrap().key;
@@ -383,7 +383,7 @@ fn a_wallet_put_back_from_a_backup_knows_a_bill_that_is_below_its_floor() {
     assert!(std::process::Command::new("cp").arg("-a").args([&folder, &aside]).status().unwrap().success());
     let paid = rig.pay("--amount 10 --reference rent").json();
     // What the wallet would sign an hour later.
-    let rent = rig.with_alice(false, async |wallet| wallet.payments()[0].payment.terms);
+    let rent = rig.with_alice(false, async |wallet| wallet.payments().unwrap()[0].payment.terms);
     let later = rig.with_floor(Terms { offset: Offset(10), reference: Reference::EMPTY, ..rent });
     rig.submit(0, &later.sign(rig.devnet.network(), &Identity::load(&folder).unwrap().key)).unwrap();
     rig.assert_spendable("bob", START + 20);
@@ -509,7 +509,7 @@ fn a_cancel_that_wins_without_a_quorum_is_counted_once() {
     rig.stamp_at(0..2, payment);
     let id = payment.id(rig.devnet.network());
     rig.run(&format!("wallet cancel {id} --dir . --name alice --timeout-s 1")).expect(1);
-    rig.stamp_at(2..6, rig.with_alice(false, async |wallet| wallet.payments()[1].payment));
+    rig.stamp_at(2..6, rig.with_alice(false, async |wallet| wallet.payments().unwrap()[1].payment));
     rig.restart(Role::Archive, 0..3);
     rig.wait_ready();
 

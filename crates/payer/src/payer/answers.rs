@@ -35,6 +35,11 @@ impl Payer {
         }
     }
 
+    /// Whether the receipt of the open payment `id` must go to [`Self::handle_fate`], since it may show others to be dead.
+    pub fn needs_receipt(&self, id: PaymentId) -> bool {
+        self.line.get(id).is_some_and(|it| it.is_adopted || it.payment.terms.is_self_payment())
+    }
+
     /// A payment is final. A shell that keeps the proofs of many payments together gives no receipt.
     pub fn handle_confirmation(&mut self, confirmation: Confirmation, receipt: Option<Receipt>) {
         let Some(OutgoingPayment { id, is_adopted, .. }) = self.open(confirmation.id()) else { return };
@@ -182,7 +187,7 @@ impl Payer {
     /// unless it is a cancel's, and searching a long run for each would be slow.
     fn deaths_by(&self, id: PaymentId, receipt: &Receipt) -> Vec<DeathProof> {
         let winner = &receipt.payment().terms;
-        if !self.open(id).is_some_and(|it| it.is_adopted || winner.is_self_payment()) {
+        if self.open(id).is_none() || !self.needs_receipt(id) {
             return Vec::new();
         }
         let rivals = self.open_below(winner.range().end).filter(|it| it.terms.is_rival(winner));
@@ -206,8 +211,8 @@ impl Payer {
         self.line.open.iter().take_while(move |(start, _)| *start < end).map(|&(_, id)| self.line.payment(id))
     }
 
-    fn open(&self, id: PaymentId) -> Option<OutgoingPayment> {
-        self.line.get(id).filter(|it| it.state.is_open()).copied()
+    pub(super) fn open(&self, id: PaymentId) -> Option<OutgoingPayment> {
+        self.line.get(id).filter(|it| it.state.is_open() && !it.is_inherited()).copied()
     }
 
     /// Has the archives asked about a payment that is said to have a yes. Returns whether it is new.

@@ -80,11 +80,33 @@ impl Payer {
     /// Takes a verified allowance, if it is for this key and newer than the last.
     pub fn handle_allowance(&mut self, allowance: Allowance) {
         let rank = |it: Allowance| (it.term, it.generation, it.limit, it.floor);
-        if self.line.allowance.map(rank) < Some(rank(allowance))
-            && allowance.signer.unwrap_or(self.account.key) == self.signer.key.public()
-        {
+        if self.line.allowance.map(rank) < Some(rank(allowance)) && self.is_signer_of(&allowance) {
             self.record(Entry::Allowed(Box::new(allowance)), None);
         }
+    }
+
+    /// Why the bank, by its last word, gives this key no allowance. It has then revoked the one that is saved, or soon will.
+    pub fn refusal_by_bank(&self) -> Option<Declined> {
+        match self.bank.last {
+            BankAnswer::Frozen => Some(Declined::Frozen),
+            BankAnswer::Closed => Some(Declined::Closed),
+            BankAnswer::Account { allowance, .. } if !self.is_signer_of(&allowance) => {
+                let age = |it: Allowance| (it.term, it.generation);
+                (self.line.allowance.map(age) < Some(age(allowance))).then_some(Declined::OtherKey)
+            }
+            _ => None,
+        }
+    }
+
+    /// The log may have been written with an earlier key of the account.
+    pub(super) fn drop_anothers_allowance(&mut self) {
+        if self.line.allowance.is_some_and(|allowance| !self.is_signer_of(&allowance)) {
+            self.line.allowance = None;
+        }
+    }
+
+    fn is_signer_of(&self, allowance: &Allowance) -> bool {
+        allowance.signer.unwrap_or(self.account.key) == self.signer.key.public()
     }
 
     /// A task needs the limit to be higher by `lacking`. It waits for what the bank owes, and briefly for a credit.
@@ -104,6 +126,8 @@ impl Payer {
         let declined = match self.bank.last {
             _ if !self.bank.question.has_answered(serial) => return,
             BankAnswer::Refused => Declined::NoAllowance,
+            BankAnswer::Frozen => Declined::Frozen,
+            BankAnswer::Closed => Declined::Closed,
             BankAnswer::Silent if is_late => Declined::NoAllowance,
             BankAnswer::Account { .. } if (is_late || is_pay_back) && !is_owed => {
                 Declined::Insufficient { spendable: self.line.balance().spendable }

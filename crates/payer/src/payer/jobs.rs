@@ -1,14 +1,15 @@
 //! Callers' tasks, from their arrival to their answers. A task either follows a payment or waits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use tallyline_protocol::{PaymentId, Terms, Timestamp};
 
 use super::signing::Draft;
 use super::{PATIENCE, Payer};
 use crate::judging::{Judge, Verdict};
-use crate::{Action, Bill, Declined, Now, Task, Ticket, Wait};
+use crate::{Action, Bill, Declined, Now, Task, Ticket, Topic, Wait};
 
 /// How often waiting tasks are looked at for the passing of time alone.
 const REVIEW: Duration = Duration::from_millis(250);
@@ -17,6 +18,10 @@ const REVIEW: Duration = Duration::from_millis(250);
 #[derive(Clone, Debug)]
 pub(super) struct Job {
     pub task: Task,
+    /// See [`Task::topics`].
+    pub topics: Vec<Topic>,
+    /// The first question to the bank after it arrived.
+    pub bank_serial: u64,
     /// When it arrived, or its last payment died.
     pub since: Timestamp,
     /// The first list that was asked for after that.
@@ -38,9 +43,9 @@ pub(super) struct Job {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Jobs {
-    all: BTreeMap<Ticket, Job>,
+    all: HashMap<Ticket, Box<Job>>,
     tickets: u64,
-    followers: BTreeMap<PaymentId, Vec<Ticket>>,
+    followers: HashMap<PaymentId, Vec<Ticket>>,
     waiting: BTreeSet<Ticket>,
     /// Those that wait for every point to be settled.
     pub in_line: BTreeSet<Ticket>,
@@ -66,6 +71,10 @@ impl Jobs {
 
     pub fn get_mut(&mut self, ticket: Ticket) -> &mut Job {
         self.all.get_mut(&ticket).expect("the task has not ended")
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Job> {
+        self.all.values().map(Box::as_ref)
     }
 
     pub fn want_a_turn(&self) -> bool {
@@ -138,7 +147,9 @@ impl Payer {
         self.jobs.tickets += 1;
         let (ticket, list_serial) = (Ticket(self.jobs.tickets), self.list.next_serial());
         let job = Job {
+            topics: task.topics(&self.network),
             task,
+            bank_serial: self.bank.question.next_serial(),
             since: now.steady,
             list_serial,
             payment: None,
@@ -149,7 +160,7 @@ impl Payer {
             short: None,
             recovery: Default::default(),
         };
-        self.jobs.all.insert(ticket, job);
+        self.jobs.all.insert(ticket, Box::new(job));
         self.jobs.requeue(now.steady, ticket, list_serial);
         ticket
     }
@@ -195,6 +206,7 @@ impl Payer {
                 self.jobs.get_mut(ticket).wait = Some(wait);
                 match wait {
                     Wait::History => self.list.want(),
+                    Wait::Bank => self.bank.question.want(),
                     Wait::Release => self.await_release(now, ticket),
                     _ => {}
                 }
@@ -209,6 +221,9 @@ impl Payer {
     }
 
     pub(super) fn follow(&mut self, now: Now, ticket: Ticket, id: PaymentId) {
+        if self.line.get(id).is_some_and(|it| it.state.is_open() && it.is_inherited()) {
+            return self.answer(ticket, Err(Declined::HeldBack(id)));
+        }
         self.act(Action::Signed(ticket, id));
         if self.line.get(id).is_some_and(|it| it.state.is_settled()) {
             return self.answer(ticket, Ok(Some(id)));
@@ -243,7 +258,10 @@ impl Payer {
             Task::Reclaim | Task::Restore => return self.get_in_line(now, job, None),
             Task::Pay(bill) => match self.equal_payment(bill) {
                 Some(id) => return Ok(Step::Follow(id)),
-                None => (bill.payee, judge.bill(bill, |id| self.returned.contains(&id))?),
+                None => (
+                    bill.payee,
+                    judge.bill(bill, job.topics.first().copied(), |id| self.returned.contains(&id))?,
+                ),
             },
             Task::PayBack(pay_back) => match judge.pay_back(pay_back) {
                 Ok(Verdict::Follow(id)) => return Ok(Step::Follow(id)),
@@ -281,6 +299,13 @@ impl Payer {
     }
 
     fn get_in_line(&self, now: Now, job: &Job, draft: Option<Box<Draft>>) -> Result<Step, Declined> {
+        if let Some(refusal) = self.refusal_by_bank()
+            && (draft.is_some() || matches!(job.task, Task::Reclaim | Task::Restore))
+        {
+            // The bank may have changed its mind since it last answered.
+            let is_fresh = self.bank.question.has_answered(job.bank_serial);
+            return if is_fresh { Err(refusal) } else { Ok(Step::Aside(Wait::Bank)) };
+        }
         let in_vain_for = now.steady.since(job.since).min(self.list.age(now.steady));
         if self.line.is_behind && self.has_looked(job) && in_vain_for >= PATIENCE {
             return Err(Declined::NoList);

@@ -2,6 +2,7 @@
 
 mod answers;
 mod bank;
+mod filing;
 mod jobs;
 mod recovery;
 mod signing;
@@ -11,19 +12,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bank::Bank;
+use filing::Filing;
+pub use filing::Stale;
 use jobs::Jobs;
 pub use signing::LEAST_LIFETIME;
 use signing::Signer;
 use tallyline_protocol::{
-    Account, Allowance, Amount, Network, Offset, PROMISED, PaymentId, ProofFile, Range, Reference, SecretKey,
-    Terms, Timestamp,
+    Account, Allowance, Amount, Network, Offset, PROMISED, Payment, PaymentId, ProofFile, Range, Reference,
+    SecretKey, Terms, Timestamp,
 };
 
 use crate::clock::Clock;
 use crate::line::Line;
 use crate::question::Question;
 use crate::tracker::Tracker;
-use crate::{Action, Balance, Entry, Inquiry, InvalidEntry, ListQuestion, Now, OutgoingPayment, Record};
+use crate::{
+    Action, Balance, Entry, Inquiry, InvalidEntry, ListQuestion, Now, OutgoingPayment, PaymentState, Record,
+    Topic,
+};
 
 /// The pause before a bank or an archive is asked again. People do not notice it.
 const POLL: Duration = Duration::from_millis(50);
@@ -39,6 +45,7 @@ pub struct Payer {
     network: Arc<Network>,
     account: Account,
     line: Line,
+    filing: Filing,
     signer: Signer,
     clock: Clock,
     jobs: Jobs,
@@ -67,6 +74,7 @@ impl Payer {
             network,
             account,
             line: Line::default(),
+            filing: Filing::default(),
             signer: Signer::new(key),
             clock: Clock::default(),
             jobs: Jobs::default(),
@@ -91,7 +99,22 @@ impl Payer {
         }
         self.line.apply(&self.network, entry);
         self.saved = self.line.entries;
+        self.drop_anothers_allowance();
         Ok(())
+    }
+
+    /// A payment of format 1, with the proof of its end if there is one. It does nothing if that is no news.
+    pub fn handle_inherited(&mut self, payment: Payment, state: PaymentState, proof: Option<ProofFile>) {
+        let entry = Entry::Inherited(Box::new(payment), state);
+        if self.line.fits(&self.network, self.account, &entry) {
+            self.record(entry, proof);
+            self.jobs.review_all();
+        }
+    }
+
+    /// The sum of the confirmed payments of format 1 to others.
+    pub fn inherited_total(&self) -> u128 {
+        self.line.inherited
     }
 
     /// Does all that can be done now. Nothing else signs. `random` must be fresh, since salts are made from it.
@@ -145,6 +168,11 @@ impl Payer {
         self.line.entries
     }
 
+    /// Whether it has no task.
+    pub fn is_idle(&self) -> bool {
+        self.jobs.all().next().is_none()
+    }
+
     /// The account.
     pub fn account(&self) -> Account {
         self.account
@@ -170,16 +198,16 @@ impl Payer {
         self.line.get(id)
     }
 
-    /// Every payment, in the order of the line.
+    /// Every payment that it has not [forgotten](Self::handle_filed), in the order of the line. No open one is forgotten.
     pub fn payments(&self) -> Vec<OutgoingPayment> {
         let mut payments: Vec<_> = self.line.payments().collect();
-        payments.sort_by_key(|it| (it.payment.terms.offset, it.payment.terms.issued_at));
+        payments.sort_by_key(|it| (it.payment.terms.offset, it.payment.terms.issued_at, it.entry));
         payments.into_iter().copied().collect()
     }
 
     /// The payments with just this payee and reference that are not dead. An empty reference has none.
     pub fn payments_for(&self, payee: Account, reference: Reference) -> Vec<OutgoingPayment> {
-        let alive = self.line.alive(payee, &reference).into_iter();
+        let alive = self.line.alive(Topic::of(payee, &reference));
         alive.filter(|it| it.payment.terms.reference == reference).copied().collect()
     }
 

@@ -38,7 +38,7 @@ impl Payer {
 
     /// Somebody waits for the end of this one payment.
     pub fn handle_awaited(&mut self, now: Now, id: PaymentId) {
-        if self.line.get(id).is_some_and(|it| it.state.is_open()) {
+        if self.open(id).is_some() {
             self.pursue(now, id, Duration::ZERO);
         }
     }

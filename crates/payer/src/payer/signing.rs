@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use foldhash::HashSet;
+use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
     Account, Amount, Invalid, MAX_LIFETIME, MAX_RUN_BILLS, Offset, PROMISED, Payment, PaymentId, Range,
@@ -11,13 +13,14 @@ use tallyline_protocol::{
 
 use super::Payer;
 use super::jobs::Job;
-use crate::line::{BillKey, bill_key};
-use crate::{Bill, Declined, Entry, Now, Task, Ticket};
+use crate::{Bill, Declined, Entry, Now, Task, Ticket, Topic};
 
 /// Nothing is signed that has less than this left to live.
 pub const LEAST_LIFETIME: Duration = Duration::from_secs(5);
 /// No payment joins a run while so many are open.
 const MAX_OPEN: usize = 65_536;
+/// A run of more payments than this is signed on every core.
+const SIGNED_ALONE: usize = 64;
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -56,7 +59,7 @@ pub(super) struct Draft {
 #[derive(Default)]
 struct Plan {
     drafts: Vec<(Ticket, Draft, Range)>,
-    bills: BTreeSet<BillKey>,
+    bills: HashSet<Topic>,
     /// The payments that some draft pays back.
     returned: BTreeSet<PaymentId>,
 }
@@ -191,8 +194,8 @@ impl Payer {
         while let Some(next) = self.jobs.after(ticket).filter(|_| plan.drafts.len() < MAX_RUN_BILLS) {
             ticket = next;
             let Some(draft) = self.consider(now, ticket) else { continue };
-            let (bill, room) =
-                (bill_key(draft.payee, &draft.reference), self.line.limit().0.saturating_sub(start.0));
+            let bill = self.jobs.get(ticket).topics.first().copied();
+            let room = self.line.limit().0.saturating_sub(start.0);
             // If later payments kept joining, the run would never end, and this bill would wait for ever.
             if is_joining && bill.is_some() {
                 break;
@@ -219,12 +222,23 @@ impl Payer {
 
     fn sign_plan(&mut self, now: Now, plan: Plan, run: Option<Run>) {
         let (known, allowance) = (self.line.known(), self.line.allowance.expect("a plan fits the limit"));
+        let (mut tickets, mut unsigned) = (Vec::new(), Vec::new());
         for (ticket, Draft { payee, reference, issued_at, deadline, .. }, range) in plan.drafts {
             let plain = Terms::new(&self.network, self.account, payee, range, issued_at, allowance);
             let terms = Terms { known, deadline, reference, run, salt: Salt(self.signer.draw()), ..plain };
             debug_assert_eq!(terms.check(&self.network), Ok(()));
-            self.record(Entry::Signed(Box::new(terms.sign(&self.network, &self.signer.key))), None);
-            self.follow(now, ticket, terms.id(&self.network));
+            tickets.push(ticket);
+            unsigned.push(terms);
+        }
+        let (network, key) = (&*self.network, &self.signer.key);
+        let sign = |terms: &Terms| (terms.id(network), Box::new(terms.sign(network, key)));
+        let signed: Vec<_> = match unsigned.len() {
+            ..=SIGNED_ALONE => unsigned.iter().map(sign).collect(),
+            _ => unsigned.par_iter().map(sign).collect(),
+        };
+        for (ticket, (id, payment)) in tickets.into_iter().zip(signed) {
+            self.record(Entry::Signed(payment), None);
+            self.follow(now, ticket, id);
         }
     }
 }

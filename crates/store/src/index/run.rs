@@ -68,6 +68,21 @@ impl Run {
         Ok(found)
     }
 
+    /// Adds to `found` what follows `prefix` in each key that starts with it.
+    pub fn endings(&self, prefix: &[u8], found: &mut Vec<Vec<u8>>) -> Result<()> {
+        let idle = self.idle.lock().pop();
+        let mut cursor = idle.map_or_else(|| self.cursor(), Ok)?;
+        let mut row = cursor.move_on_key_greater_than_or_equal_to(prefix)?;
+        while let Some(ending) = row.and_then(|(key, _)| key.strip_prefix(prefix)) {
+            // Each step is a search, which is all that the other users of an idle cursor do with it.
+            let after = [prefix, ending, &[0]].concat();
+            found.push(ending.to_vec());
+            row = cursor.move_on_key_greater_than_or_equal_to(after)?;
+        }
+        self.idle.lock().push(cursor);
+        Ok(())
+    }
+
     pub fn may_have(&self, keys: &RangeInclusive<&[u8]>) -> bool {
         self.listing.keys.start()[..] <= **keys.end() && **keys.start() <= self.listing.keys.end()[..]
     }

@@ -27,6 +27,14 @@ impl View {
         Ok(newest_first.find_map(|run| run.get(key).transpose()).transpose()?.flatten())
     }
 
+    /// What follows `prefix` in each key that starts with it, for a table that never has a row removed. It costs as little as
+    /// [`Self::get`] does.
+    pub fn endings(&self, table: u8, prefix: &[u8]) -> Result<Vec<Vec<u8>>> {
+        let mut found = Vec::new();
+        self.tables[usize::from(table)].iter().try_for_each(|run| run.endings(prefix, &mut found))?;
+        Ok(found)
+    }
+
     /// The keys and values in a range. It ends after an error.
     pub fn scan<'a>(
         &self,

@@ -103,9 +103,9 @@ impl Outcome {
 /// A payment's share of a verified batch of receipts.
 #[derive(Clone, Debug)]
 pub struct Confirmed {
-    pub(super) payment: Arc<Payment>,
-    pub(super) batch: Arc<VerifiedBatch>,
-    pub(super) entry: usize,
+    pub(crate) payment: Arc<Payment>,
+    pub(crate) batch: Arc<VerifiedBatch>,
+    pub(crate) entry: usize,
 }
 
 impl Confirmed {

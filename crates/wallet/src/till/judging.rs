@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::{Amount, Fit, PayBack, RequestReference, Terms};
+use tallyline_protocol::{Amount, Fit, PayBack, PaymentId, RequestReference, Terms};
 use tallyline_service::{Clock, SystemClock};
 
 use super::Requests;
 use super::order::{Disposition, Order, Returned};
-use super::order_files::OrderFiles;
+use super::order_files::is_damage;
+use super::store::Saved;
 use crate::retry::PROMISED;
 use crate::{Error, Paid, Refund};
 
@@ -31,7 +32,8 @@ impl Requests {
 
     /// The pay-back that the till makes of a payment, if any. Whoever makes it by hand answers for the order's other payments.
     pub async fn pay_back(&self, paid: &Paid) -> Result<Option<Refund>, Error> {
-        let is_owed = self.judge(paid, Vec::new(), false).await?.owed.is_some();
+        let (id, terms) = (paid.confirmation.id(), paid.receipt.payment().terms);
+        let is_owed = self.judge(id, terms, Vec::new(), false).await?.owed.is_some();
         Ok(is_owed.then_some(Refund { amount: None, number: Some(PayBack::AUTOMATIC) }))
     }
 
@@ -44,7 +46,8 @@ impl Requests {
         } else {
             self.archives.returns(paid.confirmation.id(), PROMISED).await
         };
-        let mut judgement = self.judge(paid, returns, is_whole).await?;
+        let mut judgement =
+            self.judge(paid.confirmation.id(), paid.receipt.payment().terms, returns, is_whole).await?;
         if judgement.disposition == Disposition::Unrequested && !self.stays(paid).await {
             judgement.disposition = Disposition::Doubtful;
         }
@@ -54,11 +57,11 @@ impl Requests {
     /// Judges a payment by its order and these pay-backs, which are all that it has if `is_whole`. It asks nobody.
     pub(super) async fn judge(
         &self,
-        paid: &Paid,
+        id: PaymentId,
+        terms: Terms,
         returns: Vec<Returned>,
         is_whole: bool,
     ) -> Result<Judgement, Error> {
-        let (id, terms) = (paid.confirmation.id(), paid.receipt.payment().terms);
         let known = |returned: Amount| Some(returned).filter(|it| is_whole || it.0 > 0);
         let unrequested = Judgement {
             disposition: Disposition::Unrequested,
@@ -66,15 +69,22 @@ impl Requests {
             owed: None,
         };
         let is_ours = terms.payee == self.account && !terms.is_self_payment();
-        if !is_ours || RequestReference::parse(&terms.reference).is_none() {
+        let Some(named) = RequestReference::parse(&terms.reference).filter(|_| is_ours) else {
             return Ok(unrequested);
-        }
+        };
         let fit = match self.secret().await {
             Err(Error::NoWallet) => return Ok(unrequested),
             secret => Fit::of(&secret?, &self.account, &terms),
         };
-        let paid = paid.clone();
-        let order = self.on_disk(move |files| record(files, &paid, fit, returns)).await?;
+        let mut order = self.files.orders.read(named.stem).await?;
+        if (fit == Fit::Right && !order.holds(id)) || returns.iter().any(|it| !order.holds(it.id)) {
+            let learn = move |order: &mut Order| {
+                order.handle_payment(id, &terms, fit);
+                returns.into_iter().for_each(|returned| order.handle_return(returned));
+                Ok(())
+            };
+            order = self.files.orders.update(named.stem, learn).await?;
+        }
         Ok(Judgement {
             disposition: order.disposition(id, &terms, fit),
             returned: known(order.returned(id)),
@@ -82,14 +92,26 @@ impl Requests {
         })
     }
 
-    /// Adds a right payment to its order. It blocks.
-    pub(super) fn take(&self, paid: &Paid) -> Result<(), Error> {
-        let terms = &paid.receipt.payment().terms;
-        let secret = RequestReference::parse(&terms.reference).and_then(|_| self.files.secret());
-        match secret.map(|secret| Fit::of(&secret, &self.account, terms)) {
-            Some(Fit::Right) => record(&self.files, paid, Fit::Right, Vec::new()).map(drop),
-            _ => Ok(()),
+    /// Adds the right payments to their orders. An order that is damaged says so when it is used, and not here. It blocks.
+    pub(super) fn take(&self, payments: &[Saved]) -> Result<(), Error> {
+        let Some(secret) = self.files.secret() else { return Ok(()) };
+        let mut changes = Vec::new();
+        for Saved { proven, .. } in payments {
+            let terms = &proven.payment().terms;
+            if let Some(named) = RequestReference::parse(&terms.reference)
+                && Fit::of(&secret, &self.account, terms) == Fit::Right
+            {
+                changes.push((named.stem, |order: &mut Order| {
+                    order.handle_payment(proven.id(), terms, Fit::Right);
+                    Ok(())
+                }));
+            }
         }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let orders = self.files.orders.update_all(changes).unwrap_or_else(|error| vec![Err(error)]);
+        orders.into_iter().filter_map(Result::err).find(|error| !is_damage(error)).map_or(Ok(()), Err)
     }
 
     /// Whether the bank has ruled out that it pays this payment back. Both times that are compared are some payment's own
@@ -98,14 +120,4 @@ impl Requests {
         let Ok(until) = self.paid_back_until().await else { return false };
         Some(paid.receipt.payment().terms.issued_at) > until || self.inquirer.credit(paid).await.is_ok()
     }
-}
-
-fn record(files: &OrderFiles, paid: &Paid, fit: Fit, returns: Vec<Returned>) -> Result<Order, Error> {
-    let terms = &paid.receipt.payment().terms;
-    let named = RequestReference::parse(&terms.reference).expect("only a request's reference has an order");
-    files.update(named.stem, |order| {
-        order.handle_payment(paid.confirmation.id(), terms, fit);
-        returns.into_iter().for_each(|returned| order.handle_return(returned));
-        Ok(())
-    })
 }

@@ -12,11 +12,12 @@ mod inbox;
 mod judging;
 mod order;
 mod order_files;
+pub(crate) mod order_table;
 mod pay_backs;
 mod recorder;
 mod requests;
 mod shared_wallet;
-mod store;
+pub(crate) mod store;
 mod stream;
 mod terminal;
 #[cfg(test)]
@@ -34,17 +35,17 @@ pub use order::{Disposition, Order, RequestState, Returned};
 use pay_backs::{PayBackQueue, PayBacks};
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;
-use store::{Saved, TillStore};
+use store::TillStore;
 use stream::Stream;
-use tallyline_protocol::{Account, Amount, Network, ProofFile};
+use tallyline_protocol::{Account, Amount, Network};
 use tallyline_service::api::client;
-use tallyline_store::TablesError;
 pub use terminal::Terminal;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::queue::WorkQueue;
+use crate::disk::{Stored, is_in_use};
+use crate::queue::{Owed, Source, WorkQueue};
 use crate::{Error, Inquirer, Mark, Paid, Wallet};
 
 /// The note of how many takings owe their payers nothing.
@@ -104,12 +105,7 @@ impl Till {
         if network.file().archives.is_empty() {
             return Err(Error::NoArchive);
         }
-        let home = home(folder.as_ref(), &network, account);
-        tallyline_store::DataFolder::Till.claim(&home).map_err(Error::Folder)?;
-        let store = TillStore::open(&home.join("takings"), network.clone()).map_err(|error| match error {
-            Error::Till(TablesError::InUse) => Error::InUse(folder.as_ref().to_owned()),
-            error => error,
-        })?;
+        let (home, store) = open_store(folder.as_ref(), &network, account)?;
         let (store, from) = (Arc::new(store), from.into());
         let fits = |own: &Mark| from.digest.is_none() || *own == from;
         let requests = Requests::new(&folder, network.clone(), account);
@@ -117,9 +113,9 @@ impl Till {
         let (reaching, reachable) = watch::channel(network.file().archives.len());
         let http = client::new().map_err(Error::Archive)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
-        let mut tasks = JoinSet::new();
+        let (mut tasks, cursors) = (JoinSet::new(), store.cursors()?);
         for archive in network.file().archives.iter().map(|archive| archive.http.clone()) {
-            let cursor = store.cursor(&archive)?;
+            let cursor = cursors.get(&archive).cloned();
             let (network, http, arrivals) = (network.clone(), http.clone(), arrived.clone());
             tasks.spawn(
                 Stream {
@@ -136,12 +132,13 @@ impl Till {
             );
         }
         let inbox = Inbox::new(folder, network.clone(), account);
-        let (counted, count) = watch::channel(store.count()?);
+        let (counted, count) = watch::channel(store.count());
         let ((failed, failure), (look, looks)) = (oneshot::channel(), mpsc::channel(1));
         let recorder = Recorder {
             store: Arc::downgrade(&store),
             inbox: inbox.clone(),
             requests: requests.clone(),
+            cursors,
             arrivals,
             looks,
             counted,
@@ -152,7 +149,12 @@ impl Till {
         tasks.spawn(async move { _ = early.paid_back_until().await });
         let (saved, inquirer) = (Arc::downgrade(&store), Arc::new(Inquirer::new(network)));
         let receipt = move |number| {
-            read(&saved, number).map(|it| Some((ProofFile::Receipt(it.paid.receipt), it.source)))
+            let (store, saved) = (held(&saved)?, saved.clone());
+            let proof = store.proof(number)?;
+            let source =
+                if matches!(proof, Stored::File(_)) { store.head(number)?.source } else { Source::Network };
+            let payment = move |at, _| Ok(held(&saved)?.head(number + at as u64)?.payment);
+            Ok(Owed { proof, source, payment: Box::new(payment) })
         };
         let forwarding = WorkQueue::forwarding(&home, &inquirer, &count, seal(&store), receipt);
         Ok(Self {
@@ -191,8 +193,11 @@ impl Till {
                 count.clone(),
                 move |done| Some(takings(done)? + &reopened),
                 move |number| {
-                    let (pay_backs, taking) = (pay_backs.clone(), read(&saved, number));
-                    async move { pay_backs.settle(taking?).await }
+                    let (pay_backs, saved) = (pay_backs.clone(), saved.clone());
+                    async move {
+                        let head = held(&saved)?.head(number)?;
+                        pay_backs.settle(head.id, head.payment.terms, || held(&saved)?.taking(number)).await
+                    }
                 },
             )
         }));
@@ -218,7 +223,7 @@ impl Till {
         for later in number + self.ahead.len() as u64..end {
             let (store, requests) = (Arc::downgrade(&self.store), self.requests.clone());
             self.ahead.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-                let paid = read(&store, later)?.paid;
+                let paid = held(&store)?.taking(later)?.paid(requests.inquirer.network());
                 requests.judge_for_delivery(&paid).await.map(|judgement| (paid, judgement))
             })));
         }
@@ -271,10 +276,23 @@ impl Till {
     }
 }
 
-/// A taking that has been counted. Tasks hold the store weakly, so that dropping the till frees its folder.
-fn read(store: &Weak<TillStore>, number: u64) -> Result<Saved, Error> {
-    let store = store.upgrade().ok_or(Error::TillStopped)?;
-    store.taking(number)?.ok_or_else(|| store.damaged(format!("taking {number} is gone")))
+/// The till's own folder, and its takings.
+pub(crate) fn open_store(
+    folder: &Path,
+    network: &Arc<Network>,
+    account: Account,
+) -> Result<(PathBuf, TillStore), Error> {
+    let home = home(folder, network, account);
+    tallyline_store::DataFolder::Till.claim(&home).map_err(Error::Folder)?;
+    match TillStore::open(&home.join("takings"), network.clone()) {
+        Err(Error::Till(error)) if is_in_use(&error) => Err(Error::InUse(folder.to_owned())),
+        store => Ok((home, store?)),
+    }
+}
+
+/// Tasks hold the store weakly, so that dropping the till frees its folder.
+fn held(store: &Weak<TillStore>) -> Result<Arc<TillStore>, Error> {
+    store.upgrade().ok_or(Error::TillStopped)
 }
 
 /// A queue's note holds a mark, so that it counts for no other run of takings.
@@ -284,6 +302,6 @@ fn seal(store: &Arc<TillStore>) -> impl Fn(u64) -> Option<String> + Clone + use<
 }
 
 /// One folder may hold the tills of several accounts and networks.
-fn home(folder: &Path, network: &Network, account: Account) -> PathBuf {
+pub(crate) fn home(folder: &Path, network: &Network, account: Account) -> PathBuf {
     folder.join(format!("{:.8}-{}-{}", network.id(), account.bank, account.key))
 }

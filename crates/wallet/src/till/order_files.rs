@@ -1,19 +1,18 @@
-//! A till's orders on disk: one small file for each label, changed under one lock.
-//!
-//! So any process can open a request or ask how it stands.
+//! What any process may know of a till: its orders, and a few notes that are each a small file.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use tallyline_protocol::{PaymentRequest, Reference, Timestamp, random, wire};
+use tallyline_protocol::{PaymentRequest, Reference, Timestamp, random};
 use tallyline_service::write_private;
-use tallyline_store::{DataFolder, create_folder_durably};
+use tallyline_store::create_folder_durably;
 
 use super::order::Order;
+use super::order_table::OrderTable;
 use crate::Error;
 
-const ORDERS: &str = "orders";
 /// It is there once the bank has said that the account is open, and holds what nonces are made from.
 const ACCOUNT_OPEN: &str = "account-open";
 const PAID_BACK_UNTIL: &str = "paid-back-until";
@@ -22,67 +21,47 @@ const UNREQUESTED: &str = "unrequested";
 /// It changes whenever a request is opened with one of those references.
 const REOPENED: &str = "reopened";
 
-#[derive(Debug)]
 pub(super) struct OrderFiles {
     /// The till's own folder.
     pub home: PathBuf,
+    pub orders: Arc<OrderTable>,
 }
 
 impl OrderFiles {
-    /// The order with this stem, which is empty if the till knows nothing of it.
-    pub fn read(&self, stem: &str) -> Result<Order, Error> {
-        let path = self.path(stem);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Order::default()),
-            bytes => bytes.map_err(at(&path))?,
-        };
-        DataFolder::Till.check(&self.home).map_err(Error::Folder)?;
-        let advice =
-            "the order is damaged; move this file aside, and open its label again for the same amount";
-        let order = checked(&bytes).and_then(|saved| wire::decode(saved).ok());
-        order.ok_or_else(|| Error::File(path, io::Error::new(ErrorKind::InvalidData, advice)))
-    }
-
-    /// Lets `change` change an order, and returns it once that is durable.
-    pub fn update(
-        &self,
-        stem: &str,
-        change: impl FnOnce(&mut Order) -> Result<(), Error>,
-    ) -> Result<Order, Error> {
-        let (_lock, path) = (self.lock()?, self.path(stem));
-        let saved = self.read(stem)?;
-        let mut order = saved.clone();
-        change(&mut order)?;
-        if order != saved {
-            write_private(&path, with_checksum(&wire::encode(&order))).map_err(at(&path))?;
-        }
-        Ok(order)
+    pub fn new(home: PathBuf) -> Self {
+        Self { orders: Arc::new(OrderTable::new(home.clone())), home }
     }
 
     /// Adds a request to its order. Unless `is_exact`, an order that has a request already keeps to that.
-    pub fn open(&self, stem: &str, request: &PaymentRequest, is_exact: bool) -> Result<Reference, Error> {
-        let mut reference = request.reference;
-        self.update(stem, |order| {
-            reference = order.latest().filter(|_| !is_exact).unwrap_or(reference);
-            let (seen, mark) = (self.unrequested(reference), self.home.join(REOPENED));
+    pub async fn open(
+        self: &Arc<Self>,
+        stem: &str,
+        request: PaymentRequest,
+        is_exact: bool,
+    ) -> Result<Reference, Error> {
+        let choose = move |order: &Order| order.latest().filter(|_| !is_exact).unwrap_or(request.reference);
+        let files = self.clone();
+        let open = move |order: &mut Order| {
+            let reference = choose(order);
+            let (seen, mark) = (files.unrequested(reference), files.home.join(REOPENED));
             // First, so that a crash can only have the pay-backs looked at once too often.
             if order.amount_of(&reference).is_none() && seen.try_exists().map_err(at(&seen))? {
                 write_private(&mark, random::value::<[u8; 16]>()).map_err(at(&mark))?;
             }
-            order.open(&PaymentRequest { reference, ..*request }).map_err(Error::RequestTaken)
-        })?;
-        // Also when nothing changed: the last writer may have been killed between its rename and its sync.
-        self.lock()?.sync_all().map_err(at(&self.home))?;
-        Ok(reference)
+            order.open(&PaymentRequest { reference, ..request }).map_err(Error::RequestTaken)
+        };
+        Ok(choose(&self.orders.update(stem, open).await?))
     }
 
     /// Notes that a payment named no request. Once this returns, either that request is there, or opening it will change
     /// [`Self::reopened_mark`].
-    pub fn note_unrequested(&self, reference: Reference) -> Result<(), Error> {
-        let (_lock, folder) = (self.lock()?, self.home.join(UNREQUESTED));
-        create_folder_durably(&folder)
-            .and_then(|()| write_private(self.unrequested(reference), []))
-            .map_err(at(&folder))
+    pub async fn note_unrequested(&self, stem: &str, reference: Reference) -> Result<(), Error> {
+        let (folder, note) = (self.home.join(UNREQUESTED), self.unrequested(reference));
+        // Within a transaction, so that it comes wholly before or wholly after any process's opening of the request.
+        let write = move |_: &mut Order| {
+            create_folder_durably(&folder).and_then(|()| write_private(note, [])).map_err(at(&folder))
+        };
+        self.orders.update(stem, write).await.map(drop)
     }
 
     /// Changes whenever the till gains a request that an earlier payment named.
@@ -115,47 +94,30 @@ impl OrderFiles {
     }
 
     fn set_note(&self, name: &str, contents: &[u8]) -> Result<(), Error> {
-        let (_lock, path) = (self.lock()?, self.home.join(name));
+        let (_lock, path) = (self.orders.lock()?, self.home.join(name));
         write_private(&path, with_checksum(contents)).map_err(at(&path))
-    }
-
-    fn path(&self, stem: &str) -> PathBuf {
-        self.home.join(ORDERS).join(hex::encode(stem))
     }
 
     fn unrequested(&self, reference: Reference) -> PathBuf {
         self.home.join(UNREQUESTED).join(hex::encode(reference.as_bytes()))
     }
-
-    fn lock(&self) -> Result<File, Error> {
-        DataFolder::Till.claim(&self.home).map_err(Error::Folder)?;
-        let folder = self.home.join(ORDERS);
-        let lock = || {
-            if !folder.try_exists()? {
-                create_folder_durably(&folder)?;
-            }
-            let folder = File::open(&folder)?;
-            folder.lock().map(|()| folder)
-        };
-        lock().map_err(at(&folder))
-    }
 }
 
-/// Whether the error is that of one order's damaged file.
+/// Whether the error is that of damaged orders.
 pub(super) fn is_damage(error: &Error) -> bool {
     matches!(error, Error::File(_, error) if error.kind() == ErrorKind::InvalidData)
 }
 
-fn with_checksum(bytes: &[u8]) -> Vec<u8> {
+pub(super) fn with_checksum(bytes: &[u8]) -> Vec<u8> {
     [bytes, &crc32fast::hash(bytes).to_be_bytes()].concat()
 }
 
-fn checked(bytes: &[u8]) -> Option<&[u8]> {
+pub(super) fn checked(bytes: &[u8]) -> Option<&[u8]> {
     let (saved, sum) = bytes.split_last_chunk()?;
     (crc32fast::hash(saved).to_be_bytes() == *sum).then_some(saved)
 }
 
-fn at(path: &Path) -> impl FnOnce(io::Error) -> Error + use<> {
+pub(super) fn at(path: &Path) -> impl FnOnce(io::Error) -> Error + use<> {
     let path = path.to_owned();
     |error| Error::File(path, error)
 }

@@ -5,15 +5,15 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{PayBack, RequestReference, Terms};
+use tallyline_protocol::{PayBack, PaymentId, RequestReference, Terms};
 use tallyline_service::api::client::CallError;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::judging::Judgement;
 use super::order_files::OrderFiles;
-use super::store::Saved;
 use super::{Disposition, Requests};
+use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
 use crate::queue::WorkQueue;
 use crate::retry::PROMISED;
@@ -64,15 +64,20 @@ pub(super) struct PayBacks {
 }
 
 impl PayBacks {
-    /// Succeeds once nothing of the payment is owed to its payer.
-    pub async fn settle(&self, saved: Saved) -> Result<(), Error> {
-        let (paid, id) = (&saved.paid, saved.paid.confirmation.id());
-        let Terms { payer, payee, amount, reference, .. } = paid.receipt.payment().terms;
-        let mut judgement = self.requests.judge(paid, Vec::new(), false).await?;
-        if judgement.disposition == Disposition::Unrequested && RequestReference::parse(&reference).is_some()
+    /// Succeeds once nothing of the payment is owed to its payer. Its receipt is read only if something is.
+    pub async fn settle(
+        &self,
+        id: PaymentId,
+        terms: Terms,
+        receipt: impl FnOnce() -> Result<Proven, Error>,
+    ) -> Result<(), Error> {
+        let Terms { payer, payee, amount, reference, .. } = terms;
+        let mut judgement = self.requests.judge(id, terms, Vec::new(), false).await?;
+        if judgement.disposition == Disposition::Unrequested
+            && let Some(named) = RequestReference::parse(&reference)
         {
-            self.requests.on_disk(move |files| files.note_unrequested(reference)).await?;
-            judgement = self.requests.judge(paid, Vec::new(), false).await?;
+            self.requests.files.note_unrequested(named.stem, reference).await?;
+            judgement = self.requests.judge(id, terms, Vec::new(), false).await?;
         }
         let Some(kept) = judgement.owed else { return Ok(()) };
         // Another till may have returned this payment, or the one that this till takes for the sale.
@@ -80,8 +85,9 @@ impl PayBacks {
         for id in kept.iter().map(|terms| terms.id(self.inquirer.network())).chain([id]).collect::<Vec<_>>() {
             returns.extend(self.requests.archives.returns(id, PROMISED).await.0);
         }
-        let Judgement { owed, returned, .. } = self.requests.judge(paid, returns, false).await?;
+        let Judgement { owed, returned, .. } = self.requests.judge(id, terms, returns, false).await?;
         let Some(while_kept) = owed.filter(|_| returned < Some(amount)) else { return Ok(()) };
+        let paid = &receipt()?.paid(self.inquirer.network());
         // The wallet checks these too, but need not be opened for them.
         self.inquirer.credit(paid).await?;
         if payer.bank != payee.bank {

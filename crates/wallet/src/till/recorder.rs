@@ -1,26 +1,34 @@
 //! The task that saves what a till hears, from the archives and from its inbox.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Weak;
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
-use super::order_files::is_damage;
-use super::store::{Saved, TillStore};
-use super::stream::Arrival;
+use super::store::{Cursors, Saved, TillStore};
 use super::{Inbox, Requests};
+use crate::disk::Proven;
 use crate::queue::Source;
 use crate::{Error, POLL, Paid};
 
-pub(super) const MAX_UNSAVED: usize = 256;
+/// How many arrivals may wait for the next write.
+pub(super) const MAX_UNSAVED: usize = 1024;
+
+/// What a till hears from the network.
+pub(super) enum Arrival {
+    /// Verified payments to the account.
+    Payments(Vec<Proven>),
+    /// An archive's stream resumes here, after all that it has sent so far.
+    Cursor { archive: String, cursor: String },
+}
 
 pub(super) struct Recorder {
     /// Weak, so that dropping the till frees its folder.
     pub store: Weak<TillStore>,
     pub inbox: Inbox,
     pub requests: Requests,
+    pub cursors: Cursors,
     pub arrivals: mpsc::Receiver<Arrival>,
     /// Callers who have put a receipt in the inbox, and wait for it to be saved.
     pub looks: mpsc::Receiver<oneshot::Sender<()>>,
@@ -36,28 +44,30 @@ impl Recorder {
     }
 
     async fn record(&mut self, waiting: &mut Option<oneshot::Sender<()>>) -> Result<Infallible, Error> {
-        let (mut cursors, mut arrivals) = (BTreeMap::new(), Vec::new());
+        let mut arrivals = Vec::new();
         loop {
             let mut payments = Vec::new();
-            for Arrival { archive, cursor, paid } in arrivals.drain(..) {
-                cursors.insert(archive, cursor);
-                payments.push((paid, Source::Network));
+            for arrival in arrivals.drain(..) {
+                match arrival {
+                    Arrival::Payments(heard) => payments
+                        .extend(heard.into_iter().map(|proven| Saved { proven, source: Source::Network })),
+                    Arrival::Cursor { archive, cursor } => _ = self.cursors.insert(archive, cursor),
+                }
             }
-            let (store, inbox, cursors) = (self.store.clone(), self.inbox.clone(), cursors.clone());
+            let (store, inbox, cursors) = (self.store.clone(), self.inbox.clone(), self.cursors.clone());
             let (counted, requests) = (self.counted.clone(), self.requests.clone());
             // A crash before the inbox is emptied only offers the same receipts again.
             let save = move |handed: Vec<Paid>| {
-                let handed = handed.into_iter().map(|paid| (paid, Source::Payer));
+                let handed =
+                    handed.into_iter().map(|paid| Saved { proven: paid.into(), source: Source::Payer });
+                let payments =
+                    handed.chain(payments).filter(|it| !it.proven.payment().terms.is_self_payment());
                 let store = store.upgrade().ok_or(Error::TillStopped)?;
-                let news = store.news(handed.chain(payments).map(|(paid, source)| Saved { paid, source }))?;
-                // The orders hear first, so that none stays open beside a saved taking that pays it. One that is
-                // damaged says so when it is used.
-                for Saved { paid, .. } in &news {
-                    requests.take(paid).or_else(|error| is_damage(&error).then_some(()).ok_or(error))?;
-                }
-                if !news.is_empty() {
-                    let added = store.save(news, &cursors)?.len() as u64;
+                // The orders hear first, so that none stays open beside a saved taking that pays it.
+                let added = store.save(payments.collect(), &cursors, |news| requests.take(news))?;
+                if added > 0 {
                     counted.send_modify(|count| *count += added);
+                    requests.taken.notify_waiters();
                 }
                 Ok(())
             };

@@ -13,9 +13,9 @@ use tallyline_protocol::{
 };
 use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, SystemClock};
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, OnceCell};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Terminal;
 use super::archives::{Archives, Findings, Holdup, Question};
@@ -38,6 +38,10 @@ pub struct Requests {
     pub(super) inquirer: Arc<Inquirer>,
     pub(super) started_at: Timestamp,
     secret: Arc<OnceCell<[u8; 32]>>,
+    /// The secret, once it has been found on the disk, which shows that the account is open.
+    saved_secret: Arc<Mutex<Option<[u8; 32]>>>,
+    /// Wakes those who wait for outcomes when a till in this process has taken payments.
+    pub(super) taken: Arc<Notify>,
     /// By the references of the requests that are held up.
     holdups: Arc<Mutex<BTreeMap<Vec<u8>, Holdup>>>,
 }
@@ -47,12 +51,14 @@ impl Requests {
     pub fn new(folder: impl AsRef<Path>, network: Arc<Network>, account: Account) -> Self {
         Self {
             account,
-            files: Arc::new(OrderFiles { home: super::home(folder.as_ref(), &network, account) }),
+            files: Arc::new(OrderFiles::new(super::home(folder.as_ref(), &network, account))),
             wallet: Arc::default(),
             archives: Arc::new(Archives::new(network.clone(), account)),
             inquirer: Arc::new(Inquirer::new(network)),
             started_at: SystemClock.now(),
             secret: Arc::default(),
+            saved_secret: Arc::default(),
+            taken: Arc::default(),
             holdups: Arc::default(),
         }
     }
@@ -67,18 +73,23 @@ impl Requests {
 
     /// Makes this till a terminal, which needs no wallet and no bank, with the secret from [`Self::terminal`]. It blocks.
     pub fn use_secret(&self, request_secret: [u8; 32]) -> Result<(), Error> {
-        if self.files.secret() == Some(request_secret) {
-            Ok(())
-        } else {
-            self.files.set_secret(request_secret)
+        if self.files.secret() != Some(request_secret) {
+            self.files.set_secret(request_secret)?;
         }
+        *self.saved_secret.lock() = Some(request_secret);
+        Ok(())
     }
 
     /// What a terminal of this account needs. The bank must have said, now or before, that the account is open, since it
     /// pays back whatever comes earlier.
     pub async fn terminal(&self) -> Result<Terminal, Error> {
         let account = self.account;
-        if let Some(request_secret) = self.on_disk(|files| Ok(files.secret())).await? {
+        let mut saved = *self.saved_secret.lock();
+        if saved.is_none() {
+            saved = self.on_disk(|files| Ok(files.secret())).await?;
+        }
+        if let Some(request_secret) = saved {
+            self.saved_secret.lock().get_or_insert(request_secret);
             return Ok(Terminal { account, request_secret });
         }
         self.paid_back_until().await.map_err(|error| match error {
@@ -128,7 +139,7 @@ impl Requests {
             }
         }
         let stem = RequestReference::stem_of(&label);
-        let latest = self.on_disk(move |files| files.read(&stem)).await?.latest();
+        let latest = self.files.orders.read(&stem).await?.latest();
         Ok(self.read(latest.ok_or(Error::UnknownRequest)?).await?.0)
     }
 
@@ -154,7 +165,7 @@ impl Requests {
         let mut state = order.state(&request);
         let from_the_till = async {
             while state == RequestState::Open {
-                sleep(POLL).await;
+                let _or_another_process_runs_the_till = timeout(POLL, self.taken.notified()).await;
                 state = self.read(reference).await?.1.state(&request);
             }
             Ok(state)
@@ -209,7 +220,7 @@ impl Requests {
             .map_err(|_| RequestError::Malformed("expires_at"))?;
         let new = PaymentRequest::new(&secret, self.account, amount, &label, expires_at, lifetime_s)?;
         let stem = RequestReference::stem_of(&label);
-        let reference = self.on_disk(move |files| files.open(&stem, &new, is_exact)).await?;
+        let reference = self.files.open(&stem, new, is_exact).await?;
         Ok(PaymentRequest::named(self.account, amount, reference).expect("a till made the reference"))
     }
 
@@ -252,7 +263,7 @@ impl Requests {
             }
             Ok(())
         };
-        let state = self.on_disk(move |files| files.update(stem(&reference)?, learn)).await?.state(&request);
+        let state = self.files.orders.update(stem(&reference)?, learn).await?.state(&request);
         self.report(reference, verdict.err().filter(|_| is_over && state == RequestState::Open));
         Ok(state)
     }
@@ -270,7 +281,7 @@ impl Requests {
 
     /// A request that this till has opened, and its order.
     async fn read(&self, reference: Reference) -> Result<(PaymentRequest, Order), Error> {
-        let order = self.on_disk(move |files| files.read(stem(&reference)?)).await?;
+        let order = self.files.orders.read(stem(&reference)?).await?;
         let request =
             order.amount_of(&reference).and_then(|it| PaymentRequest::named(self.account, it, reference));
         Ok((request.ok_or(Error::UnknownRequest)?, order))

@@ -1,45 +1,90 @@
-//! A till's disk: its takings in order, their ids, and how far each archive has been followed.
+//! A till's takings on disk: a log with one record for each, and an index of their ids.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::JoinHandle;
 
-use serde::de::DeserializeOwned;
-use tallyline_protocol::{Network, PaymentId, ProofFile, wire};
-use tallyline_store::{Batch, Layout, Tables, TablesError};
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Network, Payment, PaymentId, wire};
+use tallyline_store::{Error as StoreError, Log, LogReader};
 use tokio::sync::watch;
 
+use crate::disk::{self, LogIndex, Proofs, Proven, Stored};
 use crate::queue::Source;
-use crate::{Error, Fate, Mark, Paid};
+use crate::{Error, Mark};
 
 type Result<T> = std::result::Result<T, Error>;
+/// Where each archive's stream resumes, by its URL.
+pub(super) type Cursors = BTreeMap<String, String>;
 
-const LAYOUT: Layout = Layout { names: &["takings", "ids", "positions"], log_bytes: 16 << 20 };
-const TAKINGS: u8 = 0;
-const IDS: u8 = 1;
-/// Each archive's cursor under its URL, the number of takings, and the digest of each mark.
-const POSITIONS: u8 = 2;
-const COUNT_KEY: [u8; 1] = [0];
+/// The index's one table, from an id to its taking's number.
+const IDS: u8 = 0;
+/// Ids go to the index once there are so many. Opening reads those that have not.
+const MAX_UNFILED: usize = 4096;
 
 /// A payment as a till keeps it.
 #[derive(Clone)]
-pub(super) struct Saved {
-    pub paid: Paid,
+pub(crate) struct Saved {
+    pub proven: Proven,
     pub source: Source,
 }
 
-pub(super) struct TillStore {
-    network: Arc<Network>,
+/// A taking's record, but for its proof.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Head {
+    pub id: PaymentId,
+    pub payment: Payment,
+    pub source: Source,
+    /// That of the mark after it.
+    digest: Option<u128>,
+    /// Only the last record of a write has them, so a write that is cut short moves no cursor.
+    cursors: Option<Cursors>,
+}
+
+pub(crate) struct TillStore {
     folder: PathBuf,
-    tables: Tables,
-    /// Dropped after the tables.
+    writer: Mutex<Writer>,
+    index: Arc<LogIndex>,
+    proofs: Proofs,
+    log: LogReader,
+    /// Dropped after the log.
     open: watch::Sender<()>,
+}
+
+struct Writer {
+    log: Log,
+    /// The takings that the index may lack.
+    unfiled: HashMap<PaymentId, u64>,
+    /// Ends with how many takings the index then has.
+    filing: Option<JoinHandle<Result<u64>>>,
 }
 
 impl TillStore {
     pub fn open(folder: &Path, network: Arc<Network>) -> Result<Self> {
-        let tables = Tables::open(folder, LAYOUT).map_err(|error| explain(folder, error))?;
-        Ok(Self { network, folder: folder.to_owned(), tables, open: watch::Sender::new(()) })
+        let log = disk::open_log(&folder.join("log")).map_err(|error| explain(folder, error))?;
+        if log.first() > 0 || log.next() < log.owed() {
+            return Err(Error::DamagedTill(folder.to_owned(), "its log has lost takings".to_owned()));
+        }
+        let store = Self {
+            folder: folder.to_owned(),
+            index: Arc::new(LogIndex::open(folder.join("index"), 1, log.reader())?),
+            proofs: Proofs::new(network, log.reader()),
+            log: log.reader(),
+            writer: Mutex::new(Writer { log, unfiled: HashMap::default(), filing: None }),
+            open: watch::Sender::new(()),
+        };
+        let mut writer = store.writer.lock();
+        // A predecessor may have been killed before it noted its last write, which is about to be shown.
+        writer.log.note_length().map_err(|error| explain(folder, error))?;
+        for number in store.index.read(|_| Ok(()))?.0..store.count() {
+            writer.unfiled.insert(store.head(number)?.id, number);
+        }
+        store.file(&mut writer)?;
+        drop(writer);
+        Ok(store)
     }
 
     /// Ends once the folder can be opened again.
@@ -48,99 +93,106 @@ impl TillStore {
         async move { _ = open.changed().await }
     }
 
+    /// How many takings are durable.
+    pub fn count(&self) -> u64 {
+        self.log.next()
+    }
+
     /// The mark before taking `next`, if there are that many.
     pub fn mark(&self, next: u64) -> Result<Option<Mark>> {
-        let Some(saved) = self.get(POSITIONS, mark_key(next))? else {
-            return Ok((next == 0).then_some(Mark::START));
-        };
-        Ok(Some(Mark { next, digest: self.decode(&saved, "a mark")? }))
-    }
-
-    /// Where the stream of the archive at this URL resumes.
-    pub fn cursor(&self, archive: &str) -> Result<Option<String>> {
-        let cursor = self.get(POSITIONS, cursor_key(archive))?;
-        Ok(cursor.map(|cursor| String::from_utf8_lossy(&cursor).into_owned()))
-    }
-
-    /// A saved taking, verified again.
-    pub fn taking(&self, number: u64) -> Result<Option<Saved>> {
-        let Some(saved) = self.get(TAKINGS, number.to_be_bytes())? else { return Ok(None) };
-        let saved = wire::decode::<(PaymentId, ProofFile, Source)>(&saved).ok();
-        match saved.map(|(id, proof, source)| (Fate::verify(&self.network, id, proof), source)) {
-            Some((Some(Fate::Paid(paid)), source)) => Ok(Some(Saved { paid, source })),
-            _ => Err(self.damaged(format!("taking {number} does not verify"))),
+        match next {
+            0 => Ok(Some(Mark::START)),
+            _ if next > self.count() => Ok(None),
+            _ => Ok(Some(Mark { next, digest: self.head(next - 1)?.digest })),
         }
     }
 
-    /// Those of these payments that the till has not taken, each once.
-    pub fn news(&self, payments: impl IntoIterator<Item = Saved>) -> Result<Vec<Saved>> {
-        let mut news = Vec::<Saved>::new();
-        for saved in payments {
-            let id = saved.paid.confirmation.id();
-            if !saved.paid.receipt.payment().terms.is_self_payment()
-                && !news.iter().any(|other| other.paid.confirmation.id() == id)
-                && self.get(IDS, id.0)?.is_none()
-            {
-                news.push(saved);
-            }
+    /// The cursors that were saved last.
+    pub(super) fn cursors(&self) -> Result<Cursors> {
+        let mut saved = (0..self.count()).rev().map(|number| Ok(self.head(number)?.cursors));
+        saved.find_map(Result::transpose).unwrap_or(Ok(Cursors::new()))
+    }
+
+    pub(super) fn head(&self, number: u64) -> Result<Head> {
+        let head = self
+            .log
+            .head(number)
+            .and_then(|head| wire::decode(&head).or(Err(StoreError::Corrupt { number })));
+        head.map_err(|error| explain(&self.folder, error))
+    }
+
+    /// A durable taking, with a receipt that this process has verified.
+    pub fn taking(&self, number: u64) -> Result<Proven> {
+        self.proofs.proven(number, self.head(number)?.payment).map_err(|error| explain(&self.folder, error))
+    }
+
+    /// A taking's proof, as it was saved.
+    pub fn proof(&self, number: u64) -> Result<Stored> {
+        self.proofs.stored(number).map_err(|error| explain(&self.folder, error))
+    }
+
+    /// Numbers the payments that the till has not taken, each once, and returns how many there were. `before` sees them first.
+    /// The cursors are saved only together with news, so an archive that repeats itself costs no writes.
+    pub fn save(
+        &self,
+        mut payments: Vec<Saved>,
+        cursors: &Cursors,
+        before: impl FnOnce(&[Saved]) -> Result<()>,
+    ) -> Result<u64> {
+        let (mut writer, mut seen) = (self.writer.lock(), HashSet::default());
+        payments.retain(|it| !writer.unfiled.contains_key(&it.proven.id()) && seen.insert(it.proven.id()));
+        let (_, filed) =
+            self.index.read(|view| disk::search(&payments, |it| view.get(IDS, &it.proven.id().0)))?;
+        let mut filed = filed.into_iter();
+        payments.retain(|_| filed.next().flatten().is_none());
+        if payments.is_empty() {
+            return self.file(&mut writer).map(|()| 0);
         }
-        Ok(news)
-    }
+        before(&payments)?;
 
-    /// Numbers the payments that are news, and returns them. The cursors are saved only together with news, so an
-    /// archive that repeats itself costs no writes.
-    pub fn save(&self, payments: Vec<Saved>, cursors: &BTreeMap<String, String>) -> Result<Vec<Saved>> {
-        let last = self.mark(self.count()?)?.ok_or_else(|| self.damaged("a mark is gone".to_owned()));
-        let (mut mark, news, mut batch) = (last?, self.news(payments)?, Batch::default());
-        for Saved { paid, source } in &news {
-            let id = paid.confirmation.id();
-            let number = mark.next.to_be_bytes();
-            batch.insert(
-                TAKINGS,
-                number,
-                wire::encode(&(id, ProofFile::Receipt(paid.receipt.clone()), source)),
-            );
-            batch.insert(IDS, id.0, number);
-            mark = mark.after(id);
-            batch.insert(POSITIONS, mark_key(mark.next), wire::encode(&mark.digest));
+        let (first, mut heads) = (self.count(), Vec::with_capacity(payments.len()));
+        let mut mark = self.mark(first)?.expect("it has so many takings");
+        for Saved { proven, source } in &payments {
+            mark = mark.after(proven.id());
+            let cursors = (heads.len() + 1 == payments.len()).then(|| cursors.clone());
+            let (id, payment) = (proven.id(), *proven.payment());
+            heads.push(wire::encode(&Head { id, payment, source: *source, digest: mark.digest, cursors }));
         }
-        if !news.is_empty() {
-            cursors.iter().for_each(|(archive, cursor)| batch.insert(POSITIONS, cursor_key(archive), cursor));
-            batch.insert(POSITIONS, COUNT_KEY, wire::encode(&mark.next));
-            self.tables.write(&batch).map_err(|error| explain(&self.folder, error))?;
+        let proven: Vec<_> = payments.into_iter().map(|it| it.proven).collect();
+        disk::write(&mut writer.log, heads.into_iter().zip(self.proofs.encode(first, &proven)))
+            .map_err(|error| explain(&self.folder, error))?;
+        writer.unfiled.extend(proven.iter().map(Proven::id).zip(first..));
+        self.file(&mut writer).map(|()| proven.len() as u64)
+    }
+
+    /// Moves ids to the index in the background, if it is time to.
+    fn file(&self, writer: &mut Writer) -> Result<()> {
+        if let Some(thread) = writer.filing.take_if(|thread| thread.is_finished()) {
+            let filed = thread.join().expect("filing does not panic")?;
+            writer.unfiled.retain(|_, number| *number >= filed);
         }
-        Ok(news)
-    }
-
-    /// How many takings there are.
-    pub fn count(&self) -> Result<u64> {
-        self.get(POSITIONS, COUNT_KEY)?.map_or(Ok(0), |count| self.decode(&count, "its count"))
-    }
-
-    pub fn damaged(&self, how: String) -> Error {
-        Error::DamagedTill(self.folder.clone(), how)
-    }
-
-    fn get(&self, table: u8, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>> {
-        self.tables.get(table, key).map_err(|error| explain(&self.folder, error))
-    }
-
-    fn decode<T: DeserializeOwned>(&self, saved: &[u8], what: &str) -> Result<T> {
-        wire::decode(saved).map_err(|_| self.damaged(format!("{what} does not decode")))
+        if writer.filing.is_none() && writer.unfiled.len() >= MAX_UNFILED {
+            let (index, count, unfiled) = (self.index.clone(), self.count(), writer.unfiled.clone());
+            writer.filing = Some(std::thread::spawn(move || {
+                let rows = unfiled.iter().map(|(id, number)| (id.0.to_vec(), number.to_be_bytes().to_vec()));
+                index.add(count, [rows.collect()]).map(|()| count)
+            }));
+        }
+        Ok(())
     }
 }
 
-fn explain(folder: &Path, error: TablesError) -> Error {
+impl Drop for Writer {
+    fn drop(&mut self) {
+        let _the_next_start_files_them_again = self.filing.take().map(JoinHandle::join);
+    }
+}
+
+fn explain(folder: &Path, error: StoreError) -> Error {
     match error {
-        TablesError::Damaged(how) => Error::DamagedTill(folder.to_owned(), how),
+        StoreError::Corrupt { number } => {
+            Error::DamagedTill(folder.to_owned(), format!("taking {number} does not read back"))
+        }
         error => Error::Till(error),
     }
-}
-
-fn mark_key(next: u64) -> String {
-    format!("mark {next:020}")
-}
-
-fn cursor_key(archive: &str) -> String {
-    format!("cursor {archive}")
 }

@@ -10,16 +10,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::Events;
-use crate::Paid;
+use super::recorder::Arrival;
 use crate::inquiry::PATIENCE;
-
-/// A verified payment to the account, and where its archive's stream resumes after it.
-#[derive(Debug)]
-pub(super) struct Arrival {
-    pub archive: String,
-    pub cursor: String,
-    pub paid: Paid,
-}
 
 pub(super) struct Stream {
     pub network: Arc<Network>,
@@ -71,8 +63,12 @@ impl Stream {
             for event in events.handle_bytes(&chunk) {
                 let (cursor, paid) = event?;
                 self.cursor = Some(cursor.clone());
-                let _the_till_has_closed =
-                    self.arrivals.send(Arrival { archive: self.archive.clone(), cursor, paid }).await;
+                for arrival in [
+                    Arrival::Payments(vec![paid.into()]),
+                    Arrival::Cursor { archive: self.archive.clone(), cursor },
+                ] {
+                    let _the_till_has_closed = self.arrivals.send(arrival).await;
+                }
                 backoff.reset();
             }
         }

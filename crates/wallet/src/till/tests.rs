@@ -8,9 +8,8 @@ use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt};
 use tallyline_store::drill::{SmallDisk, Snapshot, scratch};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::recorder::Recorder;
+use super::recorder::{Arrival, Recorder};
 use super::store::{Saved, TillStore};
-use super::stream::Arrival;
 use crate::queue::Source::Network;
 use crate::{Fate, Inbox, Paid, Requests};
 
@@ -24,21 +23,28 @@ fn paid(sample: &Sample, offset: u64) -> Paid {
 }
 
 fn saved(paid: Paid) -> Saved {
-    Saved { paid, source: Network }
+    Saved { proven: paid.into(), source: Network }
 }
 
 fn cursors(cursor: &str) -> BTreeMap<String, String> {
     [("archive".to_owned(), cursor.to_owned())].into()
 }
 
-fn arrival(paid: &Paid) -> Arrival {
-    Arrival { archive: "archive".into(), cursor: "cursor".into(), paid: paid.clone() }
+fn arrivals_of(paid: Paid) -> [Arrival; 2] {
+    [
+        Arrival::Payments(vec![paid.into()]),
+        Arrival::Cursor { archive: "archive".into(), cursor: "cursor".into() },
+    ]
 }
 
 /// The takings, after another archive has shown the same payments in another order.
 fn takings(store: &TillStore, payments: &[Paid]) -> Option<Vec<Option<PaymentId>>> {
-    store.save(payments.iter().rev().cloned().map(saved).collect(), &cursors("cursor")).ok()?;
-    (0..=TAKINGS).map(|number| Some(store.taking(number).ok()?.map(|it| it.paid.confirmation.id()))).collect()
+    store.save(payments.iter().rev().cloned().map(saved).collect(), &cursors("cursor"), |_| Ok(())).ok()?;
+    (0..=TAKINGS)
+        .map(|number| {
+            (number < store.count()).then(|| store.taking(number).map(|it| it.id())).transpose().ok()
+        })
+        .collect()
 }
 
 #[test]
@@ -47,7 +53,9 @@ fn a_damaged_till_is_refused_or_gives_every_taking_its_old_number() {
     let (folder, network) = (scratch.path().join("till"), Arc::new(sample.network.clone()));
     let payments: Vec<_> = (0..TAKINGS).map(|offset| paid(&sample, offset)).collect();
     let store = TillStore::open(&folder, network.clone()).unwrap();
-    payments.iter().for_each(|paid| _ = store.save(vec![saved(paid.clone())], &cursors("cursor")).unwrap());
+    payments
+        .iter()
+        .for_each(|paid| _ = store.save(vec![saved(paid.clone())], &cursors("cursor"), |_| Ok(())).unwrap());
     drop(store);
     let truth: Vec<_> = payments.iter().map(|paid| Some(paid.confirmation.id())).chain([None]).collect();
 
@@ -63,7 +71,6 @@ fn a_damaged_till_is_refused_or_gives_every_taking_its_old_number() {
     assert_eq!(show(&[]), Some(truth));
 }
 
-/// A failed checkpoint, unlike a failed append, leaves the log willing to go on.
 #[tokio::test]
 async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
     let Some(disk) = SmallDisk::for_this_test() else { return };
@@ -71,7 +78,7 @@ async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
     let network = Arc::new(sample.network.clone());
     let store = Arc::new(TillStore::open(&disk.path().join("till"), network.clone()).unwrap());
     let cursor = "c".repeat(17 << 20);
-    store.save(vec![saved(paid(&sample, 0))], &cursors(&cursor)).unwrap();
+    store.save(vec![saved(paid(&sample, 0))], &cursors(&cursor), |_| Ok(())).unwrap();
     let requests = Requests::new(disk.path(), network.clone(), sample.account(1));
     let (inbox, counted) = (Inbox::new(disk.path(), network, sample.account(1)), watch::Sender::new(1));
     let (failed, failure) = oneshot::channel();
@@ -79,18 +86,25 @@ async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
         store: Arc::downgrade(&store),
         inbox,
         requests,
+        cursors: store.cursors().unwrap(),
         arrivals,
         looks: mpsc::channel(1).1,
         counted,
     };
     let recording = tokio::spawn(recorder.run(failed));
     disk.fill(0);
-    arrived.send(arrival(&paid(&sample, 1))).await.unwrap();
+    for arrival in arrivals_of(paid(&sample, 1)) {
+        _ = arrived.send(arrival).await;
+    }
     failure.await.unwrap();
     disk.make_room();
-    _ = arrived.send(arrival(&paid(&sample, 2))).await;
+    for arrival in arrivals_of(paid(&sample, 2)) {
+        _ = arrived.send(arrival).await;
+    }
     recording.await.unwrap();
-    assert!(store.cursor("archive").unwrap() == Some(cursor));
+    drop(store);
+    let store = TillStore::open(&disk.path().join("till"), Arc::new(sample.network)).unwrap();
+    assert!(store.cursors().unwrap()["archive"] == cursor);
 }
 
 #[test]
@@ -98,7 +112,44 @@ fn an_archive_that_repeats_itself_costs_a_till_no_writes() {
     let (sample, scratch) = (Sample::new(1, 1), scratch());
     let store = TillStore::open(&scratch.path().join("till"), Arc::new(sample.network.clone())).unwrap();
     for cursor in ["first", "second"] {
-        store.save(vec![saved(paid(&sample, 0))], &cursors(cursor)).unwrap();
+        store.save(vec![saved(paid(&sample, 0))], &cursors(cursor), |_| Ok(())).unwrap();
     }
-    assert_eq!(store.cursor("archive").unwrap().unwrap(), "first");
+    assert_eq!(store.cursors().unwrap()["archive"], "first");
+}
+
+/// A bundle of 500 payments, as a stream gives it.
+fn bundle(sample: &Sample, number: u64) -> Vec<Saved> {
+    let payments = Vec::from_iter((0..500).map(|at| sample.payment(0, 1, 500 * number + at, 1)));
+    let batch = Arc::new(
+        sample.batch(&Bundle::new(&sample.network, payments.clone())).verify(&sample.network).unwrap(),
+    );
+    let confirmed =
+        |(entry, payment)| crate::Confirmed { payment: Arc::new(payment), batch: batch.clone(), entry };
+    payments
+        .into_iter()
+        .enumerate()
+        .map(|it| Saved { proven: crate::disk::Proven::Shared(confirmed(it)), source: Network })
+        .collect()
+}
+
+#[test]
+fn an_old_till_takes_nothing_again_with_its_index_without_it_or_with_another_tills() {
+    let (sample, scratch) = (Sample::new(1, 6), scratch());
+    let bundles = Vec::from_iter((0..20).map(|number| bundle(&sample, number)));
+    let open =
+        |name: &str| TillStore::open(&scratch.path().join(name), Arc::new(sample.network.clone())).unwrap();
+    let take = |name, bundles: &[Vec<Saved>]| {
+        open(name).save(bundles.concat(), &cursors("cursor"), |_| Ok(())).unwrap()
+    };
+    assert_eq!([take("own", &bundles[..10]), take("other", &bundles[10..])], [5000; 2]);
+    let [own, other] = ["own/index", "other/index"].map(|name| scratch.path().join(name));
+    assert_eq!(take("own", &bundles[..10]), 0);
+    std::fs::remove_dir_all(&own).unwrap();
+    assert_eq!(take("own", &bundles[..10]), 0);
+    std::fs::remove_dir_all(&own).and_then(|()| std::fs::rename(other, &own)).unwrap();
+    assert_eq!(take("own", &bundles[..11]), 500);
+    let store = open("own");
+    for (number, saved) in (0..).zip(bundles[..11].concat()).step_by(97) {
+        assert_eq!(store.taking(number).unwrap().paid(&sample.network), saved.proven.paid(&sample.network));
+    }
 }

@@ -2,21 +2,26 @@
 //!
 //! Whatever is decided during one write goes into the next, so many payments share one fsync.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use futures_util::FutureExt;
-use tallyline_payer::{Action, BankAnswer, Entry, Inquiry, ListQuestion, Listing, News, Record};
-use tallyline_protocol::{Confirmation, PaymentId, ProofFile, Retry, random};
+use tallyline_payer::{Action, BankAnswer, Checkpoint, Inquiry, ListQuestion, Listing, News, Payer};
+use tallyline_protocol::{PaymentId, Retry, random};
+use tallyline_service::api::client::CallError;
 use tallyline_store::Log;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::shared::{Callers, Shared, State};
-use super::storage;
-use crate::{Courier, Deliveries, Delivery, Error, Fate, Outcome, Paid, Submission};
+use super::storage::MAX_UNFILED;
+use crate::disk::Proven;
+use crate::{Courier, Deliveries, Delivery, Error, Fate, Outcome, Submission};
+
+/// A wallet that has nothing to do files a checkpoint after so many entries.
+const MAX_UNFILED_AT_REST: u64 = 512;
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
@@ -24,9 +29,13 @@ pub(super) struct Driver {
     deliveries: Deliveries,
     /// How many entries are durable.
     saved: watch::Sender<u64>,
-    /// Of the receipts that the courier has brought since the last write, so that their callers need not verify them again.
-    verified: HashMap<PaymentId, Confirmation>,
+    /// The receipts that the courier has brought since the last write.
+    receipts: HashMap<PaymentId, Proven>,
     errands: JoinSet<()>,
+    /// The checkpoint that is being filed, if any.
+    filing: JoinSet<()>,
+    /// How many entries there were at the last checkpoint.
+    filed: u64,
 }
 
 impl Driver {
@@ -35,7 +44,8 @@ impl Driver {
         (courier, deliveries): (Courier, Deliveries),
         saved: watch::Sender<u64>,
     ) -> Self {
-        Self { shared, courier, deliveries, saved, verified: HashMap::new(), errands: JoinSet::new() }
+        let (receipts, errands, filing) = Default::default();
+        Self { shared, courier, deliveries, saved, receipts, errands, filing, filed: 0 }
     }
 
     pub async fn run(mut self, log: Log) {
@@ -43,41 +53,47 @@ impl Driver {
         tracing::error!(%error, "the wallet has stopped");
     }
 
-    async fn drive(&mut self, mut log: Log) -> Result<Infallible, tallyline_store::Error> {
+    async fn drive(&mut self, mut log: Log) -> Result<Infallible, Error> {
+        self.filed = self.shared.storage.filed()?;
         loop {
-            let records = {
+            let (records, checkpoint) = {
                 let payer = &mut self.shared.state.lock().payer;
                 payer.advance(self.shared.now(), random::value());
-                payer.poll_unsaved()
+                (
+                    payer.poll_unsaved(),
+                    self.is_checkpoint_due(payer).then(|| (payer.checkpoint(), payer.is_idle())),
+                )
             };
-            let mut receipts = HashMap::new();
+            let mut receipts = std::mem::take(&mut self.receipts);
             if !records.is_empty() {
                 let shared = self.shared.clone();
                 // A crash here loses only payments that nobody has seen, and proofs that can be had again.
                 let write = move || {
-                    storage::save(&mut log, &shared.folder, &shared.network, &records)
-                        .map(|()| (log, records))
+                    shared
+                        .storage
+                        .save(&mut log, &shared.folder, &records, &receipts)
+                        .map(|()| (log, receipts))
                 };
-                let saved;
-                (log, saved) = spawn_blocking(write).await.map_err(std::io::Error::other)??;
+                (log, receipts) = spawn_blocking(write).await.map_err(|_| Error::Stopped)??;
                 self.shared.state.lock().payer.handle_saved(log.next());
                 self.saved.send_replace(log.next());
-                receipts.extend(saved.into_iter().filter_map(|record| self.paid(record)));
             }
-            self.verified.clear();
+            if let Some((checkpoint, is_idle)) = checkpoint {
+                let shared = self.shared.clone();
+                self.filed = checkpoint.snapshot.entries;
+                self.filing.spawn_blocking(move || file(&shared, &checkpoint, is_idle));
+            }
             self.act(&receipts);
             self.wait().await;
         }
     }
 
-    fn paid(&self, record: Record) -> Option<(PaymentId, Paid)> {
-        let (Entry::Confirmed(id), Some(ProofFile::Receipt(receipt))) = (record.entry, record.proof) else {
-            return None;
-        };
-        Some((id, Paid { receipt, confirmation: *self.verified.get(&id)? }))
+    fn is_checkpoint_due(&self, payer: &Payer) -> bool {
+        let most = if payer.is_idle() { MAX_UNFILED_AT_REST } else { MAX_UNFILED };
+        self.filing.is_empty() && payer.entries() - self.filed >= most
     }
 
-    fn act(&mut self, receipts: &HashMap<PaymentId, Paid>) {
+    fn act(&mut self, receipts: &HashMap<PaymentId, Proven>) {
         let (mut state, mut sends) = (self.shared.state.lock(), Vec::new());
         let State { payer, callers: Some(Callers { tasks, ends }), .. } = &mut *state else { return };
         let submit = |sends: &mut Vec<Submission>| {
@@ -121,6 +137,7 @@ impl Driver {
             () = self.shared.changed.notified() => {}
             () = tokio::time::sleep(due.map_or(Duration::MAX, |due| due.since(self.shared.now().steady))) => {}
             Some(news) = self.deliveries.next() => self.take_news(news),
+            Some(_) = self.filing.join_next() => {}
         }
         while let Some(Some(news)) = self.deliveries.next().now_or_never() {
             self.take_news(news);
@@ -136,10 +153,12 @@ impl Driver {
                 // An archive may have been first, with other votes.
                 _ if payer.outgoing(id).is_some_and(|it| it.state.is_settled()) => {}
                 Outcome::Confirmed(confirmed) => {
-                    let paid =
-                        Paid { receipt: confirmed.receipt(network), confirmation: confirmed.confirmation() };
-                    self.verified.insert(id, paid.confirmation);
-                    payer.handle_fate(now, Fate::Paid(paid));
+                    let proven = Proven::Shared(confirmed);
+                    match payer.needs_receipt(id) {
+                        true => payer.handle_fate(now, Fate::Paid(proven.paid(network))),
+                        false => payer.handle_confirmation(proven.confirmation(), None),
+                    }
+                    self.receipts.insert(id, proven);
                 }
                 Outcome::Dead(dead) => payer.handle_fate(now, Fate::Dead(dead.proof(network))),
                 Outcome::Contested | Outcome::Overlaps => payer.handle_refusal(now, id),
@@ -155,6 +174,18 @@ impl Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         self.shared.state.lock().callers = None;
+    }
+}
+
+/// A failure only leaves the payments in memory, and the next checkpoint has them again.
+fn file(shared: &Shared, checkpoint: &Checkpoint, is_idle: bool) {
+    let filed = shared.storage.file(checkpoint).and_then(|()| {
+        shared.state.lock().payer.handle_filed(checkpoint);
+        // The program may be about to end, and its runtime waits for this thread but not for a merge's.
+        if is_idle { shared.storage.finish_merges() } else { Ok(()) }
+    });
+    if let Err(error) = filed {
+        tracing::warn!(%error, "the wallet cannot add to its index, and will be slower to open");
     }
 }
 
@@ -181,6 +212,12 @@ pub(super) async fn account(shared: &Shared) -> Result<BankAnswer, Error> {
 async fn ask_bank(shared: Arc<Shared>) {
     let (answer, failure) = match account(&shared).await {
         Ok(answer) => (answer, None),
+        Err(Error::Bank(CallError::Refused(problem))) if problem.code == "account_frozen" => {
+            (BankAnswer::Frozen, None)
+        }
+        Err(Error::Bank(CallError::Refused(problem))) if problem.code == "account_closed" => {
+            (BankAnswer::Closed, None)
+        }
         Err(error) if error.retry() == Retry::No => (BankAnswer::Refused, Some(error)),
         Err(error) => (BankAnswer::Silent, Some(error)),
     };
@@ -199,7 +236,7 @@ async fn ask_news(shared: Arc<Shared>) {
 async fn hand_to_bank(shared: Arc<Shared>, entries: Vec<u64>) {
     for entry in entries {
         let hand = async {
-            for votes in storage::void_votes(&shared.log, &shared.network, entry)? {
+            for votes in shared.storage.void_votes(entry)? {
                 shared.inquirer.hand_to_bank(&votes).await?;
             }
             Ok::<_, Error>(())

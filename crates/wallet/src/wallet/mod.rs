@@ -4,7 +4,7 @@ mod driver;
 mod paying;
 mod pending;
 mod shared;
-mod storage;
+pub(crate) mod storage;
 mod turnstile;
 
 use std::path::Path;
@@ -15,7 +15,8 @@ use driver::Driver;
 use parking_lot::Mutex;
 pub use pending::Pending;
 use shared::{Shared, State};
-use tallyline_payer::{Entry, Payer, Task};
+use storage::{Storage, Wanted};
+use tallyline_payer::{Entry, Payer, Task, Topic};
 use tallyline_protocol::{
     Account, Amount, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, Range, SecretKey, Terms,
     random, wire,
@@ -25,8 +26,10 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::inquiry::{Inquirer, patiently};
-use crate::queue::{Source, WorkQueue};
-use crate::{Balance, Courier, CourierOptions, Error, Identity, OutgoingPayment, Paid, Route};
+use crate::queue::{Owed, Source, WorkQueue};
+use crate::{
+    Balance, Courier, CourierOptions, Declined, Error, Identity, OutgoingPayment, Paid, Route, disk,
+};
 
 /// An account's wallet. Its clones share one state, and may have many payments in flight.
 ///
@@ -64,12 +67,17 @@ impl Wallet {
     /// Makes a wallet in `folder` for a key that has never paid. For any other key, put its key file in an
     /// empty folder and open that: the wallet restores itself.
     pub fn create(folder: impl AsRef<Path>, bank: BankIndex, key: &SecretKey) -> Result<Account, Error> {
-        let identity = Identity { bank, key: key.clone() };
+        let identity = Identity { bank, key: key.clone(), address: None };
         identity.save(folder.as_ref())?;
         let mut log = storage::open(folder.as_ref())?;
-        log.append(&wire::encode(&Entry::Behind(false)), &[])?;
-        log.sync()?;
+        disk::write(&mut log, [(wire::encode(&Entry::Behind(false)), [])].into_iter())?;
         Ok(identity.account())
+    }
+
+    /// Makes a wallet in `folder` for a new key of an existing account. It can spend once the bank has installed that key, and
+    /// first learns from the archives what the account has paid.
+    pub fn create_for(folder: impl AsRef<Path>, account: Account, key: &SecretKey) -> Result<(), Error> {
+        Ok(Identity { bank: account.bank, key: key.clone(), address: Some(account) }.save(folder.as_ref())?)
     }
 
     /// The account of the wallet in `folder`, which may be in use.
@@ -88,7 +96,8 @@ impl Wallet {
         let mut payer = Payer::new(network.clone(), account, identity.key);
         tallyline_store::DataFolder::Wallet.claim(folder.as_ref()).map_err(Error::Folder)?;
         let log = turnstile::enter(folder.as_ref()).await?;
-        storage::replay(&log.reader(), &network, &mut payer)?;
+        let folder = std::path::absolute(folder).map_err(tallyline_store::Error::from)?;
+        let storage = Storage::load(&folder, network.clone(), log.reader(), &mut payer)?;
         if log.next() == 0 {
             payer.handle_doubt();
         }
@@ -105,22 +114,33 @@ impl Wallet {
         };
         let courier = Courier::start(network.clone(), routes, delivery);
         let shared = Arc::new(Shared {
-            inquirer: Arc::new(Inquirer::remembering(network.clone(), folder.as_ref())),
+            inquirer: Arc::new(Inquirer::remembering(network.clone(), &folder)),
             network,
             account,
-            folder: std::path::absolute(folder).map_err(tallyline_store::Error::from)?,
-            log: log.reader(),
+            folder,
+            storage,
             state: Mutex::new(State::new(payer)),
             changed: Notify::new(),
             started: Instant::now(),
+            open: watch::Sender::new(()),
         });
         if options.resume {
             shared.tell(|state, now| state.payer.handle_resume(now));
         }
         let (progress, saved) = watch::channel(log.next());
-        let (reader, network) = (log.reader(), shared.network.clone());
-        let owed =
-            move |number| Ok(storage::owed(&reader, &network, number)?.map(|it| (it, Source::Network)));
+        let own = Arc::downgrade(&shared);
+        let owed = move |number| {
+            let (shared, own) = (own.upgrade().ok_or(Error::Stopped)?, own.clone());
+            let payment = move |_, id| {
+                let outgoing = own.upgrade().ok_or(Error::Stopped)?.payment(id)?;
+                Ok(outgoing.ok_or(Declined::Unknown(id))?.payment)
+            };
+            Ok(Owed {
+                proof: shared.storage.proofs.stored(number)?,
+                source: Source::Network,
+                payment: Box::new(payment),
+            })
+        };
         let forwarding = WorkQueue::forwarding(
             &shared.folder,
             &shared.inquirer,
@@ -191,7 +211,7 @@ impl Wallet {
 
     /// Asks the archives whether the payment `id` is waiting because of an amendment, such as its bank's suspension.
     pub async fn bank_refusal(&self, id: PaymentId) -> Option<BankRefusal> {
-        let Terms { payer, payee, .. } = self.payment(id)?.payment.terms;
+        let Terms { payer, payee, .. } = self.payment(id).ok()?.payment.terms;
         self.shared.inquirer.learn_amendments().await;
         self.shared.inquirer.clears(payer.bank, payee.bank).await.err().map(|it| it.reason)
     }
@@ -218,14 +238,39 @@ impl Wallet {
         self.shared.state.lock().payer.is_behind()
     }
 
-    /// Every payment that it knows, in the order of the line. See [`Self::is_behind`].
-    pub fn payments(&self) -> Vec<OutgoingPayment> {
-        self.shared.state.lock().payer.payments()
+    /// Every payment that it has saved, in the order in which it did, read from the disk one by one. See [`Self::is_behind`].
+    pub fn history(&self) -> impl DoubleEndedIterator<Item = Result<OutgoingPayment, Error>> {
+        let read = |number| {
+            let Some(payment) = self.shared.storage.payment(number)? else { return Ok(None) };
+            Ok(Some(self.payment(payment.id(self.network()))?).filter(|it| it.entry == number))
+        };
+        (0..*self.saved.borrow()).map(read).filter_map(Result::transpose)
     }
 
-    /// One of [`Self::payments`].
-    pub fn payment(&self, id: PaymentId) -> Option<OutgoingPayment> {
-        self.shared.state.lock().payer.outgoing(id).copied()
+    /// All of [`Self::history`], in the order of the line.
+    pub fn payments(&self) -> Result<Vec<OutgoingPayment>, Error> {
+        let mut payments = self.history().collect::<Result<Vec<_>, _>>()?;
+        payments.sort_by_cached_key(|it| {
+            (!it.is_inherited(), it.payment.terms.offset, it.payment.terms.issued_at)
+        });
+        Ok(payments)
+    }
+
+    /// The payments that validators have yet to end, in the order of the line.
+    pub fn open_payments(&self) -> Vec<OutgoingPayment> {
+        let mut payments = self.shared.state.lock().payer.payments();
+        payments.retain(|it| it.state.is_open() && !it.is_inherited());
+        payments
+    }
+
+    /// One payment of any age, or [`Declined::Unknown`].
+    pub fn payment(&self, id: PaymentId) -> Result<OutgoingPayment, Error> {
+        Ok(self.shared.payment(id)?.ok_or(Declined::Unknown(id))?)
+    }
+
+    /// Why the bank, when it last answered, let this key spend nothing.
+    pub fn refusal_by_bank(&self) -> Option<Declined> {
+        self.shared.state.lock().payer.refusal_by_bank()
     }
 
     /// The wallet's network.
@@ -239,8 +284,17 @@ impl Wallet {
     }
 
     /// The sum of the confirmed pay-backs of a payment to this account. Call [`Self::look`] first to learn other devices'.
-    pub fn paid_back(&self, original: &Terms) -> Amount {
-        self.shared.state.lock().payer.paid_back(original)
+    pub fn paid_back(&self, original: &Terms) -> Result<Amount, Error> {
+        let topic = Topic::pay_backs(original.payer, original.id(self.network()));
+        self.shared.recalling(Wanted::Topics(&[topic]), |state, _| state.payer.paid_back(original))
+    }
+
+    /// Drops this handle, and waits until every other has gone and the folder can be opened again. Dropping is as safe, but a
+    /// program that exits at once after many payments may leave work for the next opening.
+    pub async fn close(self) {
+        let mut open = self.shared.open.subscribe();
+        drop(self);
+        let _closed = open.changed().await;
     }
 
     /// What a till makes its requests' references from. It cannot spend.

@@ -1,14 +1,20 @@
 //! Paying bills and pay-backs, and learning how a payment ends.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallyline_payer::{Return, Task};
-use tallyline_protocol::{Account, Amount, PaymentId, PaymentRequest, Range, Reference, ReleaseProof, Terms};
+use futures_util::future::join_all;
+use tallyline_payer::{Return, Task, Topic};
+use tallyline_protocol::{
+    Account, Amount, BankIndex, PaymentId, PaymentRequest, Range, Reference, ReleaseProof, Terms,
+};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::{Pending, Wallet, storage};
+use super::storage::Wanted;
+use super::{Pending, Wallet};
 use crate::inquiry::patiently;
-use crate::{Bill, Declined, Error, Fate, Paid, PaymentState, Refund};
+use crate::{Bill, Declined, Error, Fate, OutgoingPayment, Paid, PaymentState, Refund};
 
 impl Wallet {
     /// Pays, and waits for the receipt for as long as it takes. See [`Self::start`].
@@ -21,7 +27,8 @@ impl Wallet {
     ///
     /// Give each bill a reference. Paying the same payee and reference again then gives the first payment and makes no second.
     pub async fn start(&self, bill: Bill) -> Pending {
-        let earlier = self.shared.state.lock().payer.payments_for(bill.payee, bill.reference);
+        // If the disk cannot be read, starting the task says so.
+        let earlier = self.payments_for(bill.payee, bill.reference).unwrap_or_default();
         if earlier.iter().all(|it| it.state.is_settled() && it.payment.terms.amount != bill.amount) {
             for wrong in earlier {
                 if self.shared.inquirer.is_returned(&wrong.payment.terms).await {
@@ -30,6 +37,29 @@ impl Wallet {
             }
         }
         self.start_task(bill.payee, Task::Pay(bill)).await
+    }
+
+    /// [`Self::start`] for thousands of bills at once, which are signed in this order. It does not ask whether an earlier
+    /// payment of another amount has been paid back, so such a bill fails with [`Declined::ReferenceTaken`].
+    pub async fn start_all(&self, bills: &[Bill]) -> Vec<Pending> {
+        let unchecked = self.learn_amendments(bills.iter().map(|bill| bill.payee.bank).collect()).await;
+        let (wallet, tasks) = (self.clone(), bills.iter().copied().map(Task::Pay).collect());
+        let Ok(mut all) = spawn_blocking(move || Pending::each(&wallet, tasks)).await else {
+            // The runtime is shutting down.
+            return std::future::pending().await;
+        };
+        all.iter_mut()
+            .zip(bills)
+            .for_each(|(pending, bill)| pending.is_unchecked = unchecked[&bill.payee.bank]);
+        all
+    }
+
+    /// The payments with just this payee and reference that are not dead. An empty reference has none.
+    pub fn payments_for(&self, payee: Account, reference: Reference) -> Result<Vec<OutgoingPayment>, Error> {
+        let topic = Topic::of(payee, &reference);
+        self.shared.recalling(Wanted::Topics(topic.as_slice()), |state, _| {
+            state.payer.payments_for(payee, reference)
+        })
     }
 
     /// Signs and saves one payment for a bill, and starts sending it. Unlike [`Self::pay`], it signs no other if that dies. An
@@ -84,12 +114,24 @@ impl Wallet {
     }
 
     async fn start_task(&self, payee: Account, task: Task) -> Pending {
-        // This asks the archives for newer amendments only if the known ones bar the way.
-        let barred = self.shared.inquirer.clears(self.account().bank, payee.bank).await.err();
-        self.shared.state.lock().payer.handle_amendments(self.shared.inquirer.amended());
+        let unchecked = self.learn_amendments([payee.bank].into()).await;
         let mut pending = Pending::new(self, task);
-        pending.is_unchecked = barred.is_some_and(|it| it.is_unchecked);
+        pending.is_unchecked = unchecked[&payee.bank];
         pending
+    }
+
+    /// Asks the archives for newer amendments if the known ones bar the way to any of these banks. For each, it returns whether
+    /// that was needed and no archive answered.
+    async fn learn_amendments(&self, banks: BTreeSet<BankIndex>) -> BTreeMap<BankIndex, bool> {
+        let ask = async |bank| {
+            (
+                bank,
+                self.shared.inquirer.clears(self.account().bank, bank).await.is_err_and(|it| it.is_unchecked),
+            )
+        };
+        let unchecked = join_all(Vec::from_iter(banks.into_iter().map(ask))).await;
+        self.shared.state.lock().payer.handle_amendments(self.shared.inquirer.amended());
+        unchecked.into_iter().collect()
     }
 
     /// [`Self::receipt`], or [`Error::TimedOut`].
@@ -118,7 +160,7 @@ impl Wallet {
             if self.is_behind() && !reference.as_bytes().is_empty() {
                 self.look().await?;
             }
-            let others = self.shared.state.lock().payer.payments_for(payee, reference);
+            let others = self.payments_for(payee, reference)?;
             match (others.iter().find(|other| other.payment.terms.amount == amount), others.first()) {
                 (Some(same), _) => id = same.id,
                 (None, Some(other)) => return Err(Declined::ReferenceTaken(other.id).into()),
@@ -131,28 +173,28 @@ impl Wallet {
     /// [`Error::Released`].
     pub async fn fate(&self, id: PaymentId) -> Result<Fate, Error> {
         let end = self.shared.tell(|state, now| {
-            state.payer.outgoing(id).filter(|it| it.state.is_open())?;
+            state.payer.outgoing(id).filter(|it| it.state.is_open() && !it.is_inherited())?;
             state.payer.handle_awaited(now, id);
             Some(state.callers.as_mut()?.ends.entry(id).or_default().subscribe())
         });
         if let Some(mut end) = end {
             let _closed = end.changed().await;
         }
-        let outgoing = self.payment(id).ok_or(Declined::Unknown(id))?;
+        let outgoing = self.payment(id)?;
         if outgoing.state.is_open() {
-            return Err(Error::Stopped);
+            return Err(if outgoing.is_inherited() { Declined::HeldBack(id).into() } else { Error::Stopped });
         }
         self.save().await?;
-        Ok(storage::fate(&self.shared.log, self.network(), id, outgoing.proof.ok_or(Error::Released(id))?)?)
+        self.shared.storage.fate(&outgoing)
     }
 
     /// Tries to call off the payment `id`, and returns the cancels that race it. [`Self::fate`] tells who won.
     pub async fn cancel(&self, id: PaymentId) -> Result<Vec<PaymentId>, Error> {
-        let cancels = self.shared.tell(|state, now| {
+        let cancels = self.shared.recalling(Wanted::Payment(id), |state, now| {
             state.payer.handle_cancel(now, id)?;
             state.payer.advance(now, tallyline_protocol::random::value());
             Ok::<_, Declined>(state.payer.cancels_of(id))
-        })?;
+        })??;
         self.save().await.map(|()| cancels)
     }
 
@@ -161,7 +203,7 @@ impl Wallet {
         let (entries, mut voids) = (self.shared.state.lock().payer.releases_in(range), Vec::new());
         self.save().await?;
         for entry in entries {
-            voids.extend(storage::void_votes(&self.shared.log, self.network(), entry)?);
+            voids.extend(self.shared.storage.void_votes(entry)?);
         }
         Ok(ReleaseProof { voids })
     }

@@ -1,5 +1,6 @@
 //! A caller's hold on a task. While it lasts, a bill whose payment dies is signed again.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_payer::{Task, Ticket};
@@ -9,6 +10,8 @@ use tokio::time::timeout;
 
 use super::Wallet;
 use super::shared::State;
+use super::storage::Wanted;
+use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
 use crate::{Declined, Error, Fate, POLL, Paid, PaymentState, Wait};
 
@@ -20,7 +23,7 @@ pub(super) struct Progress {
     pub end: Option<End>,
 }
 
-type End = (Result<Option<PaymentId>, Declined>, Option<Paid>);
+type End = (Result<Option<PaymentId>, Declined>, Option<Proven>);
 
 /// A bill that is being paid. Dropping it calls nothing off, but nothing more is signed for it.
 pub struct Pending {
@@ -31,17 +34,38 @@ pub struct Pending {
     progress: watch::Receiver<Progress>,
     /// Whether no archive could say if the amendment that bars it is the newest.
     pub(super) is_unchecked: bool,
+    /// Why the payer was never given the task, if it was not.
+    failure: Option<Arc<Error>>,
 }
 
 impl Pending {
     pub(super) fn new(wallet: &Wallet, task: Task) -> Self {
-        let (reporter, progress) = watch::channel(Progress::default());
-        let (ticket, entries) = wallet.shared.tell(|state, now| {
-            let ticket = state.payer.handle_task(now, task);
-            state.callers.as_mut().map(|callers| callers.tasks.insert(ticket, reporter));
-            (ticket, state.payer.entries())
+        Self::each(wallet, vec![task]).remove(0)
+    }
+
+    /// Gives the payer all these tasks at once, with the filed payments that they are judged by. It reads the disk.
+    pub(super) fn each(wallet: &Wallet, tasks: Vec<Task>) -> Vec<Self> {
+        let topics: Vec<_> = tasks.iter().flat_map(|task| task.topics(wallet.network())).collect();
+        let unstarted = |_| {
+            let (reporter, progress) = watch::channel(Progress::default());
+            let wallet = wallet.clone();
+            (
+                Self { wallet, ticket: Ticket(0), entries: 0, progress, is_unchecked: false, failure: None },
+                reporter,
+            )
+        };
+        let (mut all, reporters): (Vec<_>, Vec<_>) = tasks.iter().map(unstarted).unzip();
+        let started = wallet.shared.recalling(Wanted::Topics(&topics), |state, now| {
+            for ((pending, reporter), task) in all.iter_mut().zip(reporters).zip(tasks) {
+                (pending.ticket, pending.entries) =
+                    (state.payer.handle_task(now, task), state.payer.entries());
+                state.callers.as_mut().map(|callers| callers.tasks.insert(pending.ticket, reporter));
+            }
         });
-        Self { wallet: wallet.clone(), ticket, entries, progress, is_unchecked: false }
+        wallet.shared.changed.notify_one();
+        let failure = started.err().map(Arc::new);
+        all.iter_mut().for_each(|pending| pending.failure.clone_from(&failure));
+        all
     }
 
     /// Waits until the bill has a saved payment. An error other than [`Error::Stopped`] means that it has none.
@@ -56,20 +80,31 @@ impl Pending {
     /// Waits until the bill is paid. It gives up only after [`crate::WalletOptions::patience`] without a payment.
     pub async fn paid(&self) -> Result<Paid, Error> {
         match self.end().await? {
-            (_, Some(paid)) => Ok(paid),
+            (_, Some(proven)) => Ok(proven.paid(self.wallet.network())),
             (id, None) => self.wallet.receipt(id.expect("a bill is answered with its payment")).await,
         }
+    }
+
+    /// [`Self::paid`] for a caller who needs only the payment's id. Its receipt is saved, and [`Wallet::receipt`] gives it.
+    pub async fn confirmed(&self) -> Result<PaymentId, Error> {
+        Ok(self.end().await?.0.expect("a bill is answered with its payment"))
     }
 
     /// [`Self::paid`], or else [`Error::TimedOut`] if it has a payment that goes on, and [`Declined::Waiting`] if it has none.
     /// After an error, ask the wallet for the bill anew.
     pub async fn paid_within(&self, patience: Duration) -> Result<Paid, Error> {
-        match timeout(patience, self.paid()).await {
-            Ok(paid) => paid,
+        self.confirmed_within(patience).await?;
+        self.paid().await
+    }
+
+    /// [`Self::confirmed`], with the errors of [`Self::paid_within`].
+    pub async fn confirmed_within(&self, patience: Duration) -> Result<PaymentId, Error> {
+        match timeout(patience, self.confirmed()).await {
+            Ok(id) => id,
             Err(_) => {
                 let has_ended = self.give_up(&mut self.wallet.shared.state.lock());
                 self.wallet.save().await.and(has_ended)?;
-                self.paid().await
+                self.confirmed().await
             }
         }
     }
@@ -81,7 +116,7 @@ impl Pending {
 
     /// Whether the payment `id` was signed here since this began, and so is not one that the bill already had.
     pub fn has_signed(&self, id: PaymentId) -> bool {
-        self.wallet.payment(id).is_some_and(|it| !it.is_adopted && it.entry >= self.entries)
+        self.wallet.payment(id).is_ok_and(|it| !it.is_adopted && it.entry >= self.entries)
     }
 
     /// Its open payment, if it has one.
@@ -89,7 +124,7 @@ impl Pending {
         self.wallet.shared.state.lock().payer.following(self.ticket)
     }
 
-    pub(super) async fn end(&self) -> Result<(Option<PaymentId>, Option<Paid>), Error> {
+    pub(super) async fn end(&self) -> Result<(Option<PaymentId>, Option<Proven>), Error> {
         match self.until(|progress| progress.end.clone()).await? {
             (Ok(id), paid) => Ok((id, paid)),
             (Err(declined), _) => Err(self.explain(declined).await),
@@ -97,6 +132,9 @@ impl Pending {
     }
 
     async fn until<T>(&self, reached: impl Fn(&Progress) -> Option<T>) -> Result<T, Error> {
+        if let Some(failure) = &self.failure {
+            return Err(Error::History(failure.clone()));
+        }
         let mut progress = self.progress.clone();
         let mut left = self.wallet.patience;
         loop {
@@ -160,6 +198,9 @@ impl Pending {
 
 impl Drop for Pending {
     fn drop(&mut self) {
-        self.withdraw(&mut self.wallet.shared.state.lock());
+        let has_ended = self.progress.borrow().end.is_some();
+        if !has_ended {
+            self.withdraw(&mut self.wallet.shared.state.lock());
+        }
     }
 }

@@ -1,31 +1,33 @@
 //! What a wallet's handles and its driver share.
 
-use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_payer::{Now, Payer, Settlement, Ticket};
 use tallyline_protocol::{Account, Network, Offset, PaymentId, Timestamp};
 use tallyline_service::{Clock, SystemClock};
-use tallyline_store::LogReader;
 use tokio::sync::{Notify, watch};
 
 use super::pending::Progress;
+use super::storage::{Storage, Wanted};
 use crate::history::LineReader;
-use crate::{Error, Inquirer};
+use crate::{Error, Inquirer, OutgoingPayment};
 
 pub(super) struct Shared {
     pub network: Arc<Network>,
     pub account: Account,
     pub folder: PathBuf,
     pub inquirer: Arc<Inquirer>,
-    pub log: LogReader,
+    pub storage: Storage,
     pub state: Mutex<State>,
     /// Wakes the driver.
     pub changed: Notify,
     pub started: Instant,
+    /// Dropped after the storage.
+    pub open: watch::Sender<()>,
 }
 
 pub(super) struct State {
@@ -69,6 +71,22 @@ impl Shared {
         let output = input(&mut self.state.lock(), self.now());
         self.changed.notify_one();
         output
+    }
+
+    /// Has the payer remember some payments that it may have forgotten, for as long as `read` takes.
+    pub fn recalling<T>(&self, wanted: Wanted, read: impl FnOnce(&mut State, Now) -> T) -> Result<T, Error> {
+        loop {
+            let (searched, payments) = self.storage.recall(wanted)?;
+            let mut state = self.state.lock();
+            if state.payer.handle_recalled(searched, payments).is_ok() {
+                return Ok(read(&mut state, self.now()));
+            }
+        }
+    }
+
+    /// A payment of any age.
+    pub fn payment(&self, id: PaymentId) -> Result<Option<OutgoingPayment>, Error> {
+        self.recalling(Wanted::Payment(id), |state, _| state.payer.outgoing(id).copied())
     }
 }
 

@@ -1,106 +1,238 @@
-//! A wallet on disk: a log with one record for each entry, and the entry's proof as its payload.
+//! A wallet on disk: a log with one record for each entry, and an index of the payments that have ended.
+//!
+//! The index also has the payer's snapshot, so opening replays only the entries after that.
 
-use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use tallyline_payer::{Entry, InvalidEntry, Payer, Record};
-use tallyline_protocol::{Network, PaymentId, ProofFile, VoidVotes, wire};
-use tallyline_store::{Error as StoreError, Log, LogReader, Options, RealDisk, copy_check};
+use foldhash::HashMap;
+use tallyline_payer::{Checkpoint, Entry, Filed, InvalidEntry, Payer, Record, Snapshot, Topic};
+use tallyline_protocol::{Account, Network, NetworkId, Payment, PaymentId, ProofFile, VoidVotes, wire};
+use tallyline_store::{Error as StoreError, Log, LogReader, TablesError, View, copy_check};
 
-use crate::{Error, Fate};
+use crate::disk::{self, LogIndex, Proofs, Proven, Row, Stored};
+use crate::{Error, Fate, OutgoingPayment};
 
 const FOLDER: &str = "log";
-const SEGMENT_BYTES: u64 = 16 << 20;
+const INDEX_FOLDER: &str = "index";
+
+/// One row: the network, the account and the snapshot.
+const SNAPSHOT: u8 = 0;
+/// The start of a payment's id, and then its [`Filed`].
+const BY_ID: u8 = 1;
+/// The start of its topic, and then the same.
+const BY_TOPIC: u8 = 2;
+const TABLES: u8 = 3;
+/// Two ids or topics that start alike only cost a needless read.
+const KEY_BYTES: usize = 8;
+
+/// A busy wallet files a checkpoint after so many entries. It replays about as many if it is killed.
+pub(super) const MAX_UNFILED: u64 = 32_768;
+
+/// Reads a wallet's disk, from any thread.
+pub(crate) struct Storage {
+    network: Arc<Network>,
+    account: Account,
+    index: LogIndex,
+    pub(super) proofs: Proofs,
+    log: LogReader,
+}
+
+/// Which ended payments to look for.
+#[derive(Clone, Copy)]
+pub(crate) enum Wanted<'a> {
+    Payment(PaymentId),
+    Topics(&'a [Topic]),
+}
 
 /// Opens the log of the wallet in `folder`, and locks it against every other process.
-pub(super) fn open(folder: &Path) -> Result<Log, Error> {
-    let disk = RealDisk::open(folder.join(FOLDER)).map_err(|error| match error.kind() {
-        ErrorKind::ResourceBusy => Error::InUse(folder.to_owned()),
-        _ => Error::Storage(error.into()),
+pub(crate) fn open(folder: &Path) -> Result<Log, Error> {
+    let mut log = disk::open_log(&folder.join(FOLDER)).map_err(|error| match disk::is_in_use(&error) {
+        true => Error::InUse(folder.to_owned()),
+        false => error.into(),
     })?;
-    let mut log = Log::open(Arc::new(disk), Options { segment_bytes: SEGMENT_BYTES })?;
     if log.next() < log.owed() {
         tracing::warn!(
             "damage has cost the wallet its latest entries; it will restore itself before it pays"
         );
         // The note cannot go down, so each lost entry is replaced.
-        for _ in log.next()..log.owed() {
-            log.append(&wire::encode(&Entry::Behind(true)), &[])?;
-        }
-        log.sync()?;
+        let lost = log.next()..log.owed();
+        disk::write(&mut log, lost.map(|_| (wire::encode(&Entry::Behind(true)), [])))?;
     }
     let (folder, failed) = (folder.join(FOLDER), |error: std::io::Error| Error::Storage(error.into()));
     if !copy_check::holds(&folder).map_err(failed)? {
         if log.next() > 0 {
             tracing::warn!("the wallet may be an old copy; it will restore itself before it pays");
-            log.append(&wire::encode(&Entry::Behind(true)), &[])?;
-            log.sync()?;
+            disk::write(&mut log, [(wire::encode(&Entry::Behind(true)), [])].into_iter())?;
         }
         copy_check::set(&folder).map_err(failed)?;
     }
     Ok(log)
 }
 
-/// Gives `payer` every entry of the log.
-pub(super) fn replay(log: &LogReader, network: &Network, payer: &mut Payer) -> Result<(), Error> {
-    for number in 0..log.next() {
-        let entry = wire::decode(&log.head(number)?).map_err(|_| StoreError::Corrupt { number })?;
-        // Ids depend on the network, so this must be settled before the first payment is taken.
-        if let Entry::Allowed(first) = &entry
-            && payer.allowance().is_none()
-            && !first.signature_check(network, &payer.account()).is_ok_and(|check| check.holds())
-        {
-            return Err(Error::WrongNetwork);
+impl Storage {
+    /// Gives `payer` all that the wallet in `folder` has saved.
+    pub fn load(
+        folder: &Path,
+        network: Arc<Network>,
+        log: LogReader,
+        payer: &mut Payer,
+    ) -> Result<Self, Error> {
+        let index = LogIndex::open(folder.join(INDEX_FOLDER), TABLES, log.clone())?;
+        let proofs = Proofs::new(network.clone(), log.clone());
+        let storage = Self { network, account: payer.account(), index, proofs, log };
+        let read = |view: &View| view.get(SNAPSHOT, &[0])?.map(|row| decode(&row)).transpose();
+        let saved: Option<(NetworkId, Account, Snapshot)> = match storage.index.read(read) {
+            Err(error @ Error::DamagedIndex(_)) => {
+                tracing::warn!("{error}");
+                return Self::load(folder, storage.network, storage.log, payer);
+            }
+            saved => saved?.1,
+        };
+        if let Some((network, account, snapshot)) = saved {
+            if (network, account) != (storage.network.id(), storage.account) {
+                return Err(Error::WrongNetwork);
+            }
+            payer.restore(snapshot);
         }
-        payer.replay(&entry).map_err(|InvalidEntry| StoreError::Corrupt { number })?;
+        storage.replay(payer).map(|()| storage)
     }
-    Ok(())
-}
 
-/// Makes these records durable. A crash part-way keeps a prefix of them.
-pub(super) fn save(
-    log: &mut Log,
-    folder: &Path,
-    network: &Network,
-    records: &[Record],
-) -> Result<(), StoreError> {
-    for Record { entry, proof } in records {
-        let proof = proof.as_ref().map(|proof| proof.encode(network)).unwrap_or_default();
-        log.append(&wire::encode(entry), &[&proof])?;
+    /// How many entries the last checkpoint covers.
+    pub fn filed(&self) -> Result<u64, Error> {
+        Ok(self.index.read(|_| Ok(()))?.0)
     }
-    log.sync()?;
-    // The log may have begun a new file.
-    copy_check::set(&folder.join(FOLDER))?;
-    log.note_length()
-}
 
-/// The proof of payment `id` that was saved with entry `number`, verified again.
-pub(super) fn fate(
-    log: &LogReader,
-    network: &Network,
-    id: PaymentId,
-    number: u64,
-) -> Result<Fate, StoreError> {
-    let proof = ProofFile::decode(network, &log.read(number)?.payload).ok();
-    proof.and_then(|proof| Fate::verify(network, id, proof)).ok_or(StoreError::Corrupt { number })
-}
-
-/// The receipt or the release that was saved with entry `number`, if there was one. Every archive is owed it.
-pub(super) fn owed(log: &LogReader, network: &Network, number: u64) -> Result<Option<ProofFile>, StoreError> {
-    let proof = ProofFile::decode(network, &log.read(number)?.payload).ok();
-    Ok(proof.filter(|proof| matches!(proof, ProofFile::Receipt(_) | ProofFile::Release(_))))
-}
-
-/// The votes of the release, or of the cancel's receipt, that was saved with entry `number`. The bank verifies them.
-pub(super) fn void_votes(
-    log: &LogReader,
-    network: &Network,
-    number: u64,
-) -> Result<Vec<VoidVotes>, StoreError> {
-    match owed(log, network, number)? {
-        Some(ProofFile::Receipt(receipt)) => Ok(vec![VoidVotes::of_cancel(receipt.0)]),
-        Some(ProofFile::Release(release)) => Ok(release.voids),
-        _ => Err(StoreError::Corrupt { number }),
+    /// Makes these records durable. `shared` has the receipt of each confirmation that comes without one.
+    pub fn save(
+        &self,
+        log: &mut Log,
+        folder: &Path,
+        records: &[Record],
+        shared: &HashMap<PaymentId, Proven>,
+    ) -> Result<(), StoreError> {
+        let share = |record: &Record| match record {
+            Record { entry: Entry::Confirmed(id), proof: None } => Some(*id),
+            _ => None,
+        };
+        let mut payloads = Vec::with_capacity(records.len());
+        for alike in records.chunk_by(|one, other| share(one).is_some() == share(other).is_some()) {
+            let receipts: Vec<_> = alike.iter().filter_map(share).map(|id| shared[&id].clone()).collect();
+            if receipts.is_empty() {
+                let files =
+                    alike.iter().map(|record| record.proof.as_ref().map(|it| it.encode(&self.network)));
+                payloads.extend(files.map(|file| Vec::from(file.unwrap_or_default())));
+            } else {
+                payloads.extend(self.proofs.encode(log.next() + payloads.len() as u64, &receipts));
+            }
+        }
+        disk::write(log, records.iter().map(|record| wire::encode(&record.entry)).zip(payloads))?;
+        // The log may have begun a new file.
+        Ok(copy_check::set(&folder.join(FOLDER))?)
     }
+
+    /// Adds a checkpoint to the index. Its entries must be durable, and calls must not overlap.
+    pub fn file(&self, Checkpoint { snapshot, ended }: &Checkpoint) -> Result<(), Error> {
+        let row = |key: &[u8; 32], filed: &Filed| -> Row {
+            ([&key[..KEY_BYTES], &wire::encode(filed)].concat(), Vec::new())
+        };
+        let tables = [
+            vec![(vec![0], wire::encode(&(self.network.id(), self.account, snapshot)).into())],
+            ended.iter().map(|(id, _, filed)| row(&id.0, filed)).collect(),
+            ended.iter().filter_map(|(_, topic, filed)| Some(row(&topic.as_ref()?.0, filed))).collect(),
+        ];
+        self.index.add::<{ TABLES as usize }>(snapshot.entries, tables)
+    }
+
+    /// See [`LogIndex::finish_merges`].
+    pub fn finish_merges(&self) -> Result<(), Error> {
+        self.index.finish_merges()
+    }
+
+    /// The filed payments that are wanted, and perhaps others, in the form that [`Payer::handle_recalled`] takes.
+    pub fn recall(&self, wanted: Wanted) -> Result<(u64, Vec<OutgoingPayment>), Error> {
+        let (searched, mut found) = self.index.read(|view| {
+            let rows = match wanted {
+                Wanted::Payment(id) => vec![view.endings(BY_ID, &id.0[..KEY_BYTES])?],
+                Wanted::Topics(topics) => {
+                    // Neighbouring keys share the upper pages of the index.
+                    let mut topics = topics.to_vec();
+                    topics.sort_unstable();
+                    disk::search(&topics, |topic| view.endings(BY_TOPIC, &topic.0[..KEY_BYTES]))?
+                }
+            };
+            rows.iter().flatten().map(|row| decode(row)).collect::<Result<Vec<Filed>, _>>()
+        })?;
+        // In this order, each file of the log is visited once.
+        found.sort_unstable_by_key(|filed| filed.entry);
+        let complete = |Filed { entry, state, proof, is_adopted }| {
+            let payment = self.payment(entry)?.ok_or(Error::DamagedLog(entry))?;
+            Ok(OutgoingPayment { id: payment.id(&self.network), payment, state, entry, proof, is_adopted })
+        };
+        Ok((searched, found.into_iter().map(complete).collect::<Result<_, Error>>()?))
+    }
+
+    /// The payment that entry `number` added, if it added one.
+    pub fn payment(&self, number: u64) -> Result<Option<Payment>, StoreError> {
+        Ok(match self.entry(number)? {
+            Entry::Signed(payment) | Entry::Adopted(payment) | Entry::Inherited(payment, _) => Some(*payment),
+            _ => None,
+        })
+    }
+
+    /// The saved proof of a payment that has ended, verified again.
+    pub fn fate(&self, outgoing: &OutgoingPayment) -> Result<Fate, Error> {
+        let number = outgoing.proof.ok_or(Error::Released(outgoing.id))?;
+        match self.proofs.stored(number)? {
+            Stored::Nothing => Err(Error::NoProof(outgoing.id)),
+            Stored::File(proof) => {
+                Fate::verify(&self.network, outgoing.id, proof).ok_or(Error::DamagedLog(number))
+            }
+            _ => Ok(Fate::Paid(self.proofs.proven(number, outgoing.payment)?.paid(&self.network))),
+        }
+    }
+
+    /// The votes of the release, or of the cancel's receipt, that was saved with entry `number`. The bank verifies them.
+    pub fn void_votes(&self, number: u64) -> Result<Vec<VoidVotes>, StoreError> {
+        match self.proofs.stored(number)? {
+            Stored::File(ProofFile::Receipt(receipt)) => Ok(vec![VoidVotes::of_cancel(receipt.0)]),
+            Stored::File(ProofFile::Release(release)) => Ok(release.voids),
+            _ => Err(StoreError::Corrupt { number }),
+        }
+    }
+
+    fn entry(&self, number: u64) -> Result<Entry, StoreError> {
+        match self.log.head(number) {
+            // A wallet prunes nothing, so it has lost a file.
+            Err(StoreError::Pruned { .. }) => Err(StoreError::Corrupt { number }),
+            head => wire::decode(&head?).map_err(|_| StoreError::Corrupt { number }),
+        }
+    }
+
+    fn replay(&self, payer: &mut Payer) -> Result<(), Error> {
+        let mut filed = payer.entries();
+        for number in filed..self.log.next() {
+            let entry = self.entry(number)?;
+            // Ids depend on the network, so this must be settled before the first payment is taken.
+            if let Entry::Allowed(first) = &entry
+                && payer.allowance().is_none()
+                && !first.signature_check(&self.network, &self.account).is_ok_and(|check| check.holds())
+            {
+                return Err(Error::WrongNetwork);
+            }
+            payer.replay(&entry).map_err(|InvalidEntry| StoreError::Corrupt { number })?;
+            // Only a log that has lost its index has this many.
+            if payer.entries() - filed >= 4 * MAX_UNFILED {
+                let checkpoint = payer.checkpoint();
+                self.file(&checkpoint)?;
+                payer.handle_filed(&checkpoint);
+                filed = payer.entries();
+            }
+        }
+        Ok(())
+    }
+}
+
+fn decode<T: serde::de::DeserializeOwned>(row: &[u8]) -> Result<T, TablesError> {
+    wire::decode(row).map_err(|error| TablesError::Damaged(format!("a row does not decode: {error}")))
 }

@@ -199,7 +199,7 @@ async fn a_restored_wallet_remembers_a_bill_however_many_payments_and_floors_cam
     }
     assert_eq!(world.paid.lock().len(), 1200);
     let wallet = world.open(&only_the_key).await.unwrap();
-    for outgoing in wallet.payments().iter().step_by(100) {
+    for outgoing in wallet.payments().unwrap().iter().step_by(100) {
         wallet.receipt_within(outgoing.id, PATIENCE).await.unwrap();
     }
 }
@@ -220,7 +220,7 @@ async fn no_bill_passes_the_first_payment_of_a_wallet_that_has_gone_back_in_time
             matches!(refusal, Error::Declined(Declined::Waiting(Wait::Payment(id))) if id == tea),
             "{refusal}"
         );
-        assert_eq!(wallet.payments().len(), 1);
+        assert_eq!(wallet.payments().unwrap().len(), 1);
         drop(wallet);
         wallet = world.open_with(folder.path(), Duration::from_millis(200)).await.unwrap();
     }

@@ -1,5 +1,6 @@
 //! Couriers, wallets and tills on real sockets, against servers that lie or refuse.
 
+mod ageing;
 mod amendments;
 mod disks;
 mod forwarding;
@@ -49,6 +50,12 @@ fn receipts(sample: &Sample, payment: Payment, votes: u16) -> FromGateway {
 }
 
 async fn gateway(mut answer: impl FnMut(Payment) -> FromGateway + Send + 'static) -> Route {
+    gateway_by_frame(move |payments| payments.into_iter().map(&mut answer).collect()).await
+}
+
+async fn gateway_by_frame(
+    mut answer: impl FnMut(Vec<Payment>) -> Vec<FromGateway> + Send + 'static,
+) -> Route {
     let key = SecretKey::generate();
     let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key, MAX_FRAME_BYTES).await.unwrap();
     let address = listener.local_addr().to_string();
@@ -57,8 +64,8 @@ async fn gateway(mut answer: impl FnMut(Payment) -> FromGateway + Send + 'static
         loop {
             let (mut receiver, mut sender) = listener.accept().await.split();
             while let Ok(ToGateway::Submit(_, payments)) = receiver.next().await {
-                for payment in payments {
-                    _ = sender.feed(&wire::encode(&answer(payment))).await;
+                for answer in answer(payments) {
+                    _ = sender.feed(&wire::encode(&answer)).await;
                 }
                 _ = sender.flush().await;
             }
@@ -232,7 +239,7 @@ async fn a_damaged_wallet_does_not_have_its_owner_delete_the_key() {
 }
 
 #[tokio::test]
-async fn a_till_that_has_lost_its_ids_does_not_take_its_payments_again() {
+async fn a_till_that_has_lost_its_takings_does_not_take_its_payments_again() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let mut file = sample.network.file().clone();
     file.archives.push(archive(&sample, &[(sample.payment(0, 1, 0, 1), QUORUM)]).await);
@@ -242,10 +249,10 @@ async fn a_till_that_has_lost_its_ids_does_not_take_its_payments_again() {
     till.close().await;
 
     let store = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
-    let manifest = std::fs::read_dir(store.join("takings/index")).unwrap().next().unwrap().unwrap();
-    std::fs::remove_file(manifest.path()).unwrap();
+    let mut files = std::fs::read_dir(store.join("takings/log")).unwrap().map(|file| file.unwrap().path());
+    std::fs::remove_file(files.find(|file| file.extension().is_some_and(|it| it == "log")).unwrap()).unwrap();
     let refusal = Till::open(&folder, network, sample.account(1), 1).err().unwrap();
-    assert!(matches!(&refusal, Error::DamagedTill(_, how) if how.contains("manifest is gone")), "{refusal}");
+    assert!(matches!(&refusal, Error::DamagedTill(_, how) if how.contains("has lost takings")), "{refusal}");
 }
 
 #[tokio::test]
@@ -269,7 +276,7 @@ async fn a_wallet_fills_the_holes_it_is_told_of_and_outlasts_a_false_overlap() {
     for _ in 0..2 {
         timeout(PATIENCE, wallet.pay(sample.account(1), Amount(5), Reference::EMPTY)).await.unwrap().unwrap();
     }
-    assert_eq!(wallet.payments().len(), 2);
+    assert_eq!(wallet.payments().unwrap().len(), 2);
 }
 
 #[tokio::test]

@@ -31,7 +31,7 @@ async fn a_suspended_banks_customer_signs_a_refund_only_within_its_bank() {
     let wallet = shop(&sample, folder.path(), file).await;
     let [far, near] = [1, neighbour].map(|payer| paid(&sample, sample.terms(payer, 0, 0, 5), payer));
     assert!(matches!(wallet.begin_refund(&far, Refund::default()).await, Err(Error::BankRefused(_))));
-    assert_eq!(wallet.payments(), []);
+    assert_eq!(wallet.payments().unwrap(), []);
     wallet.begin_refund(&near, Refund::default()).await.unwrap();
 }
 
@@ -63,11 +63,11 @@ async fn a_till_pays_back_to_another_bank_only_once_its_own_is_resumed() {
     // One attempt asks twice at most.
     tokio::select! {
         () = till.paid_back() => panic!("it has signed what the validators refuse"),
-        () = async { for _ in 0..3 { asked.recv().await; } } => assert_eq!(wallet.payments(), []),
+        () = async { for _ in 0..3 { asked.recv().await; } } => assert_eq!(wallet.payments().unwrap(), []),
     }
     *newest.lock() = amendment(2, false);
     timeout(PATIENCE, till.paid_back()).await.unwrap();
-    assert_eq!(wallet.payments().len(), 1);
+    assert_eq!(wallet.payments().unwrap().len(), 1);
 }
 
 #[tokio::test]
@@ -115,7 +115,7 @@ async fn pays_back_to_another_bank(routes: Router) {
     let wrong = paid(&sample, Terms { reference, ..sample.terms(1, 0, 0, 1) }, 1);
     till.accept(&ProofFile::Receipt(wrong.receipt).encode(&sample.network)).await.unwrap();
     timeout(PATIENCE, till.paid_back()).await.unwrap();
-    assert_eq!(wallet.payments().len(), 1);
+    assert_eq!(wallet.payments().unwrap().len(), 1);
 }
 
 /// Its log has a cancel of its whole allowance, which the bank gives back only at its third answer.

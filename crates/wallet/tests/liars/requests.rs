@@ -158,7 +158,8 @@ impl Shop {
 
     /// These archives are up, and have these payments and all that the wallet has paid back.
     fn show(&self, archives: std::ops::Range<usize>, payments: &[&Paid]) {
-        let own = self.wallet.payments().into_iter().map(|it| receipt(&self.sample, it.payment, QUORUM));
+        let own =
+            self.wallet.payments().unwrap().into_iter().map(|it| receipt(&self.sample, it.payment, QUORUM));
         let receipts = Vec::from_iter(payments.iter().map(|it| it.receipt.clone()).chain(own));
         for archive in &self.archives[archives] {
             *archive.lock() = Shown { is_up: true, receipts: receipts.clone(), ..Shown::default() };
@@ -169,7 +170,8 @@ impl Shop {
     fn assert_paid_back(&self, payments: &[&Paid]) {
         let original =
             |terms: Terms| (PayBack::from_reference(&terms.reference).unwrap().original, terms.amount);
-        let mut made = Vec::from_iter(self.wallet.payments().iter().map(|it| original(it.payment.terms)));
+        let mut made =
+            Vec::from_iter(self.wallet.payments().unwrap().iter().map(|it| original(it.payment.terms)));
         let mut wanted = Vec::from_iter(
             payments.iter().map(|it| (it.confirmation.id(), it.receipt.payment().terms.amount)),
         );
@@ -382,7 +384,13 @@ async fn of_two_right_payments_one_stays_though_a_snapshot_hears_them_in_the_oth
         assert_eq!(till.next().await.unwrap().returned, None);
     }
     // Pay-backs are tried in order, so by then the sale's has been.
-    while !shop.wallet.payments().iter().any(|it| it.payment.terms.amount < PRICE && it.state.is_settled()) {
+    while !shop
+        .wallet
+        .payments()
+        .unwrap()
+        .iter()
+        .any(|it| it.payment.terms.amount < PRICE && it.state.is_settled())
+    {
         tokio::time::sleep(tallyline_wallet::POLL).await;
     }
     shop.show(0..3, &[]);
@@ -408,16 +416,18 @@ async fn a_payment_that_was_saved_pays_its_request_however_late_that_is_asked_an
 async fn a_till_that_cannot_write_an_order_takes_no_payment_for_it_and_stops() {
     let shop = Shop::new().await;
     let (mut till, request) = (shop.till(), shop.open(Duration::ZERO).await);
-    let orders = files(shop.folder.path()).into_iter().find(|it| it.ends_with(hex::encode("tea"))).unwrap();
-    let (orders, away) = (orders.parent().unwrap(), shop.folder.path().join("away"));
-    std::fs::rename(orders, &away).and_then(|()| std::fs::write(orders, "")).unwrap();
+    let orders = files(shop.folder.path()).into_iter().find(|it| it.ends_with("orders.sqlite")).unwrap();
+    let orders = rusqlite::Connection::open(orders).unwrap();
+    orders
+        .execute_batch("CREATE TRIGGER fails BEFORE UPDATE ON orders BEGIN SELECT RAISE(ABORT, 'no'); END")
+        .unwrap();
     // The second time, the till has stopped already.
     for _ in 0..2 {
         let file = shop.file(&shop.pay(1, &request, right));
         assert!(timeout(PATIENCE, till.accept(&file)).await.unwrap().is_err());
     }
     assert!(matches!(till.next().await, Err(Error::TillStopped)));
-    std::fs::remove_file(orders).and_then(|()| std::fs::rename(&away, orders)).unwrap();
+    orders.execute_batch("DROP TRIGGER fails").unwrap();
     assert_eq!(shop.state(&request).await, RequestState::Open);
 }
 

@@ -11,7 +11,7 @@ use common::CommonArgs;
 use serde_json::json;
 use tallyline_protocol::{BankIndex, PaymentId, ProofFile, SecretKey, Terms};
 use tallyline_service::write_atomic;
-use tallyline_wallet::{Declined, Error, Fate, Mark, Wallet, WalletOptions};
+use tallyline_wallet::{Error, Fate, Mark, Wallet, WalletOptions};
 
 use super::pay::explain;
 use crate::exit::Usage;
@@ -34,8 +34,11 @@ pub enum Args {
         #[command(flatten)]
         common: CommonArgs,
         /// The bank's index in the network file
-        #[arg(long)]
-        bank: u16,
+        #[arg(long, required_unless_present = "account")]
+        bank: Option<u16>,
+        /// An existing account whose key is lost or stolen. It keeps its address, and its bank installs the new key
+        #[arg(long, value_name = "ADDRESS", conflicts_with = "bank")]
+        account: Option<String>,
     },
     /// Show the account and what it can spend
     Balance(CommonArgs),
@@ -115,11 +118,14 @@ pub struct SendArgs {
 
 pub async fn run(args: Args) -> Result<()> {
     match args {
-        Args::Create { common, bank } => create(&common, BankIndex(bank)),
+        Args::Create { common, account: Some(account), .. } => create_for(&common, &account),
+        Args::Create { common, bank, .. } => {
+            create(&common, BankIndex(bank.expect("clap requires one or the other")))
+        }
         Args::Balance(common) => balance(&common, &common.look().await?).await,
         Args::List(common) => {
             let wallet = common.look().await?;
-            wallet.payments().iter().for_each(|outgoing| common.show(&wallet, outgoing));
+            wallet.payments()?.iter().for_each(|outgoing| common.show(&wallet, outgoing));
             warn_if_behind(&wallet);
             Ok(())
         }
@@ -169,6 +175,17 @@ fn create(common: &CommonArgs, bank: BankIndex) -> Result<()> {
     Ok(())
 }
 
+fn create_for(common: &CommonArgs, account: &str) -> Result<()> {
+    let (account, secret) = (common.location.account(account)?, SecretKey::generate());
+    Wallet::create_for(common.location.folder(), account, &secret)?;
+    let key = secret.public();
+    common.print(
+        json!({"account": account, "key": key}),
+        format!("{key}\nAsk the bank to make this the key of {account}."),
+    );
+    Ok(())
+}
+
 async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
     let (account, balance) = (wallet.account().to_string(), wallet.refresh().await?);
     let money = |amount| wallet.network().currency().format(amount);
@@ -195,6 +212,11 @@ async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
             "This may be too high: too few archives answered, so it may lack what another device has paid, or this one since a backup."
         );
     }
+    if wallet.refusal_by_bank().is_some() {
+        bail!(
+            "the bank lets another key spend from {account}: it has replaced this wallet's key, or has yet to install it"
+        );
+    }
     let mut json = json!(balance);
     json["account"] = json!(account);
     common.print(json, text);
@@ -203,8 +225,7 @@ async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
 
 async fn proof(common: &CommonArgs, id: PaymentId, file: &std::path::Path, release: bool) -> Result<()> {
     let wallet = common.look().await?;
-    let outgoing =
-        wallet.payment(id).ok_or(Declined::Unknown(id)).inspect_err(|_| warn_if_behind(&wallet))?;
+    let outgoing = wallet.payment(id).inspect_err(|_| warn_if_behind(&wallet))?;
     if outgoing.state.is_open() {
         bail!("payment {id} has no proof yet: it is {}", outgoing.state);
     }
@@ -246,7 +267,7 @@ fn warn_if_behind(wallet: &Wallet) {
 }
 
 fn unsettled(wallet: &Wallet) -> Vec<PaymentId> {
-    wallet.payments().iter().filter(|outgoing| outgoing.state.is_open()).map(|outgoing| outgoing.id).collect()
+    wallet.open_payments().iter().map(|outgoing| outgoing.id).collect()
 }
 
 impl SendArgs {
@@ -260,13 +281,13 @@ impl SendArgs {
         let (started, mut outcome) = (Instant::now(), Ok(()));
         for id in ids {
             let patience = self.sending.patience().saturating_sub(started.elapsed());
-            if wallet.payment(id).is_some_and(|outgoing| !outgoing.state.is_settled()) {
+            if wallet.payment(id)?.state.is_open() {
                 match wallet.fate_within(id, patience).await {
                     Ok(_) | Err(Error::Released(_)) => {}
                     Err(error) => outcome = outcome.and(Err(explain(wallet.network(), error))),
                 }
             }
-            wallet.payment(id).inspect(|outgoing| self.common.show(wallet, outgoing));
+            self.common.show(wallet, &wallet.payment(id)?);
         }
         outcome
     }

@@ -1,16 +1,24 @@
 //! What a payer knows of its account's line. Only entries change it, so a payer that replays its log knows what it knew.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod filing;
 
+use std::collections::BTreeSet;
+
+pub use filing::{Checkpoint, Filed, Snapshot};
+use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Allowance, Amount, Network, Offset, PayBack, Payment, PaymentId, Range, RangeSet, Reference,
-    Terms,
+    Account, Allowance, Amount, Network, Offset, PayBack, Payment, PaymentId, Range, RangeSet, Terms,
 };
 
-use crate::{Balance, Entry, OutgoingPayment, PaymentState};
+use crate::{Balance, Entry, OutgoingPayment, PaymentState, Topic};
 
-/// A payee, and the appearance of a reference that is not empty.
-pub(crate) type BillKey = (Account, Vec<u8>);
+#[derive(Clone, Debug)]
+struct Held {
+    outgoing: OutgoingPayment,
+    topic: Option<Topic>,
+    /// Whether the shell can give it back, so that it may be forgotten.
+    is_filed: bool,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Line {
@@ -31,14 +39,12 @@ pub(crate) struct Line {
     pub called_off: BTreeSet<PaymentId>,
     /// The cancels and dead payments that have a point which is not settled, by where they end.
     void: BTreeSet<(Offset, PaymentId)>,
-    payments: BTreeMap<PaymentId, Box<OutgoingPayment>>,
-    /// The payments for each bill that are not dead. None is forgotten, so a bill's age does not matter.
-    bills: BTreeMap<BillKey, Vec<PaymentId>>,
+    payments: HashMap<PaymentId, Box<Held>>,
+    /// Those of them that are not dead, oldest first.
+    topics: HashMap<Topic, Vec<PaymentId>>,
+    /// The sum of the confirmed [inherited](Entry::Inherited) payments to others.
+    pub inherited: u128,
     pub entries: u64,
-}
-
-pub(crate) fn bill_key(payee: Account, reference: &Reference) -> Option<BillKey> {
-    (!reference.as_bytes().is_empty()).then(|| (payee, reference.appearance()))
 }
 
 pub(crate) fn covers(points: &RangeSet, range: Range) -> bool {
@@ -65,11 +71,11 @@ impl Line {
     }
 
     pub fn get(&self, id: PaymentId) -> Option<&OutgoingPayment> {
-        self.payments.get(&id).map(Box::as_ref)
+        self.payments.get(&id).map(|it| &it.outgoing)
     }
 
     pub fn payment(&self, id: PaymentId) -> &Payment {
-        &self.payments[&id].payment
+        &self.payments[&id].outgoing.payment
     }
 
     /// Whether `id` is in [`Self::open`].
@@ -78,28 +84,27 @@ impl Line {
     }
 
     pub fn payments(&self) -> impl Iterator<Item = &OutgoingPayment> {
-        self.payments.values().map(Box::as_ref)
+        self.payments.values().map(|it| &it.outgoing)
     }
 
     pub fn open_cancels(&self) -> impl Iterator<Item = &OutgoingPayment> {
-        self.void.iter().map(|(_, id)| &*self.payments[id]).filter(|it| it.state.is_open())
+        self.void.iter().map(|(_, id)| &self.payments[id].outgoing).filter(|it| it.state.is_open())
     }
 
-    /// The payments to `payee` that are not dead, and whose reference is this one or looks like it.
-    pub fn alive(&self, payee: Account, reference: &Reference) -> Vec<&OutgoingPayment> {
-        let ids = bill_key(payee, reference).and_then(|key| self.bills.get(&key));
-        ids.into_iter().flatten().map(|id| &*self.payments[id]).collect()
+    /// The payments of a topic that are not dead.
+    pub fn alive(&self, topic: Option<Topic>) -> impl Iterator<Item = &OutgoingPayment> {
+        let ids = topic.and_then(|topic| self.topics.get(&topic));
+        ids.into_iter().flatten().map(|id| &self.payments[id].outgoing)
     }
 
     /// The pay-backs of a payment by `payer` that are not dead, in the order of their numbers.
     pub fn pay_backs(&self, payer: Account, original: PaymentId) -> Vec<(u16, &OutgoingPayment)> {
-        let key = |number| (payer, PayBack { original, number }.reference().appearance());
-        let alive = self.bills.range(key(0)..=key(u16::MAX)).flat_map(|(_, ids)| ids);
-        let numbered = |id| {
-            let outgoing: &OutgoingPayment = &self.payments[id];
-            Some((PayBack::from_reference(&outgoing.payment.terms.reference)?.number, outgoing))
-        };
-        alive.filter_map(numbered).collect()
+        let alive = self.alive(Some(Topic::pay_backs(payer, original)));
+        let mut numbered: Vec<_> = alive
+            .filter_map(|it| Some((PayBack::from_reference(&it.payment.terms.reference)?.number, it)))
+            .collect();
+        numbered.sort_by_key(|&(number, _)| number);
+        numbered
     }
 
     /// The unsettled points of these ranges, cut at the edges of the void payments. A validator takes a cancel only if all its
@@ -131,7 +136,7 @@ impl Line {
 
     /// Whether `entry` can follow those so far.
     pub fn fits(&self, network: &Network, account: Account, entry: &Entry) -> bool {
-        let open = |id| self.get(id).filter(|it| it.state.is_open());
+        let open = |id| self.get(id).filter(|it| it.state.is_open() && !it.is_inherited());
         match entry {
             Entry::Behind(_) | Entry::Allowed(_) | Entry::Released(_) | Entry::Top(_) => true,
             Entry::Signed(payment) | Entry::Adopted(payment) => {
@@ -140,6 +145,10 @@ impl Line {
                 (terms.payer == account && end.is_some_and(|end| end <= terms.ceiling().0))
                     && !covers(&self.settled, terms.range())
                     && !self.payments.contains_key(&payment.id(network))
+            }
+            Entry::Inherited(payment, state) => {
+                (payment.terms.payer == account && payment.terms.check_current().is_err())
+                    && self.get(payment.id(network)).is_none_or(|it| it.state.is_open() && state.is_settled())
             }
             Entry::Skipped(point) => self.known() < *point && *point <= self.floor(),
             Entry::CalledOff(id) => self.is_awaited(*id),
@@ -155,6 +164,7 @@ impl Line {
             Entry::Allowed(allowance) => self.allowance = Some(**allowance),
             Entry::Signed(payment) => self.add(payment.id(network), **payment, false),
             Entry::Adopted(payment) => self.add(payment.id(network), **payment, true),
+            Entry::Inherited(payment, state) => self.inherit(payment.id(network), **payment, *state),
             Entry::CalledOff(id) => _ = self.called_off.insert(*id),
             Entry::Confirmed(id) => {
                 let terms = self.end(*id, PaymentState::Confirmed, &mut ended);
@@ -162,10 +172,6 @@ impl Line {
             }
             Entry::Dead(id) => {
                 let terms = self.end(*id, PaymentState::Dead, &mut ended);
-                let key = bill_key(terms.payee, &terms.reference);
-                if let Some(alive) = key.and_then(|key| self.bills.get_mut(&key)) {
-                    alive.retain(|other| other != id);
-                }
                 if !covers(&self.settled, terms.range()) {
                     self.void.insert((terms.range().end, *id));
                 }
@@ -185,35 +191,68 @@ impl Line {
     }
 
     fn add(&mut self, id: PaymentId, payment @ Payment { terms, .. }: Payment, is_adopted: bool) {
-        let outgoing = OutgoingPayment {
-            id,
-            payment,
-            state: PaymentState::Pending,
-            entry: self.entries,
-            proof: None,
-            is_adopted,
-        };
-        self.payments.insert(id, Box::new(outgoing));
+        let state = PaymentState::Pending;
+        self.hold(
+            OutgoingPayment { id, payment, state, entry: self.entries, proof: None, is_adopted },
+            false,
+        );
         if terms.is_self_payment() {
             // A bill on its range would race it.
             self.top = self.top.max(terms.range().end);
             self.void.insert((terms.range().end, id));
         } else {
             self.open.insert((terms.offset, id));
-            if let Some(key) = bill_key(terms.payee, &terms.reference) {
-                self.bills.entry(key).or_default().push(id);
-            }
+        }
+    }
+
+    fn inherit(&mut self, id: PaymentId, payment: Payment, state: PaymentState) {
+        let proof = matches!(state, PaymentState::Confirmed | PaymentState::Dead).then_some(self.entries);
+        self.let_go(id);
+        self.hold(
+            OutgoingPayment { id, payment, state, entry: self.entries, proof, is_adopted: true },
+            false,
+        );
+        if state == PaymentState::Confirmed && !payment.terms.is_self_payment() {
+            self.inherited += u128::from(payment.terms.amount.0);
+        }
+    }
+
+    fn hold(&mut self, outgoing: OutgoingPayment, is_filed: bool) {
+        let Terms { payee, reference, .. } = &outgoing.payment.terms;
+        let topic = Topic::of(*payee, reference)
+            .filter(|_| outgoing.state != PaymentState::Dead && !outgoing.payment.terms.is_self_payment());
+        if let Some(topic) = topic {
+            let alive = self.topics.entry(topic).or_default();
+            let place = alive.partition_point(|id| self.payments[id].outgoing.entry < outgoing.entry);
+            alive.insert(place, outgoing.id);
+        }
+        self.payments.insert(outgoing.id, Box::new(Held { outgoing, topic, is_filed }));
+    }
+
+    fn let_go(&mut self, id: PaymentId) {
+        let topic = self.payments.remove(&id).and_then(|held| held.topic);
+        self.leave(topic, id);
+    }
+
+    fn leave(&mut self, topic: Option<Topic>, id: PaymentId) {
+        let Some((topic, alive)) = topic.and_then(|it| Some((it, self.topics.get_mut(&it)?))) else { return };
+        alive.retain(|&other| other != id);
+        if alive.is_empty() {
+            self.topics.remove(&topic);
         }
     }
 
     fn end(&mut self, id: PaymentId, state: PaymentState, ended: &mut Vec<PaymentId>) -> Terms {
-        let outgoing = self.payments.get_mut(&id).expect("only known payments end");
-        assert!(outgoing.state.is_open(), "a payment ends once");
-        (outgoing.state, outgoing.proof) = (state, Some(self.entries));
-        self.open.remove(&(outgoing.payment.terms.offset, id));
+        let held = self.payments.get_mut(&id).expect("only known payments end");
+        assert!(held.outgoing.state.is_open(), "a payment ends once");
+        (held.outgoing.state, held.outgoing.proof) = (state, Some(self.entries));
+        let (terms, left) =
+            (held.outgoing.payment.terms, held.topic.take_if(|_| state == PaymentState::Dead));
+        self.leave(left, id);
+        self.open.remove(&(terms.offset, id));
         self.called_off.remove(&id);
         ended.push(id);
-        outgoing.payment.terms
+        terms
     }
 
     /// A cancel needs no proof of its own, and ends once all its range is settled.
@@ -230,7 +269,8 @@ impl Line {
             let is_inside = |&&(_, id): &&(Offset, PaymentId)| self.payment(id).terms.offset >= whole.start;
             for key @ (_, id) in near.filter(is_inside).copied().collect::<Vec<_>>() {
                 self.void.remove(&key);
-                if let Some(cancel) = self.payments.get_mut(&id).filter(|it| it.state.is_open()) {
+                let held = self.payments.get_mut(&id).map(|it| &mut it.outgoing);
+                if let Some(cancel) = held.filter(|it| it.state.is_open()) {
                     let has_won = covers(&self.released, cancel.payment.terms.range());
                     cancel.state = if has_won { PaymentState::Released } else { PaymentState::Dead };
                     ended.push(id);

@@ -1,0 +1,45 @@
+//! What ties payments together when a task is judged.
+
+use sha2::{Digest, Sha256};
+use tallyline_protocol::{Account, Network, PayBack, PaymentId, Reference};
+
+use crate::Task;
+
+/// One bill, or all the pay-backs of one payment. References that look alike name the same bill.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Topic(pub [u8; 32]);
+
+impl Topic {
+    /// The topic of a payment. One with no reference has none.
+    pub fn of(payee: Account, reference: &Reference) -> Option<Self> {
+        match PayBack::from_reference(reference) {
+            Some(pay_back) => Some(Self::pay_backs(payee, pay_back.original)),
+            None if reference.as_bytes().is_empty() => None,
+            None => Some(Self::hash(payee, 0, &reference.appearance())),
+        }
+    }
+
+    /// The topic of the pay-backs of a payment by `payer`.
+    pub fn pay_backs(payer: Account, original: PaymentId) -> Self {
+        Self::hash(payer, 1, &original.0)
+    }
+
+    fn hash(payee: Account, kind: u8, name: &[u8]) -> Self {
+        let account = Sha256::new().chain_update(payee.bank.0.to_be_bytes()).chain_update(payee.key.0);
+        Self(account.chain_update([kind]).chain_update(name).finalize().into())
+    }
+}
+
+impl Task {
+    /// The topics whose payments it is judged by. The first is that of its own payment.
+    pub fn topics(&self, network: &Network) -> Vec<Topic> {
+        match self {
+            Self::Pay(bill) => Topic::of(bill.payee, &bill.reference).into_iter().collect(),
+            Self::PayBack(pay_back) => {
+                let originals = [&pay_back.original].into_iter().chain(&pay_back.while_kept);
+                originals.map(|terms| Topic::pay_backs(terms.payer, terms.id(network))).collect()
+            }
+            Self::Look | Self::Reclaim | Self::Restore => Vec::new(),
+        }
+    }
+}

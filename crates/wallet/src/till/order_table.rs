@@ -1,0 +1,191 @@
+//! A till's orders, in an SQLite database, so that any process can open a request or ask how it stands.
+//!
+//! SQLite has no checksums, so each row has one of its own.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior};
+use tallyline_protocol::wire;
+use tallyline_store::{DataFolder, create_folder_durably};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+
+use super::order::Order;
+use super::order_files::{at, checked, with_checksum};
+use crate::Error;
+
+const FOLDER: &str = "orders";
+const FILE: &str = "orders/orders.sqlite";
+/// How long a write waits for another process's.
+const BUSY: Duration = Duration::from_secs(60);
+
+/// Changes an order, or fails and leaves it as it was.
+pub(super) trait Change: FnOnce(&mut Order) -> Result<(), Error> {}
+impl<F: FnOnce(&mut Order) -> Result<(), Error>> Change for F {}
+
+type Waiting = ((String, Box<dyn Change + Send>), oneshot::Sender<Result<Order, Error>>);
+
+pub(crate) struct OrderTable {
+    home: PathBuf,
+    /// Made at first use.
+    connections: OnceLock<Connections>,
+    /// The changes that wait for the next transaction. It is present while some thread is committing them.
+    waiting: Mutex<Option<Vec<Waiting>>>,
+}
+
+/// There are two, so that no read waits for a sync.
+struct Connections {
+    reader: Mutex<Connection>,
+    writer: Mutex<Connection>,
+}
+
+impl OrderTable {
+    /// The orders of the till whose own folder is `home`.
+    pub fn new(home: PathBuf) -> Self {
+        Self { home, connections: OnceLock::new(), waiting: Mutex::default() }
+    }
+
+    /// The order with this stem, which is empty if the till knows nothing of it.
+    pub async fn read(self: &Arc<Self>, stem: &str) -> Result<Order, Error> {
+        if self.connections.get().is_none() {
+            if !self.home.join(FILE).exists() {
+                return Ok(Order::default());
+            }
+            let table = self.clone();
+            spawn_blocking(move || table.connect().map(drop)).await.map_err(|_| Error::TillStopped)??;
+        }
+        self.select(&self.connect()?.reader.lock(), stem)
+    }
+
+    /// Changes an order, and returns it once that is durable. The changes that arrive during one sync share the next.
+    pub(super) async fn update(
+        self: &Arc<Self>,
+        stem: &str,
+        change: impl Change + Send + 'static,
+    ) -> Result<Order, Error> {
+        let (reply, answer) = oneshot::channel();
+        let start = || {
+            let table = self.clone();
+            spawn_blocking(move || table.commit_what_waits());
+            Vec::new()
+        };
+        self.waiting.lock().get_or_insert_with(start).push(((stem.to_owned(), Box::new(change)), reply));
+        answer.await.unwrap_or(Err(Error::TillStopped))
+    }
+
+    /// Changes these orders in one durable transaction, and returns each. It blocks.
+    pub fn update_all(
+        &self,
+        changes: impl IntoIterator<Item = (impl AsRef<str>, impl FnOnce(&mut Order) -> Result<(), Error>)>,
+    ) -> Result<Vec<Result<Order, Error>>, Error> {
+        let (mut writer, failed) = (self.connect()?.writer.lock(), |error| self.explain(error));
+        let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate).map_err(failed)?;
+        let upsert = "INSERT INTO orders VALUES (?1, ?2) ON CONFLICT (stem) DO UPDATE SET body = ?2";
+        let (mut upsert, mut orders) = (transaction.prepare_cached(upsert).map_err(failed)?, Vec::new());
+        for (stem, change) in changes {
+            let changed = self.select(&transaction, stem.as_ref()).and_then(|saved| {
+                let mut order = saved.clone();
+                change(&mut order).map(|()| (order != saved, order))
+            });
+            if let Ok((true, order)) = &changed {
+                upsert.execute((stem.as_ref(), with_checksum(&wire::encode(order)))).map_err(failed)?;
+            }
+            orders.push(changed.map(|(_, order)| order));
+        }
+        drop(upsert);
+        transaction.commit().map(|()| orders).map_err(failed)
+    }
+
+    /// Keeps out every other process that asks for the same. It makes the till's folder if need be.
+    pub fn lock(&self) -> Result<File, Error> {
+        DataFolder::Till.claim(&self.home).map_err(Error::Folder)?;
+        let folder = self.home.join(FOLDER);
+        let lock = || {
+            create_folder_durably(&folder)?;
+            let folder = File::open(&folder)?;
+            folder.lock().map(|()| folder)
+        };
+        lock().map_err(at(&folder))
+    }
+
+    fn commit_what_waits(&self) {
+        loop {
+            let mut waiting = self.waiting.lock();
+            let Some(all) = waiting.take().filter(|all| !all.is_empty()) else { return };
+            *waiting = Some(Vec::new());
+            drop(waiting);
+            let (changes, replies): (Vec<_>, Vec<_>) = all.into_iter().unzip();
+            match self.update_all(changes) {
+                Ok(orders) => {
+                    replies.into_iter().zip(orders).for_each(|(reply, order)| _ = reply.send(order))
+                }
+                Err(error) => replies.into_iter().for_each(|reply| _ = reply.send(Err(copy(&error)))),
+            }
+        }
+    }
+
+    fn select(&self, connection: &Connection, stem: &str) -> Result<Order, Error> {
+        let select = connection.prepare_cached("SELECT body FROM orders WHERE stem = ?1");
+        let row =
+            select.and_then(|mut select| select.query_row([stem], |row| row.get::<_, Vec<u8>>(0)).optional());
+        let Some(body) = row.map_err(|error| self.explain(error))? else { return Ok(Order::default()) };
+        let order = checked(&body).and_then(|saved| wire::decode(saved).ok());
+        order.ok_or_else(|| self.damaged(format!("the order {stem:?} fails its checksum")))
+    }
+
+    fn connect(&self) -> Result<&Connections, Error> {
+        if let Some(connections) = self.connections.get() {
+            return Ok(connections);
+        }
+        // SQLite does not wait for another process that is making the database.
+        let (folder, path) = (self.lock()?, self.home.join(FILE));
+        if !path.exists() {
+            OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path).map_err(at(&path))?;
+        }
+        let connect = |setup: &str| {
+            let connection = Connection::open(&path)?;
+            connection.busy_timeout(BUSY)?;
+            connection.execute_batch(setup).map(|()| Mutex::new(connection))
+        };
+        // The checkpoint syncs what a process wrote that was killed before its own sync, since that is about to be shown.
+        let writer = connect(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -65536;
+             PRAGMA wal_autocheckpoint = 16384; PRAGMA wal_checkpoint;
+             CREATE TABLE IF NOT EXISTS orders (stem TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT",
+        );
+        let connections = writer.and_then(|writer| Ok(Connections { reader: connect("")?, writer }));
+        let connections = connections.map_err(|error| self.explain(error))?;
+        folder.sync_all().map_err(at(&path))?;
+        Ok(self.connections.get_or_init(|| connections))
+    }
+
+    fn explain(&self, error: rusqlite::Error) -> Error {
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => self.damaged(error.to_string()),
+            _ => at(&self.home.join(FILE))(io::Error::other(error)),
+        }
+    }
+
+    fn damaged(&self, how: String) -> Error {
+        let advice = format!(
+            "{how}; move this folder aside, and open each unfinished label again for the same amount"
+        );
+        at(&self.home.join(FOLDER))(io::Error::new(ErrorKind::InvalidData, advice))
+    }
+}
+
+/// A transaction's failure, for one of those who waited for it.
+fn copy(error: &Error) -> Error {
+    match error {
+        Error::File(path, cause) => {
+            Error::File(path.clone(), io::Error::new(cause.kind(), cause.to_string()))
+        }
+        other => Error::Folder(io::Error::other(other.to_string())),
+    }
+}
