@@ -112,6 +112,7 @@ pub async fn run(args: Args) -> Result<()> {
         RequestState::Expired if args.wait => {
             bail!("the request has expired; the till pays back what comes late for it, when it next runs")
         }
+        RequestState::GivenUp if args.wait => bail!("the sale was given up; use another label"),
         _ => Ok(()),
     }
 }
@@ -173,6 +174,7 @@ impl Screen<'_> {
                 Some(id),
                 format!("{reference:?} is paid: {amount}, and that is final.{remark}\n  id  {id}"),
             ),
+            RequestState::GivenUp => ("given_up", None, format!("{reference:?} was given up.")),
             RequestState::Expired => ("expired", None, format!("{reference:?} has expired unpaid.")),
         };
         let json = json!({

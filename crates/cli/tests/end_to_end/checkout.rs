@@ -46,11 +46,19 @@ impl Rig {
         eventually("the request is not open", || Some(ask()).filter(|it| it["state"] != "open"))
     }
 
-    /// As a snapshot of the whole disk, it keeps the very files in which the till wrote its requests.
+    /// As a snapshot of the whole disk, it keeps the very files that the wallet wrote.
     fn snapshot_bob(&self) {
         let linked =
             Command::new("cp").args(["-al", "wallets/bob", "backup"]).current_dir(self.devnet.dir()).status();
         assert!(linked.unwrap().success());
+        // The orders' database is changed in place, which a link would show.
+        let copied = Command::new("cp")
+            .args(["-a", "wallets/bob/till", "backup/copy"])
+            .current_dir(self.devnet.dir())
+            .status();
+        assert!(copied.unwrap().success());
+        let [till, copy] = ["backup/till", "backup/copy"].map(|name| self.devnet.dir().join(name));
+        fs::remove_dir_all(&till).and_then(|()| fs::rename(copy, till)).unwrap();
     }
 
     /// Returns all of a payment. The command gives the archives and the bank only a moment to hear of it.
@@ -389,10 +397,13 @@ fn a_restored_wallet_with_a_hole_in_its_line_pays_no_bill_twice_whatever_the_arc
     let pay = |rig: &Rig| {
         rig.run("pay --dir . --from bob --to alice --json --amount 100 --reference rent --timeout-s 2")
     };
-    assert!(pay(&rig).expect(1).stdout.contains("not_signed"));
+    // It signs on the liar's word, where the validators know better.
+    assert!(pay(&rig).expect(1).stdout.contains("timed_out"));
 
     rig.restart(Role::Archive, 1..2);
     assert_eq!(eventually("it knows", || Some(pay(&rig)).filter(|it| it.code == Some(0))).json()["id"], rent);
+    rig.assert_spendable("bob", START - 200);
+    rig.assert_spendable("alice", START + 200);
 }
 
 #[test]

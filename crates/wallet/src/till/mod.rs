@@ -19,30 +19,29 @@ mod requests;
 mod shared_wallet;
 pub(crate) mod store;
 mod stream;
+mod takings;
 mod terminal;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 pub use archives::Holdup;
 pub use events::Events;
 pub use inbox::Inbox;
-use judging::Judgement;
 pub use order::{Disposition, Order, RequestState, Returned};
 use pay_backs::{PayBackQueue, PayBacks};
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;
 use store::TillStore;
 use stream::Stream;
-use tallyline_protocol::{Account, Amount, Network};
+pub use takings::{Taking, Takings};
+use tallyline_protocol::{Account, Network};
 use tallyline_service::api::client;
 pub use terminal::Terminal;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::disk::{Stored, is_in_use};
 use crate::queue::{Owed, Source, WorkQueue};
@@ -50,36 +49,12 @@ use crate::{Error, Inquirer, Mark, Paid, Wallet};
 
 /// The note of how many takings owe their payers nothing.
 const PAID_BACK: &str = "paid-back";
-/// How many takings are judged at once, since each old one costs a question to the archives.
-const READ_AHEAD: u64 = 64;
-
-type Judging = AbortOnDropHandle<Result<(Paid, Judgement), Error>>;
-
-/// A payment received.
-#[derive(Clone, Debug)]
-pub struct Taking {
-    /// Its place in this till, from zero.
-    pub number: u64,
-    /// Save this with whatever the payment bought, and open the till at it: then each payment is acted on exactly once,
-    /// across crashes too, and an old copy of the till's folder is refused.
-    pub mark: Mark,
-    /// The payment and its verified receipt.
-    pub paid: Paid,
-    /// Whether it pays a request, or is to be paid back. If it is doubtful, [`Requests::disposition`] tells more later.
-    pub disposition: Disposition,
-    /// How much of it has gone back so far, or `None` if too few archives answered to tell.
-    pub returned: Option<Amount>,
-}
 
 /// Watches for payments to one account.
 pub struct Till {
     store: Arc<TillStore>,
     inbox: Inbox,
-    mark: Mark,
-    /// The takings from the mark on.
-    ahead: VecDeque<Judging>,
-    /// How many takings are durable. It closes if the recorder fails.
-    count: watch::Receiver<u64>,
+    takings: Takings,
     failure: oneshot::Receiver<Error>,
     /// Has the recorder look in the inbox, and say when it has saved what was there.
     look: mpsc::Sender<oneshot::Sender<()>>,
@@ -106,10 +81,9 @@ impl Till {
             return Err(Error::NoArchive);
         }
         let (home, store) = open_store(folder.as_ref(), &network, account)?;
-        let (store, from) = (Arc::new(store), from.into());
-        let fits = |own: &Mark| from.digest.is_none() || *own == from;
-        let requests = Requests::new(&folder, network.clone(), account);
-        let mark = store.mark(from.next)?.filter(fits).ok_or(Error::OtherTill(from))?;
+        let (store, requests) = (Arc::new(store), Requests::new(&folder, network.clone(), account));
+        let (counted, count) = watch::channel(store.count());
+        let takings = Takings::new(Arc::downgrade(&store), requests.clone(), count.clone(), from.into())?;
         let (reaching, reachable) = watch::channel(network.file().archives.len());
         let http = client::new().map_err(Error::Archive)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
@@ -132,7 +106,6 @@ impl Till {
             );
         }
         let inbox = Inbox::new(folder, network.clone(), account);
-        let (counted, count) = watch::channel(store.count());
         let ((failed, failure), (look, looks)) = (oneshot::channel(), mpsc::channel(1));
         let recorder = Recorder {
             store: Arc::downgrade(&store),
@@ -160,9 +133,7 @@ impl Till {
         Ok(Self {
             store,
             inbox,
-            mark,
-            ahead: VecDeque::new(),
-            count,
+            takings,
             failure,
             look,
             home,
@@ -184,7 +155,8 @@ impl Till {
         self.requests.use_wallet(open);
         let pay_backs =
             Arc::new(PayBacks { requests: self.requests.clone(), inquirer: self.inquirer.clone() });
-        let (note, count, takings) = (self.home.join(PAID_BACK), self.count.clone(), seal(&self.store));
+        let (note, count, takings) =
+            (self.home.join(PAID_BACK), self.takings.count.clone(), seal(&self.store));
         let (files, saved) = (self.requests.files.clone(), Arc::downgrade(&self.store));
         self.paying_back = Some(PayBackQueue::start(files, move |reopened| {
             let (takings, pay_backs, saved) = (takings.clone(), pay_backs.clone(), saved.clone());
@@ -215,23 +187,15 @@ impl Till {
 
     /// The next payment from someone else. Cancel-safe.
     pub async fn next(&mut self) -> Result<Taking, Error> {
-        let number = self.mark.next;
-        if self.count.wait_for(|&count| count > number).await.is_err() {
-            return Err(self.why_stopped());
+        match self.takings.next().await {
+            Err(Error::TillStopped) => Err(self.why_stopped()),
+            taking => taking,
         }
-        let end = (*self.count.borrow()).min(number + READ_AHEAD);
-        for later in number + self.ahead.len() as u64..end {
-            let (store, requests) = (Arc::downgrade(&self.store), self.requests.clone());
-            self.ahead.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-                let paid = held(&store)?.taking(later)?.paid(requests.inquirer.network());
-                requests.judge_for_delivery(&paid).await.map(|judgement| (paid, judgement))
-            })));
-        }
-        let judged = (&mut self.ahead[0]).await.unwrap_or(Err(Error::TillStopped));
-        let (paid, Judgement { disposition, returned, .. }) = judged.inspect_err(|_| self.ahead.clear())?;
-        self.ahead.pop_front();
-        self.mark = self.mark.after(paid.confirmation.id());
-        Ok(Taking { number, mark: self.mark, paid, disposition, returned })
+    }
+
+    /// Its takings, from which a caller can read at [other marks](Takings::after) too.
+    pub fn takings(&self) -> &Takings {
+        &self.takings
     }
 
     /// Takes a receipt that a payer hands over, as a proof file. It needs no archive to be up.
@@ -260,7 +224,7 @@ impl Till {
 
     /// Waits until the till can save no more, for a caller that does not read its takings.
     pub async fn failure(&mut self) -> Error {
-        while self.count.changed().await.is_ok() {}
+        while self.takings.count.changed().await.is_ok() {}
         self.why_stopped()
     }
 

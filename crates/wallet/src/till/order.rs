@@ -17,6 +17,8 @@ pub enum RequestState {
     Paid(PaymentId),
     /// A majority of the archives have signed that no payment for this request can be confirmed.
     Expired,
+    /// The merchant gave the sale up before the till knew of a payment. The till pays back any that comes.
+    GivenUp,
 }
 
 /// What a payment is to a till.
@@ -36,12 +38,14 @@ pub enum Disposition {
     Duplicate,
     /// Its request was for another amount.
     WrongAmount,
+    /// Its sale had been given up.
+    GivenUp,
 }
 
 impl Disposition {
     /// Whether the till pays such a payment back.
     pub fn is_paid_back(self) -> bool {
-        matches!(self, Self::Late | Self::Duplicate | Self::WrongAmount)
+        matches!(self, Self::Late | Self::Duplicate | Self::WrongAmount | Self::GivenUp)
     }
 }
 
@@ -87,6 +91,7 @@ pub struct Order {
     /// The right payments whose receipts the till has verified, in the order in which it did.
     payments: Vec<(PaymentId, Terms)>,
     returns: Vec<Returned>,
+    is_given_up: bool,
 }
 
 impl Order {
@@ -100,6 +105,11 @@ impl Order {
             self.requests.push(Opened { reference, amount, has_expired: false });
         }
         Ok(())
+    }
+
+    /// The merchant no longer wants the money. This does nothing to an order that is paid.
+    pub fn give_up(&mut self) {
+        self.is_given_up |= self.requests.iter().all(|it| self.sale(it.amount).is_none());
     }
 
     /// The till has verified a payment's receipt.
@@ -125,6 +135,7 @@ impl Order {
     pub fn state(&self, request: &PaymentRequest) -> RequestState {
         let has_expired = self.requests.iter().any(|it| it.reference == request.reference && it.has_expired);
         match self.sale(request.amount) {
+            _ if self.is_given_up => RequestState::GivenUp,
             Some((id, _)) => RequestState::Paid(id),
             None if has_expired => RequestState::Expired,
             None => RequestState::Open,
@@ -137,6 +148,7 @@ impl Order {
         let is_sale = || self.sale(terms.amount).is_some_and(|(sale, _)| sale == id);
         let has_wrong_amount = || self.amount_of(&terms.reference).is_some_and(|it| it != terms.amount);
         match fit {
+            Fit::Right if self.is_given_up => Disposition::GivenUp,
             Fit::Right if is_sale() && !was_turned_down => Disposition::Paid,
             Fit::Right => Disposition::Duplicate,
             Fit::WrongDates => Disposition::Late,
@@ -153,6 +165,7 @@ impl Order {
             return None;
         }
         match fit {
+            Fit::Right if self.is_given_up => Some(Vec::new()),
             Fit::Right => self.sale(terms.amount).filter(|(sale, _)| *sale != id).map(|(_, sale)| vec![sale]),
             Fit::WrongDates | Fit::Unrelated => Some(Vec::new()),
         }

@@ -143,6 +143,22 @@ impl Requests {
         Ok(self.read(latest.ok_or(Error::UnknownRequest)?).await?.0)
     }
 
+    /// Gives up a request's sale, durably, and returns [`RequestState::GivenUp`]. If the till knows it to be paid, it returns
+    /// that, and changes nothing. Only this till knows, so ask no other about the same label.
+    pub async fn give_up(&self, reference: Reference) -> Result<RequestState, Error> {
+        let (request, _) = self.read(reference).await?;
+        let give_up = |order: &mut Order| {
+            order.give_up();
+            Ok(())
+        };
+        Ok(self.files.orders.update(stem(&reference)?, give_up).await?.state(&request))
+    }
+
+    /// Where a request stands by what the till has heard so far. It asks nobody.
+    pub async fn known_state(&self, reference: Reference) -> Result<RequestState, Error> {
+        self.read(reference).await.map(|(request, order)| order.state(&request))
+    }
+
     /// Where a request stands now. This asks the archives, so it needs no till to be running.
     pub async fn state(&self, reference: Reference) -> Result<RequestState, Error> {
         self.ask(reference, PATIENCE).await

@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Network, Payment, PaymentId, wire};
+use tallyline_protocol::{Network, Payment, PaymentId, Timestamp, wire};
 use tallyline_store::{Error as StoreError, Log, LogReader};
 use tokio::sync::watch;
 
@@ -38,6 +38,8 @@ pub(super) struct Head {
     pub id: PaymentId,
     pub payment: Payment,
     pub source: Source,
+    /// The latest `issued_at` of any taking up to this one.
+    latest: Timestamp,
     /// That of the mark after it.
     digest: Option<u128>,
     /// Only the last record of a write has them, so a write that is cut short moves no cursor.
@@ -121,6 +123,16 @@ impl TillStore {
         head.map_err(|error| explain(&self.folder, error))
     }
 
+    /// The number of the first taking that was issued at `time` or later, or else [`Self::count`].
+    pub fn first_since(&self, time: Timestamp) -> Result<u64> {
+        let (mut low, mut high) = (0, self.count());
+        while low < high {
+            let middle = low + (high - low) / 2;
+            if self.head(middle)?.latest < time { low = middle + 1 } else { high = middle }
+        }
+        Ok(low)
+    }
+
     /// A durable taking, with a receipt that this process has verified.
     pub fn taking(&self, number: u64) -> Result<Proven> {
         self.proofs.proven(number, self.head(number)?.payment).map_err(|error| explain(&self.folder, error))
@@ -152,11 +164,20 @@ impl TillStore {
 
         let (first, mut heads) = (self.count(), Vec::with_capacity(payments.len()));
         let mut mark = self.mark(first)?.expect("it has so many takings");
+        let mut latest = if first == 0 { Timestamp::ZERO } else { self.head(first - 1)?.latest };
         for Saved { proven, source } in &payments {
+            latest = latest.max(proven.payment().terms.issued_at);
             mark = mark.after(proven.id());
             let cursors = (heads.len() + 1 == payments.len()).then(|| cursors.clone());
             let (id, payment) = (proven.id(), *proven.payment());
-            heads.push(wire::encode(&Head { id, payment, source: *source, digest: mark.digest, cursors }));
+            heads.push(wire::encode(&Head {
+                id,
+                payment,
+                source: *source,
+                latest,
+                digest: mark.digest,
+                cursors,
+            }));
         }
         let proven: Vec<_> = payments.into_iter().map(|it| it.proven).collect();
         disk::write(&mut writer.log, heads.into_iter().zip(self.proofs.encode(first, &proven)))

@@ -125,6 +125,10 @@ pub async fn run(args: Args) -> Result<()> {
         Args::Balance(common) => balance(&common, &common.look().await?).await,
         Args::List(common) => {
             let wallet = common.look().await?;
+            // Whoever sent them may have been killed before their receipts came.
+            if !wallet.open_payments().is_empty() {
+                wallet.look().await?;
+            }
             wallet.payments()?.iter().for_each(|outgoing| common.show(&wallet, outgoing));
             warn_if_behind(&wallet);
             Ok(())

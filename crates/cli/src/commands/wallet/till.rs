@@ -87,6 +87,9 @@ pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) 
             Disposition::Duplicate => {
                 "\n  That request was paid already, so the till with the key pays it back."
             }
+            Disposition::GivenUp => {
+                "\n  That sale was given up. This till pays it back if it has the key; otherwise, refund it."
+            }
             Disposition::WrongAmount => {
                 "\n  That request is for another amount. This till pays it back if it has the key; otherwise, refund it."
             }
