@@ -242,7 +242,8 @@ async fn forward(
             for alike in
                 Vec::from_iter(places.chunk_by(|&one, &other| certificates(one).eq(certificates(other))))
             {
-                if lacks(batch.entries[alike[rand::random_range(0..alike.len())]].id).await? {
+                let drawn = alike[tallyline_protocol::random::value::<u32>() as usize % alike.len()];
+                if lacks(batch.entries[drawn].id).await? {
                     for &at in alike {
                         let entry = &batch.entries[at];
                         if alike.len() == 1 || lacks(entry.id).await? {

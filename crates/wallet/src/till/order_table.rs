@@ -114,14 +114,16 @@ impl OrderTable {
         lock().map_err(at(&folder))
     }
 
-    fn commit_what_waits(&self) {
-        loop {
-            let mut waiting = self.waiting.lock();
-            let Some(all) = waiting.take().filter(|all| !all.is_empty()) else { return };
-            *waiting = Some(Vec::new());
-            drop(waiting);
+    fn commit_what_waits(self: Arc<Self>) {
+        let mut next = Some(self);
+        while let Some(table) = next.take() {
+            let all = table.waiting.lock().replace(Vec::new()).unwrap_or_default();
             let (changes, replies): (Vec<_>, Vec<_>) = all.into_iter().unzip();
-            match self.update_all(changes) {
+            let orders = table.update_all(changes);
+            // The table is let go before the last replies, so that a caller who then drops it has closed the database.
+            let is_last = table.waiting.lock().take_if(|all| all.is_empty()).is_some();
+            next = (!is_last).then_some(table);
+            match orders {
                 Ok(orders) => {
                     replies.into_iter().zip(orders).for_each(|(reply, order)| _ = reply.send(order))
                 }

@@ -21,7 +21,7 @@ use crate::disk::Proven;
 use crate::{Courier, Deliveries, Delivery, Error, Fate, Outcome, Submission};
 
 /// A wallet that has nothing to do files a checkpoint after so many entries.
-const MAX_UNFILED_AT_REST: u64 = 512;
+pub(super) const MAX_UNFILED_AT_REST: u64 = 512;
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
@@ -54,7 +54,7 @@ impl Driver {
     }
 
     async fn drive(&mut self, mut log: Log) -> Result<Infallible, Error> {
-        self.filed = self.shared.storage.filed()?;
+        self.filed = *self.shared.filed.borrow();
         loop {
             let (records, checkpoint) = {
                 let payer = &mut self.shared.state.lock().payer;
@@ -187,6 +187,7 @@ fn file(shared: &Shared, checkpoint: &Checkpoint, is_idle: bool) {
     if let Err(error) = filed {
         tracing::warn!(%error, "the wallet cannot add to its index, and will be slower to open");
     }
+    shared.filed.send_replace(checkpoint.snapshot.entries);
 }
 
 async fn inquire(shared: Arc<Shared>, inquiry: Inquiry) {

@@ -114,6 +114,7 @@ impl Wallet {
         };
         let courier = Courier::start(network.clone(), routes, delivery);
         let shared = Arc::new(Shared {
+            filed: watch::Sender::new(storage.filed()?),
             inquirer: Arc::new(Inquirer::remembering(network.clone(), &folder)),
             network,
             account,
@@ -122,7 +123,6 @@ impl Wallet {
             state: Mutex::new(State::new(payer)),
             changed: Notify::new(),
             started: Instant::now(),
-            open: watch::Sender::new(()),
         });
         if options.resume {
             shared.tell(|state, now| state.payer.handle_resume(now));
@@ -292,9 +292,14 @@ impl Wallet {
     /// Drops this handle, and waits until every other has gone and the folder can be opened again. Dropping is as safe, but a
     /// program that exits at once after many payments may leave work for the next opening.
     pub async fn close(self) {
-        let mut open = self.shared.open.subscribe();
+        let (entries, mut filed, mut saved) =
+            (*self.saved.borrow(), self.shared.filed.subscribe(), self.saved.clone());
+        tokio::select! {
+            _ = filed.wait_for(|&filed| filed + driver::MAX_UNFILED_AT_REST > entries) => {}
+            _stopped = saved.wait_for(|_| false) => {}
+        }
         drop(self);
-        let _closed = open.changed().await;
+        while filed.changed().await.is_ok() {}
     }
 
     /// What a till makes its requests' references from. It cannot spend.

@@ -26,8 +26,8 @@ pub(super) struct Shared {
     /// Wakes the driver.
     pub changed: Notify,
     pub started: Instant,
-    /// Dropped after the storage.
-    pub open: watch::Sender<()>,
+    /// How many entries the last checkpoint had that was filed, or could not be. It is dropped after the storage.
+    pub filed: watch::Sender<u64>,
 }
 
 pub(super) struct State {

@@ -211,7 +211,7 @@ impl Storage {
 
     fn replay(&self, payer: &mut Payer) -> Result<(), Error> {
         let mut filed = payer.entries();
-        for number in filed..self.log.next() {
+        for number in payer.entries()..self.log.next() {
             let entry = self.entry(number)?;
             // Ids depend on the network, so this must be settled before the first payment is taken.
             if let Entry::Allowed(first) = &entry

@@ -50,6 +50,7 @@ impl Till {
             match order.state(request) {
                 RequestState::Paid(sale) => context.judge().called_paid(device, number, sale),
                 RequestState::Expired => context.judge().called_expired(device, number),
+                RequestState::GivenUp => unreachable!("no simulated shop gives a sale up"),
                 RequestState::Open => {}
             }
             for (id, original, fit) in takings {
