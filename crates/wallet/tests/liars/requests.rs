@@ -204,10 +204,10 @@ async fn until(holds: impl AsyncFn() -> bool) {
     timeout(PATIENCE, async { while !holds().await {} }).await.unwrap();
 }
 
-/// Leaves `to` with the very files that `from` has, as in a snapshot of a disk.
+/// Leaves `to` with the files that `from` has, as in a snapshot of a disk.
 fn copy(from: &Path, to: &Path) {
     std::fs::remove_dir_all(to).unwrap();
-    assert!(std::process::Command::new("cp").arg("-al").args([from, to]).status().unwrap().success());
+    assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
 #[tokio::test]
