@@ -132,24 +132,17 @@ groups:
       - alert: BankIncomplete
         expr: tallyline_bank_incomplete > 0
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} was restored, and waits for its accounts and deposits to be repeated" }
-      - alert: BankMarkerUndecided
-        expr: tallyline_bank_undecided_markers > 0
+        annotations: { summary: "{{ $labels.instance }} has skipped lost history, and waits for its orders to be repeated" }
+      - alert: BankOrdersUndecided
+        expr: increase(tallyline_bank_undecided_orders_total[5m]) > 0
         for: 10m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} cannot tell yet whether a payment goes back" }
+        annotations: { summary: "{{ $labels.instance }} cannot get its orders confirmed" }
       - alert: BankPayBacksFailing
         expr: increase(tallyline_bank_failed_pay_backs_total[5m]) > 0
         for: 30m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has been failing to send some payments back" }
-      - alert: BankHoldsPayments
-        # The count may have risen before it was first scraped, which `increase` would miss.
-        expr: >
-          tallyline_bank_held_payments_total > 0
-          unless tallyline_bank_held_payments_total == tallyline_bank_held_payments_total offset 1d
-        labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} holds payments that it has not credited" }
       - alert: Evidence
         expr: tallyline_archive_accused_validators > 0
         labels: { severity: page }

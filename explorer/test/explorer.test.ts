@@ -87,7 +87,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     equal(await page.getByText(/Net position|−90,071/).count(), 0);
     const second = await wallet.pay({ payee: await shop(), amount: 7n });
     await page.locator(`a[href="#${second.id}"]`).waitFor();
-    // The two payments, and the banks' markers, of which more may come at any time.
+    // The two payments, and the banks' own, of which more may come at any time.
     await eventually("it shows the archive's count", async () => {
       const { confirmed } = (await (await fetch(`${home}/v1/status`)).json()) as Status;
       const count = page.getByRole("region", { name: "Confirmed", exact: true });

@@ -179,9 +179,16 @@ fn write_wallet() {
         signer,
         generation: generation.0,
         term,
-        signature,
+        signature: Some(signature),
+        state: Default::default(),
+        balance: 0,
+        paid: 0,
+        withdrawn: 0,
+        daily_limit: None,
         horizon: None,
         paid_back_until: None,
+        paid_before: None,
+        unsettled: Vec::new(),
     };
     let status = |index: usize| {
         json!({

@@ -12,12 +12,12 @@ use tallyline_store::drill::{Damage, Snapshot};
 
 static BANK: LazyLock<(Devnet, Config, [Snapshot; 2])> = LazyLock::new(|| {
     let devnet = lay_out(1);
-    // A bank starts only on a marker's receipt, and an old disk learns the earlier ones from an archive.
+    // A bank starts only on a treasury payment's receipt, and an old disk learns the earlier ones from an archive.
     devnet.nodes().iter().filter(|node| node.id.role != Role::Bank).for_each(start);
     let file = &devnet.node(Role::Bank.node(0)).unwrap().config;
     let mut config = Config::load(file).unwrap();
     assert!(check(&devnet, &config));
-    // From here the deposit is known only from the bank's files.
+    // From here the config no longer repeats the deposit.
     config.opening_deposits.clear();
     let folders = [&config.data, &config.mirror].map(|folder| Snapshot::take(folder));
     (devnet, config, folders)

@@ -161,7 +161,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [A running bank refilled an unmounted mirror on its data's disk](N-bank-mirror-unmounted-while-running.md) | fixed |
 |  | [After lost history, rebuilt books owed old pay-backs for ever, and those shut out new ones](N-bank-old-pay-backs-after-a-hole.md) | fixed |
 |  | [A bank did not start once its oldest file was gone from both copies](N-bank-oldest-file-gone.md) | fixed |
-|  | [A restored bank repeats for ever a pay-back whose receipt is lost](N-bank-pay-back-outlives-its-receipt.md) | open |
+|  | [A restored bank repeats for ever a pay-back whose receipt is lost](N-bank-pay-back-outlives-its-receipt.md) | gone with [markers](../banks/treasury.md) |
 |  | [A stranger's flood kept wallets' votes from their bank](N-bank-releases-flood.md) | fixed |
 |  | [A bank's repair of its journal as it started raised no alert](N-bank-repair-at-start-not-counted.md) | fixed |
 |  | [A bank that restarted while every archive was down gave no allowance](N-bank-restarts-with-no-archive.md) | fixed |

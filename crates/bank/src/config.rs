@@ -20,27 +20,30 @@ pub struct Config {
     /// The bank's index. It is needed only if an abandoned draft has given its key a second one, and the bank then says so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub index: Option<u16>,
-    /// The folder of the ledger.
+    /// The folder of the books, and of one copy of the journal.
     pub data: PathBuf,
-    /// A folder on another disk for a second copy of the journal of deposits, credits and releases. It is required.
+    /// A folder on another disk for a second copy of the journal of all that the books have counted. It is required.
     /// Either folder can then be lost or rolled back, and no limit falls.
     pub mirror: PathBuf,
-    /// Whether `mirror` may be on the same disk as `data`, whose loss then loses every deposit. It is for trials.
+    /// Whether `mirror` may be on the same disk as `data`, whose loss then leaves only what the archives have. It is for trials.
     // Gain: a bank runs on a machine with one disk. No gain in speed was measured. Off because a mirror whose volume is not
     // mounted would pass unnoticed, and be lost with the data. Turn it on for a trial with no real money. See
     // journal/bugs/L13-mirror-on-the-same-disk.md.
     #[serde(default)]
     pub one_disk: bool,
-    /// A file, private to its owner, with the bearer token that opens accounts and takes deposits.
+    /// A file, private to its owner, with the bearer token that orders need.
     pub operator_token: PathBuf,
     /// Where the API is served.
     pub http: HttpConfig,
-    /// Whether to pay back what is sent to an account that is not open. Otherwise it waits for the account.
+    /// Whether to pay back what is sent to an account that has never been open. Otherwise it waits for the account.
     #[serde(default = "yes")]
     pub pay_back: bool,
     /// Accounts to open and fund, once each, however often the bank starts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub opening_deposits: Vec<OpeningDeposit>,
+    /// A file of openings and deposits, as lines for `POST /v1/orders`. The bank carries them out, once each, before it answers anyone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opening_orders: Option<PathBuf>,
 }
 
 /// An account's first money.
@@ -105,6 +108,7 @@ impl NodeConfig for Config {
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         [&mut self.network, &mut self.keys, &mut self.data, &mut self.mirror, &mut self.operator_token]
             .into_iter()
+            .chain(&mut self.opening_orders)
             .chain(self.http.paths())
     }
 }

@@ -4,14 +4,24 @@ use tallyline_service::ConfigError;
 use tallyline_service::api::client::CallError;
 use tallyline_store::{MirrorError, TablesError};
 
+/// An error stops the bank, unless another type is named.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
 /// Why a bank stops. Each needs its operator; starting it again unchanged is unlikely to help.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Error {
     #[error(transparent)]
     Config(#[from] ConfigError),
-    #[error("the opening deposit for {0} cannot be made: {1}")]
-    OpeningDeposit(tallyline_protocol::Account, String),
+    #[error("the opening order for {0} cannot be carried out: {1}")]
+    Opening(tallyline_protocol::Account, String),
+    #[error(
+        "another process has started with this bank's key, so this one has stopped for good; once that one is stopped, remove {} to use this one again", .0.display()
+    )]
+    Superseded(std::path::PathBuf),
+    /// The writer has stopped, and has the reason.
+    #[error("the bank is stopping; repeat the request later")]
+    Stopping,
     #[error("the books cannot be read or written: {0}")]
     Books(TablesError),
     #[error(

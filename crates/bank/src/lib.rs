@@ -1,96 +1,87 @@
-//! A bank's service: keeps its customers' ledger and issues their allowances, off the payment's path.
+//! A bank's service. It keeps its customers' books, signs their allowances, and carries out its operator's orders.
 //!
-//! Money comes in two ways. The operator gives orders, which open accounts and make deposits. The archives'
-//! feeds bring proofs, which credit payments and release points, and a wallet may hand in votes that no feed has. The
-//! [`ledger`] counts each exactly once, and the API signs an allowance for whatever is durable. A payment to an account that
-//! is not open is paid back.
+//! - The [`books`] follow from the confirmed payments to and from the bank's accounts, which its feeds bring.
+//! - The [`teller`] turns each order into a payment, so the log holds all that the bank has decided.
+//! - One thread drives both, and journals what they count on two disks before anyone is shown it.
 //!
-//! Its disks may be an old copy, and nothing shows that. So it answers nobody, carries out no order and pays nothing back
-//! until the validators have confirmed a [`ledger::Marker`] that says so, which they do only for a bank that is up to date.
+//! The first two do no I/O, and the simulator runs them too.
 
 mod api;
 mod bank;
+pub mod books;
+mod bulk;
 mod config;
-mod database;
+mod directory;
+mod disk;
 mod error;
 mod feed;
 mod floors;
-mod journal;
-pub mod ledger;
-mod markers;
-mod no_fields;
-mod pay_backs;
-mod peers;
-mod scrub;
-mod turns;
+mod openings;
+mod sender;
+pub mod teller;
+mod writer;
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::io;
+use std::sync::{Arc, mpsc};
 
 pub use config::{Config, OpeningDeposit};
-pub use error::Error;
+pub use error::{Error, Result};
+pub use floors::{FloorStep, Floors, surveyed_floor};
 use tallyline_service::api::bank::Release;
 use tallyline_service::api::client;
 use tallyline_service::http::Server;
-use tallyline_service::{ConfigError, Monitor, Shutdown, read_private};
-use tokio::sync::mpsc;
+use tallyline_service::{Monitor, Shutdown};
 use tokio::task::{JoinSet, spawn_blocking};
 
+use crate::api::Token;
 use crate::bank::Bank;
 use crate::feed::Follower;
-use crate::peers::Peers;
+use crate::teller::Phase;
 
-/// How many threads its runtime needs. Proofs and the disk have threads of their own.
-pub const THREADS: usize = 2;
+/// How many threads its runtime needs. They sign allowances; proofs and the disks have threads of their own.
+pub const THREADS: usize = 4;
 
-const MIN_TOKEN_BYTES: usize = 16;
-const LAST_WRITE_POLL: Duration = Duration::from_millis(2);
+/// The file in `data` that keeps a superseded process from being started again, which would stop its successor in turn.
+const SUPERSEDED: &str = "superseded";
 
-/// Runs the bank until `shutdown`, or until its disk fails.
-pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
-    let token = read_private(&config.operator_token)?.trim().to_owned();
-    if token.len() < MIN_TOKEN_BYTES {
-        let reason = format!("the token can be guessed: it needs at least {MIN_TOKEN_BYTES} characters");
-        return Err(ConfigError::new(&config.operator_token, reason).into());
+/// Runs the bank until `shutdown`, until its disk fails, or until a later process starts with its key.
+pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
+    let (token, superseded) = (Token::load(&config.operator_token)?, config.data.join(SUPERSEDED));
+    if superseded.try_exists()? {
+        return Err(Error::Superseded(superseded));
     }
-    let server = Server::bind(config.http.clone()).await?;
-    let stop = shutdown.clone();
+    let (server, monitor, http) = (Server::bind(config.http.clone()).await?, Monitor::new(), client::new()?);
+    let (settings, metrics, stop) = (config.clone(), monitor.clone(), shutdown.clone());
     let opened =
-        spawn_blocking(move || Bank::open(&config, &stop)).await.map_err(std::io::Error::other)??;
-    let Some(bank) = opened.map(Arc::new) else { return Ok(()) };
-    let server = server.allowing_bodies_of(Release::max_bytes(bank.network.quorum().validators()));
+        spawn_blocking(move || Bank::open(&settings, &metrics, &stop)).await.map_err(io::Error::other)??;
+    let Some((bank, writer, inbox)) = opened else { return Ok(()) };
+    let (bank, (to_sender, actions)) = (Arc::new(bank), mpsc::channel());
+    let writing = spawn_blocking(move || writer.run(inbox, to_sender));
 
-    let monitor = Monitor::new();
-    monitor.register(
-        "bank_held_payments",
-        "Payments that raise no limit until they are deposited",
-        bank.held.clone(),
-    );
     if bank.network.file().archives.is_empty() {
         tracing::warn!("the network file lists no archive, so no payment will be credited");
     }
-    let http = client::new()?;
-    let follower = Follower::new(bank.clone(), http.clone(), monitor.clone());
-    let mut tasks = JoinSet::new();
+    let (follower, mut tasks) = (Follower::new(bank.clone(), http.clone(), monitor.clone()), JoinSet::new());
     follower.start(&mut tasks);
-    let peers = Peers(http);
-    markers::start(&bank, &peers, &monitor, &mut tasks);
-    tasks.spawn(pay_backs::run(bank.clone(), peers.clone(), monitor.clone()));
-    tasks.spawn(floors::run(bank.clone(), peers, monitor.clone()));
-    tasks.spawn(scrub::run(bank.clone(), monitor.clone()));
+    tasks.spawn(sender::run(bank.clone(), actions));
+    tasks.spawn(openings::run(bank.clone(), config));
+    tasks.spawn(floors::run(bank.clone(), http, monitor.clone()));
+    tasks.spawn(disk::scrub::run(bank.clone(), monitor.clone()));
 
-    let (failures, mut failed) = mpsc::channel(1);
-    let routes = api::router(bank.clone(), follower.clone(), &token, failures).merge(monitor.router());
+    let server = server
+        .allowing_bodies_of(Release::max_bytes(bank.network.quorum().validators()))
+        .allowing_some_bodies_of(api::MAX_BULK_BYTES, move |headers| token.is_in(headers));
+    let routes = api::router(bank.clone(), follower, token).merge(monitor.router());
+    // If the writer stops, so does the sender.
     let outcome = tokio::select! {
         served = server.serve(routes, shutdown) => served.map_err(Error::from),
-        Some(error) = failed.recv() => Err(error),
         Some(Ok(Err(error))) = tasks.join_next() => Err(error),
     };
     tasks.shutdown().await;
-    drop(follower);
-    // A write on another thread outlives the task that began it, and keeps the folder locked against a successor.
-    while Arc::strong_count(&bank) > 1 {
-        tokio::time::sleep(LAST_WRITE_POLL).await;
+    bank.stop();
+    if writing.await.map_err(io::Error::other)?? == Phase::Superseded {
+        std::fs::File::create(&superseded)?.sync_all()?;
+        return Err(Error::Superseded(superseded));
     }
     outcome
 }

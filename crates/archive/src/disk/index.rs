@@ -578,10 +578,10 @@ impl Index {
             ([tag, address.location(index).0], Audience::Account(terms.payee).gets(terms).then(|| id(index)))
         };
         self.incoming.scatter(outcome.confirmed.iter().zip(&tags).map(row).collect::<Vec<_>>());
-        let exception =
-            |index: usize| ([payments[index].terms.payee.bank.0.into(), address.location(index).0], ());
-        self.exceptions.insert(outcome.scattered.iter().map(exception));
-        let banks: BTreeSet<_> = payees().map(|account| account.bank).collect();
+        let banks_of = |index: usize| [payments[index].terms.payer.bank, payments[index].terms.payee.bank];
+        let exceptions = |index| banks_of(index).map(|bank| ([bank.0.into(), address.location(index).0], ()));
+        self.exceptions.insert(outcome.scattered.iter().flat_map(exceptions));
+        let banks: BTreeSet<_> = outcome.confirmed.iter().flat_map(banks_of).collect();
         self.outcomes.insert((!banks.is_empty()).then(|| ([address.0], banks.into_iter().collect())));
         Ok(tags)
     }

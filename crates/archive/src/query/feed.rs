@@ -160,7 +160,7 @@ impl QueryContext<'_> {
             let terms = payment.terms;
             if !outcome.confirmed.contains(index)
                 || outcome.scattered.contains(index)
-                || terms.payee.bank != bank
+                || (terms.payee.bank != bank && terms.payer.bank != bank)
             {
                 continue;
             }

@@ -129,7 +129,8 @@ impl QueryContext<'_> {
         Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon })
     }
 
-    /// The next confirmed payments to an account, oldest first, and the cursor to go on from, if there may be more.
+    /// The next confirmed payments to an account, oldest first, and the cursor to go on from, if there may be more. Deposits are
+    /// left out, since they are no takings.
     pub fn stream(&mut self, payee: &Account, cursor: Cursor) -> Result<(Vec<Incoming>, Option<Cursor>)> {
         let (tag, (from, end)) = (account_tag(payee), self.store.unread(cursor));
         let range = [tag, from.0]..=[tag, end.0 - 1];
@@ -138,7 +139,7 @@ impl QueryContext<'_> {
         for ([_, location], _) in rows {
             let cursor = *last.insert(self.store.cursor(Location(location).next()));
             let payment = self.announced(Location(location))?;
-            if payment.terms.payee == *payee {
+            if payment.terms.payee == *payee && payment.terms.payer != Account::treasury(payee.bank) {
                 let known = self.with_votes(payment)?;
                 let proof = self.receipt(&known)?;
                 payments.push(Incoming { id: known.id, cursor: cursor.to_string(), proof });

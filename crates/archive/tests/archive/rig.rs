@@ -254,8 +254,9 @@ impl Rig {
         for (name, cursor) in [("feed", &mut bank.cursor), ("exceptions", &mut bank.exceptions_cursor)] {
             let request = self.request(&format!("/v1/banks/{}/{name}?wait_ms=0&cursor={cursor}", bank.index));
             let page: FeedPage = request.send().await.ok()?.error_for_status().ok()?.json().await.ok()?;
-            let feed = page.verify(self.network()).unwrap();
-            assert!(feed.confirmed.iter().all(|(_, payment)| payment.terms.payee.bank.0 == bank.index));
+            let mut feed = page.verify(self.network()).unwrap();
+            let debits = feed.confirmed.extract_if(.., |(_, it)| it.terms.payee.bank.0 != bank.index);
+            assert!(debits.into_iter().all(|(_, payment)| payment.terms.payer.bank.0 == bank.index));
             assert!(feed.void.iter().all(|void| void.payer.bank.0 == bank.index && name == "exceptions"));
             bank.confirmed.extend(feed.confirmed.iter().map(|(confirmation, _)| confirmation.id()));
             let cancels = feed.confirmed.iter().filter(|(_, payment)| payment.terms.is_self_payment());

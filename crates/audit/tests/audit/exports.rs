@@ -251,7 +251,8 @@ fn with_lone_bundles() -> (Transcript, u64) {
     }
     (0..30).for_each(|_| transcript.confirm_more());
     // A body leaves out whatever repeats the payment before.
-    let padding = [(7, 1), (6, 2), (5, 3)].map(|(payer, payee)| transcript.sample.payment(payer, payee, 0, 1));
+    let padding =
+        [(7, 1), (6, 2), (5, 3)].map(|(payer, payee)| transcript.sample.payment(payer, payee, 0, 1));
     let stamp_one = |offset| {
         let payments = [padding.repeat(33), vec![transcript.sample.payment(8, 1, offset, 1)]].concat();
         transcript.submit(&payments, [5]).body().0.len() as u64

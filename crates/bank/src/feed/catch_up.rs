@@ -73,6 +73,11 @@ impl CatchUp {
         self.ended.get(&feed).is_some_and(|reach| reach.horizon.is_none() && reach.caught_up_to >= time)
     }
 
+    /// How many feeds of credits have ended.
+    pub fn feeds_read(&self) -> usize {
+        self.ended.keys().filter(|feed| feed.1 == Kind::Credits).count()
+    }
+
     /// Whether any feed of credits has ended.
     pub fn has_credits(&self) -> bool {
         self.first_end.is_some()

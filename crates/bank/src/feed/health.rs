@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use super::bookmark::Progress;
 use super::catch_up::CatchUp;
-use crate::bank::Status;
+use crate::writer::Status;
 
 /// A healthy feed ends every two seconds even when idle, and an archive restarts in a few.
 const STALLED_AFTER: Duration = Duration::from_secs(15);
@@ -98,15 +98,17 @@ impl Health {
         self.catch_up.horizon()
     }
 
+    pub fn feeds_read(&self) -> usize {
+        self.catch_up.feeds_read()
+    }
+
     pub fn awaits_an_archive(&self) -> bool {
         self.catch_up.awaits_any(self.started)
     }
 
     pub fn check_caught_up(&self) -> Result<(), &'static str> {
+        self.status.borrow().check_started()?;
         match self.horizon() {
-            _ if !self.status.borrow().has_started => Err(
-                "it has no receipt yet for the marker with which it starts; that needs a quorum of validators, and after a restore an archive that has its earlier markers",
-            ),
             _ if self.has_caught_up => Ok(()),
             Some(_) => Err("an archive has lost history, so it is waiting for another's feed"),
             None => Err("it has not reached the end of the archives' feeds yet"),

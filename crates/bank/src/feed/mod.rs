@@ -41,7 +41,6 @@ pub struct Follower {
     bank: Arc<Bank>,
     http: reqwest::Client,
     health: Arc<Mutex<Health>>,
-    credited: Counter,
     bad_pages: Counter,
 }
 
@@ -57,7 +56,6 @@ struct Subscription {
 impl Follower {
     pub fn new(bank: Arc<Bank>, http: reqwest::Client, monitor: Monitor) -> Self {
         Self {
-            credited: monitor.counter("bank_credited_payments", "Incoming payments credited"),
             bad_pages: monitor.counter("bank_bad_pages", "Pages of a feed with an item that did not verify"),
             health: Arc::new(Mutex::new(Health::new(
                 &bank.network,
@@ -90,8 +88,13 @@ impl Follower {
     /// The time at or below which payments may be missing from the books, if an archive says that it may lack some, or if a
     /// feed has not been read to an end that lies after the start. That archive may be the only honest one, and the books may be an old copy.
     pub fn horizon(&self) -> Option<Timestamp> {
-        let (health, markers) = (self.health.lock(), *self.bank.status.borrow());
-        health.horizon().max(health.awaits_an_archive().then_some(markers.time))
+        let (health, status) = (self.health.lock(), *self.bank.status.borrow());
+        health.horizon().max(health.awaits_an_archive().then_some(status.horizon()))
+    }
+
+    /// Whether most archives' feeds of payments have been read to their ends since the bank started.
+    pub fn has_read_a_majority(&self) -> bool {
+        2 * self.health.lock().feeds_read() > self.bank.network.file().archives.len()
     }
 
     /// Fails, with the reason, until the bank has caught up for the first time since it started.
@@ -102,7 +105,7 @@ impl Follower {
 
 impl Subscription {
     async fn run(self) -> Result<Infallible, Error> {
-        let mut saved = Bookmark::new(self.follower.bank.cursor(&self.name())?);
+        let mut saved = Bookmark::new(self.follower.bank.cursor(self.name()).await?);
         loop {
             let flaw =
                 |progress| if let Progress::Flawed { next, .. } = progress { Some(next) } else { None };
@@ -152,16 +155,12 @@ impl Subscription {
                 return Ok(bookmark.handle_error(&error));
             }
         };
-        let (Follower { bank, credited, .. }, name) = (self.follower.clone(), self.name());
-        let turn = self.at_work.clone().lock_owned().await;
-        let take = move || {
-            let _turn = turn;
-            let (feed, errors) = page.verify_each(&bank.network);
-            let resume = (saves_cursor && errors.is_empty()).then_some((&*name, &*page.cursor));
-            credited.inc_by(bank.take_feed(&feed, resume)? as u64);
-            Ok::<_, Error>((page, errors.first().copied()))
-        };
-        match spawn_blocking(take).await.map_err(std::io::Error::other)?? {
+        let (network, turn) = (self.follower.bank.network.clone(), self.at_work.clone().lock_owned().await);
+        let verify = move || (page.verify_each(&network), page, turn);
+        let ((feed, errors), page, _turn) = spawn_blocking(verify).await.map_err(std::io::Error::other)?;
+        let resume = (saves_cursor && errors.is_empty()).then(|| (self.name(), page.cursor.clone()));
+        self.follower.bank.take_feed(&feed, resume).await?;
+        match (page, errors.first()) {
             (page, None) => Ok(bookmark.handle_page(&page)),
             (FeedPage { cursor, more, .. }, Some(error)) => {
                 tracing::warn!(archive = self.archive.name, %error, "an item of an archive's feed does not verify");

@@ -1,22 +1,36 @@
-//! One account's steps, with an archive and a gateway that the test plays.
+//! One account's steps, with an archive that the test plays.
+
+use std::sync::mpsc::{self, Receiver};
 
 use axum::Json;
-use axum::routing::{get, post};
-use parking_lot::Mutex;
+use axum::routing::get;
 use tallyline_protocol::sample::{Sample, archive_at};
-use tallyline_protocol::{Amount, Bundle, FLOOR_AGE, NetworkFile, Payment, wire};
+use tallyline_protocol::{Bundle, FLOOR_AGE, NetworkFile, Round, Terms};
 use tallyline_service::api::client;
-use tallyline_service::api::gateway::Submission;
 use tallyline_service::api::text::Base64;
 use tallyline_service::{HttpConfig, NodeKeys, Shutdown};
 use tokio::net::TcpListener;
 
 use super::*;
-use crate::ledger::{Finding, Proved};
-use crate::{Config, OpeningDeposit};
+use crate::Config;
+use crate::books::Entry;
+use crate::teller::Action;
 
-/// Bank 0, where wallet 0 has 1,000.
-fn started_bank(sample: &Sample, folder: &std::path::Path, http: String) -> Arc<Bank> {
+fn confirmed(sample: &Sample, bundle: &Bundle, index: usize) -> Fact {
+    let confirmation = sample.receipt(bundle, index).verify(&sample.network).unwrap();
+    Fact::Confirmed(Entry::new(&sample.network, &confirmation, &bundle.payments()[index].terms))
+}
+
+fn payments(actions: impl Iterator<Item = Vec<Action>>) -> impl Iterator<Item = Box<Terms>> {
+    actions.flatten().filter_map(|action| if let Action::Send(terms) = action { Some(terms) } else { None })
+}
+
+/// Bank 0, and what it would have signed and sent.
+fn started_bank(
+    sample: &Sample,
+    folder: &std::path::Path,
+    http: String,
+) -> (Arc<Bank>, Receiver<Vec<Action>>) {
     let config = Config {
         network: folder.join("network.toml"),
         keys: folder.join("bank.key"),
@@ -27,51 +41,59 @@ fn started_bank(sample: &Sample, folder: &std::path::Path, http: String) -> Arc<
         operator_token: folder.join("token"),
         http: HttpConfig::new(([127, 0, 0, 1], 0).into()),
         pay_back: false,
-        opening_deposits: vec![OpeningDeposit { account: sample.account(0), amount: Amount(1000) }],
+        opening_deposits: Vec::new(),
+        opening_orders: None,
     };
-    let [archives, gateways] = [(); 2].map(|()| vec![archive_at(http.clone())]);
-    let file = NetworkFile { archives, gateways, ..sample.network.file().clone() };
+    let file = NetworkFile { archives: vec![archive_at(http)], ..sample.network.file().clone() };
     std::fs::write(&config.network, Network::new(file).unwrap().to_toml()).unwrap();
     NodeKeys { signing: sample.banks[0].clone(), ..NodeKeys::generate() }.save(&config.keys).unwrap();
-    let bank = Bank::open(&config, &Shutdown::new()).unwrap().unwrap();
-    let marker = bank.next_marker(None).unwrap().unwrap();
-    bank.next_marker(Some(Finding(vec![(marker, Proved::Confirmed(Sample::EPOCH))]))).unwrap();
-    Arc::new(bank)
+    let (bank, writer, inbox) = Bank::open(&config, &Monitor::new(), &Shutdown::new()).unwrap().unwrap();
+    let ((sender, actions), network) = (mpsc::channel(), &sample.network);
+    std::thread::spawn(|| writer.run(inbox, sender));
+    let next =
+        || Bundle::new(network, vec![payments(actions.iter()).next().unwrap().sign(network, &bank.key)]);
+    let death = sample.death(&next(), 0, Round::FIRST).verify(network).unwrap();
+    let tell_the_time = bank.tell(move |writer| {
+        let now = writer.now();
+        writer.teller.handle_death(now, death);
+        Ok(())
+    });
+    tell_the_time.unwrap();
+    let start = confirmed(sample, &next(), 0);
+    bank.tell(|writer| writer.take([start])).unwrap();
+    (Arc::new(bank), actions)
 }
 
 /// The archive shows three payments with so many votes. Returns the allowance's floor after each step, and the floor that was carried.
 async fn floors(voters: u16, had_a_dispute: bool) -> (Vec<u64>, Option<u64>) {
-    let (sample, folder, sent) =
-        (Sample::new(1, 6), tempfile::tempdir().unwrap(), Arc::new(Mutex::new(None)));
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let (network, account) = (&sample.network, sample.account(0));
     let bundle = Bundle::new(network, [0, 10, 20].map(|offset| sample.payment(0, 1, offset, 10)).into());
     let proof =
         |index| ProofFile::Receipt(Receipt(sample.endorsement(&bundle, index, 0..voters))).encode(network);
     let page = Settled { proofs: (0..3).map(proof).map(Base64).collect(), to: 30, more: false };
-    let submitted = sent.clone();
-    let submit = async move |Json(it): Json<Submission>| {
-        *submitted.lock() = wire::decode::<Payment>(&it.payment.0).ok()
-    };
-    let routes = axum::Router::new()
-        .route("/v1/accounts/{account}/settled", get(Json(page)))
-        .route("/v1/payments", post(submit));
+    let routes = axum::Router::new().route("/v1/accounts/{account}/settled", get(Json(page)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let bank = started_bank(&sample, folder.path(), format!("http://{}", listener.local_addr().unwrap()));
+    let (bank, actions) =
+        started_bank(&sample, folder.path(), format!("http://{}", listener.local_addr().unwrap()));
     tokio::spawn(async { axum::serve(listener, routes).await });
 
+    let paid = [0, 1, 2].map(|index| confirmed(&sample, &bundle, index));
+    let pay = bank.tell(move |writer| {
+        had_a_dispute.then(|| writer.floors.handle_activity(Duration::ZERO, account.key, true));
+        writer.take(paid)
+    });
+    pay.unwrap();
     let floor =
-        || bank.state(account.key, None).unwrap().unwrap().allowance(network, &account).unwrap().floor.0;
-    let (peers, mut floors) = (Peers(client::new().unwrap()), vec![floor()]);
-    if had_a_dispute {
-        bank.floors.lock().handle_activity(bank.age(), account.key, true);
-    }
+        async || bank.with(move |writer| writer.teller.books.standing(&account.key)).await.unwrap().floor.0;
+    let (http, mut floors) = (client::new().unwrap(), vec![floor().await]);
     for _ in 0..2 {
-        let step = bank.floors.lock().poll(bank.age() + FLOOR_AGE).unwrap();
-        take_step(&bank, &peers, step).await.unwrap();
-        floors.push(floor());
+        let step = bank.with(|writer| Ok(writer.floors.poll(writer.began.elapsed() + FLOOR_AGE)));
+        take_step(&bank, &http, step.await.unwrap().unwrap()).await.unwrap();
+        floors.push(floor().await);
     }
-    let carried = sent.lock().filter(|cancel| cancel.verify(network).is_ok());
-    (floors, carried.map(|cancel| cancel.terms.allowance.floor.0))
+    let carried = payments(actions.try_iter()).find(|it| it.sign(network, &bank.key).verify(network).is_ok());
+    (floors, carried.map(|cancel| cancel.allowance.floor.0))
 }
 
 #[tokio::test]

@@ -8,8 +8,10 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Plan, Processes, Role};
+use tallyline_protocol::Account;
 use tallyline_service::Shutdown;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
@@ -75,7 +77,7 @@ async fn story(stage: &Stage<'_>, devnet: &Devnet, processes: &mut Processes) ->
     stage
         .say("An auditor rebuilds the log from signed output. The archives still have the dead validator's.");
     stage
-        .say("Beside the two payments it has the marker with which each bank started, which moves no money.");
+        .say("Beside the two payments it has the banks' own: the orders that opened both accounts, and their deposits.");
     let (audit, payments) = stage.audit().await?;
     ensure!(payments == PAYMENTS && audit["evidence"] == 0, "the audit is not clean: {audit}");
     stage.show("audit --network network.toml").await?;
@@ -127,7 +129,9 @@ impl Stage<'_> {
             let log = std::fs::read_to_string(self.dir.join("log.jsonl"))?;
             let rows = log.lines().map(serde_json::from_str).collect::<Result<Vec<Value>, _>>()?;
             let paid = rows.iter().filter(|row| row["state"] == "confirmed" && row["payer"] != row["payee"]);
-            let paid = paid.count() as u64;
+            let is_a_banks =
+                |row: &Value| Account::deserialize(&row["payer"]).is_ok_and(|it| it.is_treasury());
+            let paid = paid.filter(|row| !is_a_banks(row)).count() as u64;
             if paid >= PAYMENTS || Instant::now() >= deadline {
                 return Ok((serde_json::from_str(&audit)?, paid));
             }

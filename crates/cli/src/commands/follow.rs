@@ -9,6 +9,7 @@ use anyhow::Result;
 use serde::Serialize;
 use tallyline_protocol::{Account, Currency, Network, Timestamp};
 use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
+use tallyline_service::api::delivery::Audience;
 use tallyline_service::{Clock, Shutdown, SystemClock, load_network};
 
 /// One thread decides, one serves the links, and the caller's own prints.
@@ -35,7 +36,7 @@ pub struct Args {
     /// 30 s), `newest` (no catching up; the first 30 s are historical), or a horizon in microseconds
     #[arg(long, default_value = "oldest", value_parser = parse_begin)]
     from: Begin,
-    /// Show only payments to this account, and no past-perfect times unless with --json
+    /// Show only others' payments to this account, without its deposits, and no past-perfect times unless with --json
     #[arg(long)]
     payee: Option<Account>,
     /// Print one line a second, with counts, instead of one for each payment
@@ -134,7 +135,10 @@ fn print_json(value: &impl Serialize, out: &mut impl Write) -> io::Result<()> {
 
 impl Args {
     fn concerns(&self, event: &Event) -> bool {
-        event.seen().zip(self.payee).is_none_or(|(seen, payee)| seen.payment().terms.payee == payee)
+        event
+            .seen()
+            .zip(self.payee)
+            .is_none_or(|(seen, payee)| Audience::Account(payee).gets(&seen.payment().terms))
     }
 
     fn print(&self, currency: &Currency, event: &Event, out: &mut impl Write) -> io::Result<()> {

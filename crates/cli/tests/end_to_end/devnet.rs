@@ -52,8 +52,8 @@ fn a_devnet_leaves_a_dead_node_to_its_argv_and_resumes_after_a_stop() {
 #[test]
 fn the_demo_succeeds() {
     let demo = run(Path::new("."), "demo --json").json();
-    // Each bank has at least one marker.
-    assert!(demo["payments"] == 2 && demo["audit"]["confirmed"].as_u64() >= Some(4), "{demo}");
+    // Each bank has started, opened an account and made a deposit.
+    assert!(demo["payments"] == 2 && demo["audit"]["confirmed"].as_u64() >= Some(8), "{demo}");
 }
 
 #[test]

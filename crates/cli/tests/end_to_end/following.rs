@@ -30,7 +30,7 @@ fn a_payee_sees_only_its_own_payments_and_keeps_following_through_restarts() {
     }
 
     let mut late = Background::start(rig.devnet.dir(), "follow --network network.toml --json --summary");
-    // The two payments, and the banks' markers.
+    // The two payments, and the banks' own.
     let all = rig.run("audit --network network.toml --json").json()["confirmed"].as_u64().unwrap();
     let mut confirmed = 0;
     late.events().find(|event| {

@@ -30,7 +30,7 @@ fn read(rig: &Rig, file: &str) -> Value {
 #[test]
 fn false_loss_notices_hide_no_payment_and_stop_no_archive() {
     let mut rig = Rig::whole();
-    let markers = rig.markers();
+    let by_banks = rig.banks_payments();
     let (network, bob) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[1].account);
     let liar = Liar::start(&mut rig, &[], &[]);
     let [early, late] = [0, 10].map(|at| Terms { payee: bob, ..rig.terms(at, 10) }.sign(&network, &payer()));
@@ -59,7 +59,7 @@ fn false_loss_notices_hide_no_payment_and_stop_no_archive() {
     rig.assert_spendable("bob", OPENING_DEPOSIT.0 + 20);
 
     let first = audit(&rig, "--cut cut.json --from archive-0").json();
-    assert_eq!(first["confirmed"], markers + 1, "{cut}");
+    assert_eq!(first["confirmed"], by_banks + 1, "{cut}");
     rig.kill(Role::Archive, 0..3);
     fs::remove_dir_all(rig.node(Role::Archive.node(0)).data.join("index")).unwrap();
     rig.wipe(Role::Archive, 1..2);
@@ -72,8 +72,8 @@ fn false_loss_notices_hide_no_payment_and_stop_no_archive() {
             first
         );
     }
-    assert_eq!(audit(&rig, "").json()["confirmed"], markers + 2);
-    assert_eq!(settle(&rig, "books", "").json()["payments"], markers + 2);
+    assert_eq!(audit(&rig, "").json()["confirmed"], by_banks + 2);
+    assert_eq!(settle(&rig, "books", "").json()["payments"], by_banks + 2);
     settle(&rig, "books", "--check").expect(0);
 }
 

@@ -27,6 +27,7 @@ mod losses;
 mod lying;
 mod money;
 mod monitoring;
+mod orders;
 mod output;
 mod pasting;
 mod paying;

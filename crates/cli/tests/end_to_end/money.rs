@@ -11,7 +11,7 @@ use serde_json::Value;
 use tallyline_devnet::{OPENING_DEPOSIT, Plan, Role};
 use tallyline_protocol::{Amount, Grant, Offset, PayBack, Payment, PaymentId, Reference, Run, Terms, wire};
 use tallyline_service::api::archive::History;
-use tallyline_service::api::bank::{AccountState, Deposit};
+use tallyline_service::api::bank::{AccountState, Sum};
 use tallyline_service::api::client::{self, call};
 use tallyline_wallet::{Identity, Wallet, WalletOptions};
 
@@ -167,7 +167,7 @@ fn a_new_customer_is_funded_and_keeps_the_deposit_when_the_banks_disk_is_lost() 
     let account = rig.wallet("carol", "create --bank 0").remove(0)["account"].take();
     let url = format!("{}/v1/accounts/{}", rig.node(Role::Bank.node(0)).http, account.as_str().unwrap());
     let (http, token) = (client::new().unwrap(), rig.devnet.operator_token(0).unwrap());
-    for order in [http.put(&url), http.put(format!("{url}/deposits/cash")).json(&Deposit { amount: 50 })] {
+    for order in [http.put(&url), http.put(format!("{url}/deposits/cash")).json(&Sum { amount: 50 })] {
         rig.runtime
             .block_on(async { call::<AccountState>(order.bearer_auth(&token), PATIENCE).await })
             .unwrap();
@@ -255,9 +255,9 @@ fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and
     let opened = eventually("it opens", || {
         rig.runtime.block_on(async { call::<AccountState>(open(), PATIENCE).await }).ok()
     });
-    assert_eq!(opened.limit, 0);
+    assert_eq!(opened.balance, 0);
 
-    // With nothing left at all, it cannot know who was a customer, and pays back none of the past.
+    // With nothing left at all, it learns from the log who is a customer, and pays back none of the past.
     rig.pay("--amount 5").expect(0);
     rig.run(&format!("pay --dir . --from alice --to {nobody} --amount 3")).expect(0);
     rig.kill(Role::Bank, 1..2);
@@ -271,7 +271,7 @@ fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and
     let alice = rig.devnet.customers().unwrap()[0].account;
     let history = http.get(format!("{archive}/v1/accounts/{alice}/payments?direction=incoming&limit=100"));
     let history: History = rig.runtime.block_on(async { call(history, PATIENCE).await }).unwrap();
-    let named = history.payments.iter().map(|status| {
+    let named = history.payments.iter().filter(|it| !it.payer.is_treasury()).map(|status| {
         let reference = wire::decode::<Payment>(&status.payment.0).unwrap().terms.reference;
         PayBack::from_reference(&reference).unwrap().original.to_string()
     });
@@ -322,7 +322,7 @@ fn split_a_vote(yeses: usize) -> Value {
     rig.wallet("alice", "reclaim");
     rig.run(&format!("wallet proof {id} release --release --dir . --name alice")).expect(1);
     let audit =
-        eventually("both have ended", || Some(rig.audit_without_markers()).filter(|it| it["pending"] == 0));
+        eventually("both have ended", || Some(rig.audit_of_customers()).filter(|it| it["pending"] == 0));
     assert_eq!([&audit["confirmed"], &audit["dead"]], [1, 1]);
     rig.pay(&format!("--amount {}", START - 100)).expect(0);
     rig.assert_spendable("bob", 2 * START);

@@ -26,12 +26,15 @@ use crate::rig::Rig;
 const ROUNDS: u64 = 24;
 const PER_ROUND: u64 = 8;
 
-/// Opens an account at the second bank, if that answers, and returns its limit.
+/// Opens an account at the second bank, if that answers, and returns its balance.
 fn open(rig: &Rig, account: Account) -> Option<u64> {
     let request =
         client::new().unwrap().put(format!("{}/v1/accounts/{account}", rig.node(Bank.node(1)).http));
     let request = request.bearer_auth(rig.devnet.operator_token(1).unwrap());
-    rig.runtime.block_on(async { call::<AccountState>(request, PATIENCE).await }).ok().map(|it| it.limit)
+    rig.runtime
+        .block_on(async { call::<AccountState>(request, PATIENCE).await })
+        .ok()
+        .map(|it| it.balance as u64)
 }
 
 /// Every amount is paid once, so it names its payment. Odd ones go to Carol, whose account is opened halfway, and even ones to nobody.
@@ -132,7 +135,9 @@ fn forgeries_in_the_name_of_a_pay_back_do_not_stop_a_bank_that_has_lost_its_jour
     let nobody = rig.terms(0, 1).payee;
     rig.run(&format!("pay --dir . --from alice --to {nobody} --amount 7")).expect(0);
     rig.assert_spendable("alice", OPENING_DEPOSIT.0);
-    let pay_back = eventually("the archive has it", || history(&rig, 0, alice, "incoming")?.payments.pop());
+    let pay_back = eventually("the archive has it", || {
+        history(&rig, 0, alice, "incoming")?.payments.into_iter().find(|it| it.payer == nobody)
+    });
 
     let forge = |at| Terms { payer: pay_back.payer, ..rig.terms(at, 1) }.sign(&network, &payer());
     let log = [Bundle::new(&network, (0..1000).map(forge).collect())];

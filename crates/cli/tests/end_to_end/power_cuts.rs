@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::sample::Sample;
-use tallyline_service::api::bank::{AccountState, Deposit};
+use tallyline_service::api::bank::{AccountState, Sum};
 use tallyline_service::api::client::{self, call};
 use tallyline_store::{Batch, Layout, Tables};
 
@@ -97,7 +97,7 @@ fn a_bank_keeps_every_deposit_that_it_answered_and_credits_each_payment_once() {
         rig.wait_ready();
         rig.run("pay --dir . --from alice --to bob --amount 7").expect(0);
         let deposit =
-            client::new().unwrap().put(format!("{url}/deposits/cash-{round}")).json(&Deposit { amount: 100 });
+            client::new().unwrap().put(format!("{url}/deposits/cash-{round}")).json(&Sum { amount: 100 });
         let standing: AccountState =
             rig.runtime.block_on(async { call(deposit.bearer_auth(&token), PATIENCE).await }).unwrap();
         assert_eq!(standing.deposited, u128::from(START + 100 * round));

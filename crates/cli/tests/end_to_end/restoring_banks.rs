@@ -5,14 +5,17 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use tallyline_bank::ledger::{AnchorKey, Marker, Purpose};
+use reqwest::Method;
+use serde_json::json;
 use tallyline_devnet::Role::{Archive, Bank, Gateway};
 use tallyline_devnet::{OPENING_DEPOSIT, Plan};
-use tallyline_protocol::{Account, BankIndex, Payment, Timestamp, wire};
+use tallyline_protocol::{Account, BankIndex, Grant, Offset, Payment, Range, Reference, Terms, wire};
 use tallyline_service::api::archive::History;
 use tallyline_service::api::bank::{AccountState, Recovery};
-use tallyline_service::api::client::{self, CallError, call};
+use tallyline_service::api::client::{self, call};
+use tallyline_service::{Clock, SystemClock};
 
+use crate::orders::refusal;
 use crate::program::{PATIENCE, eventually};
 use crate::rig::Rig;
 
@@ -32,7 +35,7 @@ fn folders(rig: &Rig) -> [PathBuf; 2] {
 }
 
 /// Runs a shell command on each of the bank's folders, as `$0`, while it is stopped.
-fn while_stopped(rig: &mut Rig, script: &str) {
+pub fn while_stopped(rig: &mut Rig, script: &str) {
     rig.kill(Bank, 1..2);
     folders(rig).iter().for_each(|folder| shell(script, folder));
     rig.restart(Bank, 1..2);
@@ -42,36 +45,8 @@ fn shell(script: &str, folder: &Path) {
     assert!(Command::new("sh").args(["-ec", script]).arg(folder).status().unwrap().success());
 }
 
-fn ask(rig: &Rig, method: reqwest::Method, account: Account) -> Result<AccountState, CallError> {
-    let url = format!("{}/v1/accounts/{account}", rig.node(Bank.node(1)).http);
-    let request =
-        client::new().unwrap().request(method, url).bearer_auth(rig.devnet.operator_token(1).unwrap());
-    rig.runtime.block_on(async { call(request, PATIENCE).await })
-}
-
 fn open(rig: &Rig, account: Account) -> AccountState {
-    eventually("the account opens", || ask(rig, reqwest::Method::PUT, account).ok())
-}
-
-fn recovery(rig: &Rig, method: reqwest::Method, path: &str) -> Result<Recovery, CallError> {
-    let url = format!("{}/v1/recovery{path}", rig.node(Bank.node(1)).http);
-    let request =
-        client::new().unwrap().request(method, url).bearer_auth(rig.devnet.operator_token(1).unwrap());
-    rig.runtime.block_on(async { call(request, PATIENCE).await })
-}
-
-/// Returns the order's path, and its answer.
-fn complete(rig: &Rig) -> (String, Recovery) {
-    let before = eventually("the bank has started", || recovery(rig, reqwest::Method::GET, "").ok());
-    let path = format!("/complete?restore={}", before.restore.unwrap());
-    let after = recovery(rig, reqwest::Method::POST, &path).unwrap();
-    (path, after)
-}
-
-#[track_caller]
-fn refusal<T: std::fmt::Debug>(answer: Result<T, CallError>) -> u16 {
-    let Err(CallError::Refused(problem)) = answer else { panic!("{answer:?}") };
-    problem.status
+    rig.order(Method::PUT, account, "", json!({})).unwrap()
 }
 
 fn pay(rig: &Rig, payee: Account, amount: u64) -> serde_json::Value {
@@ -79,86 +54,78 @@ fn pay(rig: &Rig, payee: Account, amount: u64) -> serde_json::Value {
 }
 
 #[track_caller]
-fn assert_limit(rig: &Rig, account: Account, limit: u64) {
-    let state = eventually("it is credited", || Some(open(rig, account)).filter(|it| it.limit >= limit));
-    assert_eq!(state.limit, limit);
+fn assert_balance(rig: &Rig, account: Account, balance: u128) {
+    let state = eventually("it is credited", || Some(open(rig, account)).filter(|it| it.balance >= balance));
+    assert_eq!(state.balance, balance);
 }
 
 #[test]
-fn a_bank_that_has_lost_both_disks_returns_no_sale_and_says_what_it_waits_for() {
+fn a_bank_that_has_lost_both_disks_comes_back_unaided_returns_no_sale_and_repeats_no_order() {
     let (mut rig, carol, nobody) = start();
-    let bob = rig.devnet.customers().unwrap()[1].account;
-    open(&rig, carol);
+    let [dave, erin] = [(); 2].map(|()| rig.terms(0, 1).payee);
+    let mut orders = vec![
+        json!({"open": carol}),
+        json!({"open": dave}),
+        json!({"deposit": dave, "name": "cash", "amount": "500"}),
+        json!({"withdraw": dave, "name": "fee", "amount": "20"}),
+        json!({"signer": dave, "key": erin.key}),
+        json!({"daily_limit": dave, "amount": "100"}),
+        json!({"freeze": dave}),
+        json!({"open": erin}),
+    ];
+    orders.extend((0..300).map(|name| json!({"deposit": erin, "name": name.to_string(), "amount": "1"})));
+    orders.push(json!({"close": erin}));
+    rig.carry_out(1, &orders);
+    let show = |rig: &Rig| [dave, erin].map(|it| AccountState { horizon: None, ..rig.account(it) });
+    let before = show(&rig);
     while_stopped(&mut rig, "rm -r $0");
-    rig.wait_ready();
     pay(&rig, carol, 30);
     pay(&rig, nobody, 7);
-    std::thread::sleep(PAY_BACK_TIME);
-    // It has not forgotten that by its next start.
-    while_stopped(&mut rig, "");
-    rig.wait_ready();
-    rig.assert_spendable("alice", START - 37);
-    assert!(ask(&rig, reqwest::Method::GET, bob).unwrap().horizon.is_some());
-    let unknown = |rig: &Rig, account| refusal(ask(rig, reqwest::Method::GET, account));
-    assert_eq!(unknown(&rig, carol), 503);
+    assert_eq!(show(&rig), before);
+    orders.retain(|order| *order != json!({"open": erin}));
+    rig.carry_out(1, &orders);
+    assert_eq!(show(&rig), before);
 
-    assert_limit(&rig, carol, 30);
-    complete(&rig);
+    assert_balance(&rig, carol, 30);
     rig.assert_spendable("alice", START - 30);
     eventually("it has read every feed", || open(&rig, carol).horizon.is_none().then_some(()));
-    assert_eq!(unknown(&rig, nobody), 404);
+    assert_eq!(refusal(rig.order(Method::GET, nobody, "", json!({}))), "unknown_account");
     rig.assert_audit(3);
+    let log = fs::read_to_string(rig.devnet.dir().join("audited.jsonl")).unwrap();
+    let payments_to = |payee: Account| log.matches(&format!(r#""payee":"{payee}""#)).count();
+    // Erin's account has had a revoking cancel too.
+    assert_eq!([erin, Account::treasury(BankIndex(1))].map(payments_to), [300 + 1, 1]);
 }
 
 #[test]
-fn status_says_that_a_restored_bank_waits_for_its_operator_and_whether_it_serves_anyone() {
+fn status_says_that_a_bank_which_has_skipped_its_history_waits_for_its_operator_and_whether_it_serves_anyone()
+{
     let (mut rig, carol, _) = start();
     let bank = rig.node(Bank.node(1)).clone();
     let config = fs::read_to_string(&bank.config).unwrap();
     fs::write(&bank.config, config.split("[[opening_deposits]]").next().unwrap()).unwrap();
+    rig.kill(Archive, 0..3);
     while_stopped(&mut rig, "rm -r $0");
-    let shows = |rig: &Rig, reason: Option<&str>, serves: bool| {
+    let recover = |rig: &Rig, path: &str| {
+        let request = rig.as_operator(1, Method::POST, &format!("recovery/{path}"));
+        rig.runtime.block_on(async { call::<Recovery>(request, PATIENCE).await.ok() })
+    };
+    let restore = eventually("the bank listens", || recover(&rig, "skip")).restore.unwrap();
+    rig.restart(Archive, 0..3);
+    let shows = |rig: &Rig, reason: Option<&str>| {
         eventually("status shows it", || {
             let status = rig.run("status --network network.toml --json").stdout;
             let status: serde_json::Value = serde_json::from_str(&status).ok()?;
-            let row = status["nodes"].as_array()?.last()?;
+            let row = status["nodes"].as_array()?.iter().rfind(|row| row["role"] == "bank")?;
             let fits = row["reason"].as_str().map(|it| reason.is_some_and(|reason| it.contains(reason)));
-            let is_serving = row["ready"] == true || row["serving"] == true;
-            (fits.unwrap_or(reason.is_none()) && is_serving == serves).then_some(())
+            (fits.unwrap_or(reason.is_none()) && (row["ready"] == true || row["serving"] == true))
+                .then_some(())
         })
     };
-    shows(&rig, Some("has no account"), false);
-    assert!(rig.readiness(&bank).is_err());
     open(&rig, carol);
-    shows(&rig, Some("has not yet said"), true);
-    complete(&rig);
-    shows(&rig, None, true);
-}
-
-#[test]
-fn an_operator_who_leaves_out_an_account_or_repeats_an_old_complete_makes_no_money() {
-    let (mut rig, carol, nobody) = start();
-    open(&rig, carol);
-    pay(&rig, carol, 30);
-    assert_limit(&rig, carol, 30);
-    while_stopped(&mut rig, "rm -r $0");
-    rig.wait_ready();
-    let (first, answer) = complete(&rig);
-    assert_eq!((answer.restore, answer.missing_accounts), (None, 1));
-    assert_eq!(refusal(ask(&rig, reqwest::Method::GET, carol)), 503);
-    // One payer's payments go back in their order, so the sale has had its turn by the time that this one is back.
-    pay(&rig, nobody, 7);
-    rig.assert_spendable("alice", START - 30);
-    assert_limit(&rig, carol, 30);
-
-    while_stopped(&mut rig, "rm -r $0");
-    rig.wait_ready();
-    for stale in [&first, "/complete"] {
-        assert_eq!(refusal(recovery(&rig, reqwest::Method::POST, stale)), 409);
-    }
-    assert_limit(&rig, carol, 30);
-    assert_eq!(complete(&rig).1.missing_accounts, 0);
-    rig.assert_audit(3);
+    shows(&rig, Some("has not yet said"));
+    recover(&rig, &format!("complete?restore={restore}")).unwrap();
+    shows(&rig, None);
 }
 
 /// Carol is paid 7 before her account is opened and 3 after. Then `harm` strikes both of her bank's folders, each of which has
@@ -169,20 +136,19 @@ fn assert_paid_back_or_credited_after(settings: &str, harm: &str) {
     rig.wait_ready();
     pay(&rig, carol, 7);
     rig.assert_spendable("alice", START);
-    assert_eq!(open(&rig, carol).limit, 0);
+    assert_eq!(open(&rig, carol).balance, 0);
     pay(&rig, carol, 3);
-    assert_limit(&rig, carol, 3);
+    assert_balance(&rig, carol, 3);
 
     let config = rig.node(Bank.node(1)).config.clone();
     fs::write(&config, settings.to_owned() + &fs::read_to_string(&config).unwrap()).unwrap();
     rig.kill(Archive, 1..3);
     while_stopped(&mut rig, harm);
     std::thread::sleep(PAY_BACK_TIME);
-    assert_limit(&rig, carol, 3);
-    complete(&rig);
+    assert_balance(&rig, carol, 3);
     rig.restart(Archive, 1..3);
     std::thread::sleep(PAY_BACK_TIME);
-    assert_limit(&rig, carol, 3);
+    assert_balance(&rig, carol, 3);
     rig.assert_spendable("alice", START - 3);
     rig.assert_audit(3);
 }
@@ -223,7 +189,7 @@ fn a_start_before_the_disks_are_mounted_makes_no_money() {
     pay(&rig, carol, 30);
     std::thread::sleep(PAY_BACK_TIME);
     while_stopped(&mut rig, "rm -r $0; mv $0.unmounted $0");
-    assert_limit(&rig, carol, 30);
+    assert_balance(&rig, carol, 30);
     rig.assert_spendable("alice", START - 30);
     rig.assert_audit(1);
 }
@@ -239,55 +205,54 @@ fn a_bank_that_was_moved_needs_one_archive_and_neither_a_gateway_nor_its_operato
     rig.kill(Archive, 1..3);
     rig.kill(Gateway, 0..2);
     rig.restart(Bank, 1..2);
-    assert_limit(&rig, carol, 30);
+    assert_balance(&rig, carol, 30);
     rig.restart(Gateway, 0..2);
     rig.assert_spendable("alice", START - 30);
 }
 
-/// A marker that the bank signed and has forgotten, which would send a payment back, has reached only so many validators.
-fn split_marker(votes: usize) -> (Rig, Account) {
+/// A deposit that the bank signed and has forgotten has reached only so many validators, and the operator gives it again.
+fn assert_deposited_once_after_a_split(votes: usize) {
     let (mut rig, carol, _) = start();
-    let key = AnchorKey::new(BankIndex(1), &rig.devnet.keys(Bank.node(1)).unwrap().signing);
+    open(&rig, carol);
+    let (treasury, key) = (Account::treasury(BankIndex(1)), rig.devnet.keys(Bank.node(1)).unwrap().signing);
     rig.kill(Bank, 1..2);
-    let id = pay(&rig, carol, 7)["id"].as_str().unwrap().parse::<tallyline_protocol::PaymentId>().unwrap();
-    let newest = |account: Account| {
-        let url = format!("{}/v1/accounts/{account}/payments", rig.node(Archive.node(0)).http);
+    let start = eventually("the archive has the opening", || {
+        let url = format!("{}/v1/accounts/{treasury}/payments", rig.node(Archive.node(0)).http);
         let page: History =
             rig.runtime.block_on(async { call(client::new().unwrap().get(url), PATIENCE).await }).ok()?;
-        wire::decode::<Payment>(&page.payments.first()?.payment.0).ok()
-    };
-    let alice = rig.devnet.customers().unwrap()[0].account;
-    let issued_at: Timestamp = eventually("the archive has it", || newest(alice)).terms.issued_at;
-    let offset = eventually("and the markers", || newest(key.account())).terms.range().end;
-    let marker = Marker { offset, purpose: Purpose::Back, subject: id.0, issued_at };
+        let newest = wire::decode::<Payment>(&page.payments.first()?.payment.0).ok()?.terms;
+        newest.reference.as_bytes().windows(32).any(|it| it == carol.key.0).then(|| newest.range().end)
+    });
+    let (network, range) = (rig.devnet.network().clone(), Range { start, end: Offset(start.0 + 7) });
+    let allowance =
+        Grant { signer: Some(key.public()), ..Grant::up_to(range.end) }.sign(&network, &key, &treasury);
+    let plain = Terms::new(&network, treasury, carol, range, SystemClock.now(), allowance);
+    let forgotten = Terms { reference: Reference::new(b"cash").unwrap(), ..plain }.sign(&network, &key);
 
     // No archive may finish it before the bank's own has been stamped.
     rig.kill(Archive, 0..3);
-    rig.stamp_at(0..votes, key.sign(rig.devnet.network(), &marker, issued_at));
-    let config = rig.node(Bank.node(1)).config.clone();
-    let opening = format!("\n[[opening_deposits]]\naccount = \"{carol}\"\namount = 1\n");
-    fs::write(&config, fs::read_to_string(&config).unwrap() + &opening).unwrap();
+    rig.stamp_at(0..votes, forgotten);
     rig.restart(Bank, 1..2);
     std::thread::sleep(Duration::from_secs(2));
     rig.restart(Archive, 0..3);
-    (rig, carol)
+    rig.order(Method::PUT, carol, "/deposits/cash", json!({"amount": "7"})).unwrap();
+    _ = rig.submit(0, &forgotten);
+    while_stopped(&mut rig, "rm -r $0");
+    assert_balance(&rig, carol, 7);
+    rig.assert_audit(0);
+    let log = fs::read_to_string(rig.devnet.dir().join("audited.jsonl")).unwrap();
+    assert_eq!(
+        log.lines().filter(|it| it.contains(&carol.to_string()) && it.contains("confirmed")).count(),
+        1
+    );
 }
 
 #[test]
-fn a_forgotten_marker_with_most_of_a_split_vote_still_sends_its_payment_back() {
-    let (rig, carol) = split_marker(4);
-    rig.assert_spendable("alice", START);
-    assert_limit(&rig, carol, 1);
+fn a_forgotten_deposit_with_most_of_a_split_vote_is_made_once() {
+    assert_deposited_once_after_a_split(4);
 }
 
 #[test]
-fn a_bank_whose_own_marker_splits_the_vote_starts_and_gives_the_payment_one_outcome() {
-    let (rig, carol) = split_marker(2);
-    open(&rig, carol);
-    // On a slow machine the archives may have finished the forgotten marker first.
-    let outcome = eventually("the money is somewhere", || {
-        let alice = rig.wallet("alice", "balance").remove(0)["spendable"].as_u64().unwrap();
-        Some(alice + open(&rig, carol).limit).filter(|&sum| sum > START)
-    });
-    assert_eq!(outcome, START + 1);
+fn a_forgotten_deposit_with_the_smaller_part_of_a_split_vote_is_made_once() {
+    assert_deposited_once_after_a_split(2);
 }

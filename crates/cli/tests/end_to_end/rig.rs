@@ -3,9 +3,8 @@
 use std::fs;
 use std::ops::Range;
 
-use tallyline_bank::ledger::AnchorKey;
 use tallyline_devnet::{Devnet, Node, NodeId, Plan, Probe, Processes, Role};
-use tallyline_protocol::{Account, BankIndex};
+use tallyline_protocol::{Account, REVOKING_FROM};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -25,7 +24,7 @@ impl Rig {
         Self::start(&Plan::default())
     }
 
-    /// With archives, and no bank to put markers in the logs.
+    /// With archives, and no bank to put orders in the logs.
     pub fn without_banks() -> Self {
         Self::start(&Plan { banks: 0, key_only_banks: 2, ..Plan::default() })
     }
@@ -127,17 +126,17 @@ impl Rig {
     #[track_caller]
     pub fn assert_audit(&self, confirmed: u64) {
         let audit = eventually("the audit has every payment", || {
-            let audit = self.audit_without_markers();
+            let audit = self.audit_of_customers();
             (audit["confirmed"].as_u64().unwrap() >= confirmed).then_some(audit)
         });
         assert_eq!(audit["confirmed"], confirmed, "{audit}");
         assert!(audit["evidence"] == 0 || audit["evidence"] == serde_json::json!([]), "{audit}");
     }
 
-    /// How many markers the banks have started with, once every validator has voted for each. Call it before any payment.
-    pub fn markers(&self) -> u64 {
+    /// How many orders and deposits the banks have started with, once every validator has voted for each. Call it before any payment.
+    pub fn banks_payments(&self) -> u64 {
         let validators = self.devnet.network().quorum().validators();
-        eventually("every marker has every vote", || {
+        eventually("each has every vote", || {
             self.run("audit --network network.toml --jsonl audited.jsonl").expect(0);
             let log = fs::read_to_string(self.devnet.dir().join("audited.jsonl")).unwrap();
             let is_whole =
@@ -147,22 +146,15 @@ impl Rig {
         })
     }
 
-    /// An audit's summary, with the banks' markers taken out of its counts. Their number depends on timing.
-    pub fn audit_without_markers(&self) -> serde_json::Value {
+    /// An audit's summary, with the banks' orders, deposits, withdrawals and revoking cancels taken out of its counts. Their number depends on timing.
+    pub fn audit_of_customers(&self) -> serde_json::Value {
         let mut audit = self.run("audit --network network.toml --json --jsonl audited.jsonl").json();
-        let key = |bank| {
-            Some(AnchorKey::new(
-                BankIndex(bank),
-                &self.devnet.keys(Role::Bank.node(bank.into())).ok()?.signing,
-            ))
-        };
-        let anchors: Vec<_> = (0..).map_while(key).map(|key| key.account()).collect();
         for line in fs::read_to_string(self.devnet.dir().join("audited.jsonl")).unwrap().lines() {
             let row: serde_json::Value = serde_json::from_str(line).unwrap();
-            let payer: Account = row["payer"].as_str().unwrap().parse().unwrap();
-            // The devnet has no key for a bank that was added.
-            let is_added = payer.bank.as_usize() >= anchors.len() && row["payee"] == row["payer"];
-            if anchors.contains(&payer) || is_added {
+            let is_treasury =
+                |side: &str| row[side].as_str().unwrap().parse::<Account>().unwrap().is_treasury();
+            let offset: u64 = row["offset"].to_string().trim_matches('"').parse().unwrap();
+            if is_treasury("payer") || is_treasury("payee") || offset >= REVOKING_FROM.0 {
                 let count = &mut audit[row["state"].as_str().unwrap()];
                 *count = (count.as_u64().unwrap() - 1).into();
             }

@@ -235,7 +235,9 @@ impl Payee {
                 self.sighted.insert(seen.id());
                 self.unpolled.push_back((now + POLL_AFTER, seen.id()));
             }
-            Event::Confirmed(seen, _) | Event::Earlier(seen, _) if is_marker(seen) => {
+            Event::Confirmed(seen, _) | Event::Earlier(seen, _)
+                if is_signed_by_a_bank(&self.network, seen) =>
+            {
                 self.history.record(history::Event::Marker { id: seen.id() });
             }
             Event::Confirmed(seen, _) => self.count(now, seen),
@@ -267,9 +269,7 @@ impl Payee {
     }
 }
 
-/// Whether it is one unit from an account to itself, with a marker's reference.
-fn is_marker(seen: &Seen) -> bool {
+fn is_signed_by_a_bank(network: &Network, seen: &Seen) -> bool {
     let terms = &seen.payment().terms;
-    let is_tagged = matches!(terms.reference.as_bytes(), [0xfe, rest @ ..] if rest.len() == 33);
-    terms.payer == terms.payee && terms.amount.0 == 1 && is_tagged
+    network.bank(terms.payer.bank).is_some_and(|bank| bank.key == terms.signer())
 }

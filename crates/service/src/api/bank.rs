@@ -2,17 +2,20 @@
 //!
 //! | Route | Who | Answer |
 //! |---|---|---|
-//! | `GET /v1/accounts/{account}` | anyone | [`AccountState`]; 404 `unknown_account`; 503 `catching_up` |
-//! | `GET /v1/accounts/{account}/credits/{id}` | anyone | [`CreditQuery`] → [`AccountState`], if that payment is in its limit; 404 `not_credited`, with the same `horizon` |
+//! | `GET /v1/accounts/{account}` | anyone | [`AccountState`]; 403 `account_frozen`, `account_closed`; 404 `unknown_account`; 503 `catching_up` |
+//! | `GET /v1/accounts/{account}/credits/{id}` | anyone | [`CreditQuery`] → [`AccountState`], if that payment is in its balance; 404 `not_credited`, with the same `horizon` |
 //! | `POST /v1/accounts/{account}/releases` | anyone | [`Release`] → [`AccountState`], once the votes are counted; 422 `invalid_proof` |
-//! | `PUT /v1/accounts/{account}` | the operator | opens it → [`AccountState`] |
-//! | `PUT /v1/accounts/{account}/deposits/{name}` | the operator | [`Deposit`] → [`AccountState`]; 409 `deposit_conflict`, `deposit_too_large` |
-//! | `GET /v1/recovery` | the operator | [`Recovery`] |
-//! | `POST /v1/recovery/complete` | the operator | [`CompleteQuery`] says that no account or deposit is missing → [`Recovery`]; 409 `other_restore` |
-//! | `POST /v1/recovery/skip` | the operator | starts it without the markers that no archive has → [`Recovery`]; 409 `already_started` |
+//! | `GET /v1/accounts` | the operator | [`ListQuery`] → [`Accounts`] |
+//! | `PUT`, `DELETE /v1/accounts/{account}` | the operator | opens or closes it |
+//! | `PUT`, `DELETE /v1/accounts/{account}/frozen` | the operator | freezes or unfreezes it |
+//! | `PUT /v1/accounts/{account}/signer` | the operator | [`Signer`] replaces its key |
+//! | `PUT`, `DELETE /v1/accounts/{account}/daily-limit` | the operator | [`Sum`] limits what it pays in a day, or lifts that |
+//! | `PUT /v1/accounts/{account}/deposits/{name}`, `…/withdrawals/{name}` | the operator | [`Sum`] moves money; `GET` gives the [`Transfer`] |
+//! | `POST /v1/orders` | the operator | lines of [`OrderLine`] → lines of [`OrderResult`] |
+//! | `GET /v1/recovery`; `POST …/skip`, `…/complete` | the operator | [`Recovery`], for when every archive has lost some of the treasury's history |
 //!
-//! The operator sends `Authorization: Bearer <token>`. Repeating a `PUT` changes nothing. One that gets 503 may be saved, and
-//! take effect later.
+//! The operator sends `Authorization: Bearer <token>`. An order is answered with the [`AccountState`] once it is in effect, and
+//! repeating it changes nothing. One that gets 503 may still take effect.
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
@@ -35,17 +38,34 @@ pub struct AccountState {
     /// The account.
     #[schema(value_type = String)]
     pub account: Account,
+    /// Whether its holder may pay.
+    #[serde(default)]
+    pub state: State,
+    /// What it owns: `deposited` and `received`, less `paid` and `withdrawn`. Payments that the bank has yet to hear of are left out.
+    #[serde(default, with = "text")]
+    #[schema(value_type = String)]
+    pub balance: u128,
+    /// The sum of its confirmed payments to others.
+    #[serde(default, with = "text")]
+    #[schema(value_type = String)]
+    pub paid: u128,
+    /// The sum of its withdrawals.
+    #[serde(default, with = "text")]
+    #[schema(value_type = String)]
+    pub withdrawn: u128,
+    /// The most that its holder may pay in one day, from midnight UTC. While there is one, `limit` is no higher than that allows.
+    #[serde(default, with = "text::optional", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub daily_limit: Option<u64>,
     /// The sum of its deposits.
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub deposited: u128,
-    /// The sum of the confirmed payments to it from others that have been credited.
+    /// The sum of the confirmed payments to it from others.
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub received: u128,
-    /// The sum of the confirmed payments to it that were too large for what is left of its line, or that are older than markers
-    /// which the bank had to skip. They are not in `received` or the limit, and the operator has to make them good. A deposit under
-    /// a payment's id takes it out of this sum.
+    /// The part of `balance` that cannot be spent, because `limit` has reached the end of the line, at 2⁶³ − 2.
     #[serde(default, with = "text")]
     #[schema(value_type = String)]
     pub held: u128,
@@ -73,14 +93,15 @@ pub struct AccountState {
     /// Which of the bank's keys signed.
     #[schema(value_type = u16)]
     pub term: Term,
-    /// The allowance's signature, in hex.
-    #[schema(value_type = String)]
-    pub signature: Signature,
+    /// The allowance's signature, in hex. An account that is frozen or closed has none, and is shown only to the operator.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub signature: Option<Signature>,
     /// If present, some archive says that it may lack history. Credits and releases for payments
     /// issued at or before this time may be missing, if the bank never heard of them. What it has once counted stays.
     ///
-    /// It is also present while some archive has not been read to its end since the bank started, and while a restored bank
-    /// waits for its operator to repeat its deposits.
+    /// It is also present while some archive has not been read to its end since the bank started, and while a bank that
+    /// has skipped lost history waits for its operator to repeat its orders.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
@@ -118,14 +139,157 @@ pub struct CreditQuery {
     pub issued_at: Timestamp,
 }
 
-/// Money that the bank has taken in for an account.
+/// A deposit, a withdrawal or a daily limit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Deposit {
+pub struct Sum {
     /// How much, in minor units.
     #[serde(with = "text")]
     #[schema(value_type = String, pattern = "^[1-9][0-9]{0,18}$")]
     pub amount: u64,
+}
+
+/// Whether an account's holder may pay. Money comes in whichever it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[schema(as = AccountStatus)]
+pub enum State {
+    /// It may.
+    #[default]
+    Open,
+    /// Not until the operator unfreezes it.
+    Frozen,
+    /// Never again.
+    Closed,
+}
+
+/// The key that is to sign an account's payments. Its address stays the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Signer {
+    /// The public key, in hex.
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
+    pub key: PublicKey,
+}
+
+/// Makes an order that changes who may pay depend on what its sender last saw, so that a late copy undoes no newer order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeQuery {
+    /// The order is carried out only while this is the account's `generation`. Otherwise it gets 409 `stale_generation`.
+    #[param(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
+    pub replaces: Option<Generation>,
+}
+
+/// A deposit or a withdrawal that is final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Transfer {
+    /// How much.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub amount: u64,
+    /// The id of the payment that made it, whose receipt any archive gives. It is null for a deposit of format 1.
+    #[schema(value_type = Option<String>)]
+    pub payment: Option<PaymentId>,
+    /// That payment's timestamp.
+    #[schema(value_type = Option<u64>)]
+    pub timestamp: Option<Timestamp>,
+}
+
+/// Asks for a page of the accounts that have been opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ListQuery {
+    /// The `next` of the page before.
+    #[param(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub after: Option<Account>,
+    /// The most accounts to give: 100 unless told, and from 1 to 10,000.
+    #[param(format = "uint32", maximum = 4294967295u32)]
+    pub limit: Option<u32>,
+}
+
+/// A page of accounts, in the order of their keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Accounts {
+    /// The accounts, without their allowances' signatures.
+    pub accounts: Vec<AccountState>,
+    /// Where the next page starts, or null after the last.
+    #[schema(value_type = Option<String>)]
+    pub next: Option<Account>,
+}
+
+/// One of many orders. It has exactly one of the first eight fields, which is the account's address, and what that order needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OrderLine {
+    /// Opens the account.
+    #[schema(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub open: Option<String>,
+    /// Deposits `amount` under `name`.
+    #[schema(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub deposit: Option<String>,
+    /// Withdraws `amount` under `name`.
+    #[schema(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub withdraw: Option<String>,
+    /// Freezes it.
+    #[schema(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub freeze: Option<String>,
+    /// Unfreezes it.
+    #[schema(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub unfreeze: Option<String>,
+    /// Closes it for good.
+    #[schema(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub close: Option<String>,
+    /// Replaces its key with `key`.
+    #[schema(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub signer: Option<String>,
+    /// Sets its daily limit to `amount`, or lifts it if there is none.
+    #[schema(value_type = Option<String>, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub daily_limit: Option<String>,
+    /// The operator's own name for a deposit or a withdrawal.
+    pub name: Option<String>,
+    /// In minor units.
+    #[serde(default, with = "text::optional")]
+    #[schema(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
+    pub amount: Option<u64>,
+    /// A public key, in hex.
+    #[schema(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
+    pub key: Option<PublicKey>,
+    /// The generation that a change must find. See the single routes.
+    #[serde(default, with = "text::optional")]
+    #[schema(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
+    pub replaces: Option<u64>,
+    /// For an opening after an upgrade: what the account paid in all in format 1.
+    #[serde(default, with = "text::optional")]
+    #[schema(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
+    pub paid_before: Option<u64>,
+    /// For an opening after an upgrade: the account's `paid_back_until` in format 1.
+    #[schema(value_type = Option<u64>)]
+    pub paid_back_until: Option<Timestamp>,
+    /// Only in a file of opening orders: the deposit `name` of `amount` was made in format 1, so repeating it pays nothing.
+    #[schema(ignore)]
+    pub deposited_before: Option<String>,
+    /// Only in such a file: the account's `payment` of format 1 may have a receipt, and the deposit `name` gives its amount back.
+    #[schema(ignore)]
+    pub held_back: Option<String>,
+    /// A payment's id.
+    #[schema(ignore, value_type = Option<String>)]
+    pub payment: Option<PaymentId>,
+}
+
+/// What came of one line of many orders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OrderResult {
+    /// The status that the order's own route would have answered with.
+    pub status: u16,
+    /// Unless that is 200, the problem's code.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code: Option<String>,
+    /// And its detail.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub detail: Option<String>,
 }
 
 /// Votes that the bank may not have seen, for one of the account's payments that moves no money.
@@ -153,14 +317,14 @@ pub struct CompleteQuery {
     pub restore: Option<u64>,
 }
 
-/// How a restore stands. It shows only what is durable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// How the bank stands after skipping history that every archive has lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Recovery {
     /// Names the restore, while the bank waits for its operator to repeat its orders.
     pub restore: Option<u64>,
-    /// How many accounts the bank's markers name that are not open. What is paid to them waits.
+    /// It is always 0, since the bank has every account whose opening is in the history that it can read.
     pub missing_accounts: u64,
-    /// How many openings and deposits are saved, and have yet to take effect.
+    /// How many orders have yet to be answered.
     pub waiting_orders: usize,
 }
 
@@ -173,7 +337,7 @@ impl AccountState {
             signer: self.signer,
             generation: Generation(self.generation),
             term: self.term,
-            signature: self.signature,
+            signature: self.signature.ok_or(Invalid::ForgedAllowance)?,
         };
         allowance
             .signature_check(network, account)?

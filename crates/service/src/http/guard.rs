@@ -10,7 +10,7 @@ use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request};
 use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
-use axum::http::{HeaderName, HeaderValue, Method, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tallyline_link::Slot;
 use tokio::time::timeout;
@@ -32,11 +32,14 @@ pub(super) struct Guard {
     routes: Router,
     rate: RateLimit,
     cors: CorsLayer,
-    max_body_bytes: usize,
+    max_body_bytes: BodyLimit,
 }
 
+/// How long the body of a request with these headers may be.
+pub(super) type BodyLimit = Box<dyn Fn(&HeaderMap) -> usize + Send + Sync>;
+
 impl Guard {
-    pub fn new(routes: Router, config: &HttpConfig, max_body_bytes: usize) -> io::Result<Self> {
+    pub fn new(routes: Router, config: &HttpConfig, max_body_bytes: BodyLimit) -> io::Result<Self> {
         let (rate, cors) = (RateLimit::new(config.requests_per_second), cors(&config.cors_origins)?);
         Ok(Self { routes: routes.with_state(()), rate, cors, max_body_bytes })
     }
@@ -63,7 +66,7 @@ impl Guard {
         // The body is read here, under one deadline, so that no handler can be held by a client that trickles.
         let (parts, body) = request.into_parts();
         let mut unread = Request::new(body);
-        DefaultBodyLimit::max(self.max_body_bytes).apply(&mut unread);
+        DefaultBodyLimit::max((self.max_body_bytes)(&parts.headers)).apply(&mut unread);
         let mut request = match timeout(BODY_TIMEOUT, Bytes::from_request(unread, &())).await {
             Ok(Ok(body)) => Request::from_parts(parts, Body::from(body)),
             Ok(Err(rejection)) => return rejection.into_response(),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
+use axum::http::HeaderMap;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -21,7 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::guard::{Guard, MAX_BODY_BYTES};
+use super::guard::{BodyLimit, Guard, MAX_BODY_BYTES};
 use super::{HttpConfig, TlsFiles};
 use crate::{ConfigError, Shutdown, read_private};
 
@@ -36,7 +37,7 @@ pub struct Server {
     config: HttpConfig,
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
-    max_body_bytes: usize,
+    max_body_bytes: BodyLimit,
     slots: fn(usize) -> Slots,
 }
 
@@ -46,12 +47,24 @@ impl Server {
         let tls = config.tls.as_ref().map(acceptor).transpose().map_err(io::Error::other)?;
         let listener = tcp::listen(config.listen)?;
         config.listen = listener.local_addr()?;
-        Ok(Self { config, listener, tls, max_body_bytes: MAX_BODY_BYTES, slots: Slots::new })
+        Ok(Self { config, listener, tls, max_body_bytes: Box::new(|_| MAX_BODY_BYTES), slots: Slots::new })
     }
 
     /// For a node that has a route whose requests may be longer than the usual limit.
     pub fn allowing_bodies_of(self, bytes: usize) -> Self {
-        Self { max_body_bytes: self.max_body_bytes.max(bytes), ..self }
+        self.allowing_some_bodies_of(bytes, |_| true)
+    }
+
+    /// The same, but only for requests whose headers show that they come from a client who is trusted with that much memory.
+    pub fn allowing_some_bodies_of(
+        self,
+        bytes: usize,
+        is_trusted: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let usual = self.max_body_bytes;
+        let limit =
+            move |headers: &HeaderMap| usual(headers).max(if is_trusted(headers) { bytes } else { 0 });
+        Self { max_body_bytes: Box::new(limit), ..self }
     }
 
     /// For a node with no disk and few links, whose clients may have nearly all of its descriptors.

@@ -135,7 +135,12 @@ async fn a_refund_waits_for_what_the_wallet_has_cancelled() {
 
     let (before, limit) = (account_state(&sample, 0), 2 * Sample::LIMIT.0);
     let signature = Allowance::issue(network, &sample.banks[0], &sample.account(0), Offset(limit)).signature;
-    let after = AccountState { released: Sample::LIMIT.0.into(), limit, signature, ..before.clone() };
+    let after = AccountState {
+        released: Sample::LIMIT.0.into(),
+        limit,
+        signature: Some(signature),
+        ..before.clone()
+    };
     let answer = async move || Json(if asked.fetch_add(1, Ordering::Relaxed) < 2 { before } else { after });
     let mut file = network.file().clone();
     file.banks[0].http = Some(serve_routes(Router::new().fallback(answer)).await);

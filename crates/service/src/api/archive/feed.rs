@@ -36,7 +36,7 @@ pub struct FeedQuery {
     pub ids: bool,
 }
 
-/// Confirmed payments to a bank's accounts, and votes for void payments from them.
+/// Confirmed payments to and from a bank's accounts, and votes for void payments from them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FeedPage {
     /// Where the next page starts. Save it together with the effects of this one.

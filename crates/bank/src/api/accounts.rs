@@ -1,0 +1,153 @@
+//! The routes that read accounts, and the one by which anyone hands in a release.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::extract::{ConnectInfo, Json, Path, Query, State};
+use axum::http::{HeaderMap, StatusCode};
+use tallyline_protocol::{Account, PaymentId, Retry, Timestamp, VoidVotes, wire};
+use tallyline_service::Problem;
+use tallyline_service::api::bank::{AccountState, Accounts, CreditQuery, ListQuery, Release};
+use tokio::task::spawn_blocking;
+
+use super::{Address, Api};
+use crate::Error;
+use crate::books::{Fact, OPENING};
+use crate::teller::Request;
+
+const USUAL_PAGE: u32 = 100;
+const LONGEST_PAGE: u32 = 10_000;
+
+/// Every account that has been opened, a page at a time.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts",
+    params(ListQuery),
+    security(("operator" = [])),
+    responses(
+        (status = 200, description = "The page", body = Accounts),
+        (status = "default", description = "`malformed`, `unauthorized` or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+pub async fn list(
+    State(api): State<Arc<Api>>,
+    Query(query): Query<ListQuery>,
+) -> Result<Json<Accounts>, Problem> {
+    api.check_caught_up()?;
+    let (most, horizon) = (query.limit.unwrap_or(USUAL_PAGE).clamp(1, LONGEST_PAGE) as usize, api.horizon());
+    let found = api.bank.directory.list(query.after.map(|account| account.key), most + 1);
+    let accounts: Vec<_> =
+        found.iter().take(most).map(|(key, it)| api.bank.describe(*key, it, horizon, false)).collect();
+    let next = accounts.last().filter(|_| found.len() > most).map(|last| last.account);
+    Ok(Json(Accounts { accounts, next }))
+}
+
+/// An account's balance and its current allowance. One that is frozen or closed is shown only to the operator.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{account}",
+    params(Address),
+    responses(
+        (status = 200, description = "The account", body = AccountState),
+        (status = "default", description = "`malformed`, `unknown_account`, `account_frozen`, `account_closed` or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+pub async fn state(
+    State(api): State<Arc<Api>>,
+    headers: HeaderMap,
+    Path(account): Path<String>,
+) -> Result<Json<AccountState>, Problem> {
+    let key = api.key_of(&account)?;
+    api.check_caught_up()?;
+    api.show(key, api.token.is_in(&headers))
+}
+
+/// The account, with an allowance that includes one payment to it.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{account}/credits/{id}",
+    params(
+        Address,
+        ("id" = String, Path, description = "The payment's id", pattern = "^[0-9a-fA-F]{64}$"),
+        CreditQuery,
+    ),
+    responses(
+        (status = 200, description = "The payment has been credited to the account", body = AccountState),
+        (status = "default", description = "`malformed`, `unknown_account`, `account_frozen`, `account_closed`, `not_credited` (with a `horizon` if credits may be missing) or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+pub async fn credit(
+    State(api): State<Arc<Api>>,
+    headers: HeaderMap,
+    Path((account, id)): Path<(String, PaymentId)>,
+    Query(CreditQuery { issued_at }): Query<CreditQuery>,
+) -> Result<Json<AccountState>, Problem> {
+    let key = api.key_of(&account)?;
+    api.check_caught_up()?;
+    // A process that has yet to learn that it is superseded could still pay this one back, until the opening has revoked it.
+    let standing = api.standing(key)?;
+    if Some(issued_at) <= standing.paid_back_until && standing.revoked_below < OPENING {
+        api.carry_out(key, Request::OPEN).await?;
+    }
+    // Read first, since the books can only gain on them.
+    let (horizon, absent) = (api.follower.horizon(), api.check_complete());
+    let turn = api.lookups.acquire().await;
+    let is_credited =
+        api.bank.with(move |writer| writer.teller.books.is_credited(&key, issued_at, &id)).await?;
+    drop(turn);
+    if !is_credited {
+        absent?;
+        return Err(not_credited(horizon));
+    }
+    api.show(key, api.token.is_in(&headers))
+}
+
+/// It has the same `horizon` as the account's totals.
+fn not_credited(horizon: Option<Timestamp>) -> Problem {
+    let problem = |detail| Problem::new(StatusCode::NOT_FOUND, "not_credited", Retry::Later, detail);
+    let Some(horizon) = horizon else { return problem("that payment has not been credited to this account") };
+    problem("the books show no such credit, but the bank is catching up, and may lack any that was issued by `horizon`")
+        .with("horizon", horizon)
+}
+
+/// Counts votes for a cancel or a dead payment, as if a feed had brought them. It is durable before the answer.
+///
+/// A feed lacks the votes that a liar keeps out of its log, and those that the archives have lost. A point is released once,
+/// however often and from wherever its votes come.
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/releases",
+    params(Address),
+    request_body = Release,
+    responses(
+        (status = 200, description = "The votes have been counted, now or earlier", body = AccountState),
+        (status = "default", description = "`malformed`, `invalid_proof`, `unknown_account`, `account_frozen`, `account_closed` or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+pub async fn release(
+    State(api): State<Arc<Api>>,
+    headers: HeaderMap,
+    Path(account): Path<String>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    Json(Release { votes }): Json<Release>,
+) -> Result<Json<AccountState>, Problem> {
+    let key = api.key_of(&account)?;
+    let votes: VoidVotes =
+        wire::decode(&votes.0).map_err(|error| Problem::bad_request("malformed", error))?;
+    if votes.endorsement.payment.terms.payer != (Account { bank: api.bank.index, key }) {
+        return Err(Problem::bad_request("malformed", "the votes are for another account's payment"));
+    }
+    api.check_caught_up()?;
+    api.standing(key)?;
+    let (turn, network) = (api.checking.take(client.ip()).await, api.bank.network.clone());
+    let (void, _turn) =
+        spawn_blocking(move || (votes.verify(&network), turn)).await.or(Err(Error::Stopping))?;
+    let invalid = |error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_proof", Retry::No, error);
+    let fact = Fact::from(&void.map_err(invalid)?);
+    api.bank.with(|writer| writer.take([fact])).await?;
+    api.show(key, api.token.is_in(&headers))
+}

@@ -1,0 +1,205 @@
+//! The bank's HTTP API. An allowance is no secret, since every payment carries one; orders need the operator's token.
+
+mod accounts;
+pub mod lines;
+mod no_fields;
+mod orders;
+mod recovery;
+mod turns;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{self, Json};
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get, post, put};
+pub use orders::MAX_BULK_BYTES;
+use serde::Deserialize;
+use sha2::{Digest, Sha256};
+use tallyline_protocol::{PublicKey, Retry, Timestamp};
+use tallyline_service::api::bank::{AccountState, State};
+use tallyline_service::{ConfigError, Problem, http, read_private};
+use tokio::sync::Semaphore;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{IntoParams, Modify, OpenApi};
+
+use self::turns::Turns;
+use crate::Error;
+use crate::bank::Bank;
+use crate::books::Standing;
+use crate::feed::Follower;
+use crate::teller::{Refused, Request};
+
+const MIN_TOKEN_BYTES: usize = 16;
+/// Anyone may ask about a credit, so only so many such questions go into one turn of the writer.
+const MAX_LOOKUPS: usize = 256;
+
+struct Api {
+    bank: Arc<Bank>,
+    follower: Follower,
+    token: Token,
+    lookups: Semaphore,
+    /// Anyone may hand in votes, so they are checked one request at a time.
+    checking: Turns,
+}
+
+/// The operator's token. Hashes are compared, so that the time taken says nothing about it.
+#[derive(Clone, Copy)]
+pub struct Token([u8; 32]);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct Address {
+    /// Its address.
+    #[param(pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    account: String,
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Tallyline bank", description = "Accounts, orders and allowances."),
+    paths(
+        accounts::list, accounts::state, accounts::credit, accounts::release,
+        orders::open, orders::close, orders::freeze, orders::unfreeze, orders::replace_key,
+        orders::set_daily_limit, orders::lift_daily_limit,
+        orders::deposit, orders::read_deposit, orders::withdraw, orders::read_withdrawal, orders::many,
+        recovery::recovery, recovery::complete, recovery::skip,
+    ),
+    modifiers(&OperatorToken)
+)]
+struct Document;
+
+struct OperatorToken;
+
+impl Modify for OperatorToken {
+    fn modify(&self, document: &mut utoipa::openapi::OpenApi) {
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        document.components.get_or_insert_default().add_security_scheme("operator", bearer);
+    }
+}
+
+pub fn router(bank: Arc<Bank>, follower: Follower, token: Token) -> Router {
+    let api = Api { bank, follower, token, lookups: Semaphore::new(MAX_LOOKUPS), checking: Turns::default() };
+    let authorize = axum::middleware::map_request_with_state(token, authorize);
+    let guarded = |methods: MethodRouter<Arc<Api>>| methods.route_layer(authorize.clone());
+    let account = |rest: &str| format!("/v1/accounts/{{account}}{rest}");
+    Router::new()
+        .route("/v1/accounts", guarded(get(accounts::list)))
+        .route(&account(""), guarded(put(orders::open).delete(orders::close)).merge(get(accounts::state)))
+        .route(&account("/credits/{id}"), get(accounts::credit))
+        .route(&account("/releases"), post(accounts::release))
+        .route(&account("/frozen"), guarded(put(orders::freeze).delete(orders::unfreeze)))
+        .route(&account("/signer"), guarded(put(orders::replace_key)))
+        .route(
+            &account("/daily-limit"),
+            guarded(put(orders::set_daily_limit).delete(orders::lift_daily_limit)),
+        )
+        .route(&account("/deposits/{name}"), guarded(put(orders::deposit).get(orders::read_deposit)))
+        .route(&account("/withdrawals/{name}"), guarded(put(orders::withdraw).get(orders::read_withdrawal)))
+        .route("/v1/orders", guarded(post(orders::many)))
+        .route("/v1/recovery", guarded(get(recovery::recovery)))
+        .route("/v1/recovery/complete", guarded(post(recovery::complete)))
+        .route("/v1/recovery/skip", guarded(post(recovery::skip)))
+        .with_state(Arc::new(api))
+        .merge(http::openapi(Document::openapi()))
+}
+
+async fn authorize(
+    extract::State(token): extract::State<Token>,
+    request: extract::Request,
+) -> Result<extract::Request, Response> {
+    if token.is_in(request.headers()) {
+        return Ok(request);
+    }
+    let problem =
+        Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", Retry::No, "this needs the operator's token");
+    Err(([(WWW_AUTHENTICATE, "Bearer")], problem).into_response())
+}
+
+fn catching_up(reason: &str) -> Problem {
+    Problem::unavailable("catching_up", reason)
+}
+
+impl From<Error> for Problem {
+    fn from(_: Error) -> Self {
+        Self::unavailable("stopping", Error::Stopping)
+    }
+}
+
+impl Token {
+    pub fn load(file: &Path) -> Result<Self, ConfigError> {
+        let text = read_private(file)?;
+        if text.trim().len() < MIN_TOKEN_BYTES {
+            let reason = format!("the token can be guessed: it needs at least {MIN_TOKEN_BYTES} characters");
+            return Err(ConfigError::new(file, reason));
+        }
+        Ok(Self(Sha256::digest(text.trim()).into()))
+    }
+
+    pub fn is_in(&self, headers: &HeaderMap) -> bool {
+        let token = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+        token.is_some_and(|token| Sha256::digest(token)[..] == self.0)
+    }
+}
+
+impl Api {
+    fn key_of(&self, address: &str) -> Result<PublicKey, Problem> {
+        lines::key_of(self.bank.index, address)
+    }
+
+    /// Books that are behind would be safe to sign, but would tell a customer that money is missing.
+    fn check_caught_up(&self) -> Result<(), Problem> {
+        self.follower.check_caught_up().map_err(catching_up)
+    }
+
+    fn check_complete(&self) -> Result<(), Problem> {
+        self.bank.status.borrow().check_complete().map_err(catching_up)
+    }
+
+    /// Read it before the books, which can only gain on it.
+    fn horizon(&self) -> Option<Timestamp> {
+        let status = *self.bank.status.borrow();
+        self.follower.horizon().max(status.check_complete().is_err().then(|| status.horizon()))
+    }
+
+    /// How to answer the refusal of an order that is given now. One that rests on what the books may lack is not final.
+    fn doubt(&self) -> impl Fn(Refused) -> Problem + use<> {
+        let (incomplete, may_lack_payments) =
+            (self.check_complete().err(), !self.follower.has_read_a_majority());
+        move |refused| match (refused, &incomplete) {
+            (Refused::NotOpen, Some(problem)) => problem.clone(),
+            (Refused::Insufficient(_), _) if may_lack_payments => catching_up(
+                "the books show too little, but most archives have not been read since the bank started",
+            ),
+            _ => refused.into(),
+        }
+    }
+
+    async fn carry_out(&self, key: PublicKey, request: Request) -> Result<(), Problem> {
+        let doubt = self.doubt();
+        self.bank.order(vec![(key, request)]).await?.remove(0).map_err(doubt)
+    }
+
+    fn standing(&self, key: PublicKey) -> Result<Standing, Problem> {
+        let absent = self.check_complete();
+        self.bank.directory.standing(&key).ok_or_else(|| absent.err().unwrap_or(Refused::NotOpen.into()))
+    }
+
+    /// A holder who can get no allowance is told why.
+    fn show(&self, key: PublicKey, to_operator: bool) -> Result<Json<AccountState>, Problem> {
+        let (horizon, standing) = (self.horizon(), self.standing(key)?);
+        let barred = |code, detail| Err(Problem::new(StatusCode::FORBIDDEN, code, Retry::No, detail));
+        match standing.control.state {
+            State::Frozen if !to_operator => {
+                barred("account_frozen", "the bank has frozen this account, so it cannot pay; ask the bank")
+            }
+            State::Closed if !to_operator => {
+                barred("account_closed", "the bank has closed this account, so it cannot pay; ask the bank")
+            }
+            _ => Ok(Json(self.bank.describe(key, &standing, horizon, true))),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! What the journal holds. The books are a function of these.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{
+    Account, Amount, Confirmation, Format, Generation, Network, Offset, PaymentId, PublicKey, Range,
+    Reference, Terms, Timestamp, ValidatorSet, Void,
+};
+
+/// Something that the bank has verified, or has been told by its operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are payments")]
+pub enum Fact {
+    /// A payment has a receipt.
+    Confirmed(Entry),
+    /// Validators have voted yes in round 0 for a cancel or a dead payment on this range of an account's line.
+    Void(Account, Range, ValidatorSet),
+    /// The archives have held the proofs that allow this floor for long enough.
+    Floor(PublicKey, Offset),
+    /// A deposit of this name and amount was made in format 1, and is part of the account's opening.
+    DepositedBefore(PublicKey, String, Amount),
+    /// This payment of format 1 may have a receipt, so its amount was left out of its payer's opening. The deposit of this name gives it back.
+    HeldBack(PublicKey, PaymentId, String),
+    /// Every opening order in the file with this hash has been carried out.
+    Opened([u8; 32]),
+    /// The operator has given up the treasury's history below this point as lost.
+    Skipped(Offset),
+    /// The operator has since repeated every order. A payment that was issued by this time is never paid back.
+    Complete(Timestamp),
+}
+
+/// As much of a confirmed payment as a bank keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the others are as in its terms")]
+pub struct Entry {
+    pub id: PaymentId,
+    pub format: Format,
+    pub issued_at: Timestamp,
+    /// The median of the votes in the receipt that the bank verified.
+    pub timestamp: Timestamp,
+    pub payer: Account,
+    pub payee: Account,
+    pub range: Range,
+    pub reference: Reference,
+    pub generation: Generation,
+    /// Whether the payer's bank signed it.
+    pub by_bank: bool,
+}
+
+impl Entry {
+    /// A payment, with what verifying its receipt gave.
+    pub fn new(network: &Network, confirmation: &Confirmation, terms: &Terms) -> Self {
+        let &Terms { format, issued_at, payer, payee, reference, .. } = terms;
+        Self {
+            id: confirmation.id(),
+            format,
+            issued_at,
+            timestamp: confirmation.timestamp(),
+            payer,
+            payee,
+            range: terms.range(),
+            reference,
+            generation: terms.allowance.generation,
+            by_bank: network.bank(payer.bank).is_some_and(|bank| bank.key == terms.signer()),
+        }
+    }
+}
+
+impl From<&Void> for Fact {
+    fn from(void: &Void) -> Self {
+        Self::Void(void.payer, void.range, void.voters)
+    }
+}

@@ -1,0 +1,193 @@
+//! A bank's books: what follows from the payments to and from its accounts. Nothing here does I/O of its own.
+//!
+//! Each [`Fact`] counts once, by a name that is kept for ever: a payment by its id, and a release by its points. So facts may
+//! be offered again, in any order, by anyone, after any crash, and every limit comes out the same. Deposits and orders are payments
+//! too, so books that are lost come back from the archives.
+
+mod fact;
+mod order;
+mod payments;
+mod releases;
+mod rows;
+mod standing;
+mod stretch;
+mod unclaimed;
+
+use std::collections::hash_map;
+use std::ops::RangeInclusive;
+
+pub use fact::{Entry, Fact};
+use foldhash::HashMap;
+pub use order::{Control, Order};
+pub use payments::{Made, Movement, Posting};
+pub(crate) use rows::Table;
+pub use rows::{Key, Memory, Rows};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+pub use standing::{OPENING, Standing};
+use tallyline_protocol::{Account, BankIndex, Offset, PublicKey, Quorum, Range, Timestamp, wire};
+pub use unclaimed::Unclaimed;
+
+use crate::{Error, Result};
+
+const HEAD: &str = "head";
+
+/// One bank's books.
+#[derive(Clone, Debug)]
+pub struct Books<R> {
+    rows: R,
+    quorum: Quorum,
+    treasury: Account,
+    head: Head,
+    /// The accounts that have changed since [`Self::handle_saved`].
+    changed: HashMap<PublicKey, Standing>,
+    unsaved: Vec<Fact>,
+}
+
+/// What the books know of the bank as a whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The end of the treasury's highest confirmed deposit or order.
+    pub treasury_end: Offset,
+    /// The latest time in any [`Order::Check`].
+    pub paid_back_until: Option<Timestamp>,
+    /// The point of the last [`Fact::Skipped`], until the operator has repeated every order.
+    pub restore: Option<Offset>,
+    /// See [`Fact::Complete`].
+    pub kept_until: Option<Timestamp>,
+    /// See [`Fact::Opened`].
+    pub openings: Option<[u8; 32]>,
+    /// How many accounts have been opened.
+    pub accounts: u64,
+    /// How many payments have come for accounts that were not open.
+    pub unclaimed: u64,
+}
+
+impl<R: Rows> Books<R> {
+    /// The books of `bank` that `rows` hold.
+    pub fn open(rows: R, quorum: Quorum, bank: BankIndex) -> Result<Self> {
+        let head = rows.get(&Key::note(HEAD))?.map(|head| decode(&head)).transpose()?.unwrap_or_default();
+        let treasury = Account::treasury(bank);
+        Ok(Self { rows, quorum, treasury, head, changed: HashMap::default(), unsaved: Vec::new() })
+    }
+
+    /// Takes a fact, and says whether the books lacked it. What concerns only other banks is ignored.
+    pub fn handle_fact(&mut self, fact: Fact) -> Result<bool> {
+        let is_new = match &fact {
+            Fact::Confirmed(entry) => self.post(entry)?,
+            &Fact::Void(Account { bank, key }, range, voters) => {
+                bank == self.treasury.bank && self.count_void(key, range, voters)?
+            }
+            Fact::Floor(account, floor) => self.raise_floor(account, *floor)?,
+            Fact::DepositedBefore(account, name, amount) => self.name(
+                account,
+                Movement::Deposit,
+                name.as_bytes(),
+                Made { amount: *amount, payment: None },
+            )?,
+            Fact::HeldBack(account, payment, name) => {
+                let awaited = self.made(account, Movement::Deposit, name)?.is_none().then(|| name.clone());
+                self.standing_mut(account)?.unsettled.insert(*payment, awaited.clone()) != Some(awaited)
+            }
+            Fact::Opened(hash) => self.head.openings.replace(*hash) != Some(*hash),
+            &Fact::Skipped(point) => {
+                let treasury = self.standing_mut(&self.treasury().key)?;
+                treasury.settled.insert(Range::below(point));
+                treasury.floor = point;
+                self.head.restore.replace(point) != Some(point)
+            }
+            Fact::Complete(time) => {
+                self.head.restore.take().map(|_| self.head.kept_until = Some(*time)).is_some()
+            }
+        };
+        self.unsaved.extend(is_new.then_some(fact));
+        Ok(is_new)
+    }
+
+    /// The new facts, in order. Taking just these again makes the same books.
+    pub fn poll_unsaved(&mut self) -> Vec<Fact> {
+        std::mem::take(&mut self.unsaved)
+    }
+
+    /// Every fact so far is durable. It completes the rows, and shows each opened account that has changed, with its row.
+    pub fn handle_saved(&mut self, mut show: impl FnMut(PublicKey, &[u8])) {
+        assert!(self.unsaved.is_empty(), "every fact has been given out");
+        for (account, standing) in self.changed.drain() {
+            let row = wire::encode(&standing);
+            self.rows.set(Key::account(&account), Some(&row));
+            if standing.was_opened {
+                show(account, &row);
+            }
+        }
+        self.rows.set(Key::note(HEAD), Some(&wire::encode(&self.head)));
+    }
+
+    /// The bank's treasury.
+    pub fn treasury(&self) -> Account {
+        self.treasury
+    }
+
+    /// What they know of the bank as a whole.
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    /// Where the rows are kept.
+    pub fn rows(&mut self) -> &mut R {
+        &mut self.rows
+    }
+
+    /// One account, whether or not it has been opened.
+    pub fn standing(&self, account: &PublicKey) -> Result<Standing> {
+        self.changed.get(account).map_or_else(|| saved_standing(&self.rows, account), |it| Ok(it.clone()))
+    }
+
+    /// The accounts whose latest order has yet to take effect.
+    pub fn awaiting_revocation(&self) -> Result<Vec<PublicKey>> {
+        self.read_all(Table::Unrevoked.keys(&[]), usize::MAX)
+    }
+
+    fn standing_mut(&mut self, account: &PublicKey) -> Result<&mut Standing> {
+        Ok(match self.changed.entry(*account) {
+            hash_map::Entry::Occupied(changed) => changed.into_mut(),
+            hash_map::Entry::Vacant(unchanged) => unchanged.insert(saved_standing(&self.rows, account)?),
+        })
+    }
+
+    /// Restored books may lack credits, and a floor above the limit would make every payment invalid.
+    fn raise_floor(&mut self, account: &PublicKey, floor: Offset) -> Result<bool> {
+        let standing = self.standing(account)?;
+        let rises = standing.floor < floor && floor <= standing.limit().max(standing.known());
+        if rises {
+            self.standing_mut(account)?.floor = floor;
+        }
+        Ok(rises)
+    }
+
+    fn read<T: DeserializeOwned>(&self, key: &Key) -> Result<Option<T>> {
+        self.rows.get(key)?.map(|value| decode(&value)).transpose()
+    }
+
+    fn read_all<T: DeserializeOwned>(&self, keys: RangeInclusive<Key>, most: usize) -> Result<Vec<T>> {
+        let (mut from, last, mut found) = (Some(*keys.start()), *keys.end(), Vec::new());
+        while let Some(first) = from.filter(|&first| first <= last && found.len() < most)
+            && let Some((key, value)) = self.rows.first(first..=last)?
+        {
+            found.push(decode(&value)?);
+            from = key.next();
+        }
+        Ok(found)
+    }
+
+    fn write(&mut self, key: Key, value: &impl Serialize) {
+        self.rows.set(key, Some(&wire::encode(value)));
+    }
+}
+
+fn saved_standing(rows: &impl Rows, account: &PublicKey) -> Result<Standing> {
+    rows.get(&Key::account(account))?.map_or(Ok(Standing::default()), |row| decode(&row))
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
+    wire::decode(value).map_err(|_| Error::DamagedBooks("a row does not decode".to_owned()))
+}

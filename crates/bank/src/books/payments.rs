@@ -1,0 +1,224 @@
+//! What a confirmed payment does to the books: to its payer, to its payee, and, if it is an order, to the account that it names.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{
+    Account, Amount, Format, Generation, PayBack, PaymentId, PublicKey, REVOKING_FROM, Timestamp,
+    ValidatorSet,
+};
+
+use super::{Books, Entry, Key, OPENING, Order, Rows, Standing, Table};
+use crate::Result;
+
+/// What the books keep of a confirmed payment, under its date and id. The journal has the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "they are as in its entry")]
+pub struct Posting {
+    pub format: Format,
+    pub timestamp: Timestamp,
+    pub payer: Account,
+    pub payee: Account,
+    pub amount: Amount,
+}
+
+/// Which way money goes between an account and the treasury. Each way has names of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Movement {
+    /// From the treasury.
+    Deposit,
+    /// To the treasury.
+    Withdrawal,
+}
+
+/// A deposit or a withdrawal that is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Made {
+    /// How much.
+    pub amount: Amount,
+    /// The payment that made it, and its timestamp. A deposit of format 1 had none.
+    pub payment: Option<(PaymentId, Timestamp)>,
+}
+
+impl std::fmt::Display for Movement {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(if *self == Self::Deposit { "deposit" } else { "withdrawal" })
+    }
+}
+
+impl From<&Entry> for Made {
+    fn from(entry: &Entry) -> Self {
+        Self { amount: entry.range.amount(), payment: Some((entry.id, entry.timestamp)) }
+    }
+}
+
+/// The payment that a deposit of this name stands for. An id has one spelling, or two deposits could stand for one payment.
+fn stands_for(name: &[u8]) -> Option<PaymentId> {
+    let name = str::from_utf8(name).ok()?;
+    name.parse().ok().filter(|id: &PaymentId| id.to_string() == name)
+}
+
+impl<R: Rows> Books<R> {
+    /// A confirmed payment to or from one of the bank's accounts.
+    pub fn posting(&self, issued_at: Timestamp, id: &PaymentId) -> Result<Option<Posting>> {
+        self.read(&Key::posting(issued_at, id))
+    }
+
+    /// An account's deposit or withdrawal of this name.
+    pub fn made(&self, account: &PublicKey, movement: Movement, name: &str) -> Result<Option<Made>> {
+        self.read(&Key::named(account, movement, name.as_bytes()))
+    }
+
+    /// Whether a payment, or a deposit that stands for it, is part of this account's balance.
+    pub fn is_credited(&self, account: &PublicKey, issued_at: Timestamp, id: &PaymentId) -> Result<bool> {
+        // Format 1's pay-backs are not in these books, so one of its payments that may have gone back does not count.
+        let may_have_gone_back = Some(issued_at) <= self.standing(account)?.paid_back_until;
+        let payee = Account { key: *account, ..self.treasury };
+        let is_its = |it: Posting| {
+            it.payee == payee && it.payer != payee && !(it.format == Format::One && may_have_gone_back)
+        };
+        Ok(self.posting(issued_at, id)?.is_some_and(is_its) && !self.is_returned(id)?
+            || self.made(account, Movement::Deposit, &id.to_string())?.is_some())
+    }
+
+    /// Whether a deposit of this name would stand for a payment that has gone back.
+    pub fn names_a_returned_payment(&self, name: &str) -> Result<bool> {
+        stands_for(name.as_bytes()).map_or(Ok(false), |id| self.is_returned(&id))
+    }
+
+    /// Says whether the payment is new, and concerns this bank.
+    pub(super) fn post(&mut self, entry: &Entry) -> Result<bool> {
+        let &Entry { format, timestamp, payer, payee, .. } = entry;
+        let (bank, key) = (self.treasury.bank, Key::posting(entry.issued_at, &entry.id));
+        if (payer.bank != bank && payee.bank != bank) || self.rows.get(&key)?.is_some() {
+            return Ok(false);
+        }
+        self.write(key, &Posting { format, timestamp, payer, payee, amount: entry.range.amount() });
+        // An account's opening covers all that it did in format 1.
+        if format == Format::One {
+            return Ok(true);
+        }
+        if payer == payee {
+            return self.cancel(entry).map(|()| true);
+        }
+        if payer.bank == bank {
+            self.debit(entry)?;
+        }
+        match payer == self.treasury {
+            _ if payee.bank != bank => {}
+            false => self.credit(entry)?,
+            true if payee == Account::orders(bank) => self.carry_out(entry)?,
+            true => self.deposit(entry)?,
+        }
+        Ok(true)
+    }
+
+    /// Says whether the name was free.
+    pub(super) fn name(
+        &mut self,
+        account: &PublicKey,
+        movement: Movement,
+        name: &[u8],
+        made: Made,
+    ) -> Result<bool> {
+        let key = Key::named(account, movement, name);
+        let is_free = self.rows.get(&key)?.is_none();
+        if is_free {
+            self.write(key, &made);
+        }
+        Ok(is_free)
+    }
+
+    fn cancel(&mut self, &Entry { payer, range, generation, .. }: &Entry) -> Result<()> {
+        if range.start >= REVOKING_FROM {
+            return self
+                .change_generations(&payer.key, |it| it.revoked_below = it.revoked_below.max(generation));
+        }
+        // It comes back as a release, by points, which is what stops it from coming back twice.
+        self.count_void(payer.key, range, ValidatorSet::all(self.quorum)).map(drop)
+    }
+
+    fn debit(&mut self, entry: &Entry) -> Result<()> {
+        let (amount, treasury) = (u128::from(entry.range.amount().0), self.treasury);
+        let standing = self.standing_mut(&entry.payer.key)?;
+        standing.settled.insert(entry.range);
+        // A holder may pay the treasury too, and must not be able to use up a withdrawal's name.
+        if entry.by_bank && entry.payee == treasury {
+            standing.withdrawn += amount;
+            let name = entry.reference.as_bytes();
+            return self.name(&entry.payer.key, Movement::Withdrawal, name, entry.into()).map(drop);
+        }
+        standing.paid += amount;
+        if entry.payer == treasury {
+            self.head.treasury_end = self.head.treasury_end.max(entry.range.end);
+        } else if !entry.by_bank {
+            standing.count_for_the_day(entry.timestamp, amount);
+        } else if let Some(PayBack { original, .. }) = PayBack::from_reference(&entry.reference) {
+            self.note_returned(&entry.payee, &original);
+        }
+        Ok(())
+    }
+
+    fn credit(&mut self, entry: &Entry) -> Result<()> {
+        let account = &entry.payee.key;
+        self.write(Key::date(&entry.id), &entry.issued_at);
+        if self.standing_mut(account)?.has_stand_ins
+            && self.made(account, Movement::Deposit, &entry.id.to_string())?.is_some()
+        {
+            return Ok(());
+        }
+        self.raise_limit(account, |it| it.received += u128::from(entry.range.amount().0))?;
+        if self.standing_mut(account)?.was_opened { Ok(()) } else { self.note_unclaimed(entry) }
+    }
+
+    /// A name comes twice only if history that was given up as lost turns up again.
+    fn deposit(&mut self, entry: &Entry) -> Result<()> {
+        let (account, name) = (&entry.payee.key, entry.reference.as_bytes());
+        if !self.name(account, Movement::Deposit, name, entry.into())? {
+            return Ok(());
+        }
+        for awaited in self.standing_mut(account)?.unsettled.values_mut() {
+            awaited.take_if(|awaited| awaited.as_bytes() == name);
+        }
+        if let Some(id) = stands_for(name) {
+            self.standing_mut(account)?.has_stand_ins = true;
+            if let Some(issued_at) = self.read(&Key::date(&id))?
+                && self.posting(issued_at, &id)?.is_some_and(|it| it.payee == entry.payee)
+            {
+                return Ok(());
+            }
+        }
+        self.raise_limit(account, |it| it.deposited += u128::from(entry.range.amount().0))
+    }
+
+    fn carry_out(&mut self, entry: &Entry) -> Result<()> {
+        let unknown =
+            crate::Error::Inconsistent("its treasury has given an order that this version cannot read");
+        match Order::from_reference(&entry.reference).ok_or(unknown)? {
+            Order::Check { paid_back_until } => {
+                self.head.paid_back_until = self.head.paid_back_until.max(paid_back_until);
+            }
+            Order::Open { account, paid_before, paid_back_until } => {
+                let standing = self.standing_mut(&account)?;
+                standing.generation = standing.generation.max(OPENING);
+                standing.paid_before = standing.paid_before.max(paid_before);
+                standing.paid_back_until = standing.paid_back_until.max(paid_back_until);
+                let is_first = !std::mem::replace(&mut standing.was_opened, true);
+                self.head.accounts += u64::from(is_first);
+            }
+            Order::Change { account, control, .. } => self.change_generations(&account, |standing| {
+                let generation = Generation(entry.range.start.0);
+                if generation > standing.generation {
+                    (standing.generation, standing.control) = (generation, control);
+                }
+            })?,
+        }
+        Ok(())
+    }
+
+    fn change_generations(&mut self, account: &PublicKey, change: impl FnOnce(&mut Standing)) -> Result<()> {
+        let standing = self.standing_mut(account)?;
+        change(standing);
+        let row = standing.awaits_revocation().then_some(&account.0[..]);
+        self.rows.set(Table::Unrevoked.key(&[&account.0]), row);
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! One account's row of the books, and the allowance that follows from it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Amount, Generation, Grant, Offset, PaymentId, REVOKING_FROM, RangeSet, Timestamp};
+use tallyline_service::api::bank::State;
+
+use super::Control;
+
+/// The generation of an account that has had no order but its opening. It is not that order's offset, which would add up to eight
+/// bytes to every payment. Only pay-backs are signed under a lower one, and every later order has a higher offset than this.
+pub const OPENING: Generation = Generation(1);
+
+/// Even a cancel of the point above this limit stays below the bank's part of the line.
+const HIGHEST_LIMIT: u64 = REVOKING_FROM.0 - 2;
+const DAY_MICROS: u64 = 86_400_000_000;
+
+/// All that the books know of one account.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Whether it has ever been opened.
+    pub was_opened: bool,
+    /// What its latest order says.
+    pub control: Control,
+    /// That order's generation.
+    pub generation: Generation,
+    /// The highest generation under which a revoking cancel has a receipt.
+    pub revoked_below: Generation,
+    /// Only a payment that was issued by this time can have gone back.
+    pub paid_back_until: Option<Timestamp>,
+    /// What it paid in all in format 1, if it dates from then.
+    pub paid_before: Option<Amount>,
+    /// Its payments of format 1 that may have a receipt. Each has the name of the deposit that gives its amount back, until that is made.
+    pub unsettled: BTreeMap<PaymentId, Option<String>>,
+    /// What the treasury has paid it.
+    pub deposited: u128,
+    /// What others have paid it.
+    pub received: u128,
+    /// What the bank has moved from it to the treasury.
+    pub withdrawn: u128,
+    /// What it has paid to others.
+    pub paid: u128,
+    /// The points below its limit that can never reach anyone else.
+    pub released: u128,
+    /// The floor of its allowance.
+    pub floor: Offset,
+    /// The points for which the bank has verified a receipt or a release.
+    pub settled: RangeSet,
+    /// No released point lies from here on.
+    pub(super) releasable_end: Offset,
+    /// No void payment with a yes ends above this.
+    pub(super) void_end: Offset,
+    /// The latest day on which its holder paid, and how much.
+    pub(super) last_day: (u64, u128),
+    /// Whether any of its deposits has a payment's id for a name.
+    pub(super) has_stand_ins: bool,
+}
+
+impl Standing {
+    /// The end of the part of its line that is funded.
+    pub fn limit(&self) -> Offset {
+        Offset(self.funded().min(HIGHEST_LIMIT.into()) as u64)
+    }
+
+    /// What it owns. Restored books may show a payment before the credit that funded it.
+    pub fn balance(&self) -> u128 {
+        (self.deposited + self.received).saturating_sub(self.paid + self.withdrawn)
+    }
+
+    /// The part of its balance that lies beyond the end of its line.
+    pub fn beyond_the_line(&self) -> u128 {
+        self.funded().saturating_sub(HIGHEST_LIMIT.into())
+    }
+
+    /// What its holder may be allowed at the time `now`, if anything.
+    pub fn grant(&self, now: Timestamp) -> Option<Grant> {
+        let Control { state, signer, daily_limit } = self.control;
+        let paid_today = if self.last_day.0 >= now.0 / DAY_MICROS { self.last_day.1 } else { 0 };
+        // A payment of an earlier day that the books still lack only makes this lower.
+        let used_before = self.paid - paid_today + self.withdrawn + self.released;
+        let for_today = daily_limit.map_or(u128::MAX, |most| used_before + u128::from(most.0));
+        let limit = Offset(for_today.min(self.limit().0.into()) as u64);
+        let grant = Grant { floor: self.floor, signer, generation: self.generation, ..Grant::up_to(limit) };
+        (self.was_opened && state == State::Open).then_some(grant)
+    }
+
+    /// Every point below this is settled.
+    pub fn known(&self) -> Offset {
+        self.settled.ranges().first().filter(|first| first.start.0 == 0).map_or(Offset(0), |first| first.end)
+    }
+
+    /// The end of the highest payment that is known to have a yes.
+    pub fn top(&self) -> Offset {
+        self.settled.end().max(self.void_end)
+    }
+
+    /// Points below this can be released. That includes the first above the limit, which its own release brings below it.
+    pub fn ceiling(&self) -> Offset {
+        Offset(self.limit().0 + 1)
+    }
+
+    /// How far its limit can still rise.
+    pub fn room(&self) -> Amount {
+        Amount(HIGHEST_LIMIT - self.limit().0)
+    }
+
+    /// Whether its latest order has yet to take effect at the validators.
+    pub fn awaits_revocation(&self) -> bool {
+        self.generation > self.revoked_below.max(OPENING)
+    }
+
+    pub(super) fn count_for_the_day(&mut self, timestamp: Timestamp, amount: u128) {
+        let day = timestamp.0 / DAY_MICROS;
+        self.last_day = self.last_day.max((day, 0));
+        if self.last_day.0 == day {
+            self.last_day.1 += amount;
+        }
+    }
+
+    fn funded(&self) -> u128 {
+        self.deposited + self.received + self.released
+    }
+}

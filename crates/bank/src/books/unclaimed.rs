@@ -1,0 +1,66 @@
+//! The payments that came for accounts which were not open, and those of them that have gone back.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Account, Amount, PayBack, PaymentId, PublicKey, Timestamp};
+
+use super::{Books, Entry, Key, Rows, Table};
+use crate::Result;
+
+const LOWEST: PaymentId = PaymentId([0; 32]);
+const HIGHEST: PaymentId = PaymentId([0xff; 32]);
+
+/// A confirmed payment that may have to go back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "they are as in its entry")]
+pub struct Unclaimed {
+    pub id: PaymentId,
+    pub issued_at: Timestamp,
+    pub payer: Account,
+    pub payee: PublicKey,
+    pub amount: Amount,
+}
+
+impl<R: Rows> Books<R> {
+    /// Whether the bank has paid a payment back.
+    pub fn is_returned(&self, id: &PaymentId) -> Result<bool> {
+        Ok(self.rows.get(&Key::returned(id))?.is_some())
+    }
+
+    /// Up to `most` unclaimed payments of the first payer after `after` that has any. They start at the id `from`, and wrap round.
+    pub fn unclaimed(&self, after: Option<Account>, from: PaymentId, most: usize) -> Result<Vec<Unclaimed>> {
+        let (first, last) = Table::Unclaimed.keys(&[]).into_inner();
+        let first =
+            after.map_or(Some(first), |payer| Key::unclaimed(&payer, &HIGHEST).next()).unwrap_or(last);
+        let Some(Unclaimed { payer, .. }) = self.read_all(first..=last, 1)?.pop() else {
+            return Ok(Vec::new());
+        };
+        let [lowest, from, highest] = [LOWEST, from, HIGHEST].map(|id| Key::unclaimed(&payer, &id));
+        let mut found = self.read_all(from.next().unwrap_or(highest)..=highest, most)?;
+        found.extend(self.read_all::<Unclaimed>(lowest..=from, most - found.len())?);
+        Ok(found)
+    }
+
+    /// Stops listing a payment that will never go back. It stays part of its account's balance.
+    pub fn keep(&mut self, unclaimed: &Unclaimed) {
+        self.rows.set(Key::unclaimed(&unclaimed.payer, &unclaimed.id), None);
+    }
+
+    pub(super) fn note_unclaimed(&mut self, entry: &Entry) -> Result<()> {
+        let &Entry { id, issued_at, payer, payee, .. } = entry;
+        if PayBack::from_reference(&entry.reference).is_none()
+            && !payee.is_the_banks()
+            && !self.is_returned(&id)?
+        {
+            let unclaimed =
+                Unclaimed { id, issued_at, payer, payee: payee.key, amount: entry.range.amount() };
+            self.write(Key::unclaimed(&payer, &id), &unclaimed);
+            self.head.unclaimed += 1;
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_returned(&mut self, payer: &Account, id: &PaymentId) {
+        self.write(Key::returned(id), &());
+        self.rows.set(Key::unclaimed(payer, id), None);
+    }
+}

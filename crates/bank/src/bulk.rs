@@ -1,0 +1,49 @@
+//! Many orders at once. Each account's take effect in the order given, and different accounts' go together.
+
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
+use tallyline_protocol::{MAX_RUN_BILLS, PublicKey};
+
+use crate::Result;
+use crate::bank::Bank;
+use crate::books::Movement;
+use crate::teller::{Refused, Request};
+
+/// So many go to the teller at a time. That fills its runs, and each is answered well within its patience.
+pub const AT_ONCE: usize = 4 * (MAX_RUN_BILLS - 1);
+
+/// Returns an answer for each request. One that follows an undecided order for its account is not tried, and is undecided too.
+pub async fn carry_out(bank: &Bank, requests: Vec<(PublicKey, Request)>) -> Result<Vec<Result<(), Refused>>> {
+    let (mut answers, mut held_up) = (vec![Err(Refused::Undecided); requests.len()], BTreeSet::new());
+    for wave in waves(&requests) {
+        for part in wave.chunks(AT_ONCE) {
+            let part: Vec<_> = part.iter().filter(|&&place| !held_up.contains(&requests[place].0)).collect();
+            let given = bank.order(part.iter().map(|&&place| requests[place].clone()).collect()).await?;
+            let is_stalled = part.len() == AT_ONCE && given.iter().all(|it| *it == Err(Refused::Undecided));
+            for (&place, answer) in part.into_iter().zip(given) {
+                held_up.extend((answer == Err(Refused::Undecided)).then_some(requests[place].0));
+                answers[place] = answer;
+            }
+            // Validators confirm nothing, so the caller is not kept waiting for each further part.
+            if is_stalled {
+                return Ok(answers);
+            }
+        }
+    }
+    Ok(answers)
+}
+
+/// The requests' places, in groups that may each be carried out together. Only deposits do not depend on one another.
+fn waves(requests: &[(PublicKey, Request)]) -> Vec<Vec<usize>> {
+    let (mut waves, mut last) = (Vec::<Vec<_>>::new(), HashMap::<_, (usize, bool)>::default());
+    for (place, (account, request)) in requests.iter().enumerate() {
+        let is_deposit = matches!(request, Request::Move(Movement::Deposit, ..));
+        let follow = |&(wave, was_deposit): &(usize, bool)| wave + usize::from(!(is_deposit && was_deposit));
+        let wave = last.get(account).map_or(0, follow);
+        last.insert(*account, (wave, is_deposit));
+        waves.resize_with(waves.len().max(wave + 1), Vec::new);
+        waves[wave].push(place);
+    }
+    waves
+}

@@ -1,0 +1,156 @@
+//! The books' rows on disk. The journal is their only log: new rows stay in memory, and another thread adds them to an [`Index`]
+//! now and then, with the place in the journal that they reach. A start replays the journal from there.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use tallyline_protocol::{BankIndex, NetworkId, PublicKey, wire};
+use tallyline_store::{Direction, Disk, Index, RealDisk, TablesError};
+
+use super::journal::Place;
+use crate::books::{Key, Memory, Rows, Standing, Table, decode};
+use crate::directory::Directory;
+use crate::{Error, Result};
+
+/// A checkpoint begins at whichever of these comes first. They bound the memory, and the work of a start after a crash.
+const CHECKPOINT_ROWS: usize = 1 << 19;
+const CHECKPOINT_AFTER: Duration = Duration::from_secs(10);
+
+pub struct Database {
+    /// How much of the journal the rows show.
+    pub place: Place,
+    owner: (NetworkId, BankIndex),
+    /// It has the row of every opened account, so those are never read from the disk.
+    directory: Arc<Directory>,
+    recent: Memory,
+    /// The rows of the last checkpoint, which may still be under way.
+    older: Arc<Memory>,
+    saving: Option<JoinHandle<Result<(), TablesError>>>,
+    saved_at: Instant,
+    index: Arc<Index>,
+}
+
+impl Database {
+    /// Opens or makes the books in `folder`, and fills the directory from them.
+    pub fn open(folder: &Path, owner: (NetworkId, BankIndex), directory: Arc<Directory>) -> Result<Self> {
+        let (disk, tables) = (Arc::new(RealDisk::open(folder)?), Table::ALL.len() as u8);
+        // With no run it holds nothing, and a crash may have cut its making short.
+        let has_rows = disk.list()?.iter().any(|name| name.ends_with(".run"));
+        let index = if has_rows { Index::open(disk, tables)? } else { Index::create(disk, tables)? };
+        let view = index.view();
+        let (found, place) =
+            if view.note().is_empty() { (owner, Place::default()) } else { decode(view.note())? };
+        if found != owner {
+            return Err(Error::DamagedBooks("they are another bank's, or another network's".into()));
+        }
+        for row in view.scan(Table::Accounts as u8, &[][..]..=&[0xff; 32][..], Direction::Ascending) {
+            let (key, row) = row?;
+            if decode::<Standing>(&row)?.was_opened {
+                directory.show(decode(&key)?, &row);
+            }
+        }
+        let (recent, older, saving) = Default::default();
+        Ok(Self {
+            place,
+            owner,
+            directory,
+            recent,
+            older,
+            saving,
+            saved_at: Instant::now(),
+            index: Arc::new(index),
+        })
+    }
+
+    /// Begins a checkpoint, if one is due. The rows must show just what the journal has up to [`Self::place`].
+    pub fn checkpoint_if_due(&mut self) -> Result<()> {
+        let is_due = self.recent.0.len() >= CHECKPOINT_ROWS || self.saved_at.elapsed() >= CHECKPOINT_AFTER;
+        if is_due { self.begin_checkpoint() } else { Ok(()) }
+    }
+
+    /// Makes every row durable, so that the next start replays nothing.
+    pub fn checkpoint(&mut self) -> Result<()> {
+        self.begin_checkpoint().and_then(|()| self.finish_checkpoint())
+    }
+
+    fn begin_checkpoint(&mut self) -> Result<()> {
+        self.finish_checkpoint()?;
+        let rows = Arc::new(std::mem::take(&mut self.recent));
+        let saved = std::mem::replace(&mut self.older, rows.clone());
+        let (index, note) = (self.index.clone(), wire::encode(&(self.owner, self.place)));
+        let save = move || {
+            drop(saved);
+            let mut load = index.load()?;
+            for table in Table::ALL {
+                let rows = rows.0.range(table.keys(&[]));
+                let row = |(key, value): (&Key, _)| {
+                    Ok::<_, TablesError>((key.bytes()[..table.key_bytes()].to_vec(), value))
+                };
+                load.add(table as u8, rows.map(|(key, value)| (key, value.as_deref())).map(row))?;
+            }
+            load.commit(&note)
+        };
+        self.saving = Some(std::thread::Builder::new().name("checkpoint".into()).spawn(save)?);
+        self.saved_at = Instant::now();
+        Ok(())
+    }
+
+    fn finish_checkpoint(&mut self) -> Result<()> {
+        Ok(self.saving.take().map_or(Ok(()), |thread| thread.join().expect("a checkpoint does not panic"))?)
+    }
+
+    /// `Some(None)` if the row has lately been removed.
+    fn in_memory(&self, key: &Key) -> Option<Option<Vec<u8>>> {
+        self.recent.0.get(key).or_else(|| self.older.0.get(key)).map(|value| value.as_deref().map(Vec::from))
+    }
+}
+
+impl Drop for Database {
+    /// A checkpoint's thread would keep the folder locked against a successor.
+    fn drop(&mut self) {
+        let _the_journal_has_it = self.finish_checkpoint();
+    }
+}
+
+impl Rows for Database {
+    fn get(&self, key: &Key) -> Result<Option<Vec<u8>>> {
+        let bytes = key.bytes();
+        if key.table == Table::Accounts
+            && let Some(row) = self.directory.read(&PublicKey(bytes.as_chunks().0[0]), <[u8]>::to_vec)
+        {
+            return Ok(Some(row));
+        }
+        match self.in_memory(key) {
+            Some(value) => Ok(value),
+            None => Ok(self.index.view().get(key.table as u8, &bytes[..key.table.key_bytes()])?),
+        }
+    }
+
+    fn first(&self, keys: RangeInclusive<Key>) -> Result<Option<(Key, Vec<u8>)>> {
+        let (from, mut to, mut found) = (*keys.start(), *keys.end(), None);
+        // Each layer is read only up to what the one before has found, however many removed rows lie beyond that.
+        for layer in [&self.recent, &self.older] {
+            if let Some(row) =
+                layer.0.range(from..=to).find_map(|(key, _)| Some((*key, self.in_memory(key)??)))
+            {
+                (to, found) = (row.0, Some(row));
+            }
+        }
+        let (table, from, to) = (from.table, from.bytes(), to.bytes());
+        let used = ..table.key_bytes();
+        for row in self.index.view().scan(table as u8, &from[used]..=&to[used], Direction::Ascending) {
+            let (key, value) = row.map(|(key, value)| (table.key(&[&key]), value))?;
+            if self.in_memory(&key).is_none() {
+                return Ok(Some((key, value)));
+            }
+        }
+        Ok(found)
+    }
+
+    fn set(&mut self, key: Key, value: Option<&[u8]>) {
+        self.recent.set(key, value);
+    }
+}

@@ -1,0 +1,108 @@
+//! Every fact that the books have counted, in two copies.
+//!
+//! The archives may lose the history that the facts came from. So an entry is durable in both copies before anyone is shown
+//! what follows from it. Whichever copy is lost, no limit that was signed is lost with it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{BankIndex, NetworkId, wire};
+use tallyline_store::{MirrorError, MirroredLog, Options, Pair, RealDisk, Record, Round};
+
+use crate::Error;
+use crate::books::Fact;
+
+/// Record 0 says whose the journal is.
+const FIRST_ENTRY: u64 = 1;
+const OPTIONS: Options = Options { segment_bytes: 16 << 20 };
+/// Keeps a record to a few megabytes, whatever an archive puts in one page.
+const FACTS_PER_ENTRY: usize = 2048;
+const UNREADABLE: Error = Error::Inconsistent("its journal has an entry that this version cannot read");
+
+/// A place between two entries. A journal that was put back, or begun anew, has other entries at the same counts.
+/// So each write has a random tag, and two journals that share a place share all that comes before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// How many entries come before it.
+    entries: u64,
+    /// That of the last of them.
+    tag: [u8; 16],
+}
+
+pub struct Journal {
+    folders: [PathBuf; 2],
+    log: MirroredLog,
+    /// Whether a write has repaired a copy, and the scrubber has yet to count that.
+    pub has_uncounted_repair: bool,
+}
+
+impl Journal {
+    pub fn open(folders: [PathBuf; 2], owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
+        let (one, other) = (RealDisk::open(&folders[0])?, RealDisk::open(&folders[1])?);
+        let log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
+        let journal = Self { folders, log, has_uncounted_repair: false };
+        journal.report_repairing([0; 2]);
+        Ok(journal)
+    }
+
+    /// Whether the place is one of this journal's.
+    pub fn has(&self, place: Place) -> Result<bool, Error> {
+        let Some(entries) = place.entries.checked_sub(1) else { return Ok(true) };
+        Ok(place.entries <= self.count() && self.read(Place { entries, ..place })?.1 == place)
+    }
+
+    /// Whether no entry follows the place.
+    pub fn ends_at(&self, place: Place) -> bool {
+        place.entries == self.count()
+    }
+
+    /// The entry that follows a place, and the place after that.
+    pub fn read(&self, from: Place) -> Result<(Vec<Fact>, Place), Error> {
+        let record = self.log.read(FIRST_ENTRY + from.entries)?;
+        let (tag, facts) = wire::decode(&record.payload).map_err(|_| UNREADABLE)?;
+        Ok((facts, Place { entries: from.entries + 1, tag }))
+    }
+
+    /// Returns the new end, if there were any facts.
+    pub fn append(&mut self, facts: &[Fact]) -> Result<Option<Place>, Error> {
+        if facts.is_empty() {
+            return Ok(None);
+        }
+        let tag = tallyline_protocol::random::value::<[u8; 16]>();
+        let record = |facts| Record { head: Default::default(), payload: wire::encode(&(tag, facts)) };
+        let before = self.log.repaired();
+        self.log.append(&facts.chunks(FACTS_PER_ENTRY).map(record).collect::<Vec<_>>())?;
+        self.has_uncounted_repair |= self.log.repaired() != before;
+        self.report_repairing(before);
+        Ok(Some(Place { entries: self.count(), tag }))
+    }
+
+    /// How many of the two copies have been repaired since they were opened.
+    pub fn repaired_copies(&self) -> u64 {
+        self.log.repaired().iter().filter(|&&records| records > 0).count() as u64
+    }
+
+    /// See [`MirroredLog::next_pair`].
+    pub fn next_pair(&self, round: &mut Round) -> Option<Pair> {
+        self.log.next_pair(round)
+    }
+
+    pub fn repair(&mut self, pair: &Pair) -> Result<(), MirrorError> {
+        let before = self.log.repaired();
+        self.log.repair(pair).inspect(|()| self.report_repairing(before))
+    }
+
+    fn count(&self) -> u64 {
+        self.log.next() - FIRST_ENTRY
+    }
+
+    fn report_repairing(&self, before: [u64; 2]) {
+        for ((folder, now), before) in self.folders.iter().zip(self.log.repaired()).zip(before) {
+            if now > before {
+                let (folder, records) = (folder.display(), now - before);
+                tracing::warn!(%folder, records, "repaired one copy of the journal from the other");
+            }
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! What a bank keeps on its two disks: the journal on both, and on one the books that follow from it.
+
+mod database;
+mod journal;
+pub mod scrub;
+
+pub use database::Database;
+pub use journal::Journal;

@@ -1,0 +1,81 @@
+//! Reading both copies of the journal, over and over, so that damage to one is repaired while the other is still whole.
+//!
+//! A journal can be far too long to read before the bank answers. So the first round begins with the bank, and runs beside it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tallyline_service::{Clock, Monitor, SystemClock};
+use tallyline_store::{MirrorError, Round};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::Error;
+use crate::bank::Bank;
+
+/// After each pair of files it rests this many times as long as they took, so it uses a twentieth of the disks' time.
+const REST: u32 = 19;
+const BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
+
+/// What was made of a pair of the journal's files.
+enum Condition {
+    Whole,
+    Repaired,
+    /// Neither copy has this record.
+    Lost(u64),
+}
+
+/// Runs until a disk fails.
+pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error> {
+    let repaired =
+        monitor.counter("bank_repaired_files", "Damaged files of the journal repaired from their other copy");
+    repaired.inc_by(bank.repaired_at_start);
+    let lost = monitor.gauge("bank_lost_files", "Files of the journal that are damaged in both copies");
+    let scrubbed = monitor.gauge("bank_scrubbed_seconds", "When the whole journal was last checked");
+    loop {
+        let (mut round, mut lost_files) = (Round::default(), 0);
+        loop {
+            let began = Instant::now();
+            let Some((condition, rest)) = scrub(&bank, round).await? else { break };
+            match condition {
+                Condition::Whole => {}
+                Condition::Repaired => _ = repaired.inc(),
+                // The books still show it, and stopping would bring nothing back.
+                Condition::Lost(record) => {
+                    tracing::error!(
+                        record,
+                        "both copies of the journal are damaged; the books cannot be rebuilt"
+                    );
+                    lost_files += 1;
+                    lost.set(lost.get().max(lost_files));
+                }
+            }
+            round = rest;
+            sleep(began.elapsed() * REST).await;
+        }
+        lost.set(lost_files);
+        scrubbed.set((SystemClock.now().0 / 1_000_000) as i64);
+        sleep(BETWEEN_ROUNDS).await;
+    }
+}
+
+/// Checks the journal's next files, if the round has any left, and returns what is left of it. Writes wait only if the files
+/// need repairing.
+async fn scrub(bank: &Bank, mut round: Round) -> Result<Option<(Condition, Round)>, Error> {
+    if bank.with(|writer| Ok(std::mem::take(&mut writer.journal.has_uncounted_repair))).await? {
+        return Ok(Some((Condition::Repaired, round)));
+    }
+    let next = bank.with(move |writer| Ok(writer.journal.next_pair(&mut round).map(|pair| (pair, round))));
+    let Some((pair, round)) = next.await? else { return Ok(None) };
+    let (is_whole, pair) =
+        spawn_blocking(move || (pair.is_whole(), pair)).await.map_err(std::io::Error::other)?;
+    if is_whole? {
+        return Ok(Some((Condition::Whole, round)));
+    }
+    let condition = bank.with(move |writer| match writer.journal.repair(&pair) {
+        Err(MirrorError::Lost(record)) => Ok(Condition::Lost(record)),
+        repaired => Ok(repaired.map(|()| Condition::Repaired)?),
+    });
+    Ok(Some((condition.await?, round)))
+}

@@ -1,0 +1,109 @@
+//! The openings and deposits in a bank's config, which it carries out before it answers anyone.
+
+use std::convert::Infallible;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::Path;
+use std::sync::Arc;
+
+use sha2::{Digest, Sha256};
+use tallyline_protocol::{Account, PublicKey};
+use tallyline_service::ConfigError;
+use tokio::io::AsyncBufReadExt;
+use tokio::task::spawn_blocking;
+
+use crate::api::lines::{self, Line};
+use crate::bank::Bank;
+use crate::books::{Fact, Movement};
+use crate::bulk::{self, AT_ONCE};
+use crate::teller::{Refused, Request};
+use crate::{Config, Error, OpeningDeposit, Result};
+
+/// The name under which a deposit from the config file is made.
+const OPENING: &str = "opening";
+
+/// Ends only if an order is refused, or the bank stops.
+pub async fn run(bank: Arc<Bank>, config: Config) -> Result<Infallible> {
+    let mut requests = Vec::new();
+    for OpeningDeposit { account, amount } in config.opening_deposits {
+        let key = lines::key_of(bank.index, &account.to_string())
+            .map_err(|it| Error::Opening(account, it.detail))?;
+        requests.push((key, Request::OPEN));
+        requests.extend(
+            (amount.0 > 0).then(|| (key, Request::Move(Movement::Deposit, OPENING.to_owned(), amount))),
+        );
+    }
+    if let Some(file) = config.opening_orders {
+        let path = file.clone();
+        let hash = spawn_blocking(move || hash_of(&path)).await.map_err(io::Error::other)?;
+        let hash = hash.map_err(|error| ConfigError::new(&file, error))?;
+        if bank.with(move |writer| Ok(writer.teller.books.head().openings != Some(hash))).await? {
+            read(&bank, &file).await?;
+            bank.with(move |writer| writer.take([Fact::Opened(hash)])).await?;
+        }
+    }
+    // The file goes first, since it may say that these were made in format 1.
+    carry_out(&bank, requests).await?;
+    bank.tell(|writer| {
+        writer.has_opened = true;
+        Ok(())
+    })?;
+    std::future::pending().await
+}
+
+async fn read(bank: &Bank, file: &Path) -> Result<()> {
+    let unreadable = |error: io::Error| ConfigError::new(file, error);
+    let opened = tokio::fs::File::open(file).await.map_err(unreadable)?;
+    let (mut texts, mut number, mut requests) =
+        (tokio::io::BufReader::with_capacity(1 << 20, opened).split(b'\n'), 0, Vec::new());
+    while let Some(text) = texts.next_segment().await.map_err(unreadable)? {
+        number += 1;
+        let wrong = |how: &str| Err(ConfigError::new(file, format!("line {number}: {how}")).into());
+        match lines::parse(bank.index, &text) {
+            None => {}
+            Some(Ok(Line::Order(
+                key,
+                request @ (Request::Open { .. } | Request::Move(Movement::Deposit, ..)),
+            ))) => {
+                requests.push((key, request));
+            }
+            Some(Ok(Line::Carried(fact))) => bank.tell(|writer| writer.take([*fact]))?,
+            Some(Ok(Line::Order(..))) => return wrong("this file may hold only openings and deposits"),
+            Some(Err(problem)) => return wrong(&problem.detail),
+        }
+        if number % AT_ONCE == 0 {
+            carry_out(bank, std::mem::take(&mut requests)).await?;
+        }
+    }
+    carry_out(bank, requests).await
+}
+
+/// Repeats the requests for as long as any is undecided.
+async fn carry_out(bank: &Bank, mut requests: Vec<(PublicKey, Request)>) -> Result<()> {
+    // Whatever the writer has been told is done first, so a long file does not pile up in its inbox.
+    bank.with(|_| Ok(())).await?;
+    while !requests.is_empty() {
+        let answers = bulk::carry_out(bank, requests.clone()).await?;
+        for ((key, request), answer) in std::mem::take(&mut requests).into_iter().zip(answers) {
+            match answer {
+                Ok(()) => {}
+                Err(Refused::Closed) if matches!(request, Request::Open { .. }) => {}
+                Err(Refused::Undecided) => requests.push((key, request)),
+                Err(refused) => {
+                    return Err(Error::Opening(Account { bank: bank.index, key }, refused.to_string()));
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn hash_of(file: &Path) -> io::Result<[u8; 32]> {
+    let (mut reader, mut hasher) = (BufReader::with_capacity(1 << 20, File::open(file)?), Sha256::new());
+    while let bytes @ [_, ..] = reader.fill_buf()? {
+        let length = bytes.len();
+        hasher.update(bytes);
+        reader.consume(length);
+    }
+    Ok(hasher.finalize().into())
+}

@@ -1,0 +1,72 @@
+//! Signing the bank's own payments, sending them by a wallet's [`Courier`], and telling the writer how they end.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+
+use tallyline_protocol::{Network, SecretKey, random};
+use tallyline_wallet::{Courier, CourierOptions, Delivery, Outcome, Route, Submission};
+
+use crate::bank::Bank;
+use crate::books::{Entry, Fact};
+use crate::teller::Action;
+use crate::writer::Writer;
+use crate::{Error, Result};
+
+/// A long run leaves in parts of this many payments, so that validators check one while the next is signed.
+const PART: usize = 512;
+
+/// Runs until the writer stops.
+pub async fn run(bank: Arc<Bank>, actions: Receiver<Vec<Action>>) -> Result<Infallible> {
+    // The teller bounds the payments in flight.
+    let (seed, max_in_flight) = (random::value(), usize::MAX);
+    let options = CourierOptions {
+        seed,
+        max_in_flight,
+        stop_on_overlaps: false,
+        last_resort: true,
+        ..Default::default()
+    };
+    let (network, key) = (bank.network.clone(), bank.key.clone());
+    let (courier, mut deliveries) = Courier::start(network.clone(), Route::gateways(&network), options);
+    std::thread::Builder::new()
+        .name("signer".into())
+        .spawn(move || send(&network, &key, &courier, actions))?;
+    while let Some(news) = deliveries.next().await {
+        bank.tell(|writer| news.into_iter().try_for_each(|delivery| take(writer, delivery)))?;
+    }
+    Err(Error::Stopping)
+}
+
+fn send(network: &Network, key: &SecretKey, courier: &Courier, actions: Receiver<Vec<Action>>) {
+    for actions in actions {
+        for part in actions.chunks(PART) {
+            let sign = |action: &Action| match action {
+                Action::Send(terms) => Some(Submission::from(terms.sign(network, key))),
+                _ => None,
+            };
+            courier.submit(part.iter().filter_map(sign)).expect("the courier has no limit of its own");
+            for action in part {
+                if let Action::Withdraw(id) = action {
+                    courier.withdraw(*id);
+                }
+            }
+        }
+    }
+}
+
+fn take(writer: &mut Writer, Delivery { id, outcome, .. }: Delivery) -> Result<()> {
+    let (now, teller) = (writer.now(), &mut writer.teller);
+    match outcome {
+        Outcome::Confirmed(it) => {
+            let entry = Entry::new(teller.network(), &it.confirmation(), &it.payment().terms);
+            teller.handle_fact(now, Fact::Confirmed(entry))?;
+        }
+        Outcome::Dead(dead) => teller.handle_death(now, dead.death()),
+        Outcome::Contested | Outcome::Overlaps => teller.handle_contested(id),
+        // An account's quota of holes does not bind the bank.
+        Outcome::Holes { .. } => {}
+        Outcome::Invalid(reason) => unreachable!("the bank has signed an invalid payment: {reason}"),
+    }
+    Ok(())
+}

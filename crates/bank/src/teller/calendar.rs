@@ -1,0 +1,26 @@
+//! The dates of the bank's own payments. Its clock may be wrong, so it is held to times that validators have signed.
+
+use tallyline_payer::Now;
+use tallyline_protocol::Timestamp;
+
+/// The median time of the last votes on one of the bank's payments, and the steady time at which they came.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Calendar(Option<Now>);
+
+impl Calendar {
+    /// The machine's time, unless that is before the last votes, or further beyond them than time has passed. Before any votes it is
+    /// zero, so the first payment dies at once, and its noes tell the time.
+    pub fn date(&self, now: Now) -> Timestamp {
+        self.0.map_or(Timestamp::ZERO, |then| {
+            now.wall.clamp(then.wall, then.wall + now.steady.since(then.steady))
+        })
+    }
+
+    pub(super) fn is_set(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub(super) fn handle_votes(&mut self, now: Now, median: Timestamp) {
+        self.0 = Some(Now { wall: median, ..now });
+    }
+}

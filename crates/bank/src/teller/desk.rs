@@ -1,0 +1,172 @@
+//! The bank's work on one customer's line: revoking cancels, withdrawals and pay-backs. A desk exists only while it has any.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyline_payer::Now;
+use tallyline_protocol::{
+    Amount, Generation, MAX_RUN_BILLS, PayBack, PaymentId, PublicKey, REVOKING_FROM, Reference, Timestamp,
+};
+
+use super::spender::{CANCEL_AGAIN, Draft, Spender};
+use super::{Arrival, REVIEW, Refused, Teller, Ticket};
+use crate::Result;
+use crate::books::{Entry, Movement, OPENING, Rows, Standing, Unclaimed};
+
+#[derive(Clone, Debug)]
+pub(super) struct Desk {
+    pub spender: Spender,
+    /// Whether a revoking cancel is wanted even if no errand needs one.
+    pub must_revoke: bool,
+    errands: BTreeMap<Ticket, (Arrival, Errand)>,
+    /// The last revoking cancel, and the steady time at which it was signed.
+    revoking: Option<(PaymentId, Timestamp)>,
+    /// The generation of the last that this desk has had confirmed.
+    has_revoked: Generation,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Errand {
+    /// Waits until the generations below this are revoked.
+    Revoke(Generation),
+    Withdraw(String, Amount),
+    PayBack(Unclaimed),
+}
+
+impl Desk {
+    pub fn add(&mut self, ticket: Ticket, arrival: Arrival, errand: Errand) {
+        self.errands.insert(ticket, (arrival, errand));
+    }
+
+    pub fn handle_receipt(&mut self, entry: &Entry) {
+        if entry.range.start >= REVOKING_FROM {
+            (self.has_revoked, self.must_revoke, self.revoking) = (entry.generation, false, None);
+        } else if entry.payee != entry.payer {
+            self.spender.handle_receipt();
+        }
+    }
+
+    /// Liars can help a revoking cancel to its quorum while honest validators have missed it, and those would go on obeying the
+    /// holder. So another goes ahead of whatever else the bank signs.
+    fn needs_to_revoke(&self, standing: &Standing) -> bool {
+        let goes_ahead = self.has_payments() && standing.generation > self.has_revoked.max(OPENING);
+        let is_awaited = self.errands.values().any(|(_, errand)| matches!(errand, Errand::Revoke(_)));
+        self.must_revoke || standing.awaits_revocation() || goes_ahead || is_awaited
+    }
+
+    fn has_payments(&self) -> bool {
+        self.errands.values().any(|(_, errand)| !matches!(errand, Errand::Revoke(_)))
+    }
+}
+
+impl<R: Rows> Teller<R> {
+    /// An account's desk, which is looked at in the next [`Self::advance`].
+    pub(super) fn desk(&mut self, account: PublicKey) -> &mut Desk {
+        let spender = Spender::new(self.address(account));
+        let (must_revoke, errands, revoking, has_revoked) = Default::default();
+        self.stirred.insert(account);
+        self.desks.entry(account).or_insert(Desk { spender, must_revoke, errands, revoking, has_revoked })
+    }
+
+    pub(super) fn work_at_desk(&mut self, now: Now, account: PublicKey) -> Result<()> {
+        let Some(mut desk) = self.desks.remove(&account) else { return Ok(()) };
+        let standing = self.books.standing(&account)?;
+        for (ticket, (arrival, errand)) in std::mem::take(&mut desk.errands) {
+            let overdue = arrival.is_overdue(now).then_some(Err(Refused::Undecided));
+            match self.outcome(&account, &standing, arrival, &errand)?.or(overdue) {
+                Some(answer) => self.finish(ticket, &errand, answer),
+                None => desk.add(ticket, arrival, errand),
+            }
+        }
+        if !desk.has_payments() {
+            desk.spender.handle_trouble();
+        }
+        let is_revoking = desk.needs_to_revoke(&standing);
+        // One that has died is replaced after a pause, since a process that is superseded has every one die.
+        let is_stale = |&mut (id, since): &mut (PaymentId, Timestamp)| {
+            let patience = if self.outbox.payer_of(&id).is_some() { CANCEL_AGAIN } else { REVIEW };
+            !is_revoking || now.steady.since(since) >= patience
+        };
+        if let Some((id, _)) = desk.revoking.take_if(is_stale) {
+            self.outbox.withdraw(id);
+        }
+        if is_revoking {
+            let address = self.address(account);
+            desk.revoking.get_or_insert_with(|| (self.outbox.revoke(now, address, &standing), now.steady));
+        } else if (desk.has_payments() || desk.spender.is_busy())
+            && desk.spender.clear(now, &self.books, &mut self.outbox)?
+        {
+            let drafts = self.plan_at_desk(&mut desk, &standing);
+            if !drafts.is_empty() {
+                desk.spender.sign(now, &standing, drafts, &mut self.outbox);
+            }
+        }
+        if is_revoking || !desk.errands.is_empty() || desk.spender.is_busy() {
+            self.desks.insert(account, desk);
+        }
+        Ok(())
+    }
+
+    /// How an errand has ended, if it needs nothing more signed.
+    fn outcome(
+        &mut self,
+        account: &PublicKey,
+        standing: &Standing,
+        arrival: Arrival,
+        errand: &Errand,
+    ) -> Result<Option<Result<(), Refused>>> {
+        Ok(match errand {
+            Errand::Revoke(generation) => (standing.revoked_below >= *generation).then_some(Ok(())),
+            Errand::Withdraw(..) if !standing.was_opened => {
+                self.is_current(arrival).then_some(Err(Refused::NotOpen))
+            }
+            Errand::Withdraw(name, amount) => {
+                self.earlier_answer(account, Movement::Withdrawal, name, *amount)?
+            }
+            Errand::PayBack(owed) => {
+                (standing.was_opened || self.books.is_returned(&owed.id)?).then_some(Ok(()))
+            }
+        })
+    }
+
+    fn finish(&mut self, ticket: Ticket, errand: &Errand, answer: Result<(), Refused>) {
+        match errand {
+            Errand::PayBack(owed) => self.pay_backs.handle_end(&owed.id, answer.is_ok()),
+            _ => self.answer(ticket, answer),
+        }
+    }
+
+    /// The next run. Every point below it is settled, so the books know each name and pay-back that this line has paid.
+    fn plan_at_desk(&mut self, desk: &mut Desk, standing: &Standing) -> Vec<Draft> {
+        let balance = Amount(standing.limit().0.saturating_sub(standing.known().0));
+        let (mut drafts, mut references, mut left) = (Vec::new(), BTreeSet::new(), balance);
+        desk.errands.retain(|&ticket, (arrival, errand)| {
+            let draft @ (_, reference, amount) = match errand {
+                Errand::Withdraw(..) if !standing.was_opened => return true,
+                Errand::Withdraw(_, amount) if *amount > balance && self.is_current(*arrival) => {
+                    self.answer(ticket, Err(Refused::Insufficient(balance)));
+                    return false;
+                }
+                Errand::Withdraw(name, amount) => (
+                    self.books.treasury(),
+                    Reference::new(name.as_bytes()).expect("a name is short"),
+                    *amount,
+                ),
+                Errand::PayBack(owed) if self.may_pay_back(*arrival, owed) => (
+                    owed.payer,
+                    PayBack { original: owed.id, number: PayBack::AUTOMATIC }.reference(),
+                    owed.amount,
+                ),
+                _ => return true,
+            };
+            if amount <= left
+                && drafts.len() < MAX_RUN_BILLS
+                && references.insert(reference.as_bytes().to_vec())
+            {
+                left.0 -= amount.0;
+                drafts.push(draft);
+            }
+            true
+        });
+        drafts
+    }
+}

@@ -1,0 +1,266 @@
+//! A bank's decisions: what it signs, and when it answers its operator. Nothing here has sockets, files or clocks.
+//!
+//! A process's disks may be an old copy, or another process may be running, and nothing local shows either. So every decision
+//! is a payment, and validators confirm a payment only if its signer knew all the earlier ones of that line.
+//!
+//! - Deposits and orders are payments of the [`treasury`]. A process has *started* once one of its own has a receipt, and is
+//!   *superseded* once its books show a higher one that is not its own.
+//! - Withdrawals and pay-backs are payments on the customer's own line, made at that account's [`desk`]. They spend the money
+//!   that they move, so no disk's age can make any.
+//! - An answer that a later order could make false is given only with the receipt of a treasury run that was signed after the
+//!   request came. A superseded process gets none.
+
+mod calendar;
+mod desk;
+mod outbox;
+mod pay_backs;
+mod request;
+mod spender;
+mod treasury;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use calendar::Calendar;
+pub use request::{Change, MAX_DEPOSIT, Refused, Request, Ticket};
+use tallyline_payer::Now;
+use tallyline_protocol::{
+    Account, Death, MAX_ISSUED_AHEAD, Network, Offset, PaymentId, PublicKey, SecretKey, Terms, Timestamp,
+};
+
+use self::desk::{Desk, Errand};
+use self::outbox::Outbox;
+use self::pay_backs::PayBacks;
+use self::treasury::Treasury;
+use crate::Result;
+use crate::books::{Books, Fact, Movement, Rows};
+
+/// A request that has waited this long is answered with [`Refused::Undecided`], and nothing more is signed for it. That is enough
+/// for the run in flight and then its own, even if that is split.
+pub const PATIENCE: Duration = Duration::from_secs(8);
+/// How often whatever waits is looked at for the passing of time alone.
+const REVIEW: Duration = Duration::from_millis(100);
+
+/// One process of a bank.
+///
+/// After any `handle_*`, call [`Self::advance`]. Then save what [`Books::poll_unsaved`] gives, and only then carry out each
+/// [`Self::poll_action`]. Come back at [`Self::poll_timeout`].
+#[derive(Clone, Debug)]
+pub struct Teller<R> {
+    /// Give facts to [`Self::handle_fact`], and not to these.
+    pub books: Books<R>,
+    outbox: Outbox,
+    treasury: Treasury,
+    desks: BTreeMap<PublicKey, Desk>,
+    /// The desks that have news.
+    stirred: BTreeSet<PublicKey>,
+    pay_backs: PayBacks,
+    tickets: u64,
+    review_at: Timestamp,
+}
+
+/// Something for the shell to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Sign this with the bank's key, and send it by the retry rule until it ends or is withdrawn.
+    Send(Box<Terms>),
+    /// Stop sending a payment.
+    Withdraw(PaymentId),
+    /// A request is in effect, or is not.
+    Answer(Ticket, Result<(), Refused>),
+}
+
+/// Where a process stands among those that have had the bank's key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Phase {
+    /// Its books may lack orders, so it must answer nobody.
+    #[default]
+    Starting,
+    /// It knew every deposit and order when it last heard from the validators.
+    Started,
+    /// A later process has started, so this one must stop for good.
+    Superseded,
+}
+
+/// When a request came.
+#[derive(Clone, Copy, Debug)]
+struct Arrival {
+    /// On the steady clock.
+    time: Timestamp,
+    /// How many runs the treasury had signed.
+    runs: u64,
+}
+
+impl<R: Rows> Teller<R> {
+    /// A process that begins with these books. `pays_back` says whether it returns what is paid to accounts that were never opened.
+    pub fn new(network: Arc<Network>, key: SecretKey, books: Books<R>, pays_back: bool) -> Self {
+        Self {
+            outbox: Outbox::new(network, key),
+            treasury: Treasury::new(books.treasury()),
+            books,
+            desks: BTreeMap::new(),
+            stirred: BTreeSet::new(),
+            pay_backs: PayBacks::new(pays_back),
+            tickets: 0,
+            review_at: Timestamp::ZERO,
+        }
+    }
+
+    /// The operator wants something done. It gets one [`Action::Answer`], unless the process is superseded.
+    pub fn handle_request(&mut self, now: Now, account: PublicKey, request: Request) -> Result<Ticket> {
+        let (ticket, arrival) = self.admit(now);
+        match request {
+            _ if self.address(account).is_the_banks() => self.answer(ticket, Err(Refused::NotOpen)),
+            Request::Move(Movement::Withdrawal, name, amount) => {
+                self.desk(account).add(ticket, arrival, Errand::Withdraw(name, amount));
+            }
+            request => self.queue_at_treasury(ticket, arrival, account, request)?,
+        }
+        Ok(ticket)
+    }
+
+    /// Takes a fact from any source, and says whether the books lacked it.
+    pub fn handle_fact(&mut self, now: Now, fact: Fact) -> Result<bool> {
+        if let Fact::Confirmed(entry) = &fact
+            && entry.by_bank
+            && let Some(payer) = self.outbox.withdraw(entry.id)
+        {
+            self.outbox.calendar.handle_votes(now, entry.timestamp);
+            match self.desks.get_mut(&payer) {
+                Some(desk) => desk.handle_receipt(entry),
+                None if entry.payer.is_treasury() => self.handle_treasury_receipt(entry),
+                None => {}
+            }
+        }
+        if let Fact::Confirmed(crate::books::Entry { payer, .. }) | Fact::Void(payer, ..) = &fact
+            && self.desks.contains_key(&payer.key)
+        {
+            self.stirred.insert(payer.key);
+        }
+        self.books.handle_fact(fact)
+    }
+
+    /// One of the bank's payments has a verified proof of death.
+    pub fn handle_death(&mut self, now: Now, death: Death) {
+        self.handle_contested(death.id());
+        // Yeses for rivals may be of any age.
+        if self.outbox.withdraw(death.id()).is_some() && !death.shows_a_yes() {
+            self.outbox.calendar.handle_votes(now, death.timestamp());
+        }
+    }
+
+    /// A gateway says that one of the bank's payments can get no receipt in round 0. A lie costs a cancel.
+    pub fn handle_contested(&mut self, id: PaymentId) {
+        let Some(payer) = self.outbox.payer_of(&id) else { return };
+        self.desks
+            .get_mut(&payer)
+            .map_or(&mut self.treasury.spender, |desk| &mut desk.spender)
+            .handle_trouble();
+    }
+
+    /// Shows the validators an account's floor, since its holder may be idle. The treasury's next run shows its own.
+    pub fn carry_floor(&mut self, account: PublicKey) {
+        if !self.address(account).is_the_banks() {
+            self.desk(account).must_revoke = true;
+        }
+    }
+
+    /// The operator says that every order has been repeated since the skip to `restore`. Says whether no skip now awaits that.
+    pub fn handle_complete(&mut self, now: Now, restore: Option<Offset>) -> Result<bool> {
+        if self.phase() == Phase::Started && restore == self.books.head().restore {
+            self.books.handle_fact(Fact::Complete(self.calendar().date(now) + MAX_ISSUED_AHEAD))?;
+        }
+        Ok(self.books.head().restore.is_none())
+    }
+
+    /// Does all that can be done now. `random` must be fresh, since salts and runs are named by it.
+    pub fn advance(&mut self, now: Now, random: [u8; 32]) -> Result<()> {
+        if self.phase() == Phase::Superseded {
+            return Ok(());
+        }
+        self.outbox.stir(random);
+        if now.steady >= self.review_at {
+            self.review_at = now.steady + REVIEW;
+            self.give_up_at_treasury(now);
+            self.stirred.extend(self.desks.keys());
+        }
+        self.work_at_treasury(now)?;
+        if self.phase() == Phase::Started {
+            self.find_pay_backs(now)?;
+            for account in std::mem::take(&mut self.stirred) {
+                self.work_at_desk(now, account)?;
+            }
+            if self.treasury.wants_a_check {
+                self.work_at_treasury(now)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.outbox.actions.pop_front()
+    }
+
+    /// The steady time at which to call [`Self::advance`], if nothing else happens.
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        match self.phase() {
+            Phase::Superseded => None,
+            Phase::Started if self.treasury.is_idle() && self.desks.is_empty() => self.pay_backs_due(),
+            _ => Some(self.review_at),
+        }
+    }
+
+    /// Where the process stands.
+    pub fn phase(&self) -> Phase {
+        match self.treasury.own_end {
+            None => Phase::Starting,
+            Some(end) if end < self.books.head().treasury_end => Phase::Superseded,
+            Some(_) => Phase::Started,
+        }
+    }
+
+    /// The network.
+    pub fn network(&self) -> &Network {
+        &self.outbox.network
+    }
+
+    /// What it knows of the time.
+    pub fn calendar(&self) -> Calendar {
+        self.outbox.calendar
+    }
+
+    /// How many pay-backs have run out of time, and are to be tried again.
+    pub fn failed_pay_backs(&self) -> u64 {
+        self.pay_backs.failed
+    }
+
+    fn address(&self, key: PublicKey) -> Account {
+        Account { key, ..self.books.treasury() }
+    }
+
+    fn admit(&mut self, now: Now) -> (Ticket, Arrival) {
+        self.tickets += 1;
+        (Ticket(self.tickets), Arrival { time: now.steady, runs: self.treasury.runs })
+    }
+
+    fn answer(&mut self, ticket: Ticket, answer: Result<(), Refused>) {
+        self.outbox.actions.push_back(Action::Answer(ticket, answer));
+    }
+
+    /// Whether the books have every order that was in effect when a request came. If that is not certain, it asks the validators.
+    fn is_current(&mut self, arrival: Arrival) -> bool {
+        let is_current = self.treasury.confirmed_run > arrival.runs;
+        // The run in flight will do, if it was signed since.
+        self.treasury.wants_a_check |=
+            !is_current && (self.treasury.runs == arrival.runs || !self.treasury.spender.is_busy());
+        is_current
+    }
+}
+
+impl Arrival {
+    fn is_overdue(self, now: Now) -> bool {
+        now.steady.since(self.time) >= PATIENCE
+    }
+}

@@ -1,0 +1,93 @@
+//! Choosing which payments go back. Only one to an account that has never been open does.
+//!
+//! A pay-back needs a confirmed [`Order::Check`](crate::books::Order::Check) that covers the payment's date. Every later opening
+//! repeats that date as the account's `paid_back_until`, so its till knows which payments to ask the bank about.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tallyline_payer::Now;
+use tallyline_protocol::{Account, PaymentId, Timestamp};
+
+use super::desk::Errand;
+use super::{Arrival, MAX_DEPOSIT, Teller};
+use crate::Result;
+use crate::books::{Rows, Unclaimed};
+
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
+/// Payers take turns, so neither a flood from one nor pay-backs that keep failing hold up another's.
+const PAYERS_PER_ROUND: usize = 32;
+const PER_PAYER: usize = 32;
+/// Nothing goes back from beyond this point, or a stranger could use up an address's line before it is opened.
+const LAST_POINT: u64 = 1 << 60;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct PayBacks {
+    pub failed: u64,
+    is_on: bool,
+    /// The payments that have an errand.
+    under_way: BTreeSet<PaymentId>,
+    /// The last payer that has had its turn in this pass.
+    after: Option<Account>,
+    /// The books' count of unclaimed payments when they were last found to list none.
+    none_at: Option<u64>,
+    /// A steady time.
+    next_round: Timestamp,
+}
+
+impl PayBacks {
+    pub fn new(is_on: bool) -> Self {
+        Self { is_on, ..Self::default() }
+    }
+
+    pub fn handle_end(&mut self, id: &PaymentId, has_succeeded: bool) {
+        self.under_way.remove(id);
+        self.failed += u64::from(!has_succeeded);
+    }
+}
+
+impl<R: Rows> Teller<R> {
+    /// After a skip any account may be open, so nothing goes back until the operator has repeated its orders.
+    pub(super) fn pay_backs_due(&self) -> Option<Timestamp> {
+        let (head, pay_backs) = (self.books.head(), &self.pay_backs);
+        let may_have_work = pay_backs.none_at != Some(head.unclaimed);
+        (pay_backs.is_on && head.restore.is_none() && may_have_work).then_some(pay_backs.next_round)
+    }
+
+    pub(super) fn find_pay_backs(&mut self, now: Now) -> Result<()> {
+        if self.pay_backs_due().is_none_or(|due| now.steady < due) {
+            return Ok(());
+        }
+        self.pay_backs.next_round = now.steady + BETWEEN_ROUNDS;
+        for _ in 0..PAYERS_PER_ROUND {
+            let found =
+                self.books.unclaimed(self.pay_backs.after, PaymentId(self.outbox.draw()), PER_PAYER)?;
+            let last = std::mem::replace(&mut self.pay_backs.after, found.first().map(|owed| owed.payer));
+            if found.is_empty() {
+                self.pay_backs.none_at = last.is_none().then_some(self.books.head().unclaimed);
+                break;
+            }
+            for owed in found {
+                let standing = self.books.standing(&owed.payee)?;
+                let is_absurd = owed.amount > MAX_DEPOSIT || standing.known().0 > LAST_POINT;
+                if standing.was_opened || is_absurd || Some(owed.issued_at) <= self.books.head().kept_until {
+                    self.books.keep(&owed);
+                } else if self.pay_backs.under_way.insert(owed.id) {
+                    let (ticket, arrival) = self.admit(now);
+                    self.desk(owed.payee).add(ticket, arrival, Errand::PayBack(owed));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// If it may not yet, the treasury is asked for the check that will allow it.
+    pub(super) fn may_pay_back(&mut self, arrival: Arrival, owed: &Unclaimed) -> bool {
+        let is_covered = Some(owed.issued_at) <= self.books.head().paid_back_until;
+        if !is_covered {
+            self.treasury.wanted_until = self.treasury.wanted_until.max(Some(owed.issued_at));
+            self.treasury.wants_a_check |= !self.treasury.spender.is_busy();
+        }
+        self.is_current(arrival) && is_covered && !self.treasury.opening.contains(&owed.payee)
+    }
+}

@@ -1,0 +1,77 @@
+//! What the operator asks of the bank, and why it may be turned down.
+
+use tallyline_protocol::{Amount, Generation, PublicKey, Timestamp};
+use tallyline_service::api::bank::State;
+
+use crate::books::{Control, Movement};
+
+/// The most that one deposit may be. It keeps a slip of the finger from using up the treasury's line.
+pub const MAX_DEPOSIT: Amount = Amount(1 << 48);
+
+/// Names a request until it is answered. Earlier tickets are served first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// Something that the operator wants done to an account. Asking again changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Opens it.
+    Open {
+        /// What it paid in all in format 1, if it dates from then.
+        paid_before: Option<Amount>,
+        /// Until when format 1 may have paid back what was sent to it.
+        paid_back_until: Option<Timestamp>,
+    },
+    /// Moves money, once for each name. A name has from 1 to 64 bytes, and an amount is above zero.
+    Move(Movement, String, Amount),
+    /// Changes who may spend. If a generation is given, only while that is the account's.
+    Change(Change, Option<Generation>),
+}
+
+/// A change to an account's [`Control`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Freezes it, unfreezes it, or closes it for good.
+    State(State),
+    /// Replaces its key.
+    Signer(PublicKey),
+    /// Sets or lifts its daily limit.
+    DailyLimit(Option<Amount>),
+}
+
+/// Why a request is not in effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refused {
+    #[error("the validators have not confirmed the order yet, and it may still take effect; repeat it")]
+    Undecided,
+    #[error("the account has not been opened")]
+    NotOpen,
+    #[error("the account is closed, and cannot be opened again")]
+    Closed,
+    #[error("a {0} of that name was made with another amount, {1}")]
+    Conflict(Movement, Amount),
+    #[error("a deposit to this account can be at most {0}")]
+    TooLarge(Amount),
+    #[error("the name is the id of a payment that went back to its payer")]
+    PaidBack,
+    #[error("the account has only {0}")]
+    Insufficient(Amount),
+    #[error("another order has changed the account since, and its generation is now {0}")]
+    Stale(Generation),
+}
+
+impl Request {
+    /// Opens an account that has no past.
+    pub const OPEN: Self = Self::Open { paid_before: None, paid_back_until: None };
+}
+
+impl Change {
+    pub(super) fn applied(self, account: PublicKey, control: Control) -> Control {
+        match self {
+            Self::State(state) => Control { state, ..control },
+            Self::Signer(key) => Control { signer: Some(key).filter(|&key| key != account), ..control },
+            Self::DailyLimit(daily_limit) => Control { daily_limit, ..control },
+        }
+    }
+}

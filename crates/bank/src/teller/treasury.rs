@@ -1,0 +1,302 @@
+//! The treasury's runs: deposits and orders. Each request is judged again before every run, by books that know all below it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyline_payer::Now;
+use tallyline_protocol::{
+    Account, Amount, Generation, MAX_ISSUED_AHEAD, MAX_RUN_BILLS, Offset, PaymentId, PublicKey,
+    REVOKING_FROM, Reference, Timestamp,
+};
+use tallyline_service::api::bank::State;
+
+use super::desk::Errand;
+use super::spender::{Draft, Spender};
+use super::{Arrival, MAX_DEPOSIT, Phase, Refused, Request, Teller, Ticket};
+use crate::Result;
+use crate::books::{Entry, Fact, Movement, OPENING, Order, Rows};
+
+/// Deposits stop here, so that the rest of the treasury's line is left for orders.
+const DEPOSITS_END: u64 = REVOKING_FROM.0 - (1 << 60);
+/// A run ends once it comes to this, since one that dies uses up that much of the line.
+const RUN_AMOUNT: u64 = 1 << 50;
+/// A skip goes to the next multiple of this.
+const SKIP: u64 = 1 << 56;
+
+#[derive(Clone, Debug)]
+pub(super) struct Treasury {
+    pub spender: Spender,
+    /// How many runs this process has signed, and the number of the last that has a receipt.
+    pub runs: u64,
+    pub confirmed_run: u64,
+    /// The end of its own highest confirmed payment.
+    pub own_end: Option<Offset>,
+    /// Whether a run is needed even if it has nothing else to pay.
+    pub wants_a_check: bool,
+    /// The latest date of any payment that is to go back.
+    pub wanted_until: Option<Timestamp>,
+    /// The accounts that the last run opened, or would have but for their pay-backs.
+    pub opening: BTreeSet<PublicKey>,
+    /// Changes come first, so that no bulk of openings and deposits holds up a freeze.
+    jobs: BTreeMap<(bool, Ticket), Job>,
+    /// The payment whose noes will tell the time.
+    probe: Option<PaymentId>,
+    /// Whether it has taken up the revocations that earlier processes left unfinished.
+    has_resumed: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Job {
+    arrival: Arrival,
+    account: PublicKey,
+    request: Request,
+}
+
+/// What a request comes to, by the books.
+enum Verdict {
+    /// No later order can change this answer.
+    Final(Result<(), Refused>),
+    /// This answer holds if the books are current.
+    Refuse(Refused),
+    /// The books show it, and it is in effect once older generations than this are revoked.
+    Revoke(Generation),
+    Order(Order),
+    Deposit(Reference, Amount),
+}
+
+/// The payments of the next run. Each was judged without the others, so none may bear on another.
+#[derive(Default)]
+struct Plan {
+    drafts: Vec<Draft>,
+    amount: u64,
+    /// Each account with the name of a deposit, or with no name for an order.
+    subjects: BTreeSet<(PublicKey, Vec<u8>)>,
+}
+
+impl Treasury {
+    pub fn new(account: Account) -> Self {
+        Self {
+            spender: Spender::new(account),
+            runs: 0,
+            confirmed_run: 0,
+            own_end: None,
+            wants_a_check: false,
+            wanted_until: None,
+            opening: BTreeSet::new(),
+            jobs: BTreeMap::new(),
+            probe: None,
+            has_resumed: false,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.jobs.is_empty() && !self.wants_a_check && !self.spender.is_busy()
+    }
+}
+
+impl Plan {
+    fn add(&mut self, subject: (PublicKey, &[u8]), draft: Draft) {
+        if self.subjects.insert((subject.0, subject.1.to_vec())) {
+            self.amount += draft.2.0;
+            self.drafts.push(draft);
+        }
+    }
+
+    /// One place is kept for a check.
+    fn is_full(&self) -> bool {
+        self.drafts.len() + 1 >= MAX_RUN_BILLS || self.amount >= RUN_AMOUNT
+    }
+}
+
+impl<R: Rows> Teller<R> {
+    /// The operator gives up the treasury's history that no archive has. Says whether it was waiting for any.
+    pub fn handle_skip(&mut self) -> Result<bool> {
+        let top = self.books.standing(&self.books.treasury().key)?.top();
+        let point = Offset((top.0 / SKIP + 1) * SKIP);
+        Ok(self.phase() == Phase::Starting
+            && point < REVOKING_FROM
+            && self.books.handle_fact(Fact::Skipped(point))?)
+    }
+
+    pub(super) fn queue_at_treasury(
+        &mut self,
+        ticket: Ticket,
+        arrival: Arrival,
+        account: PublicKey,
+        request: Request,
+    ) -> Result<()> {
+        let job = Job { arrival, account, request };
+        match self.judge(&job, Offset(0))? {
+            Verdict::Final(answer) => self.answer(ticket, answer),
+            _ => _ = self.treasury.jobs.insert((!matches!(job.request, Request::Change(..)), ticket), job),
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_treasury_receipt(&mut self, entry: &Entry) {
+        // A cancel skips the test of what its signer knew.
+        if entry.payee == entry.payer {
+            return;
+        }
+        self.treasury.spender.handle_receipt();
+        self.treasury.own_end = self.treasury.own_end.max(Some(entry.range.end));
+        if std::mem::replace(&mut self.treasury.confirmed_run, self.treasury.runs) < self.treasury.runs {
+            self.stirred.extend(self.desks.keys());
+        }
+        // An order is seen through even if its caller has stopped waiting.
+        if let Some(Order::Change { account, .. }) = Order::from_reference(&entry.reference) {
+            self.desk(account);
+        }
+    }
+
+    pub(super) fn give_up_at_treasury(&mut self, now: Now) {
+        let overdue: Vec<_> =
+            self.treasury.jobs.extract_if(.., |_, job| job.arrival.is_overdue(now)).collect();
+        overdue.into_iter().for_each(|((_, ticket), _)| self.answer(ticket, Err(Refused::Undecided)));
+    }
+
+    pub(super) fn work_at_treasury(&mut self, now: Now) -> Result<()> {
+        let account = self.books.treasury();
+        if !self.outbox.calendar.is_set() {
+            if self.treasury.probe.is_none_or(|id| self.outbox.payer_of(&id).is_none()) {
+                self.treasury.probe =
+                    Some(self.outbox.revoke(now, account, &self.books.standing(&account.key)?));
+            }
+            return Ok(());
+        }
+        if self.phase() == Phase::Started && !std::mem::replace(&mut self.treasury.has_resumed, true) {
+            self.books.awaiting_revocation()?.into_iter().for_each(|account| _ = self.desk(account));
+        }
+        let has_work =
+            self.phase() == Phase::Starting || !self.treasury.is_idle() || !self.treasury.opening.is_empty();
+        if has_work && self.treasury.spender.clear(now, &self.books, &mut self.outbox)? {
+            self.sign_treasury_run(now)?;
+        }
+        Ok(())
+    }
+
+    fn sign_treasury_run(&mut self, now: Now) -> Result<()> {
+        let (account, is_starting) = (self.books.treasury(), self.phase() == Phase::Starting);
+        let standing = self.books.standing(&account.key)?;
+        if is_starting && self.books.head().restore.is_some() {
+            // A check that is lost may have allowed any payment so far to go back.
+            self.treasury.wanted_until = Some(self.calendar().date(now) + MAX_ISSUED_AHEAD);
+        }
+        self.treasury.opening.clear();
+        let (mut plan, mut waiting) = (Plan::default(), Vec::new());
+        // A process first pays only a check, since its books may be far behind. So no change has an offset as low as `OPENING`.
+        while !is_starting
+            && !plan.is_full()
+            && let Some((place @ (_, ticket), job)) = self.treasury.jobs.pop_first()
+        {
+            let start = Offset(standing.known().0 + plan.amount);
+            if !self.consider(ticket, &job, start, &mut plan)? {
+                waiting.push((place, job));
+            }
+        }
+        self.treasury.jobs.extend(waiting);
+        let paid_back_until = self.paid_back_until();
+        let needs_a_run = std::mem::take(&mut self.treasury.wants_a_check) || is_starting;
+        if (needs_a_run && plan.drafts.is_empty()) || paid_back_until > self.books.head().paid_back_until {
+            plan.drafts.push(self.draft(Order::Check { paid_back_until }));
+        }
+        if !plan.drafts.is_empty() {
+            self.treasury.runs += 1;
+            self.treasury.spender.sign(now, &standing, plan.drafts, &mut self.outbox);
+        }
+        Ok(())
+    }
+
+    /// Adds what a request needs to the plan, and says whether the treasury is done with it.
+    fn consider(&mut self, ticket: Ticket, job: &Job, start: Offset, plan: &mut Plan) -> Result<bool> {
+        match self.judge(job, start)? {
+            Verdict::Final(answer) => self.answer(ticket, answer),
+            Verdict::Refuse(_) | Verdict::Revoke(_) if !self.is_current(job.arrival) => return Ok(false),
+            Verdict::Refuse(refused) => self.answer(ticket, Err(refused)),
+            Verdict::Revoke(generation) => {
+                self.desk(job.account).add(ticket, job.arrival, Errand::Revoke(generation))
+            }
+            Verdict::Deposit(name, amount) => {
+                plan.add((job.account, name.as_bytes()), (self.address(job.account), name, amount));
+                return Ok(false);
+            }
+            Verdict::Order(order) => {
+                let opens = matches!(order, Order::Open { .. });
+                self.treasury.opening.extend(opens.then_some(job.account));
+                if !opens || self.desks.get(&job.account).is_none_or(|desk| !desk.spender.is_busy()) {
+                    plan.add((job.account, &[]), self.draft(order));
+                }
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// `start` is where its payment would begin on the treasury's line.
+    fn judge(&self, &Job { account, ref request, .. }: &Job, start: Offset) -> Result<Verdict> {
+        let standing = self.books.standing(&account)?;
+        let is_closed = standing.control.state == State::Closed;
+        if let Request::Move(movement, name, amount) = request
+            && let Some(answer) = self.earlier_answer(&account, *movement, name, *amount)?
+        {
+            return Ok(Verdict::Final(answer));
+        }
+        Ok(match *request {
+            Request::Open { paid_before, paid_back_until } if !standing.was_opened => {
+                let paid_back_until = paid_back_until.max(self.paid_back_until());
+                Verdict::Order(Order::Open { account, paid_before, paid_back_until })
+            }
+            _ if !standing.was_opened => Verdict::Refuse(Refused::NotOpen),
+            Request::Change(change, _) if change.applied(account, standing.control) == standing.control => {
+                Verdict::Revoke(standing.generation)
+            }
+            _ if is_closed => Verdict::Refuse(Refused::Closed),
+            // A process that has yet to learn that it is superseded could otherwise pay this money back.
+            Request::Open { .. }
+                if standing.received > 0
+                    && standing.paid_back_until.is_some()
+                    && standing.revoked_below < OPENING =>
+            {
+                Verdict::Revoke(OPENING)
+            }
+            Request::Open { .. } => Verdict::Final(Ok(())),
+            Request::Change(_, Some(replaces)) if replaces != standing.generation => {
+                Verdict::Refuse(Refused::Stale(standing.generation))
+            }
+            Request::Change(change, _) => {
+                let (replaces, control) = (standing.generation, change.applied(account, standing.control));
+                Verdict::Order(Order::Change { account, replaces, control })
+            }
+            Request::Move(_, ref name, _) if self.books.names_a_returned_payment(name)? => {
+                Verdict::Refuse(Refused::PaidBack)
+            }
+            Request::Move(_, ref name, amount) => {
+                match MAX_DEPOSIT.min(standing.room()).min(Amount(DEPOSITS_END.saturating_sub(start.0))) {
+                    most if amount > most => Verdict::Refuse(Refused::TooLarge(most)),
+                    _ => Verdict::Deposit(Reference::new(name.as_bytes()).expect("a name is short"), amount),
+                }
+            }
+        })
+    }
+
+    /// The answer for a deposit or a withdrawal whose name has been used.
+    pub(super) fn earlier_answer(
+        &self,
+        account: &PublicKey,
+        movement: Movement,
+        name: &str,
+        amount: Amount,
+    ) -> Result<Option<Result<(), Refused>>> {
+        let made = self.books.made(account, movement, name)?;
+        Ok(made
+            .map(|it| if it.amount == amount { Ok(()) } else { Err(Refused::Conflict(movement, it.amount)) }))
+    }
+
+    /// What the books' head will say once the next run is confirmed.
+    fn paid_back_until(&self) -> Option<Timestamp> {
+        self.books.head().paid_back_until.max(self.treasury.wanted_until)
+    }
+
+    fn draft(&self, order: Order) -> Draft {
+        (Account::orders(self.books.treasury().bank), order.reference(), Amount(1))
+    }
+}

@@ -1,0 +1,7 @@
+//! The bank's decisions, with no I/O. The simulator runs them against real validators and archives.
+
+mod books;
+mod floors;
+mod orders;
+mod pay_backs;
+mod world;

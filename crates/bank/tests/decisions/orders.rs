@@ -1,0 +1,198 @@
+//! Orders, across old disks, lost disks and a second process.
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use tallyline_bank::books::{Control, Fact, Movement, Order};
+use tallyline_bank::teller::{Change, MAX_DEPOSIT, Phase, Refused, Request};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{
+    Account, Amount, BankIndex, Generation, PublicKey, REVOKING_FROM, Reference, Terms,
+};
+use tallyline_service::api::bank::State;
+
+use crate::world::{CAROL, NOBODY, Process, World, deposit, entry};
+
+const FREEZE: Request = Request::Change(Change::State(State::Frozen), None);
+const UNFREEZE: Request = Request::Change(Change::State(State::Open), None);
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn withdraw(name: &str, amount: u64) -> Request {
+    Request::Move(Movement::Withdrawal, name.to_owned(), Amount(amount))
+}
+
+/// Carol has 100.
+fn start() -> (World, Process) {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    world.order(&mut bank, CAROL, deposit("cash", 100)).unwrap();
+    (world, bank)
+}
+
+#[test]
+fn a_deposit_counts_once_for_its_name_and_never_passes_the_end_of_the_line() {
+    let (mut world, mut bank) = start();
+    world.pay(1, CAROL, REVOKING_FROM.0 - 105);
+    for (wallet, request, answer) in [
+        (NOBODY, deposit("cash", 5), Err(Refused::NotOpen)),
+        (CAROL, deposit("cash", 100), Ok(())),
+        (CAROL, deposit("cash", 6), Err(Refused::Conflict(Movement::Deposit, Amount(100)))),
+        (CAROL, deposit("more", 4), Err(Refused::TooLarge(Amount(3)))),
+        (NOBODY, Request::OPEN, Ok(())),
+        (NOBODY, deposit("cash", u64::MAX), Err(Refused::TooLarge(MAX_DEPOSIT))),
+    ] {
+        assert_eq!(world.order(&mut bank, wallet, request), answer);
+    }
+    assert_eq!(world.standing(&bank, CAROL).deposited, 100);
+}
+
+#[test]
+fn a_bank_on_old_or_empty_disks_starts_only_once_it_knows_every_order_and_repeats_none() {
+    let (mut world, mut bank) = start();
+    let (backup, orders) = (bank.clone(), [deposit("more", 5), withdraw("rent", 30), FREEZE]);
+    orders.iter().for_each(|order| world.order(&mut bank, CAROL, order.clone()).unwrap());
+    for disks in [Some(&backup), None] {
+        let mut restored = world.boot(disks);
+        restored.has_feed = false;
+        assert_eq!(world.order(&mut restored, CAROL, deposit("more", 5)), Err(Refused::Undecided));
+        assert_eq!(restored.teller.phase(), Phase::Starting);
+        restored.has_feed = true;
+        orders.iter().for_each(|order| world.order(&mut restored, CAROL, order.clone()).unwrap());
+        assert_eq!(world.standing(&restored, CAROL), world.standing(&bank, CAROL));
+    }
+    assert_eq!(world.paid_to(CAROL), [100, 5]);
+}
+
+#[test]
+fn a_payment_that_a_crash_has_forgotten_is_not_made_twice_whenever_it_arrives() {
+    for (request, balance) in [(deposit("more", 5), 105), (withdraw("rent", 30), 70)] {
+        for steps in 0..12 {
+            let (mut world, mut bank) = start();
+            world.ask(&mut bank, CAROL, request.clone());
+            world.think(&mut bank);
+            let mut next = world.boot(Some(&bank));
+            let ticket = world.ask(&mut next, CAROL, request.clone());
+            (0..steps).for_each(|step| [World::think, World::deliver][step % 2](&mut world, &mut next));
+            world.deliver(&mut bank);
+            world.run(&mut next, 6);
+            assert_eq!((next.answers[&ticket], world.standing(&next, CAROL).balance()), (Ok(()), balance));
+        }
+    }
+}
+
+#[test]
+fn a_process_that_does_not_know_that_it_is_superseded_gives_no_answer_that_has_become_false() {
+    let (mut world, mut old) = start();
+    world.order(&mut old, CAROL, FREEZE).unwrap();
+    let mut new = world.start(None);
+    world.order(&mut new, CAROL, UNFREEZE).unwrap();
+    world.order(&mut new, NOBODY, Request::OPEN).unwrap();
+    old.has_feed = false;
+    for (wallet, request) in [(CAROL, FREEZE), (NOBODY, deposit("cash", 1)), (NOBODY, withdraw("cash", 1))] {
+        assert_eq!(world.order(&mut old, wallet, request), Err(Refused::Undecided));
+    }
+    old.has_feed = true;
+    world.think(&mut old);
+    assert_eq!(old.teller.phase(), Phase::Superseded);
+    world.order(&mut new, CAROL, FREEZE).unwrap();
+}
+
+#[test]
+fn a_freeze_is_answered_only_once_it_has_revoked_and_the_next_process_finishes_it_unasked() {
+    let (mut world, mut bank) = start();
+    world.is_ignored = |it| it.offset >= REVOKING_FROM;
+    assert_eq!(world.order(&mut bank, CAROL, FREEZE), Err(Refused::Undecided));
+    assert_eq!(world.order(&mut bank, CAROL, FREEZE), Err(Refused::Undecided));
+    assert_eq!(world.standing(&bank, CAROL).grant(world.now.wall), None);
+    world.is_ignored = |_| false;
+    let mut next = world.start(None);
+    world.run(&mut next, 1);
+    assert!(!world.standing(&next, CAROL).awaits_revocation() && next.teller.poll_timeout().is_none());
+}
+
+#[test]
+fn another_revoking_cancel_goes_ahead_of_a_withdrawal_from_a_frozen_account() {
+    let (mut world, mut bank) = start();
+    world.order(&mut bank, CAROL, FREEZE).unwrap();
+    world.order(&mut bank, CAROL, withdraw("all", 100)).unwrap();
+    let line: Vec<_> = world.log.iter().filter(|it| it.payer == world.sample.account(CAROL)).collect();
+    assert_eq!(Vec::from_iter(line.iter().map(|it| it.offset >= REVOKING_FROM)), [true, true, false]);
+    assert_eq!(world.standing(&bank, CAROL).limit().0, 100);
+}
+
+#[test]
+fn a_freeze_goes_ahead_of_any_number_of_deposits() {
+    let (mut world, mut bank) = start();
+    (0..10_000).for_each(|name| _ = world.ask(&mut bank, CAROL, deposit(&name.to_string(), 1)));
+    world.ask(&mut bank, CAROL, FREEZE);
+    world.think(&mut bank);
+    assert!(matches!(Order::from_reference(&bank.sending[0].1.reference), Some(Order::Change { .. })));
+    assert_eq!(bank.sending.len(), 4095);
+}
+
+#[test]
+fn a_holder_can_use_up_no_withdrawals_name_and_hold_none_up_with_a_gap() {
+    let (mut world, mut bank) = start();
+    let (payee, reference) = (Account::treasury(BankIndex(0)), Reference::new(b"fee").unwrap());
+    world.log.push(Terms { payee, reference, ..world.sample.terms(CAROL, 1, 40, 1) });
+    world.order(&mut bank, CAROL, withdraw("fee", 99)).unwrap();
+    assert_eq!(world.order(&mut bank, CAROL, withdraw("more", 1)), Err(Refused::Insufficient(Amount(0))));
+}
+
+#[test]
+fn a_daily_limit_counts_what_the_holder_has_paid_that_day_whatever_the_banks_clock_says() {
+    let (mut world, mut bank) = start();
+    let spendable = |world: &mut World, bank: &mut Process| {
+        world.think(bank);
+        let standing = world.standing(bank, CAROL);
+        standing.grant(bank.teller.calendar().date(world.now)).unwrap().limit.0 - standing.known().0
+    };
+    world.pay(CAROL, 1, 10);
+    world.order(&mut bank, CAROL, Request::Change(Change::DailyLimit(Some(Amount(30))), None)).unwrap();
+    world.order(&mut bank, CAROL, withdraw("fee", 5)).unwrap();
+    world.pay(CAROL, CAROL, 7);
+    assert_eq!(spendable(&mut world, &mut bank), 20);
+    world.now.wall = world.now.wall + DAY;
+    assert_eq!(spendable(&mut world, &mut bank), 20);
+    world.wait(3 * DAY);
+    assert_eq!(spendable(&mut world, &mut bank), 30);
+}
+
+#[test]
+fn a_bank_whose_clock_is_a_day_off_dates_its_payments_by_the_validators() {
+    for wall in [Sample::EPOCH - DAY, Sample::EPOCH + DAY] {
+        let mut world = World::new();
+        world.now.wall = wall;
+        let mut bank = world.start(None);
+        world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+        assert!(world.log.iter().all(|it| (Sample::EPOCH..=world.now.steady).contains(&it.issued_at)));
+    }
+}
+
+#[test]
+fn the_longest_order_fits_in_a_reference() {
+    let (account, most) = (PublicKey([9; 32]), u64::MAX);
+    let control = Control { state: State::Closed, signer: Some(account), daily_limit: Some(Amount(most)) };
+    let order = Order::Change { account, replaces: Generation(most), control };
+    assert_eq!(Order::from_reference(&order.reference()), Some(order));
+}
+
+proptest! {
+    #[test]
+    fn the_books_come_out_the_same_in_whatever_order_the_log_is_read(places in prop::collection::vec(0..100usize, 60)) {
+        let (mut world, mut bank) = start();
+        world.pay(1, CAROL, 9);
+        world.pay(CAROL, 1, 4);
+        let new_key = Request::Change(Change::Signer(PublicKey([9; 32])), None);
+        for request in [FREEZE, new_key, withdraw("fee", 5), UNFREEZE] {
+            world.order(&mut bank, CAROL, request).unwrap();
+        }
+        let mut restored = world.boot(None);
+        for terms in places.iter().map(|place| &world.log[place % world.log.len()]).chain(&world.log) {
+            restored.teller.handle_fact(world.now, Fact::Confirmed(entry(&world.sample, terms))).unwrap();
+        }
+        prop_assert_eq!(world.standing(&restored, CAROL), world.standing(&bank, CAROL));
+        prop_assert_eq!(restored.teller.books.awaiting_revocation().unwrap(), []);
+    }
+}

@@ -1,0 +1,154 @@
+//! A payment to an account that is not open goes back or is that account's, and never both.
+
+use proptest::prelude::*;
+use tallyline_bank::teller::{Phase, Refused, Request};
+use tallyline_protocol::{Account, BankIndex, PayBack, Terms};
+
+use crate::world::{CAROL, NOBODY, Process, World, deposit};
+
+fn is_pay_back(terms: &Terms) -> bool {
+    PayBack::from_reference(&terms.reference).is_some()
+}
+
+fn is_paying_back(process: &Process) -> bool {
+    process.sending.iter().any(|(_, terms)| is_pay_back(terms))
+}
+
+#[test]
+fn a_payment_goes_back_once_whatever_is_restored_and_is_no_part_of_a_later_balance() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    let (issued_at, id) = world.pay(1, CAROL, 7);
+    world.think(&mut bank);
+    let backup = bank.clone();
+    world.run(&mut bank, 2);
+    for disks in [Some(&backup), None] {
+        bank = world.start(disks);
+        world.run(&mut bank, 2);
+    }
+    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    assert_eq!(world.order(&mut bank, CAROL, deposit(&id.to_string(), 7)), Err(Refused::PaidBack));
+    world.pay(1, CAROL, 3);
+    for disks in [Some(&backup), None] {
+        bank = world.start(disks);
+        world.run(&mut bank, 2);
+        let standing = world.standing(&bank, CAROL);
+        assert_eq!((standing.balance(), standing.paid_back_until), (3, Some(issued_at)));
+        assert!(!bank.teller.books.is_credited(&world.sample.account(CAROL).key, issued_at, &id).unwrap());
+    }
+    assert_eq!(world.paid_to(1), [7]);
+}
+
+#[test]
+fn neither_a_pay_back_nor_a_payment_to_the_bank_itself_goes_back() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    let reference = PayBack { original: world.pay(2, 1, 1).1, number: 0 }.reference();
+    world.log.push(Terms { reference, ..world.sample.terms(1, CAROL, 0, 7) });
+    for (offset, payee) in [(7, Account::treasury(BankIndex(0))), (8, Account::orders(BankIndex(0)))] {
+        world.log.push(Terms { payee, ..world.sample.terms(1, CAROL, offset, 1) });
+        let ticket = bank.teller.handle_request(world.now, payee.key, Request::OPEN).unwrap();
+        world.run(&mut bank, 2);
+        assert_eq!(bank.answers[&ticket], Err(Refused::NotOpen));
+    }
+    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    assert_eq!((world.paid_to(1), world.standing(&bank, CAROL).balance()), (vec![1], 7));
+}
+
+#[test]
+fn an_opening_waits_for_a_pay_back_that_is_on_its_way_and_revokes_one_that_it_does_not_know() {
+    let mut world = World::new();
+    let mut old = world.start(None);
+    world.pay(1, CAROL, 7);
+    world.until(&mut old, is_paying_back);
+    world.is_ignored = is_pay_back;
+    world.ask(&mut old, CAROL, Request::OPEN);
+    world.run(&mut old, 3);
+    assert!(!world.standing(&old, CAROL).was_opened);
+
+    let mut new = world.boot(None);
+    world.order(&mut new, CAROL, Request::OPEN).unwrap();
+    world.is_ignored = |_| false;
+    world.deliver(&mut old);
+    assert_eq!((world.paid_to(1), world.standing(&new, CAROL).balance()), (vec![], 7));
+}
+
+#[test]
+fn a_superseded_process_pays_back_nothing_that_came_after_an_opening_which_it_has_missed() {
+    let mut world = World::new();
+    let mut old = world.start(None);
+    let mut new = world.start(None);
+    world.order(&mut new, CAROL, Request::OPEN).unwrap();
+    world.pay(1, CAROL, 7);
+    old.has_feed = false;
+    let paid = crate::world::entry(&world.sample, world.log.last().unwrap());
+    old.teller.handle_fact(world.now, tallyline_bank::books::Fact::Confirmed(paid)).unwrap();
+    world.run(&mut old, 20);
+    assert_eq!(world.paid_to(1), [0u64; 0]);
+}
+
+#[test]
+fn a_pay_back_that_gets_no_votes_is_cancelled_and_signed_again_above_its_release() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    world.pay(1, CAROL, 7);
+    world.is_ignored = |it| is_pay_back(it) && it.offset.0 == 0;
+    world.run(&mut bank, 12);
+    let sent: Vec<_> = world.log.iter().filter(|it| is_pay_back(it)).map(|it| it.offset.0).collect();
+    assert_eq!(
+        (sent, bank.teller.failed_pay_backs(), world.standing(&bank, CAROL).balance()),
+        (vec![7], 1, 0)
+    );
+}
+
+#[test]
+fn pay_backs_that_never_finish_hold_up_neither_another_payers_nor_the_same_payers() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    world.is_ignored = |it| is_pay_back(it) && it.amount.0 == 1;
+    (0..100).for_each(|_| _ = world.pay(1, NOBODY, 1));
+    world.pay(1, CAROL, 2);
+    world.pay(2, CAROL, 3);
+    world.run(&mut bank, 1);
+    assert_eq!(world.paid_to(2), [3]);
+    world.run(&mut bank, 15);
+    assert_eq!(world.paid_to(1), [2]);
+}
+
+proptest! {
+    #[test]
+    fn no_payment_is_both_called_credited_and_paid_back_by_any_number_of_processes(
+        events in prop::collection::vec((0..16u8, 0..3usize, 0..3usize), 0..250),
+    ) {
+        let mut world = World::new();
+        let (mut processes, mut paid) = ([(); 3].map(|()| world.boot(None)), Vec::new());
+        let mut safe = Vec::new();
+        for (event, one, other) in events {
+            let wallet = [CAROL, NOBODY, 9][other];
+            match event {
+                0 => processes[one] = world.boot(processes.get(other + 1)),
+                1 | 2 => paid.push((wallet, world.pay(1, wallet, 5))),
+                3 if wallet != NOBODY => _ = world.ask(&mut processes[one], wallet, Request::OPEN),
+                4 => processes[one].has_feed ^= true,
+                5 => world.run(&mut processes[one], 1),
+                6..11 => world.think(&mut processes[one]),
+                _ => world.deliver(&mut processes[one]),
+            }
+            // What a till that asked this process now would take for its own.
+            for &(wallet, (issued_at, id)) in paid.iter().filter(|_| processes[one].teller.phase() == Phase::Started) {
+                let (standing, books) = (world.standing(&processes[one], wallet), &processes[one].teller.books);
+                let is_credited = || books.is_credited(&world.sample.account(wallet).key, issued_at, &id).unwrap();
+                let is_safe = Some(issued_at) > standing.paid_back_until || standing.revoked_below.0 > 0 && is_credited();
+                safe.extend((standing.was_opened && is_safe).then_some(id));
+            }
+        }
+        let mut last = world.start(None);
+        world.run(&mut last, 5);
+        for (wallet, (_, id)) in paid {
+            let reference = PayBack { original: id, number: 0 }.reference();
+            let pay_backs = world.log.iter().filter(|it| it.reference == reference).count();
+            let was_opened = world.standing(&last, wallet).was_opened;
+            prop_assert!((usize::from(!was_opened)..=usize::from(!safe.contains(&id))).contains(&pay_backs));
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! The operator's routes.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use tallyline_service::api::bank::{Accounts, OrderResult, State, Transfer};
+
+use super::*;
+
+impl Rig {
+    async fn order(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> Result<AccountState, CallError> {
+        let request = self.http.request(method, self.url(0) + path).bearer_auth(TOKEN);
+        call(body.iter().fold(request, |request, body| request.json(body)), PATIENCE).await
+    }
+
+    fn orders(&self) -> reqwest::RequestBuilder {
+        self.http.post(format!("http://{}/v1/orders", self.config.http.listen))
+    }
+
+    /// The code of each line's problem, or "ok".
+    async fn bulk(&self, text: String) -> Vec<String> {
+        let answer = client::open(self.orders().bearer_auth(TOKEN).body(text)).await.unwrap();
+        let code = |line| {
+            let result: OrderResult = serde_json::from_str(line).unwrap();
+            assert_eq!(result.status == 200, result.code.is_none());
+            result.code.unwrap_or("ok".to_owned())
+        };
+        answer.text().await.unwrap().lines().map(code).collect()
+    }
+}
+
+fn lines(orders: impl IntoIterator<Item = Value>) -> String {
+    orders.into_iter().map(|order| format!("{order}\n")).collect()
+}
+
+#[tokio::test]
+async fn a_frozen_or_closed_account_gets_no_allowance_and_its_money_can_be_withdrawn() {
+    let rig = Rig::start().await;
+    let sum = |amount: &str| Some(json!({ "amount": amount }));
+    let frozen = rig.order(Method::PUT, "/frozen", None).await.unwrap();
+    assert_eq!((frozen.state, frozen.signature), (State::Frozen, None));
+    let revokes = |it: &Payment| {
+        it.terms.offset >= REVOKING_FROM && it.terms.allowance.generation.0 == frozen.generation
+    };
+    assert!(rig.lines.lock().values().any(revokes));
+    assert_eq!(code(rig.state(0).await), "account_frozen");
+    assert_eq!(rig.order(Method::PUT, "/frozen", None).await.unwrap(), frozen);
+    assert_eq!(rig.order(Method::GET, "", None).await.unwrap(), frozen);
+    assert_eq!(code(rig.order(Method::DELETE, "/frozen?replaces=1", None).await), "stale_generation");
+    rig.order(Method::DELETE, &format!("/frozen?replaces={}", frozen.generation), None).await.unwrap();
+    assert!(rig.state(0).await.unwrap().generation > frozen.generation);
+
+    assert_eq!(rig.order(Method::PUT, "/daily-limit", sum("50")).await.unwrap().limit, 50);
+    assert_eq!(rig.order(Method::DELETE, "/daily-limit", None).await.unwrap().limit, 1000);
+
+    rig.order(Method::DELETE, "", None).await.unwrap();
+    assert_eq!(code(rig.state(0).await), "account_closed");
+    for (method, path) in [(Method::PUT, ""), (Method::DELETE, "/frozen")] {
+        assert_eq!(code(rig.order(method, path, None).await), "account_closed");
+    }
+    assert_eq!(code(rig.order(Method::PUT, "/withdrawals/last", sum("1001")).await), "insufficient_funds");
+    assert_eq!(code(rig.order(Method::GET, "/withdrawals/last", None).await), "unknown_order");
+    for _ in 0..2 {
+        let state = rig.order(Method::PUT, "/withdrawals/last", sum("1000")).await.unwrap();
+        assert_eq!((state.balance, state.withdrawn), (0, 1000));
+    }
+    assert_eq!(code(rig.order(Method::PUT, "/withdrawals/last", sum("1")).await), "withdrawal_conflict");
+    for path in ["/withdrawals/last", "/deposits/opening"] {
+        let made: Transfer =
+            call(rig.http.get(rig.url(0) + path).bearer_auth(TOKEN), PATIENCE).await.unwrap();
+        let is_it =
+            |it: &Payment| Some(it.id(&rig.sample.network)) == made.payment && it.terms.amount.0 == 1000;
+        assert!(made.amount == 1000 && rig.lines.lock().values().any(is_it));
+    }
+}
+
+#[tokio::test]
+async fn every_order_needs_the_token_and_refuses_a_field_that_it_does_not_know() {
+    let rig = Rig::start().await;
+    let (before, key) = (rig.state(0).await.unwrap(), rig.sample.wallet(9).public());
+    let with_bodies =
+        ["/daily-limit", "/withdrawals/cash", "/deposits/cash"].map(|path| (path, json!({"amount": "5"})));
+    let puts = with_bodies.into_iter().chain([("/frozen", json!({})), ("/signer", json!({ "key": key }))]);
+    let deletes = ["", "/frozen", "/daily-limit"].map(|path| (Method::DELETE, (path, json!({}))));
+    for (method, (path, mut body)) in puts.map(|it| (Method::PUT, it)).chain(deletes) {
+        let anonymous = rig.http.request(method.clone(), rig.url(0) + path).json(&body);
+        assert_eq!(code(call(anonymous, PATIENCE).await), "unauthorized");
+        let in_query = rig.order(method.clone(), &format!("{path}?until=friday"), Some(body.clone())).await;
+        body["until"] = "friday".into();
+        assert_eq!(
+            [in_query, rig.order(method, path, Some(body)).await].map(code),
+            ["malformed"; 2],
+            "{path}"
+        );
+    }
+    let list = rig.http.get(format!("http://{}/v1/accounts", rig.config.http.listen));
+    for request in [rig.orders(), list, rig.http.get(rig.url(0) + "/deposits/opening")] {
+        assert_eq!(code(call(request, PATIENCE).await), "unauthorized");
+    }
+    assert_eq!(
+        code(rig.order(Method::PUT, "/signer", Some(json!({"key": "00".repeat(32)}))).await),
+        "malformed"
+    );
+    assert_eq!(rig.state(0).await.unwrap(), before);
+}
+
+#[tokio::test]
+async fn many_orders_take_effect_in_their_order_and_each_line_has_its_own_answer() {
+    let rig = Rig::start().await;
+    let ([carol, dave, foreign], key) =
+        ([3, 6, 1].map(|it| rig.sample.account(it)), rig.sample.wallet(9).public());
+    let (orders, expected): (Vec<_>, Vec<_>) = [
+        (json!({"deposit": carol, "name": "early", "amount": "1"}), "unknown_account"),
+        (json!({"open": carol}), "ok"),
+        (json!({"deposit": carol, "name": "a", "amount": "70"}), "ok"),
+        (json!({"deposit": carol, "name": "a", "amount": "70"}), "ok"),
+        (json!({"deposit": carol, "name": "a", "amount": "71"}), "deposit_conflict"),
+        (json!({"withdraw": carol, "name": "a", "amount": "20"}), "ok"),
+        (json!({"freeze": carol}), "ok"),
+        (json!({"signer": carol, "key": key}), "ok"),
+        (json!({"daily_limit": carol, "amount": "5"}), "ok"),
+        (json!({"unfreeze": carol}), "ok"),
+        (json!({"close": dave}), "unknown_account"),
+        (json!({"open": foreign}), "unknown_account"),
+        (json!({"open": dave, "amount": "5"}), "malformed"),
+        (json!({"open": dave, "freeze": dave}), "malformed"),
+        (json!({"open": dave, "frozen": true}), "malformed"),
+        (json!({"deposit": carol, "name": "b", "amount": "12.50"}), "malformed"),
+        (json!({"deposited_before": carol, "name": "b", "amount": "1"}), "malformed"),
+    ]
+    .into_iter()
+    .unzip();
+    // As an editor on Windows saves it.
+    assert_eq!(rig.bulk(format!("\u{feff}{}\n", lines(orders)).replace('\n', "\r\n")).await, expected);
+    let state = rig.state(3).await.unwrap();
+    assert_eq!((state.balance, state.limit, state.signer), (50, 25, Some(key)));
+    assert_eq!(code(rig.state(6).await), "unknown_account");
+}
+
+#[tokio::test]
+async fn only_the_operator_may_send_a_long_request_and_the_list_has_each_account_once() {
+    let rig = Rig::start().await;
+    let mut accounts: Vec<_> = (0..25).map(|number| rig.sample.account(3 * number)).collect();
+    let text = lines(accounts.iter().map(|account| json!({ "open": account }))) + &" ".repeat(300_000);
+    let refused = rig.orders().body(text.clone()).send().await;
+    assert!(refused.is_err() || refused.unwrap().status() == 413);
+    assert_eq!(rig.bulk(text).await, ["ok"; 25]);
+    let (mut listed, mut after) = (Vec::new(), None);
+    while listed.is_empty() || after.is_some() {
+        let request = rig.http.get(format!("http://{}/v1/accounts?limit=5", rig.config.http.listen));
+        let page: Accounts =
+            call(request.query(&[("after", after)]).bearer_auth(TOKEN), PATIENCE).await.unwrap();
+        listed.extend(page.accounts.iter().map(|it| it.account));
+        after = page.next;
+    }
+    accounts.sort();
+    assert_eq!(listed, accounts);
+}
+
+#[tokio::test]
+async fn a_file_of_openings_is_carried_out_once_before_anyone_is_answered_even_if_both_disks_are_lost() {
+    let mut rig = Rig::start().await;
+    let (carol, payment) = (rig.sample.account(3), "ab".repeat(32));
+    let openings = [
+        json!({"open": carol, "paid_before": "0", "paid_back_until": 5}),
+        json!({"deposited_before": carol, "name": "opening", "amount": "100"}),
+        json!({"held_back": carol, "payment": payment, "name": "held"}),
+        json!({"deposit": carol, "name": "format-1", "amount": "60"}),
+    ];
+    let file = rig.config.keys.with_extension("jsonl");
+    std::fs::write(&file, lines(openings)).unwrap();
+    rig.config.opening_orders = Some(file.clone());
+    rig.config.opening_deposits.push(OpeningDeposit { account: carol, amount: Amount(100) });
+    rig.restart_without(&[]).await;
+    let state = rig.state(3).await.unwrap();
+    assert_eq!((state.limit, state.paid_before, state.paid_back_until), (60, Some(0), Some(Timestamp(5))));
+    assert!(state.unsettled[0].held);
+    let state = rig.deposit(3, "held", 40, TOKEN).await.unwrap();
+    assert!(state.limit == 100 && !state.unsettled[0].held);
+
+    rig.publish_the_banks(0);
+    rig.restart_without(&[&rig.config.data.clone(), &rig.config.mirror.clone()]).await;
+    assert_eq!(rig.deposit(3, "opening", 100, TOKEN).await.unwrap(), state);
+
+    rig.stop().await;
+    std::fs::write(&file, lines([json!({ "open": carol }), json!({ "freeze": carol })])).unwrap();
+    let refusal = tallyline_bank::run(rig.config.clone(), Shutdown::new()).await.unwrap_err().to_string();
+    assert!(refusal.contains("line 2"), "{refusal}");
+}
