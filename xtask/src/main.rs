@@ -26,6 +26,7 @@ const STEPS: &[Step] = &[
     ("build", rust::build_both),
     ("rust", rust::test),
     ("sdk", node::sdk),
+    ("python-wallet", python::example),
     ("explorer", node::explorer),
     ("api", api::test),
     ("blackbox", python::blackbox),

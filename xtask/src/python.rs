@@ -8,6 +8,7 @@ use anyhow::Result;
 use crate::shell::{command, require_package, root, run, target};
 
 const CRYPTOGRAPHY: &str = "cryptography==48.0.0";
+const MYPY: &str = "mypy==2.5.0";
 /// The black box's modules that have annotations throughout.
 const TYPED: [&str; 14] = [
     "check/devices",
@@ -28,13 +29,26 @@ const TYPED: [&str; 14] = [
 
 /// Lints the Python code, and checks the types of what has annotations throughout.
 pub fn lint() -> Result<()> {
-    let tools = install(&["ruff==0.17.8", "mypy==2.5.0", CRYPTOGRAPHY])?;
-    tool(&tools, "ruff", "format --no-cache --check blackbox upgrade")?;
-    tool(&tools, "ruff", "check --no-cache blackbox upgrade")?;
+    let tools = install(&["ruff==0.17.8", MYPY, CRYPTOGRAPHY])?;
+    tool(&tools, "ruff", "format --no-cache --check blackbox upgrade sdk/python-example")?;
+    tool(&tools, "ruff", "check --no-cache blackbox upgrade sdk/python-example")?;
     tool(&tools, "mypy", "--strict --cache-dir /dev/null upgrade")?;
     let typed = TYPED.map(|module| format!("blackbox/{module}.py")).join(" ");
     let lenient_with_the_rest = "--follow-imports silent --allow-untyped-calls";
     tool(&tools, "mypy", &format!("--strict {lenient_with_the_rest} --cache-dir /dev/null {typed}"))
+}
+
+/// Checks the types of the example wallet, and runs it on the vectors and on a devnet.
+pub fn example() -> Result<()> {
+    crate::rust::build()?;
+    let tools = install(&[MYPY])?;
+    tool(
+        &tools,
+        "pip",
+        "install --quiet --disable-pip-version-check -r sdk/python-example/requirements.txt",
+    )?;
+    tool(&tools, "mypy", "--strict --cache-dir /dev/null sdk/python-example/wallet.py")?;
+    tool(&tools, "python", "-B -m unittest discover -s sdk/python-example")
 }
 
 /// Shows on a real network that each of the black box's checks can fail.

@@ -1,0 +1,233 @@
+"""Pays one bill, by section 9 of docs/protocol.md.
+
+This wallet saves nothing. Each run is a new device, which learns the account's past from the archives. It still pays no
+bill twice, since validators confirm a payment only if its signer knew every lower one.
+"""
+
+import argparse
+import json
+import os
+import random
+import sys
+import time
+import tomllib
+from base64 import b64decode, b64encode
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from http.client import HTTPException
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+from urllib.error import HTTPError
+from urllib.parse import urlencode
+from urllib.request import Request, urlopen
+
+from formats import HOUR, Account, Allowance, Invalid, Network, Payment, Reader, public_key, require, sign
+from proofs import Confirmed, Dead, Range, Released, merged, verify
+
+
+class Refused(Exception):
+    """The wallet will not sign, or has stopped waiting."""
+
+
+def call(url: str, **body: bytes) -> Any:
+    """Returns a server's JSON, which may be a problem document. With a body, the request is a POST."""
+    data = json.dumps({name: b64encode(value).decode() for name, value in body.items()}).encode() if body else None
+    try:
+        with urlopen(Request(url, data, {"Content-Type": "application/json"}), timeout=2) as answer:
+            return json.load(answer)
+    except HTTPError as problem:
+        return json.load(problem)
+
+
+@contextmanager
+def untrusted(url: str) -> Iterator[None]:
+    """A server that is down, or that lies, only makes the wallet ask another."""
+    try:
+        yield
+    except (OSError, HTTPException, ValueError, LookupError, TypeError, AttributeError, Invalid) as error:
+        print(f"{url}: {error!r}", file=sys.stderr)
+
+
+def now() -> int:
+    return time.time_ns() // 1000
+
+
+class Wallet:
+    def __init__(self, network: Network, key_file: Path, timeout_s: float) -> None:
+        key = tomllib.loads(key_file.read_text(encoding="utf-8-sig"))
+        self.network, self.seed = network, bytes.fromhex(key["secret"])
+        self.account = Account(key["bank"], public_key(self.seed))
+        self.give_up_at = time.monotonic() + timeout_s
+        self.payments: dict[bytes, Payment] = {}
+        self.proofs: dict[bytes, Confirmed | Dead] = {}
+        self.settled: list[Range] = []
+        self.cancels: dict[Range, Payment] = {}
+        self.copies: dict[bytes, int] = {}
+
+    @property
+    def known(self) -> int:
+        return self.settled[0][1] if self.settled and self.settled[0][0] == 0 else 0
+
+    def pay(self, payee: Account, amount: int, reference: bytes, deadline: int) -> Confirmed | Dead:
+        """Returns the bill's receipt, or the last payment's proof of death once it is too late for another."""
+        death, deaths = None, 0
+        while True:
+            allowance = self.catch_up()
+            for proof in self.proofs.values():
+                if isinstance(proof, Confirmed) and (proof.payment.payee, proof.payment.reference) == (
+                    payee,
+                    reference,
+                ):
+                    if proof.payment.amount != amount:
+                        raise Refused(f"This bill has been paid already, with {proof.payment.amount}.")
+                    return proof
+            if death and deadline - now() < 5_000_000:
+                return death
+            if self.known + amount > allowance.limit:
+                raise Refused(f"The account can spend only {max(0, allowance.limit - self.known)} now.")
+            ending = self.finish(self.sign(allowance, payee, (self.known, self.known + amount), reference, deadline))
+            if isinstance(ending, Confirmed):
+                return ending
+            death, deaths = ending, deaths + 1
+            self.pause(min(1, 0.025 * 2**deaths), "another device")
+
+    def catch_up(self) -> Allowance:
+        """Ends every open payment and settles the line below it, so that the next payment has no rival."""
+        while True:
+            allowance = self.allowance()
+            if sum(self.read_line(url) for url in self.network.urls["archives"]):
+                for payment in list(self.payments.values()):
+                    if not payment.is_cancel and payment.end > self.known:
+                        self.finish(payment)
+                edges = {self.known}.union(*self.settled, *((p.offset, p.end) for p in self.payments.values()))
+                if self.known >= max(allowance.floor, *edges):
+                    return allowance
+                for start, end in pairwise(sorted(edges)):
+                    if start >= allowance.floor and not any(a <= start < b for a, b in self.settled):
+                        self.cancel(allowance, (start, end))
+            self.pause(0.1, f"an archive's proof of the point {self.known}")
+
+    def allowance(self) -> Allowance:
+        url = self.network.urls["banks"][self.account.bank]
+        while True:
+            with untrusted(url):
+                answer = call(f"{url}/v1/accounts/{self.account}")
+                require("limit" in answer, answer.get("code"))
+                limit, floor, generation, term = (int(answer[key]) for key in ("limit", "floor", "generation", "term"))
+                allowance = Allowance(limit, floor, None, generation, term, bytes.fromhex(answer["signature"]))
+                allowance.check(self.network, self.account)
+                return allowance
+            self.pause(1, "the bank")
+
+    def read_line(self, url: str) -> bool:
+        """Learns the account's payments from one archive, and says whether it came to the end of them."""
+        base = f"{url}/v1/accounts/{self.account}"
+        with untrusted(url):
+            while True:
+                known, page = self.known, call(f"{base}/settled?from={self.known}")
+                for proof in page["proofs"]:
+                    self.take(proof)
+                if not page["more"] or self.known == known:
+                    break
+            query = {"direction": "outgoing", "above": self.known}
+            for _ in range(100):
+                page = call(f"{base}/payments?{urlencode(query)}")
+                for entry in page["payments"]:
+                    with untrusted(url):
+                        payment = Reader(b64decode(entry["payment"])).whole(Payment.read)
+                        payment.check(self.network)
+                        if payment.payer == self.account and entry["votes"] and payment.offset < 2**63:
+                            self.payments[payment.id(self.network)] = payment
+                if page["next"] is None:
+                    return True
+                query["cursor"] = page["next"]
+        return False
+
+    def take(self, encoded: str) -> None:
+        """Verifies a proof, and learns from it if it is about this account's line."""
+        proof = verify(self.network, b64decode(encoded))
+        if isinstance(proof, Released):
+            require(proof.payer == self.account, "another account's release")
+            self.settled = merged(self.settled + [points for points in proof.points if points[0] < 2**63])
+            return
+        payment = proof.payment
+        require(payment.payer == self.account and payment.offset < 2**63, "another line's proof")
+        self.proofs[payment.id(self.network)] = proof
+        if isinstance(proof, Confirmed):
+            self.settled = merged([*self.settled, (payment.offset, payment.end)])
+
+    def sign(self, allowance: Allowance, payee: Account, points: Range, reference: bytes, deadline: int) -> Payment:
+        (start, end), date = points, min(now(), deadline)
+        claim = self.network.id[:4], self.account, payee, start, end - start, self.known
+        payment = Payment(*claim, date, reference, min(deadline, date + HOUR), None, os.urandom(16), allowance)
+        return replace(payment, signature=sign(self.seed, "tl/payment", payment.id(self.network)))
+
+    def cancel(self, allowance: Allowance, points: Range) -> None:
+        if points not in self.cancels or self.cancels[points].deadline < now():
+            self.cancels[points] = self.sign(allowance, self.account, points, b"", now() + HOUR)
+        self.send(self.cancels[points])
+
+    def send(self, payment: Payment) -> None:
+        """Sends one copy to the next gateway, and hands any receipt in at every archive."""
+        copy = self.copies[payment.salt] = self.copies.get(payment.salt, -1) + 1
+        gateways, attempt = self.network.urls["gateways"], ("first", "retry", "backlog")[min(copy, 2)]
+        with untrusted(url := gateways[(payment.salt[0] + copy) % len(gateways)]):
+            answer = call(f"{url}/v1/payments?attempt={attempt}", payment=payment.terms() + payment.signature)
+            if proof := answer.get("receipt") or answer.get("proof"):
+                self.take(proof)
+            for archive in self.network.urls["archives"] if "receipt" in answer else []:
+                with untrusted(archive):
+                    call(f"{archive}/v1/receipts", proof=b64decode(proof))
+
+    def finish(self, payment: Payment) -> Confirmed | Dead:
+        """Sends a payment, and asks the archives about it, until it has a proof. No refusal counts as one."""
+        name, started = payment.id(self.network), time.monotonic()
+        while name not in self.proofs:
+            self.send(payment)
+            for url in self.network.urls["archives"]:
+                if name not in self.proofs:
+                    with untrusted(url):
+                        body = payment.terms() + payment.signature
+                        if proof := call(f"{url}/v1/payments/lookup?wait_ms=300", payment=body).get("proof"):
+                            self.take(proof)
+            if name not in self.proofs:
+                age = time.monotonic() - started
+                self.pause(min(4, max(0.075, age / 8)), f"the payment {name.hex()}, which may still go through")
+        return self.proofs[name]
+
+    def pause(self, seconds: float, awaited: str) -> None:
+        if time.monotonic() > self.give_up_at:
+            raise Refused(f"Timed out waiting for {awaited}. It is safe to run the same command again.")
+        time.sleep(seconds * random.uniform(0.5, 1))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--network", type=Path, required=True, help="the network file")
+    parser.add_argument("--key", type=Path, required=True, help="a wallet's key.toml")
+    parser.add_argument("--to", required=True, help="the payee's address")
+    parser.add_argument("--amount", type=int, required=True, help="in minor units")
+    parser.add_argument("--reference", type=str.encode, required=True, help="names the bill, in 1 to 90 bytes")
+    parser.add_argument("--within-s", type=int, default=3600, help="the payment's deadline")
+    parser.add_argument("--timeout-s", type=float, default=60, help="how long to wait for a proof")
+    parser.add_argument("--proof", type=Path, help="write the receipt, or the proof of death, to this file")
+    args = parser.parse_args()
+    try:
+        wallet, payee = Wallet(Network(args.network), args.key, args.timeout_s), Account.parse(args.to.strip().lower())
+        if args.amount <= 0 or not 0 < len(args.reference) <= 90 or payee == wallet.account:
+            raise Refused("A bill needs an amount above zero, a reference of 1 to 90 bytes, and another payee.")
+        ending = wallet.pay(payee, args.amount, args.reference, now() + args.within_s * 1_000_000)
+    except Invalid as rule:
+        sys.exit(f"The address is {rule}.")
+    except (Refused, OSError, tomllib.TOMLDecodeError) as error:
+        sys.exit(str(error))
+    print(type(ending).__name__.lower(), ending.payment.id(wallet.network).hex())
+    if args.proof:
+        args.proof.write_bytes(ending.file)
+    return int(isinstance(ending, Dead))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
