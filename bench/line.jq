@@ -4,6 +4,8 @@
 #   us     CPU a payment in one validator/witness/gateway/reader/archive/the load generator
 #   cores  of the busiest validator/reader
 #   MiB    of a validator/reader/archive
+#   splits the payments that took a later round, and their payers' p50/p99/slowest wait for a proof
+#   dead   the honest payments that died of their deadlines, and over how many seconds the proofs came
 #   vote   the longest that a validator took to vote after it was started again, in ms
 #   slow   the payments that took over a second, and the second from which none did
 
@@ -18,6 +20,8 @@ def slow_until: [.seconds[] | select(.due > 0 and (.max_ms // infinite) > 1000) 
   "MiB \(list(.rss_mib | .validator, .reader, .archive | if . then round else . end))",
   "hedges \(.hedges) busy \(.busy)",
   "violations \(.violations)",
+  (.check.endings.splits | select(.count > 0) | "splits \(.count) ms \(list(.p50_ms, .p99_ms, .max_ms))"),
+  (select(.honest_dead > 0) | "dead \(.honest_dead) in \(.died | [to_entries[] | select(.value > 0) | .key] | max - min + 1) s"),
   (.restarts // [] | select(length > 0) | "vote \(map(.first_vote_ms // "never") | max)"),
   (select(.over_1s > 0) | "slow \(.over_1s) until \(slow_until)"),
   (select($status != "0")

@@ -38,6 +38,7 @@ restarts() {
 
 options() {
     local peak="--validators 6 --rate 120000 --seconds $seconds"
+    local splits="--validators 150 --rate 500 --seconds 12 --mischief-percent 4 --split-percent 10,20,21,30,39,40,50,61,79"
     case $1 in
     small) echo "--validators 11 --rate 20000 --seconds 20" ;;
     wide) echo "--validators 150 --rate 1000 --seconds 20" ;;
@@ -68,6 +69,18 @@ options() {
     long-outage) restarts 844 '{at_s: 124, for_s: 600, kind: "reboot"}' ;;
     # It misses a third of an hour, which leaves ten holes in each account.
     holes) restarts 3700 'range(10) | {at_s: (124 + 363 * .), for_s: 121, kind: "reboot"}' ;;
+    splits) echo "$splits" ;;
+    splits-liars)
+        jq -n '[{kind: "equivocate", validators: [range(0; 150; 15)]}, {kind: "deny", validators: [range(1; 150; 30)]},
+            {kind: "backdate", validators: [range(2; 150; 30)], offset_ms: 5000}, {kind: "kill", validators: [range(3; 135; 15)]},
+            {kind: "kill", archives: [0], for_s: 10} | .at_s = 1]' >"$reports/faults.json"
+        echo "$splits --faults $reports/faults.json"
+        ;;
+    # A million payments fall due, and expire, while there is no quorum.
+    deadline-outage)
+        jq -n '[{at_s: 2, for_s: 26, kind: "kill", validators: [0, 1]}]' >"$reports/faults.json"
+        echo "--validators 6 --rate 10000 --scale 2..22=5 --within-s 5 --seconds 55 --sample 20 --faults $reports/faults.json"
+        ;;
     no-quorum) fault 'kind: "kill", validators: [0, 1, 2, 3]' ;;
     blackout) fault 'kind: "power_loss", validators: [range(11)], witnesses: [range(11)]' ;;
     --*) echo "$1" ;;
