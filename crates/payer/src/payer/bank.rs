@@ -113,12 +113,8 @@ impl Payer {
     pub(super) fn await_money(&mut self, now: Now, ticket: Ticket, lacking: u64) {
         let released = self.line.released.amount();
         let (is_owed, job) = (lacking <= self.bank.owed(released).0, self.jobs.get_mut(ticket));
-        // A pay-back comes with a fresh allowance, and a till that waited would keep other programs out of the wallet.
+        // A till that waited for a credit would keep other programs out of the wallet.
         let is_pay_back = matches!(job.task, Task::PayBack(_));
-        if is_pay_back && !is_owed && released.0 == 0 && self.line.allowance.is_some() {
-            return self
-                .answer(ticket, Err(Declined::Insufficient { spendable: self.line.balance().spendable }));
-        }
         self.bank.question.want();
         job.wait = Some(if is_owed && lacking > 0 { Wait::Release } else { Wait::Bank });
         let (since, serial) = *job.short.get_or_insert((now.steady, self.bank.question.next_serial()));

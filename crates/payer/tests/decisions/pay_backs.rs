@@ -77,3 +77,14 @@ fn of_two_payments_for_one_order_one_stays_in_one_run_or_at_two_tills() {
         assert_eq!(world.paid().len(), 1);
     }
 }
+
+#[test]
+fn a_pay_back_that_the_saved_allowance_does_not_cover_asks_the_bank() {
+    let mut world = World::new();
+    world.deposit = 10;
+    let mut shop = world.device();
+    let short = Declined::Insufficient { spendable: Amount(10) };
+    assert_eq!(world.perform(&mut shop, duplicate(&world, 0)), Err(short));
+    world.deposit = 100;
+    world.perform(&mut shop, duplicate(&world, 0)).unwrap();
+}
