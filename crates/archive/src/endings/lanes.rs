@@ -24,6 +24,9 @@ const WINDOW_PAYMENTS: usize = 4096;
 const MESSAGE_PAYMENTS: usize = 32;
 /// A message that is not answered by then is taken to be lost.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Validators log only so many noes for an archive. Doubtful payments may use half of that: 250 a second, and 500,000 at once.
+const DOUBTFUL_PACE: Duration = Duration::from_millis(4);
+const DOUBTFUL_BURST: u32 = 500_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Lane {
@@ -31,6 +34,8 @@ pub(super) enum Lane {
     Disputes,
     /// Payments that are past their deadlines. An outage can leave millions.
     Overdue,
+    /// The same, but so few have voted on them that all of those may be liars.
+    Doubtful,
     /// Payments that some validators may never have been sent.
     Reminders,
     /// The same, but their payees are paid already.
@@ -45,6 +50,8 @@ pub(super) struct Lanes<K> {
     flights: BTreeMap<BundleRoot, Flight>,
     timeouts: VecDeque<(Duration, BundleRoot)>,
     ready: VecDeque<Transmit>,
+    /// How far the doubtful payments are ahead of their pace, and as of when.
+    doubtful_debt: (Duration, Duration),
 }
 
 #[derive(Debug)]
@@ -71,13 +78,13 @@ struct Flight {
 }
 
 impl Lane {
-    pub const ALL: [Self; 5] =
-        [Self::Disputes, Self::Reminders, Self::Overdue, Self::Confirmed, Self::Lookups];
+    pub const ALL: [Self; 6] =
+        [Self::Disputes, Self::Reminders, Self::Overdue, Self::Doubtful, Self::Confirmed, Self::Lookups];
 
     /// The time that each payment takes up, if the lane gathers them.
     pub fn pace(self) -> Option<Duration> {
         match self {
-            Self::Disputes | Self::Overdue => None,
+            Self::Disputes | Self::Overdue | Self::Doubtful => None,
             Self::Reminders | Self::Confirmed => Some(Duration::from_millis(1)),
             Self::Lookups => Some(Duration::from_millis(10)),
         }
@@ -90,13 +97,14 @@ impl<K: Copy + Ord> Lanes<K> {
             let (waiting, gathered, gathered_for, send_at, unanswered) = Default::default();
             Queue { waiting, gathered, gathered_for, send_at, unanswered }
         };
-        let (flights, timeouts, ready) = Default::default();
-        Self { lanes: Lane::ALL.map(queue), flights, timeouts, ready }
+        let (flights, timeouts, ready, doubtful_debt) = Default::default();
+        Self { lanes: Lane::ALL.map(queue), flights, timeouts, ready, doubtful_debt }
     }
 
     pub fn has_room(&self, lane: Lane) -> bool {
         let queue = &self.lanes[lane as usize];
-        queue.gathered.len() < GATHERED_PAYMENTS && queue.unanswered < WINDOW_PAYMENTS
+        let is_in_pace = lane != Lane::Doubtful || self.doubtful_debt.0 < DOUBTFUL_PACE * DOUBTFUL_BURST;
+        queue.gathered.len() < GATHERED_PAYMENTS && queue.unanswered < WINDOW_PAYMENTS && is_in_pace
     }
 
     /// Whether a lane has room, and `payer` has taken under a quarter of it.
@@ -135,6 +143,9 @@ impl<K: Copy + Ord> Lanes<K> {
     pub fn send(&mut self, lane: Lane, bundle: &Bundle, transmit: Transmit, now: Duration) {
         let (ids, awaited, lost_at) = (bundle.ids().to_vec(), transmit.to, now + ANSWER_TIMEOUT);
         let weight = if lane.pace().is_some() { 0 } else { ids.len() + MESSAGE_PAYMENTS };
+        if lane == Lane::Doubtful {
+            self.doubtful_debt.0 += DOUBTFUL_PACE * ids.len() as u32;
+        }
         self.forget(&bundle.root());
         self.flights
             .insert(bundle.root(), Flight { ids, lane, weight, recipients: awaited.len(), awaited, lost_at });
@@ -170,6 +181,8 @@ impl<K: Copy + Ord> Lanes<K> {
     }
 
     fn time_out(&mut self, now: Duration) {
+        let (debt, as_of) = self.doubtful_debt;
+        self.doubtful_debt = (debt.saturating_sub(now.saturating_sub(as_of)), now.max(as_of));
         while let Some((_, root)) = self.timeouts.pop_front_if(|&mut (lost_at, _)| lost_at <= now) {
             if self.flights.get(&root).is_some_and(|flight| flight.lost_at <= now) {
                 self.forget(&root);
@@ -181,5 +194,31 @@ impl<K: Copy + Ord> Lanes<K> {
         if let Some(flight) = self.flights.remove(root) {
             self.lanes[flight.lane as usize].unanswered -= flight.weight;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::sample::Sample;
+
+    use super::*;
+
+    #[test]
+    fn doubtful_payments_go_at_once_up_to_a_bound_and_then_at_a_fixed_pace() {
+        let (sample, mut lanes) = (Sample::new(1, 6), Lanes::<()>::new());
+        let bundle =
+            Bundle::new(&sample.network, Vec::from_iter((0..250).map(|at| sample.run_payment(0, 1, at, 1))));
+        // Each copy takes the place of the last in the window.
+        let mut sent_at = |second| {
+            let (now, mut sent) = (Duration::from_secs(second), 0);
+            lanes.time_out(now);
+            while lanes.has_room(Lane::Doubtful) && sent <= DOUBTFUL_BURST {
+                lanes.submit(Lane::Doubtful, &bundle, ValidatorSet::default(), now);
+                sent += 250;
+            }
+            assert!(lanes.has_room(Lane::Overdue));
+            sent
+        };
+        assert_eq!([0, 1, 11, 100_000].map(&mut sent_at), [500_000, 250, 2500, 500_000]);
     }
 }

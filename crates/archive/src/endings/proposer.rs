@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, Refusal, ToValidator};
 use tallyline_protocol::{
-    Account, Bundle, Choice, Claim, HEARTBEAT, Kind, Network, Payment, PaymentId, Round, Tally, Timestamp,
-    ValidatorIndex, ValidatorSet,
+    Account, Bundle, Choice, Claim, HEARTBEAT, Kind, MAX_ISSUED_AHEAD, Network, Payment, PaymentId, Round,
+    Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use super::lanes::{Lane, Lanes};
@@ -81,7 +81,12 @@ impl<K: Copy + Ord> Proposer<K> {
         }
         let (mut due, mut waits) = (BTreeMap::<Step, Vec<Ask>>::new(), Vec::new());
         for open in case.open.iter().filter(|open| open.payment.terms.kind() != Kind::Old) {
-            let (deadline, time) = (open.payment.terms.deadline, self.logs.time);
+            let (Terms { issued_at, deadline, .. }, time) = (open.payment.terms, self.logs.time);
+            // Validators would refuse it until then, and a liar's payment may be dated years ahead.
+            if issued_at > time + MAX_ISSUED_AHEAD {
+                waits.push(issued_at.since(time + MAX_ISSUED_AHEAD).max(HEARTBEAT));
+                continue;
+            }
             waits.extend((time <= deadline).then(|| deadline.since(time) + HEARTBEAT));
             let holes = self.refusers.get(&open.id).map(|&(holes, _)| holes).unwrap_or_default();
             let (step, patience) = Step::next(self.network.quorum(), self.logs, open, holes);

@@ -43,7 +43,6 @@ impl Step {
     /// the payer has closed some holes, which one who holds a receipt has no reason to do.
     pub fn next(quorum: Quorum, logs: Logs, open: &Open, refusers: ValidatorSet) -> (Self, Duration) {
         let is_overdue = logs.time > open.payment.terms.deadline;
-        // Liars alone cannot bring this about. So they cannot make archives add to the load when votes are merely slow.
         let is_urgent = is_overdue
             || !open.known_rivals().is_empty()
             || open.tally.voters(Round::FIRST, Choice::No).len() > quorum.byzantine();
@@ -56,11 +55,15 @@ impl Step {
                 if may_end_unaided { PROMISED } else { PROPOSE_AFTER },
             );
         }
-        match (open.is_confirmed, is_urgent) {
-            (false, true) => (Self { round: Round::FIRST, lane }, PROPOSE_AFTER),
-            (false, false) => (Self { round: Round::FIRST, lane: Lane::Reminders }, PROMISED),
-            (true, _) => (Self { round: Round::FIRST, lane: Lane::Confirmed }, PROMISED),
-        }
+        // Liars can stamp any number of payments that are overdue or have rivals, so those take no room from the others.
+        let is_vouched_for = open.voted(Round::FIRST).len() > quorum.byzantine();
+        let (lane, patience) = match (open.is_confirmed, is_vouched_for) {
+            (true, _) => (Lane::Confirmed, PROMISED),
+            (false, true) if is_urgent => (lane, PROPOSE_AFTER),
+            (false, false) if is_overdue => (Lane::Doubtful, PROPOSE_AFTER),
+            (false, _) => (Lane::Reminders, PROMISED),
+        };
+        (Self { round: Round::FIRST, lane }, patience)
     }
 }
 

@@ -485,3 +485,28 @@ fn a_payment_below_a_false_floor_is_reported_once_and_not_on_a_liars_word() {
         assert_eq!(std::iter::from_fn(|| proposer.poll_stranded()).count(), refusers.len() - 1);
     }
 }
+
+#[test]
+fn a_liars_yes_for_a_payment_of_the_future_is_sent_to_nobody_until_its_date() {
+    let mut world = World::new(11);
+    let date = Sample::EPOCH + Duration::from_secs(36);
+    for (liar, rival) in world.rivals::<2>(0).into_iter().enumerate() {
+        world.submit([liar], &[rival.terms.dated(date).sign(&world.sample.network, &world.sample.wallet(0))]);
+    }
+    world.run_for(5000);
+    assert_eq!(world.sent, []);
+    world.run_for(3000);
+    world.assert_ended(1, 1);
+}
+
+#[test]
+fn rivals_that_only_liars_have_voted_for_are_sent_on_at_a_fixed_pace() {
+    let mut world = World::new(11);
+    for payers in Vec::from_iter(0..2000).chunks(100) {
+        let races = Vec::from_iter(payers.iter().map(|&payer| world.rivals::<2>(payer)));
+        (0..2).for_each(|liar| world.submit([liar], &Vec::from_iter(races.iter().map(|race| race[liar]))));
+    }
+    world.run_for(2000);
+    let sent: usize = world.sent.iter().filter(|(archive, ..)| *archive == 0).map(|(.., count)| count).sum();
+    assert!((1..=1400).contains(&sent), "{sent}");
+}
