@@ -19,7 +19,7 @@ use crate::death::{Death, DeathProof, read_noes};
 use crate::encoding::{Fields, field, fields};
 use crate::hash::PaymentId;
 use crate::network::Network;
-use crate::payment::Format;
+use crate::payment::{Format, Payment};
 use crate::proof_error::ProofError;
 use crate::range::{Range, RangeSet};
 use crate::receipt::{Endorsement, Part};
@@ -139,6 +139,17 @@ impl ReleaseProof {
         } else {
             Ok(Release { account, points })
         }
+    }
+
+    /// The proof of death for `payment` that these votes hold, if any. They must have been verified. Every transfer that has a
+    /// released point has one, and once a floor has passed it, validators give no votes for another.
+    pub fn death_of(&self, quorum: Quorum, payment: Payment) -> Option<DeathProof> {
+        let own = self.voids.iter().filter(|void| void.endorsement.payment.terms == payment.terms);
+        let own =
+            own.map(|void| DeathProof { payment, rivals: void.rivals.clone(), noes: void.noes.clone() });
+        let yeses = self.voids.iter().map(|void| &void.endorsement);
+        let rivals = yeses.filter(|it| it.payment.terms.is_rival(&payment.terms)).cloned().collect();
+        own.chain([DeathProof::new(payment, rivals)]).find(|death| death.votes().count() >= quorum.size())
     }
 }
 

@@ -7,12 +7,12 @@
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Choice, Claim, Fate, MAX_ISSUED_AHEAD, PaymentId, Round, Standing, Tally, Terms, ValidatorSet,
+    Choice, Claim, DeathProof, Fate, MAX_ISSUED_AHEAD, PaymentId, Round, Standing, Tally, Terms, ValidatorSet,
 };
 
 use super::QueryContext;
-use crate::address::Location;
-use crate::disk::{Direction, Entry, id_tag, line_tag};
+use crate::address::{Address, Location};
+use crate::disk::{Direction, Entry, account_tag, id_tag, line_tag};
 use crate::error::{Error, Result};
 use crate::known_payment::KnownPayment;
 
@@ -33,6 +33,8 @@ pub(crate) struct Judgement {
     pub rivals: Vec<Arc<KnownPayment>>,
     /// Whether the journal says that the payment is dead.
     pub is_recorded: bool,
+    /// Its proof of death, if only a release that was handed in has the votes for one.
+    pub handed_in: Option<Box<DeathProof>>,
 }
 
 /// Consecutive rows of one payer's payments.
@@ -59,7 +61,7 @@ impl Judgement {
     pub fn against(context: &mut QueryContext, known: &KnownPayment, rivals: &[PaymentId]) -> Result<Self> {
         let find = |&id| context.find(id)?.map(Arc::new).ok_or(Error::DamagedIndex);
         let rivals = rivals.iter().map(find).collect::<Result<_>>()?;
-        Ok(Self::of(context, known, rivals))
+        context.with_releases(known, Self::of(context, known, rivals), usize::MAX)
     }
 
     /// The same, for rivals that have been read.
@@ -67,7 +69,7 @@ impl Judgement {
         let mut tally = known.tally.clone();
         rivals.iter().for_each(|rival| tally.add_rival(&rival.tally));
         let Standing { fate, round } = tally.standing(context.quorum, known.payment.terms.kind());
-        Self { fate, round, tally, rivals, is_recorded: false }
+        Self { fate, round, tally, rivals, is_recorded: false, handed_in: None }
     }
 
     pub fn rival_ids(&self) -> Vec<PaymentId> {
@@ -162,6 +164,40 @@ impl QueryContext<'_> {
             judged.rivals.push(rival);
             Standing { fate: judged.fate, round: judged.round } =
                 judged.tally.standing(self.quorum, claim.kind);
+        }
+        self.with_releases(known, judged, self.max_rows)
+    }
+
+    /// A release may rest on a liar's vote that no log shows. The bank raises its floor all the same, and then the logs can never
+    /// end the payments on those points.
+    fn with_releases(
+        &mut self,
+        known: &KnownPayment,
+        mut judged: Judgement,
+        max_rows: usize,
+    ) -> Result<Judgement> {
+        if judged.fate.is_final() {
+            return Ok(judged);
+        }
+        let (tag, range) = (account_tag(&known.payment.terms.payer), known.payment.terms.range());
+        let above = [tag, range.start.0.saturating_add(1), 0]..=[tag, u64::MAX, u64::MAX];
+        for (read, row) in self.store.index.releases.walk(above).enumerate() {
+            let ([.., address], start) = row?;
+            if read >= max_rows {
+                return Err(Error::LongSearch);
+            }
+            if start >= range.end {
+                continue;
+            }
+            let Entry::Release(proof, _) = self.store.journal.read(Address(address))? else {
+                return Err(Error::DamagedIndex);
+            };
+            if let Some(death) = proof.death_of(self.quorum, known.payment) {
+                self.read_up_to = self.read_up_to.max(Address(address.saturating_add(1)));
+                let round = death.votes().next().expect("it has a quorum").round();
+                judged.tally.add(round, Choice::No, death.votes().map(|vote| vote.validator).collect());
+                return Ok(Judgement { fate: Fate::Dead, round, handed_in: Some(Box::new(death)), ..judged });
+            }
         }
         Ok(judged)
     }

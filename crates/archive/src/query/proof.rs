@@ -74,6 +74,9 @@ impl QueryContext<'_> {
 
     /// One vote of each validator that is against a dead payment in the round that ended it.
     pub fn death_proof(&mut self, known: &KnownPayment, judged: &Judgement) -> Result<DeathProof> {
+        if let Some(proof) = &judged.handed_in {
+            return Ok(DeathProof::clone(proof));
+        }
         let (mut counted, mut rivals) = (ValidatorSet::default(), Vec::new());
         // Rivals come first, since they tell a wallet that part of its line is taken.
         for rival in &judged.rivals {

@@ -196,15 +196,8 @@ impl Payer {
 
     /// So are the votes of a release, for any other payment on its points.
     fn deaths_by_release(&self, points: &RangeSet, proof: &ReleaseProof) -> Vec<DeathProof> {
-        let kill = |&payment: &Payment| {
-            let yeses = proof.voids.iter().map(|void| &void.endorsement);
-            DeathProof::new(
-                payment,
-                yeses.filter(|it| it.payment.terms.is_rival(&payment.terms)).cloned().collect(),
-            )
-        };
         let losers = self.open_below(points.end()).filter(|it| points.overlaps(&it.terms.range()));
-        losers.map(kill).filter(|death| death.verify(&self.network).is_ok()).collect()
+        losers.filter_map(|&payment| proof.death_of(self.network.quorum(), payment)).collect()
     }
 
     fn open_below(&self, end: Offset) -> impl Iterator<Item = &Payment> {

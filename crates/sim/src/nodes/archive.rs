@@ -46,6 +46,7 @@ pub(super) struct Archivist {
     /// Those that the logs have not ended, by the bundle of their first yes.
     cases: BTreeMap<BundleRoot, Unended>,
     reviews_at: Option<Duration>,
+    releases_reviewed: usize,
     /// When it next tells validators how far it has read.
     acknowledges_at: Option<Duration>,
 }
@@ -103,6 +104,7 @@ impl Archivist {
             listed: BTreeMap::new(),
             cases: BTreeMap::new(),
             reviews_at: None,
+            releases_reviewed: 0,
             acknowledges_at: context.scenario.setting.retention,
         }
     }
@@ -164,6 +166,10 @@ impl Archivist {
         }
         if self.tell_proposer_of_logs(context, follower) {
             self.reviews_at = Some(now);
+        }
+        let releases = context.services().ledgers[self.number].releases_handed_in();
+        if std::mem::replace(&mut self.releases_reviewed, releases) < releases {
+            self.reviews_at.get_or_insert(now + REVIEW_DELAY);
         }
         for receipt in &inbox.receipts {
             self.listed.entry(receipt.payment().id(&context.scenario.network)).or_default();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromGateway, ToGateway};
-use tallyline_protocol::{Confirmation, PaymentId, ProofError, Range, Round, Terms};
+use tallyline_protocol::{Choice, Confirmation, PaymentId, ProofError, Range, Round, Terms};
 use tallyline_wallet::{
     Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission, VerifiedDeaths, retry,
 };
@@ -54,8 +54,12 @@ pub(super) fn take_reply(
 /// Gateways bring only the receipts of round 0, and a payer asks an archive for the others.
 fn later_receipt(context: &mut Context, id: &PaymentId) -> Option<Confirmation> {
     let network = context.scenario.network.clone();
-    let receipt = context.services().ledgers[0].proof(id)?.into_receipt(&network).ok()?;
-    receipt.verify(&network).ok().filter(|confirmation| confirmation.round() > Round::FIRST)
+    let ledger = &context.services().ledgers[0];
+    // The archive may also have one of round 0, with a yes that a liar denies to gateways.
+    let mut later = ledger.get(id)?.all.counts().filter(|count| count.round > Round::FIRST);
+    later.find_map(|it| {
+        ledger.attempt(id, it.round, Choice::Yes).into_receipt(&network).ok()?.verify(&network).ok()
+    })
 }
 
 impl Wallet {

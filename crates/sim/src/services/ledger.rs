@@ -113,6 +113,10 @@ impl Ledger {
         }
     }
 
+    pub fn releases_handed_in(&self) -> usize {
+        self.releases.len()
+    }
+
     pub fn get(&self, id: &PaymentId) -> Option<&Voted> {
         self.payments.get(id)
     }
@@ -133,6 +137,20 @@ impl Ledger {
     }
 
     pub fn standing(&self, id: &PaymentId) -> Standing {
+        let round = self.handed_in_death(id).and_then(|death| Some(death.votes().next()?.round()));
+        round.map_or_else(|| self.standing_by_votes(id), |round| Standing { fate: Fate::Dead, round })
+    }
+
+    /// The proof that a release gives, for a payment that the votes leave open.
+    fn handed_in_death(&self, id: &PaymentId) -> Option<DeathProof> {
+        let payment = self[id].payment;
+        self.handed_in(&payment.terms.payer)
+            .filter(|(release, _)| release.points().overlaps(&payment.terms.range()))
+            .take_while(|_| !self.standing_by_votes(id).fate.is_final())
+            .find_map(|(_, proof)| proof.death_of(self.quorum, payment))
+    }
+
+    fn standing_by_votes(&self, id: &PaymentId) -> Standing {
         self.tally(id, |it| &it.all).standing(self.quorum, self[id].payment.terms.kind())
     }
 
@@ -151,6 +169,9 @@ impl Ledger {
     }
 
     fn death(&self, id: &PaymentId, round: Round) -> DeathProof {
+        if let Some(proof) = self.handed_in_death(id) {
+            return proof;
+        }
         let rivals = self[id].rivals.iter().map(|rival| self[rival].endorsement(round));
         // Its own noes may be enough, and then the proof shows no yes.
         let is_needed = self[id].all.voters(round, Choice::No).len() < self.quorum.size();

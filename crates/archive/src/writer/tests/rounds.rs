@@ -209,6 +209,39 @@ fn a_release_with_a_hidden_vote_is_kept_served_and_passed_to_the_bank() {
 }
 
 #[test]
+fn a_release_with_a_liars_hidden_votes_ends_the_payments_on_its_points() {
+    let mut stage = Stage::new();
+    let sample = &stage.sample;
+    let [payment, cancel] =
+        [1, 0].map(|payee| sample.terms(0, payee, 0, 4).sign(&sample.network, &sample.wallet(0)));
+    let noes = vec![sample.part(&Bundle::new(&sample.network, vec![payment]), 0, Round(1), Choice::No, 0..5)];
+    let dead = VoidVotes {
+        endorsement: sample.endorsement(&Bundle::new(&sample.network, vec![payment]), 0, 0..2),
+        rivals: Vec::new(),
+        noes,
+    };
+    let cancelled =
+        VoidVotes::of_cancel(sample.endorsement(&Bundle::new(&sample.network, vec![cancel]), 0, 2..5));
+    let unseen = sample.terms(0, 2, 3, 9).sign(&sample.network, &sample.wallet(0));
+    let proof = ReleaseProof { voids: vec![dead, cancelled] };
+    stage.stamp(0..2, &[payment]);
+    stage.vote(0..4, &[payment], 1, Choice::No);
+    assert_eq!(stage.status(payment).state, State::Pending);
+
+    stage.writer.import_release(&proof, &proof.verify(&stage.sample.network).unwrap()).unwrap();
+    stage.wait();
+    let stage = stage.restart();
+    for payment in [payment, unseen] {
+        assert_eq!(stage.status(payment).state, State::Dead);
+        let mut context = QueryContext::new(&stage.writer.store);
+        let known = context.with_votes(payment).unwrap();
+        let judged = context.judge(&known).unwrap();
+        let death = context.death_proof(&known, &judged).unwrap();
+        assert_eq!(death.verify(&stage.sample.network).unwrap().id(), known.id);
+    }
+}
+
+#[test]
 fn a_brief_page_allows_the_same_floor_as_all_the_receipts() {
     let mut stage = Stage::new();
     let sign = |(offset, known, run)| {
