@@ -31,6 +31,14 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [One rule for a payment's fate](protocol/one-fate-rule.md): how three programs came to disagree, and what they now share.
 - [The release rule](protocol/refund-rule.md): a form of it that a bank can check without knowing every payment. *Partly superseded.*
 
+## Every payment ends
+
+- [Encoding format 2](endings/encoding-format-2.md) so that format 1 keeps its bytes.
+- Noes and later rounds in [validators](endings/validator.md), [gateways](endings/gateways-and-folders.md), [archives](endings/archives-as-proposers.md), [readers and audits](endings/readers-and-audits.md), and [banks](endings/the-banks-own-payments.md).
+- [A wallet as one state machine](endings/wallet.md), [a till with no keeps](endings/till.md), and [the SDK](endings/sdk.md).
+- [Simulating money](endings/simulating-money.md): one judge, and what it found in format 1.
+- [Trying to break it](endings/breaking-format-2.md): a wallet from the protocol alone, and four faults.
+
 ## Wallets and tills
 
 - [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives.
