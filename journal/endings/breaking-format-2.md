@@ -28,6 +28,7 @@ The example saves nothing. That is safe, since a wallet with no disk is just ano
 | Liars could stamp expired payments faster than an honest archive's budget for logged noes grows, so that real ones would not end. | Reading | Overdue payments with at most β votes have a lane of their own, limited to about half of that budget. |
 
 For the last, a fixed pace alone was rejected: an outage that leaves β validators up can leave very many such payments. So the lane may send 500,000 at once.
+The first fix for dates waited out the whole difference. Just after an outage the logs' time is stale, so honest payments looked early and waited too. The wait is now no longer than the quorum has been back.
 
 Seed 8007960 was the simulator's own fault. Its scripted payer took an archive's receipt only if that was of a later round, and this archive had one of round 0 as well, by a liar's yes.
 

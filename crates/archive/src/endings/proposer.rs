@@ -31,6 +31,8 @@ pub struct Proposer<K> {
     /// The archive's position in the network file. One that is not listed may not propose.
     me: Option<usize>,
     logs: Logs,
+    /// When it first considered a case with the present quorum.
+    quorum_since: Option<Duration>,
     lanes: Lanes<K>,
     /// The payments that have been sent lately. The lanes' pace bounds their number.
     attempts: BTreeMap<PaymentId, Attempt>,
@@ -55,7 +57,18 @@ impl<K: Copy + Ord> Proposer<K> {
     pub fn new(network: Arc<Network>, me: Option<usize>) -> Self {
         let logs = Logs { live: ValidatorSet::all(network.quorum()), time: Timestamp::ZERO };
         let (attempts, backed, refusers, stranded, forget_at) = Default::default();
-        Self { network, me, logs, lanes: Lanes::new(), attempts, backed, refusers, stranded, forget_at }
+        Self {
+            network,
+            me,
+            logs,
+            quorum_since: None,
+            lanes: Lanes::new(),
+            attempts,
+            backed,
+            refusers,
+            stranded,
+            forget_at,
+        }
     }
 
     /// Says which logs are arriving and up to date, and the time that a quorum of them has passed. Nothing is sent without a
@@ -64,6 +77,7 @@ impl<K: Copy + Ord> Proposer<K> {
         let had_quorum = self.has_quorum();
         self.logs = Logs { live, time };
         let is_back = self.has_quorum() && !had_quorum;
+        self.quorum_since.take_if(|_| is_back);
         self.attempts.values_mut().take_while(|_| is_back).for_each(|it| it.retry_after = Duration::ZERO);
         is_back
     }
@@ -79,12 +93,14 @@ impl<K: Copy + Ord> Proposer<K> {
         if !self.has_quorum() {
             return Ok(None);
         }
+        let quorum_for = now.saturating_sub(*self.quorum_since.get_or_insert(now));
         let (mut due, mut waits) = (BTreeMap::<Step, Vec<Ask>>::new(), Vec::new());
         for open in case.open.iter().filter(|open| open.payment.terms.kind() != Kind::Old) {
             let (Terms { issued_at, deadline, .. }, time) = (open.payment.terms, self.logs.time);
             // Validators would refuse it until then, and a liar's payment may be dated years ahead.
-            if issued_at > time + MAX_ISSUED_AHEAD {
-                waits.push(issued_at.since(time + MAX_ISSUED_AHEAD).max(HEARTBEAT));
+            if time > Timestamp::ZERO && issued_at > time + MAX_ISSUED_AHEAD {
+                // The logs' time leaps soon after an outage.
+                waits.push(issued_at.since(time + MAX_ISSUED_AHEAD).min(quorum_for).max(HEARTBEAT));
                 continue;
             }
             waits.extend((time <= deadline).then(|| deadline.since(time) + HEARTBEAT));

@@ -510,3 +510,16 @@ fn rivals_that_only_liars_have_voted_for_are_sent_on_at_a_fixed_pace() {
     let sent: usize = world.sent.iter().filter(|(archive, ..)| *archive == 0).map(|(.., count)| count).sum();
     assert!((1..=1400).contains(&sent), "{sent}");
 }
+
+#[test]
+fn a_payment_from_late_in_a_long_outage_is_not_taken_for_one_of_the_future() {
+    let mut world = World::new(11);
+    world.tick();
+    world.down = 2..11;
+    world.run_for(40_000);
+    world.submit(0..2, &world.rivals::<1>(0));
+    world.run_for(20_000);
+    world.down = 0..0;
+    world.run_for(1500);
+    world.assert_ended(1, 0);
+}
