@@ -34,6 +34,14 @@ Seed 8007960 was the simulator's own fault. Its scripted payer took an archive's
 
 Reading found no way to get both proofs for a payment, release a spent point, convict an honest validator, or get a false expiry from an honest archive.
 
+## Seeds and planted bugs
+
+Of each thousand seeds, 850 were plain, 50 had `--disks` and 100 had `--wallets`. Before the fixes, 20 of 18,900 from 8,000,000 failed, all with wallets. Those 20 then passed, and so did 11,000 from 9,000,000,
+which ran before the last change to the wait for dates. The aim of 100,000 was not reached: a plain seed takes 0.12 CPU-seconds, one with wallets 0.55, and the machine was oversubscribed.
+
+`crates/sim/bugs.txt` has 47 bugs in the rules of format 2, from `death-one-short` on. The first 150 seeds with wallets catch 33. They do not catch these, for which no longer hunt had ended:
+`vote-below-the-floor`, `first-yes-if-known-below-the-floor`, `later-yes-if-known-below-the-floor`, `drop-votes-early`, `floor-on-no-run`, `floor-on-one-run`, `bills-join-a-random-run`, `reuse-part-of-a-run`, `no-sweep-after-a-late-receipt`, `generation-on-a-no`, `quota-binds-the-bank`, `expire-beside-an-open-payment`, `holes-not-filled`, `pay-back-the-last-right-payment`.
+
 ## What remains
 
 - Liars can still fill the lanes for reminders and for doubtful payments. That delays the end of an honest payment which at most β validators have seen, and which its payer no longer sends.
