@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tallyline_audit::{Books, Cut, Error, Export, Progress, Statement, json};
-use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, pasted};
+use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt};
 use tallyline_service::load_network;
 
 use crate::exit::Usage;
@@ -154,7 +154,6 @@ fn check(args: &Args, network: &Network, folder: &StatementFolder, progress: &Pr
 }
 
 fn read_receipt(network: &Network, path: &Path) -> Result<Receipt> {
-    let bytes = std::fs::read(path).map_err(|error| Usage(format!("{}: {error}", path.display())))?;
-    let proof = ProofFile::decode(network, &pasted::proof(&bytes)).context(path.display().to_string())?;
+    let proof = ProofFile::decode(network, &super::verify::read(path)?).context(path.display().to_string())?;
     proof.into_receipt(network).context(path.display().to_string())
 }

@@ -137,7 +137,8 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn read(path: &Path) -> Result<Vec<u8>, Usage> {
+/// A proof or a statement, in whatever form it was saved.
+pub(super) fn read(path: &Path) -> Result<Vec<u8>, Usage> {
     let mut bytes = Vec::new();
     let read = File::open(path).and_then(|file| {
         (&file).take(MAX_PROOF_BYTES).read_to_end(&mut bytes)?;

@@ -138,13 +138,8 @@ fn a_bank_is_added_suspended_and_resumed_while_others_pay() {
     eventually("the wallet hears why it waits", || {
         carol_pays(&format!("{waiting} --timeout-s 3")).expect(1).stderr.contains("suspended").then_some(())
     });
-    // Payments within the bank go on, though not from the wallet whose earlier payment has no votes.
-    assert!(
-        carol_pays(&format!("--to {dave} --amount 20 --timeout-s 1"))
-            .expect(1)
-            .stderr
-            .contains("no new bill")
-    );
+    // Payments within the bank go on, even from the wallet that has tried to pay another bank.
+    carol_pays(&format!("--to {dave} --amount 20")).expect(0);
     rig.run(&format!("pay --network west/network.toml --wallet dave --to {carol} --amount 20")).expect(0);
     rig.run(&format!("pay --dir . --from bob --to {carol} --amount 1")).expect(0);
     // A wallet that knows signs nothing new, but still shows what it has paid.
