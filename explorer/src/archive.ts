@@ -79,6 +79,8 @@ export const archive = {
     get<Page>(`accounts/${address}/payments?${new URLSearchParams({ direction, cursor, limit: PAGE_SIZE })}`),
   withReference: (reference: string, cursor: string) =>
     get<Page>(`payments?${new URLSearchParams({ reference, cursor, limit: PAGE_SIZE })}`),
+  withLabel: (label: string, cursor: string) =>
+    get<Page>(`payments?${new URLSearchParams({ label, cursor, limit: PAGE_SIZE })}`),
   votes: (id: string) => get<Votes>(`payments/${encodeURIComponent(id)}/votes`),
   proof: (id: string, kind: "receipt" | "death") => get<{ proof: string }>(`payments/${id}/${kind}`),
   log: (validator: number, from: number, limit: number) =>

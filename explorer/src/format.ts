@@ -1,6 +1,13 @@
 // Numbers and names, for people.
 
-import { type Network, parseAccount, payBackOf, showReference, type Terms } from "@tallyline/sdk";
+import {
+  type Network,
+  parseAccount,
+  parseReference,
+  payBackOf,
+  showReference,
+  type Terms,
+} from "@tallyline/sdk";
 
 export const count = (value: number | bigint) => value.toLocaleString("en").replace("-", "−");
 
@@ -65,7 +72,15 @@ export function purpose({ reference }: Terms): string {
   return payBack ? `claims to pay back ${short(payBack.original)}` : showReference(reference) || "–";
 }
 
-/** From either of those forms. */
-export function referenceInHex(text: string): string {
-  return text.match(/^0x((?:[0-9a-f]{2})+)$/i)?.[1]?.toLowerCase() ?? toHex(new TextEncoder().encode(text));
+/** The same, but for a request's reference only the merchant's label. */
+export function label(terms: Terms): string {
+  const stem = parseReference(terms.reference)?.stem;
+  return stem ? showReference(new TextEncoder().encode(stem)) : purpose(terms);
 }
+
+/** From a reference as text or in hex. */
+export function referenceInHex(text: string): string {
+  return text.match(/^0x((?:[0-9a-f]{2})+)$/i)?.[1]?.toLowerCase() ?? textInHex(text);
+}
+
+export const textInHex = (text: string): string => toHex(new TextEncoder().encode(text));

@@ -67,14 +67,18 @@ export function useSubject(): [Subject | undefined, (subject: Subject) => void] 
   const [subject, setSubject] = useState<Subject>();
   const inspect = useCallback((subject: Subject) => {
     const text = "id" in subject ? subject.id : "search" in subject && subject.search;
-    history.replaceState(null, "", text ? `#${encodeURIComponent(text)}` : location.pathname);
+    const hash = text ? `#${encodeURIComponent(text)}` : "";
+    if (hash !== location.hash) history.pushState(null, "", hash || location.pathname);
     setSubject(subject);
-    document.querySelector(".inspector")?.scrollIntoView({ block: "nearest", behavior: "smooth" });
   }, []);
+  useEffect(() => {
+    if (subject)
+      document.querySelector(".inspector")?.scrollIntoView({ block: "nearest", behavior: "smooth" });
+  }, [subject]);
   useEffect(() => {
     const follow = () => {
       const text = new URLSearchParams(`text=${location.hash.slice(1)}`).get("text");
-      if (text) inspect(subjectOf(text));
+      setSubject(text ? subjectOf(text) : undefined);
     };
     follow();
     window.onhashchange = follow;
@@ -265,6 +269,10 @@ function Report({
             <dd>
               {original ? <a href={`#${original}`}>{purpose(payment.terms)}</a> : purpose(payment.terms)}
             </dd>
+          </div>
+          <div>
+            <dt>Issued</dt>
+            <dd>{date(Number(payment.terms.issuedAt))}</dd>
           </div>
           <div>
             <dt>Deadline</dt>

@@ -12,7 +12,7 @@ import {
 } from "@tallyline/sdk";
 import { useCallback, useRef } from "preact/hooks";
 import { archive, type Status, usePolled } from "./archive.js";
-import { short, summary } from "./format.js";
+import { clock, short, summary } from "./format.js";
 import { isAway } from "./validators.js";
 
 const SHOWN = 5;
@@ -57,7 +57,9 @@ export function Latest({ network, status }: { network: Network; status: Status }
             <a href={`#${id}`}>
               <code>{short(id)}</code>
             </a>
-            <span class="muted">{summary(network, terms)[0]}</span>
+            <span class="muted">
+              {clock(Number(terms.issuedAt)).split(".")[0]} · {summary(network, terms)[0]}
+            </span>
             <span>{summary(network, terms)[1]}</span>
           </li>
         ))}

@@ -1,9 +1,9 @@
-// The payments of an address, or with a reference. The list is the archive's word; a payment is verified when it is opened.
+// The payments of an address, or with a reference or an order's label. The list is the archive's word; a payment is verified when it is opened.
 
-import { decode, fromBase64, type Network, Payment, paymentId, refusesCursor } from "@tallyline/sdk";
+import { decode, fromBase64, type Network, Payment, paymentId, refusesCursor, stemOf } from "@tallyline/sdk";
 import { useCallback, useRef, useState } from "preact/hooks";
 import { archive, type Page, usePolled } from "./archive.js";
-import { incomplete, purpose, referenceInHex, short, summary } from "./format.js";
+import { date, incomplete, label, referenceInHex, short, summary, textInHex } from "./format.js";
 
 const REFRESH_MS = 2000;
 
@@ -15,7 +15,17 @@ export function Matches({ network, search }: { network: Network; search: string 
     const sources = [...spellings].map(
       (reference) => (cursor: string) => archive.withReference(reference, cursor),
     );
-    return <List title="With this reference" network={network} sources={sources} />;
+    const stem = textInHex(stemOf(search.normalize("NFC")));
+    return (
+      <>
+        <List
+          title="For this order"
+          network={network}
+          sources={[(cursor) => archive.withLabel(stem, cursor)]}
+        />
+        <List title="With this reference" network={network} sources={sources} />
+      </>
+    );
   }
   return (
     <>
@@ -87,8 +97,8 @@ function List({ title, network, sources }: { title: string; network: Network; so
                 <code>{short(id)}</code>
               </a>
               <span class="muted">
-                {parties}
-                {terms.reference.length > 0 && ` · ${purpose(terms)}`}
+                {date(Number(terms.issuedAt))} · {parties}
+                {terms.reference.length > 0 && ` · ${label(terms)}`}
                 {state !== "confirmed" && ` · ${state}`}
               </span>
               <span>{amount}</span>

@@ -2,7 +2,8 @@ import { deepEqual, equal } from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { test } from "node:test";
-import { parseRequest } from "@tallyline/sdk";
+import { parseAccount, parseRequest } from "@tallyline/sdk";
+import type { Page } from "playwright-core";
 import decodeQR from "qr/decode.js";
 import { Devnet, eventually, PATIENCE_MS } from "../../sdk/typescript/test/devnet.js";
 import { launch } from "./browser.js";
@@ -15,23 +16,33 @@ test("the SDK's checkout example: requested, paid, refunded", { timeout: 5 * PAT
   const server = spawn(process.execPath, serve, { stdio: ["ignore", "pipe", "inherit"] });
   t.after(() => Promise.all([server.kill(), devnet.stop()]));
 
-  const [page, faults] = [await browser.newPage({ viewport: { width: 800, height: 640 } }), [] as string[]];
-  page.setDefaultTimeout(PATIENCE_MS);
-  page.on("pageerror", (error) => faults.push(error.message));
-  const shows = (name: string, text: string) => page.getByRole("region", { name }).getByText(text).waitFor();
-  const press = (name: string) => page.getByRole("button", { name }).click();
-  await page.clock.install();
-  await page.goto(String(await once(server.stdout, "data")).replace("open ", ""));
-  await shows("Phone", "100.00 EUR");
+  // Two devices, which share no storage.
+  const [url, faults] = [
+    String(await once(server.stdout, "data"))
+      .replace("open ", "")
+      .trim(),
+    [] as string[],
+  ];
+  const device = async () => {
+    const page = await browser.newPage({ viewport: { width: 360, height: 640 } });
+    page.setDefaultTimeout(PATIENCE_MS);
+    return page.on("pageerror", (error) => faults.push(error.message));
+  };
+  const [till, phone] = [await device(), await device()];
+  const shows = (page: Page, text: string) => page.getByText(text).waitFor();
+  const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
+  await till.clock.install();
+  await Promise.all([till.goto(url), phone.goto(`${url}phone`)]);
+  await shows(phone, "100.00 EUR");
 
   // A double click opens two requests. The first is never shown again, not even when it expires.
-  await page.getByRole("button", { name: "New order" }).evaluate((button: HTMLElement) => {
+  await till.getByRole("button", { name: "New order" }).evaluate((button: HTMLElement) => {
     button.click();
     button.click();
   });
-  await shows("Till", "Scan to pay");
-  const picture = await page.getByRole("img", { name: "Payment request" }).screenshot();
-  const { width, height, data } = await page.evaluate(
+  await shows(till, "Scan to pay");
+  const picture = await till.getByRole("img", { name: "Payment request" }).screenshot();
+  const { width, height, data } = await till.evaluate(
     async (bytes) => {
       const image = await createImageBitmap(new Blob([Uint8Array.from(bytes)]));
       const canvas = new OffscreenCanvas(image.width, image.height).getContext("2d");
@@ -42,52 +53,54 @@ test("the SDK's checkout example: requested, paid, refunded", { timeout: 5 * PAT
     [...picture],
   );
   const uri = decodeQR({ width, height, data: Uint8Array.from(data) });
-  equal(parseRequest(devnet.network, uri).amount, 1250n);
+  const { amount, payee } = parseRequest(devnet.network, uri);
+  deepEqual([amount, parseAccount(payee).bank], [1250n, 1]);
 
-  await press("Scan the code");
+  // Both pages are reloaded during an outage, with the payment on its way.
+  await phone.getByLabel("Payment request").fill(uri);
+  await phone.keyboard.press("Enter");
   await devnet.pausing("validator", [0, 1], async () => {
-    await press("Pay 12.50 EUR");
-    await shows("Phone", "may still go through");
+    await press(phone, "Pay 12.50 EUR");
+    await shows(phone, "may still go through");
+    await Promise.all([phone.reload(), till.reload()]);
+    await Promise.all([shows(phone, "Waiting for the validators"), shows(till, "Scan to pay")]);
   });
-  await Promise.all([
-    shows("Till", "Paid, and final"),
-    shows("Phone", "verified"),
-    shows("Phone", "87.50 EUR"),
-  ]);
+  await Promise.all([shows(till, "Paid, and final"), shows(phone, "verified"), shows(phone, "87.50 EUR")]);
 
   // A second customer pays the same code, and gets it back.
   const second = await devnet.wallet(await devnet.customer(2000n));
   await second.payRequest(uri);
   await eventually("it is paid back", async () => (await second.balance()) === 2000n);
 
-  await page.clock.fastForward(125_000);
-  await page.clock.setSystemTime(Date.now());
-  await press("Refund 2.50 EUR");
-  await Promise.all([shows("Till", "Refunded 2.50 EUR"), shows("Phone", "Refunded 2.50 EUR")]);
-  await page.reload();
-  await shows("Till", "Refunded 2.50 EUR");
-  await press("Refund 2.50 EUR");
-  await shows("Phone", "90.00 EUR");
-  await press("Refund all");
-  await Promise.all([shows("Till", "Refunded 12.50 EUR"), shows("Phone", "100.00 EUR")]);
+  await till.clock.fastForward(125_000);
+  await till.clock.setSystemTime(Date.now());
+  await press(till, "Refund 2.50 EUR");
+  await Promise.all([shows(till, "Refunded 2.50 EUR"), shows(phone, "Refunded 2.50 EUR")]);
+  await till.reload();
+  await shows(till, "Refunded 2.50 EUR");
+  await press(till, "Refund 2.50 EUR");
+  await shows(phone, "90.00 EUR");
+  await press(till, "Refund all");
+  await Promise.all([shows(till, "Refunded 12.50 EUR"), shows(phone, "100.00 EUR")]);
 
   // The phone's word on one order does not stand beside the next.
-  const phone = page.getByRole("region", { name: "Phone" }).getByRole("status");
   for (const _ of ["second", "third"]) {
-    await press("New order");
-    await shows("Till", "Scan to pay");
-    equal(await phone.textContent(), "");
-    await press("Scan the code");
-    await press("Pay 12.50 EUR");
-    await Promise.all([shows("Till", "Paid, and final"), shows("Phone", "verified")]);
+    await press(till, "New order");
+    await shows(till, "Scan to pay");
+    await phone.goto(url + (await till.getByRole("link").getAttribute("href")));
+    await shows(phone, "Pay 12.50 EUR");
+    equal(await phone.getByRole("status").textContent(), "");
+    await press(phone, "Pay 12.50 EUR");
+    await Promise.all([shows(till, "Paid, and final"), shows(phone, "verified")]);
   }
 
   // A refund is on its way as the page is closed.
   await devnet.pausing("validator", [0, 1], async () => {
-    await Promise.all([page.waitForRequest("**/v1/payments?attempt=*"), press("Refund all")]);
-    await page.goto("about:blank");
+    await Promise.all([till.waitForRequest("**/v1/payments?attempt=*"), press(till, "Refund all")]);
+    await till.goto("about:blank");
   });
-  await page.goBack();
-  await shows("Till", "Refunded 12.50 EUR");
+  await till.goBack();
+  await shows(till, "Refunded 12.50 EUR");
+  await shows(phone, "87.50 EUR");
   deepEqual(faults, []);
 });

@@ -1,4 +1,5 @@
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
 import {
@@ -10,12 +11,13 @@ import {
   LogRecord,
   type Paid,
   Payment,
+  Till,
   type Wallet,
 } from "@tallyline/sdk";
 import { buildSync } from "esbuild";
 import type { Browser, Page } from "playwright-core";
 import { parse } from "smol-toml";
-import { Devnet, eventually, PATIENCE_MS } from "../../sdk/typescript/test/devnet.js";
+import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "../../sdk/typescript/test/devnet.js";
 import { cases, read } from "../../sdk/typescript/test/vectors.js";
 import type { Status } from "../src/archive.js";
 import { launch } from "./browser.js";
@@ -163,6 +165,67 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await shows("Payment", "Receipt verified");
   });
 
+  test("on a phone, finds an order by its label, dates it, and goes back", async () => {
+    const cafe = await devnet.wallet(await devnet.customer());
+    const { network } = devnet;
+    const till = await Till.open({
+      network,
+      account: cafe.account,
+      wallet: cafe,
+      journal: await devnet.journal("till"),
+    });
+    const long = `a label that is too long for a reference to hold it as it is`;
+    const sales = new Map<string, Paid>();
+    for (const reference of ["Tisch Nr. 7", long])
+      sales.set(reference, await wallet.payRequest((await till.request({ amount: 450n, reference })).uri));
+    await till.close();
+
+    await page.setViewportSize({ width: 360, height: 700 });
+    await page.goto(home);
+    for (const [label, { id, payment }] of sales) {
+      const day = new Date(Number(payment.terms.issuedAt / 1000n)).toJSON().slice(0, 10);
+      await search(` ${label} `);
+      await shows("For this order", day);
+      const list = page.getByRole("region", { name: "For this order" });
+      ok(
+        await list
+          .locator("li > *")
+          .evaluateAll((all) => all.every((it) => it.scrollWidth <= it.clientWidth)),
+      );
+      await list.locator(`a[href="#${id}"]`).click();
+      await Promise.all([shows("Payment", "Receipt verified"), shows("Payment", day)]);
+      ok(await page.evaluate(() => document.documentElement.scrollWidth <= 360));
+      await page.goBack();
+      await shows("For this order", "4.50 EUR");
+    }
+    await page.goBack();
+    await shows("For this order", "Tisch Nr. 7");
+    await page.goBack();
+    await page.locator(".drop.alone").waitFor();
+  });
+
+  test("shows positions since the last statement that it is given", async () => {
+    const [books, payee] = [`${devnet.dir}/books`, await shop()];
+    const settle = async (number: number) => {
+      await devnet.archived((await wallet.pay({ payee, amount: 11n })).id);
+      execFileSync(TALLYLINE, ["settle", "--network", `${devnet.dir}/network.toml`, "--statements", books]);
+      return `${books}/statement-00000${number}.json`;
+    };
+    const [first, second] = [await settle(0), await settle(1)];
+    await wallet.pay({ payee, amount: 123n });
+    await page.goto(home);
+    const choose = (file: string) => page.setInputFiles(".statements [type=file]", file);
+    await choose(second);
+    await shows("Turnover between banks", "Statement 0 is missing");
+    await choose(`${devnet.dir}/devnet.json`);
+    await shows("Turnover between banks", "devnet.json is not a statement");
+    await choose(first);
+    await shows("Positions since statement 0", "bank-0 owes 1.34 EUR");
+    await page.reload();
+    await choose(second);
+    await shows("Positions since statement 1", "bank-1 is owed 1.23 EUR");
+  });
+
   test("lists a cancel as no money", async () => {
     const wallet = await devnet.wallet(await devnet.customer());
     await wallet.cancel(await wallet.prepare({ payee: paid.payment.terms.payee, amount: 777n }));
@@ -233,12 +296,12 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     const spoiled = paid.proof.map((byte, at) => (at === paid.proof.length - 9 ? byte ^ 1 : byte));
     await page.goto(home);
     writeFileSync(file, paid.proof);
-    await page.setInputFiles("[type=file]", file);
+    await page.setInputFiles(".inspector [type=file]", file);
     await shows("Payment", "Final");
     // Only then does a browser tell of the same path again.
-    equal(await page.inputValue("[type=file]"), "");
+    equal(await page.inputValue(".inspector [type=file]"), "");
     writeFileSync(file, spoiled);
-    await page.setInputFiles("[type=file]", file);
+    await page.setInputFiles(".inspector [type=file]", file);
     await shows("Payment", "receipt proves nothing");
     equal(await page.getByText("Final").count(), 0);
 
@@ -246,7 +309,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
       other,
       `\ufeff${JSON.stringify({ proof: Buffer.from(paid.proof).toString("base64") })}\r\n`,
     );
-    await page.setInputFiles("[type=file]", [other, file]);
+    await page.setInputFiles(".inspector [type=file]", [other, file]);
     await Promise.all([shows("Payment", "Final"), shows("Payment", "receipt proves nothing")]);
   });
 

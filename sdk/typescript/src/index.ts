@@ -21,7 +21,14 @@ export { type PayBack, payBackOf } from "./protocol/payback.js";
 export { Body, Payment, paymentId, signPayment, type Terms, verifyPayment } from "./protocol/payment.js";
 export { type Fate, type Paid, type Verdict, verifyFate, verifyProof } from "./protocol/proof.js";
 export { showReference } from "./protocol/reference.js";
-export { type PaymentRequest, parseRequest, qrCode, requestUri } from "./protocol/request.js";
+export {
+  type PaymentRequest,
+  parseReference,
+  parseRequest,
+  qrCode,
+  requestUri,
+  stemOf,
+} from "./protocol/request.js";
 export { SecretKey } from "./protocol/signature.js";
 export { LogRecord } from "./protocol/vote.js";
 export type { Holdup } from "./till/findings.js";
@@ -31,5 +38,5 @@ export { type Outcome, type Taking, Till, type TillOptions, watchIncoming } from
 export type { Bill } from "./wallet/bills.js";
 export type { OutgoingPayment } from "./wallet/ledger.js";
 export type { Refund } from "./wallet/refunds.js";
-export { NotSigned, type Wait } from "./wallet/wait.js";
+export { describeWait, NotSigned, type Wait } from "./wallet/wait.js";
 export { Wallet, type WalletOptions } from "./wallet/wallet.js";

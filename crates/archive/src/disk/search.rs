@@ -20,6 +20,8 @@ pub(crate) enum Search {
     Order(Reference, Account, Amount),
     /// Those that say that they pay this one back.
     PayingBack(PaymentId),
+    /// Like `All`, with the reference of any request that has this stem.
+    Labelled(Reference),
 }
 
 impl Search {
@@ -46,16 +48,13 @@ impl Search {
             Self::All(reference) if let Some(pay_back) = PayBack::from_reference(&reference) => {
                 Self::PayingBack(pay_back.original)
             }
-            Self::Paying(reference, payee, amount)
-                if let Some(request) = RequestReference::parse(&reference) =>
-            {
-                Self::Order(
-                    Reference::new(request.stem.as_bytes()).expect("it is part of one"),
-                    payee,
-                    amount,
-                )
-            }
+            Self::All(reference) if let Some(stem) = stem(&reference) => Self::Labelled(stem),
+            Self::Paying(reference, payee, amount) if let Some(stem) = stem(&reference) => Self::Order(stem, payee, amount),
             other => other,
         }
     }
+}
+
+fn stem(reference: &Reference) -> Option<Reference> {
+    Reference::new(RequestReference::parse(reference)?.stem.as_bytes())
 }

@@ -51,10 +51,10 @@ pub(super) async fn search(
         }
         ((Some(reference), None, None), None, None, Some(account)) => Search::Cancels(reference, account),
         ((None, Some(stem), None), Some(payee), Some(amount), None) => Search::Order(stem, payee, amount),
+        ((None, Some(stem), None), None, None, None) => Search::Labelled(stem),
         ((None, None, Some(original)), None, None, None) => Search::PayingBack(original),
         _ => {
-            let detail = "give a reference alone, with payee and amount, or with cancels_of; or a label with payee and \
-                          amount; or only pays_back";
+            let detail = "give a reference or a label, alone or with payee and amount; a reference with cancels_of; or only pays_back";
             return Err(Problem::bad_request("malformed", detail));
         }
     };

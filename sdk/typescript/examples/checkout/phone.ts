@@ -1,65 +1,66 @@
-// The customer's side: read a request, show it, and pay it.
+// The customer's side: read a request, show it, and pay it. The request is the part of the page's URL after the `#`.
 
-import { type Hex, type Network, parseRequest, TimedOut, type Wallet } from "@tallyline/sdk";
-import { element, onClick, show } from "./view.js";
+import { type Hex, parseRequest, type Wallet } from "@tallyline/sdk";
+import { network, openWallet, waitOf } from "./device.js";
+import { element, explaining, onClick, show, showError } from "./view.js";
 
-const PATIENCE_MS = 5000;
+const scanned = (): string => decodeURIComponent(location.hash.slice(1));
 
-export async function runPhone(network: Network, wallet: Wallet): Promise<void> {
+async function run(wallet: Wallet): Promise<void> {
   /** The payment that the screen speaks of. */
   let shown: Hex | undefined;
+  const consent = (uri: string) => `${wallet.account}/agreed/${uri}`;
 
-  /** What the screen says is about one code, and must never stand beside another. */
-  new MutationObserver(() => {
-    shown = undefined;
-    element("phone").dataset.stage = "idle";
-    show("phone-status", "wait", "");
-  }).observe(element("code"), { attributeFilter: ["data-uri"] });
-
+  /** Paying a request again waits for the same payment, and never makes a second. So this also goes on after a reload. */
   async function pay(uri: string) {
-    const isShown = () => element("code").dataset.uri === uri;
-    element("phone").dataset.stage = "paying";
-    show("phone-status", "wait", "Paying…");
+    // What the screen says is about one request, and must never stand beside another.
+    const say: typeof show = (...line) => scanned() === uri && show(...line);
+    localStorage[consent(uri)] = true;
+    say("paying", "wait", "Paying…");
     try {
-      const paid = await wallet
-        .payRequest(uri, { signal: AbortSignal.timeout(PATIENCE_MS) })
-        .catch((error) => {
-          if (!(error instanceof TimedOut)) throw error;
-          // A time-out is not a refusal. Asking again waits for the same payment, and never makes a second.
-          if (isShown())
-            show(
-              "phone-status",
-              "wait",
-              "No receipt yet. It may still go through, so do not pay another way.",
-            );
-          return wallet.payRequest(uri);
-        });
-      if (isShown()) show("phone-status", "good", "Paid. The receipt is verified.");
-      if (isShown()) shown = paid.id;
-    } finally {
-      if (isShown()) element("phone").dataset.stage = "idle";
+      const paid = await explaining(wallet.payRequest(uri), () =>
+        say("paying", "wait", `${waitOf(wallet)} It may still go through, so do not pay another way.`),
+      );
+      say("paid", "good", "Paid. The receipt is verified.");
+      if (scanned() === uri) shown = paid.id;
+    } catch (error) {
+      localStorage.removeItem(consent(uri));
+      say("open", "bad", (error as Error).message);
     }
   }
 
-  onClick("scan", "phone-status", async () => {
-    const { uri = "" } = element("code").dataset;
+  async function scan() {
+    const uri = scanned();
     shown = undefined;
+    element("request").textContent = "";
+    show("", "wait", "");
+    if (!uri) return;
     const { amount, payee } = parseRequest(network, uri);
+    element("request").textContent = `To ${payee.slice(0, 12)}…${payee.slice(-6)}`;
     element("pay").textContent = `Pay ${network.format(amount)}`;
-    element("phone").dataset.stage = "scanned";
-    show("phone-status", "wait", `To ${payee.slice(0, 12)}…${payee.slice(-6)}`);
-    onClick("pay", "phone-status", () => pay(uri));
-  });
+    onClick("pay", () => pay(uri));
+    if (localStorage[consent(uri)]) await pay(uri);
+    else show("open", "wait", "");
+  }
 
-  const showBalance = async () => {
+  async function showBalance() {
     element("balance").textContent = await wallet.balance().then(
       (balance) => (wallet.horizon === undefined ? "" : "at least ") + network.format(balance),
-      () => "unknown",
+      () => "Waiting for the bank",
     );
     const id = shown;
-    const returned = id && (await wallet.returned(id));
-    if (returned && id === shown) show("phone-status", "wait", `Refunded ${network.format(returned)}`);
+    const returned = id && (await wallet.returned(id).catch(() => undefined));
+    if (returned && id === shown) show("paid", "wait", `Refunded ${network.format(returned)}`);
     setTimeout(showBalance, 1000);
+  }
+
+  const paste = element("paste") as HTMLInputElement;
+  paste.onchange = () => {
+    location.hash = encodeURIComponent(paste.value.trim());
+    paste.value = "";
   };
-  await Promise.all([showBalance(), wallet.resume()]);
+  window.onhashchange = () => scan().catch(showError);
+  await Promise.all([scan(), showBalance(), wallet.resume()]);
 }
+
+openWallet("customer", 0).then(run).catch(showError);

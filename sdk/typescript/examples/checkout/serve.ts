@@ -1,32 +1,36 @@
-// Serves the checkout page, on a network that `tallyline devnet --dir net` is running.
+// Serves the shop's page and the phone's, on a network that `tallyline devnet --dir net` is running.
 //
 //   npx tsx examples/checkout/serve.ts net [PORT]
 //
-// The till and the wallet both run in the browser. This only stands in for their bank's back office, whose token must
+// The till and the wallet both run in the browser. This only stands in for their banks' back offices, whose tokens must
 // never reach a page.
 
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { fileURLToPath } from "node:url";
-import { BankOperator, Network } from "@tallyline/sdk";
+import { BankOperator, Network, parseAccount } from "@tallyline/sdk";
 import { buildSync } from "esbuild";
 
 const [devnet, port = "8080"] = process.argv.slice(2);
 if (!devnet) throw new Error("usage: serve.ts DEVNET [PORT]");
 const toml = readFileSync(`${devnet}/network.toml`, "utf8");
-const bank = new BankOperator(Network.fromToml(toml), readFileSync(`${devnet}/keys/bank-0.token`, "utf8"));
+const operatorOf = (account: string) =>
+  new BankOperator(
+    Network.fromToml(toml),
+    readFileSync(`${devnet}/keys/bank-${parseAccount(account).bank}.token`, "utf8"),
+  );
 
 const beside = (name: string) => fileURLToPath(new URL(name, import.meta.url));
-const { outputFiles } = buildSync({
-  entryPoints: [beside("page.ts")],
-  bundle: true,
-  format: "esm",
-  write: false,
-});
+const text = (name: string) => readFileSync(beside(name), "utf8");
+const bundle = (name: string) =>
+  buildSync({ entryPoints: [beside(name)], bundle: true, format: "esm", write: false }).outputFiles[0]?.text;
 const files: Record<string, [type: string, body?: string]> = {
-  "/": ["text/html", readFileSync(beside("index.html"), "utf8")],
-  "/page.js": ["text/javascript", outputFiles[0]?.text],
+  "/": ["text/html", text("shop.html")],
+  "/phone": ["text/html", text("phone.html")],
+  "/style.css": ["text/css", text("style.css")],
+  "/shop.js": ["text/javascript", bundle("shop.ts")],
+  "/phone.js": ["text/javascript", bundle("phone.ts")],
   "/network.toml": ["text/plain", toml],
 };
 
@@ -34,6 +38,7 @@ const server = createServer(async ({ method, url = "" }, response) => {
   const [, account] = url.match(/^\/accounts\/(\w+)$/) ?? [];
   try {
     if (account && method === "PUT") {
+      const bank = operatorOf(account);
       await bank.openAccount(account);
       await bank.deposit(account, "welcome", 10_000n);
       return response.end();

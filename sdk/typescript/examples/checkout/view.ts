@@ -1,11 +1,21 @@
+// Each page is one screen, with a stage that decides which buttons show, and a line that says how things stand.
+
 export const element = (id: string) => document.getElementById(id) as HTMLElement;
 
-export function show(id: string, tone: "good" | "wait" | "bad", text: string): void {
-  Object.assign(element(id), { className: tone, textContent: text });
+export function show(stage: string | undefined, tone: "good" | "wait" | "bad", text: string): void {
+  if (stage !== undefined) element("screen").dataset.stage = stage;
+  Object.assign(element("status"), { className: tone, textContent: text });
 }
 
-/** Enables a button. If its work fails, the error is shown in the element `status`. */
-export function onClick(id: string, status: string, work: () => Promise<unknown>): void {
-  const onclick = () => work().catch((error) => show(status, "bad", error.message));
-  Object.assign(element(id), { onclick, disabled: false });
+export const showError = (error: Error): void => show(undefined, "bad", error.message);
+
+/** Enables a button. If its work fails, the error is shown. */
+export function onClick(id: string, work: () => Promise<unknown>): void {
+  Object.assign(element(id), { onclick: () => work().catch(showError), disabled: false });
+}
+
+/** Calls `explain` every second for as long as `work` takes. */
+export async function explaining<T>(work: Promise<T>, explain: () => void): Promise<T> {
+  const timer = setInterval(explain, 1000);
+  return work.finally(() => clearInterval(timer));
 }

@@ -13,11 +13,12 @@ export type Wait =
 /** The bill's turn has not come, and no payment for it is under way. */
 export class NotSigned extends TallylineError {
   constructor(readonly wait: Wait) {
-    super("not_signed", `the wallet waits for ${describe(wait)}; no new bill was signed`, true);
+    super("not_signed", `the wallet waits for ${describeWait(wait)}; no new bill was signed`, true);
   }
 }
 
-function describe(wait: Wait): string {
+/** In words that follow "waits for". */
+export function describeWait(wait: Wait): string {
   switch (wait.for) {
     case "history":
       return "an archive to list what its key has paid, since another copy of the wallet may have used it";

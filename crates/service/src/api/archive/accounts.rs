@@ -43,7 +43,7 @@ pub struct SearchQuery {
     /// All its bytes, in hex.
     #[param(value_type = Option<String>, pattern = "^([0-9a-fA-F]{2}){1,90}$")]
     pub reference: Option<Reference>,
-    /// The stem of a request's reference, in hex, whatever its expiry and nonce. It needs `payee` and `amount`.
+    /// The stem of a request's reference, in hex, whatever its expiry and nonce.
     #[param(value_type = Option<String>, pattern = "^([0-9a-fA-F]{2}){0,90}$")]
     pub label: Option<Reference>,
     /// The id of a payment, to list every payment whose reference is that of one of its pay-backs. It goes with nothing else.
