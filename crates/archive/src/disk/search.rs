@@ -49,7 +49,9 @@ impl Search {
                 Self::PayingBack(pay_back.original)
             }
             Self::All(reference) if let Some(stem) = stem(&reference) => Self::Labelled(stem),
-            Self::Paying(reference, payee, amount) if let Some(stem) = stem(&reference) => Self::Order(stem, payee, amount),
+            Self::Paying(reference, payee, amount) if let Some(stem) = stem(&reference) => {
+                Self::Order(stem, payee, amount)
+            }
             other => other,
         }
     }

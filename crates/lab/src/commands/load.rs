@@ -42,10 +42,17 @@ pub struct Args {
     /// When to begin [default: as soon as enough is signed]
     #[arg(long, value_name = "UNIX_S", value_parser = parse_unix)]
     start_at: Option<Timestamp>,
+    /// Print `ready` once the accounts are funded and the tills open, and then read the time to begin from stdin.
+    /// The accounts follow from --seed alone, so the network must not have had that load
+    #[arg(long, conflicts_with = "start_at")]
+    start_when_told: bool,
+    /// Save what the shard did to the books, for `books`
+    #[arg(long, value_name = "FILE", requires = "whole_scheme")]
+    save_books: Option<PathBuf>,
     /// How many full readers to run beside the fleet, for the payee's latency
     #[arg(long, default_value_t = 0, conflicts_with = "shard")]
     readers: usize,
-    /// Save the fleet's measurements for `merge`
+    /// Save the fleet's measurements for `merge`, and beside that file the tills'
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
     /// Save the receipts of double spends, for `watch --rivals`
@@ -60,22 +67,31 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     if network.file().gateways.is_empty() {
         bail!(Usage::in_file(&args.network, "lists no gateway"));
     }
-    let salt = args.start_at.map_or_else(tallyline_protocol::random::value, |start| load.salt(start));
+    let shared_start = args.start_at.or(args.start_when_told.then_some(Timestamp::ZERO));
+    let salt = shared_start.map_or_else(tallyline_protocol::random::value, |start| load.salt(start));
     let keys = args.keys.clone().unwrap_or_else(|| config::resolve(&args.network, "keys"));
-    let signer = signer(&network, &keys, salt)?.within(load.within_s);
+    let mut signer = signer(&network, &keys, salt)?.within(load.within_s);
     let workload = load.workload(args.shard)?;
     let scratch = tempfile::tempdir()?;
     let history = load.history.as_deref().or((!load.no_check).then(|| scratch.path()));
     let file = history.map(|history| unused_file(history, &format!("fleet-{}", args.shard.index)));
 
+    let dir = config::resolve(&args.network, ".");
+    let merchants = load.merchants(&dir, args.shard, &mut signer).await?;
+    let start_at = if args.start_when_told {
+        Some(parse_unix(&super::be_told().await?).map_err(Usage)?)
+    } else {
+        args.start_at
+    };
     let readers = Readers::start(&args.network, args.readers, history, load.sample).await?;
-    let fleet = Fleet::connect(&network, args.shard, load.fleet_options(), args.start_at).await?;
-    if args.start_at.is_some_and(|start| start < clock::now()) {
+    let fleet =
+        Fleet::connect(&network, args.shard, load.fleet_options(merchants.as_ref()), start_at).await?;
+    if start_at.is_some_and(|start| start < clock::now()) {
         eprintln!("--start-at has passed, so the first payments are late and will count as slow");
     }
-    let nodes = meter_devnet(&config::resolve(&args.network, ""));
+    let nodes = meter_devnet(&dir);
     let patience = workload.duration + load.patience_s;
-    let presigned = load.presign(workload, signer, args.start_at)?;
+    let presigned = load.presign(workload, signer, start_at)?;
     let (mut paid, goal) = fleet.pay(presigned, patience, Writer::create(file.as_deref())?).await?;
     let nodes = nodes.into_iter().map(|(name, node)| (name, node.samples())).collect();
     if let Some(path) = &args.save_rivals {
@@ -84,6 +100,16 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     }
     let mut parts = readers.finish(&goal).await?;
     parts.push(Part::Hosted(Hosted { nodes, ..Hosted::default() }));
+    if let Some(merchants) = merchants {
+        let sold = merchants.finish().await;
+        if let Some(path) = &args.save_books {
+            std::fs::write(path, serde_json::to_vec(&sold.books(&paid))?)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let part = Part::Sold(Box::new(sold));
+        args.save.as_ref().map(|path| part.save(&path.with_extension("tills.json"))).transpose()?;
+        parts.push(part);
+    }
 
     let verdict = match history {
         Some(history) if args.readers > 0 => Some(crate::check::check(history, true)?),

@@ -1,5 +1,6 @@
 //! The subcommands. Each file has its `Args`, and a `run` that takes them; [`options`] has what several share.
 
+mod books;
 mod bounds;
 mod check;
 mod flood;
@@ -14,8 +15,9 @@ mod watch;
 use std::fmt::Display;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Serialize;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::runtime::Builder;
 
 use crate::faults::wrapper;
@@ -41,6 +43,8 @@ pub enum Command {
     Watch(watch::Args),
     /// Flood such a network for as long as its load lasts
     Flood(flood::Args),
+    /// Settle beside a load of the whole scheme, and then check the books
+    Books(books::Args),
     /// Make one report of what several machines saved
     Merge(merge::Args),
     #[command(hide = true)]
@@ -58,6 +62,7 @@ impl Command {
             Self::Host(args) => block_on(2, host::run(args))?,
             Self::Watch(args) => block_on(2, watch::run(args, json)).map(|()| true)?,
             Self::Flood(args) => block_on(1, flood::run(args)).map(|()| true)?,
+            Self::Books(args) => block_on(MAX_THREADS, books::run(args))?,
             Self::Merge(args) => merge::run(args, json)?,
             Self::FaultyNode(args) => block_on(0, wrapper::run(args)).map(|()| true)?,
         };
@@ -78,6 +83,12 @@ fn block_on<T>(workers: usize, work: impl Future<Output = Result<T>>) -> Result<
     // Not a plain drop, which would wait for a read of stdin.
     runtime.shutdown_timeout(std::time::Duration::from_millis(200));
     outcome
+}
+
+/// Prints `ready`, and waits for a line on stdin.
+async fn be_told() -> Result<String> {
+    println!("ready");
+    BufReader::new(tokio::io::stdin()).lines().next_line().await?.context("the run has ended")
 }
 
 fn print(result: &(impl Display + Serialize), json: bool) -> Result<()> {

@@ -8,17 +8,18 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::value_parser;
-use tallyline_devnet::{Plan, Role};
+use tallyline_devnet::{Devnet, Plan, Role};
 use tallyline_protocol::{MAX_LIFETIME, Network, Timestamp};
 use tallyline_service::NodeKeys;
 
 use crate::clock::parse_seconds;
 use crate::fleet::{FleetOptions, Presigned};
+use crate::scheme::Merchants;
 use crate::usage::Usage;
 use crate::workload::{BuiltIn, During, Shape, Shard, Signer, Source, Workload};
 
 /// The fleet's customers are spread over at least this many banks.
-const BANKS: usize = 12;
+pub const BANKS: usize = 12;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Load")]
@@ -68,6 +69,12 @@ pub struct LoadOptions {
     /// Give each payment a deadline this long after it is due
     #[arg(long, default_value = "3600", value_parser = lifetime)]
     pub within_s: Duration,
+    /// Have real banks fund and credit the accounts, merchants hear on real streams and spend again, and the books checked
+    #[arg(long)]
+    pub whole_scheme: bool,
+    /// How many merchants have a till, the busiest first
+    #[arg(long, default_value_t = 1000, requires = "whole_scheme")]
+    pub tills: usize,
     /// Decides who pays whom, how much and when
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -102,10 +109,10 @@ pub struct NetworkOptions {
     /// How many archives [default: 3]
     #[arg(long)]
     archives: Option<u16>,
-    /// How many delivery nodes [default: 0]
+    /// How many delivery nodes [default: 0, or for the whole scheme 2, and one more for each 4,000 tills]
     #[arg(long)]
     deliveries: Option<u16>,
-    /// How many banks run their service; the fleet's other banks have only a key [default: 0]
+    /// How many banks run their service; the fleet's other banks have only a key [default: 0, or 12 for the whole scheme]
     #[arg(long)]
     banks: Option<u16>,
     /// Set a config key for every node of a role, as in validator.tuning.seal_interval_ms=10
@@ -115,7 +122,24 @@ pub struct NetworkOptions {
 
 impl LoadOptions {
     pub fn workload(&self, shard: Shard) -> Result<Workload, Usage> {
-        let source = match (&self.trace, self.rate.zip(self.seconds)) {
+        Workload::open(&self.source()?, shard)
+    }
+
+    /// For the whole scheme, has the shard's accounts funded and its tills opened.
+    pub async fn merchants(
+        &self,
+        dir: &Path,
+        shard: Shard,
+        signer: &mut Signer,
+    ) -> Result<Option<Merchants>> {
+        if !self.whole_scheme {
+            return Ok(None);
+        }
+        Merchants::open(&Devnet::open(dir)?, &self.source()?, shard, self.tills, signer).await.map(Some)
+    }
+
+    fn source(&self) -> Result<Source, Usage> {
+        Ok(match (&self.trace, self.rate.zip(self.seconds)) {
             (Some(path), _) => Source::Trace(path.clone()),
             (None, None) => return Err(Usage("give --rate and --seconds, or --trace".into())),
             (None, Some((rate, seconds))) => Source::BuiltIn(BuiltIn {
@@ -128,14 +152,15 @@ impl LoadOptions {
                 mischief_share: self.mischief_percent / 100.0,
                 scale: self.scale.unwrap_or_default(),
                 copies: self.copies.unwrap_or_default(),
+                is_funded_exactly: self.whole_scheme,
                 seed: self.seed,
             }),
-        };
-        Workload::open(&source, shard)
+        })
     }
 
-    pub fn fleet_options(&self) -> FleetOptions {
+    pub fn fleet_options(&self, merchants: Option<&Merchants>) -> FleetOptions {
         FleetOptions {
+            with_tills: merchants.map(|merchants| merchants.with_tills.clone()),
             standalone_share: self.standalone_percent / 100.0,
             uneven_gateways: self.uneven_gateways,
             rival_after: self.rival_after_s,

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use tallyline_devnet::{Devnet, Plan, Role};
 use tallyline_service::Shutdown;
 
-use super::options::{LoadOptions, NetworkOptions, signer};
+use super::options::{BANKS, LoadOptions, NetworkOptions, signer};
 use crate::faults::Faults;
 use crate::fleet::Fleet;
 use crate::flood::{self, Flood, Forgeries};
@@ -19,6 +19,7 @@ use crate::nodes::{Site, archives};
 use crate::payee::Goal;
 use crate::payee::readers::Readers;
 use crate::report::{Part, Report};
+use crate::scheme::Bookkeeper;
 use crate::usage::Usage;
 use crate::workload::{Shard, Workload};
 use crate::{check, clock};
@@ -27,11 +28,14 @@ const START_PATIENCE: Duration = Duration::from_secs(120);
 /// A fault that would end later than this after the load is taken to last for ever.
 const FAULTS_OUTLAST_LOAD_BY: Duration = Duration::from_secs(60);
 const PAYMENTS_A_GATEWAY: f64 = 30_000.0;
+/// A till has two streams, and many machines let a process have no more than 20,000 open files.
+const TILLS_A_DELIVERY_NODE: usize = 4000;
 /// All validators and witnesses share one disk here, which can sync only so often.
 const SEALS_A_SECOND_IN_ALL: u64 = 4000;
 
 const EXAMPLES: &str = r#"Examples:
   tallyline-lab run --validators 11 --rate 20000 --seconds 20 --json
+  tallyline-lab run --validators 6 --rate 5000 --seconds 10 --whole-scheme --banks 4 --tills 2000
   tallyline-lab run --validators 6 --rate 5000 --seconds 10 --shape hot-payer
   tallyline-lab run --validators 6 --rate 5000 --seconds 10 --flood forged-links
   tallyline-lab run --validators 11 --rate 500 --seconds 10 --mischief-percent 5 --split-percent 30,50
@@ -72,7 +76,7 @@ pub struct Args {
 pub async fn run(mut args: Args, json: bool) -> Result<bool> {
     let faults = Faults::load(args.faults.as_deref())?;
     let workload = args.load.workload(Shard::WHOLE)?;
-    let plan = plan(&mut args.network, &faults, &workload)?;
+    let plan = plan(&mut args.network, &faults, &workload, &args.load)?;
     if let Some(history) = args.load.history.as_deref().filter(|history| check::is_history(history)) {
         bail!(Usage::in_file(history, "holds a history already"));
     }
@@ -100,7 +104,12 @@ pub async fn run(mut args: Args, json: bool) -> Result<bool> {
     Ok(report.is_success())
 }
 
-fn plan(network: &mut NetworkOptions, faults: &Faults, workload: &Workload) -> Result<Plan, Usage> {
+fn plan(
+    network: &mut NetworkOptions,
+    faults: &Faults,
+    workload: &Workload,
+    whole_scheme: bool,
+) -> Result<Plan, Usage> {
     const SEAL_INTERVAL: &str = "validator.tuning.seal_interval_ms";
     let seal_interval_ms = u64::from(network.validators) * 1000 / SEALS_A_SECOND_IN_ALL;
     if seal_interval_ms > tallyline_validator::Tuning::default().seal_interval_ms
@@ -111,6 +120,10 @@ fn plan(network: &mut NetworkOptions, faults: &Faults, workload: &Workload) -> R
     }
     let plan = network.plan(|role| match role {
         Role::Gateway => (2 + (workload.rate() / PAYMENTS_A_GATEWAY) as usize).max(faults.needed(role) + 1),
+        Role::Delivery if load.whole_scheme => {
+            (2 + load.tills / TILLS_A_DELIVERY_NODE).max(faults.needed(role))
+        }
+        Role::Bank if load.whole_scheme => BANKS.max(faults.needed(role)),
         _ => faults.needed(role),
     })?;
     faults.check_targets(&plan).map(|()| plan)
@@ -125,12 +138,15 @@ async fn experiment(
 ) -> Result<Vec<Part>> {
     let (devnet, load) = (&site.devnet, &args.load);
     site.wait_ready(clock::now() + START_PATIENCE).await?;
+    let mut signer = signer(devnet.network(), &devnet.dir().join("keys"), load.seed)?.within(load.within_s);
+    let merchants = load.merchants(devnet.dir(), Shard::WHOLE, &mut signer).await?;
+    let bookkeeper = load.whole_scheme.then(|| Bookkeeper::start(devnet)).transpose()?;
     let readers = Readers::start(&devnet.network_file(), args.readers, history, load.sample).await?;
-    let fleet = Fleet::connect(devnet.network(), Shard::WHOLE, load.fleet_options(), None).await?;
+    let fleet =
+        Fleet::connect(devnet.network(), Shard::WHOLE, load.fleet_options(merchants.as_ref()), None).await?;
 
     let last_fault = faults.last_change(workload.duration + FAULTS_OUTLAST_LOAD_BY);
     let patience = workload.duration.max(last_fault) + load.patience_s;
-    let signer = signer(devnet.network(), &devnet.dir().join("keys"), load.seed)?.within(load.within_s);
     let forge = |kind| load.workload(Shard::WHOLE).map(|same| (kind, Forgeries::new(same, signer.clone())));
     let flood = args.flood.map(forge).transpose()?;
     let presigned = load.presign(workload, signer, None)?;
@@ -155,6 +171,11 @@ async fn experiment(
     };
     let (mut parts, archives) = tokio::try_join!(readers, archives::catch_up(site, &paid, may_lack_votes))?;
     parts.extend(archives.into_iter().map(Part::Archived));
+    if let Some((merchants, bookkeeper)) = merchants.zip(bookkeeper) {
+        let sold = merchants.finish().await;
+        parts.push(Part::Balanced(bookkeeper.finish(&sold.books(&paid), load.patience_s).await?));
+        parts.push(Part::Sold(Box::new(sold)));
+    }
     parts.extend(flooded.map(Part::Flooded));
     parts.push(Part::Paid(Box::new(paid)));
     history.map(|history| faults.manifest(devnet.network(), [], outages).save(history)).transpose()?;

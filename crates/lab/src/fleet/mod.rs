@@ -25,7 +25,8 @@ use std::sync::mpsc::{Receiver, channel, sync_channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tallyline_protocol::{Network, Timestamp};
+use foldhash::HashSet;
+use tallyline_protocol::{Network, PublicKey, Timestamp};
 use tallyline_wallet::{Courier, CourierOptions, Route, Submission};
 
 use crate::clock;
@@ -66,6 +67,8 @@ pub struct FleetOptions {
     pub split_percents: Vec<u8>,
     /// The history holds one account in this many.
     pub sample: NonZero<u64>,
+    /// For the whole scheme, the keys of the merchants that have tills.
+    pub with_tills: Option<Arc<HashSet<PublicKey>>>,
 }
 
 /// Wallets that are connected and ready to pay.

@@ -343,6 +343,13 @@ impl Tracker {
             *self.paid.died.entry(clock::second_of(at)).or_default() += u64::from(kind.is_honest());
             return;
         }
+        if let Some(with_tills) = &self.fleet_options.with_tills {
+            let terms = &signed.payment.terms;
+            self.paid.books.transfer(terms);
+            if kind.is_honest() && terms.payer != terms.payee && with_tills.contains(&terms.payee.key) {
+                self.paid.to_tills.insert(signed.id);
+            }
+        }
         news.admitted_at.into_iter().for_each(|since| self.paid.admitted.record(at.since(since)));
         self.paid.tally.double_spends_confirmed += u64::from(kind == Kind::DoubleSpend);
         if kind.is_honest() {

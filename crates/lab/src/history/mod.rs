@@ -7,5 +7,5 @@ mod writer;
 
 pub use event::{Event, LaterRound, Line, Stage};
 pub use manifest::{Manifest, Outage};
-pub use sample::Sampler;
+pub use sample::{Sampler, prefix};
 pub use writer::{Writer, unused_file};

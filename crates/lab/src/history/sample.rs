@@ -55,6 +55,7 @@ impl Sampler {
     }
 }
 
-fn prefix(bytes: &[u8; 32]) -> u64 {
+/// The first eight bytes of a key or an id, which are as good as random.
+pub fn prefix(bytes: &[u8; 32]) -> u64 {
     u64::from_le_bytes(*bytes.first_chunk().expect("eight of thirty-two"))
 }

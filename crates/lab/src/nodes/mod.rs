@@ -153,7 +153,7 @@ impl State {
 }
 
 /// The product, which is built beside this program.
-fn tallyline() -> Result<PathBuf> {
+pub fn tallyline() -> Result<PathBuf> {
     let program = std::env::current_exe().context("cannot find this program")?.with_file_name("tallyline");
     if !program.exists() {
         bail!(Usage::in_file(&program, "not found; build it with `cargo build --release --workspace`"));

@@ -6,6 +6,7 @@ mod costs;
 mod latency;
 mod parts;
 mod reader;
+mod scheme;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -23,6 +24,7 @@ use costs::{ByRole, Costs};
 pub use latency::Latencies;
 pub use parts::{Archived, Hosted, Paid, Part, Restart, Sample, Samples, Second, Tally, Watched};
 pub use reader::Reader;
+pub use scheme::{Balanced, Heard, Scheme, Sold, Spent};
 
 /// What a run measured.
 #[derive(Clone, Debug, Serialize)]
@@ -45,6 +47,9 @@ pub struct Report {
     pub admitted_latency: Quantiles,
     /// From due time to the slowest reader's confirmation. It is `null` too if there was no reader.
     pub payee_p99_ms: Option<f64>,
+    /// Banks, tills and the books, if the whole scheme ran.
+    #[serde(flatten)]
+    pub scheme: Option<Scheme>,
     /// The largest stand-alone receipt.
     pub receipt_bytes: Option<usize>,
     /// For each role, one process's mean CPU time during the load, divided by the payments confirmed.
@@ -112,13 +117,15 @@ impl Report {
     /// Adds up the parts of one run.
     pub fn merge(parts: &[Part], check: Option<Verdict>) -> Self {
         let (mut fleets, mut watchers, mut hosts, mut archives) = (vec![], vec![], vec![], vec![]);
-        let mut flood = None;
+        let (mut flood, mut merchants, mut books) = (None, vec![], None);
         parts.iter().for_each(|part| match part {
             Part::Paid(paid) => fleets.push(&**paid),
             Part::Watched(watched) => watchers.push(&**watched),
             Part::Hosted(hosted) => hosts.push(hosted),
             Part::Archived(archived) => archives.push(*archived),
             Part::Flooded(flooded) => flood = Some(flooded.clone()),
+            Part::Sold(sold) => merchants.push(&**sold),
+            Part::Balanced(balanced) => books = Some(balanced.clone()),
         });
         let start = fleets.iter().map(|fleet| fleet.start).min().unwrap_or_default();
         let window = Window { start, end: fleets.iter().map(|fleet| fleet.end).max().unwrap_or_default() };
@@ -147,6 +154,7 @@ impl Report {
             standalone_latency: Quantiles::of_all(fleets.iter().map(|it| &it.standalone), tally.standalone),
             admitted_latency: Quantiles::of_all(fleets.iter().map(|fleet| &fleet.admitted), 0),
             payee_p99_ms: worst(readers.iter().map(|reader| reader.payee.p99_ms)),
+            scheme: Scheme::of(&merchants, &fleets, books),
             receipt_bytes: fleets.iter().filter_map(|fleet| fleet.receipt_bytes).max(),
             cpu_us_per_payment: costs.cpu_us_per(tally.honest_confirmed),
             rss_mib: costs.rss_mib(),
@@ -178,6 +186,7 @@ impl Report {
             && self.readers.iter().all(|reader| reader.confirmed >= honest_confirmed)
             && self.archives.iter().all(|archive| archive.confirmed >= honest_confirmed + archive.rivals_due)
             && self.check.as_ref().is_none_or(|check| check.has_converged() && check.endings.unended == 0)
+            && self.scheme.as_ref().is_none_or(Scheme::is_success)
             && self.crashed.is_empty()
     }
 }

@@ -7,8 +7,9 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::Timestamp;
 
-use super::Latencies;
+use super::{Balanced, Latencies, Sold};
 use crate::flood::Flooded;
+use crate::scheme::{Books, Payments};
 use crate::usage::Usage;
 use crate::workload::Shard;
 
@@ -26,6 +27,10 @@ pub enum Part {
     Archived(Archived),
     /// The attackers'.
     Flooded(Flooded),
+    /// A shard's merchants'.
+    Sold(Box<Sold>),
+    /// The bookkeeper's.
+    Balanced(Balanced),
 }
 
 /// What a fleet measured.
@@ -52,6 +57,9 @@ pub struct Paid {
     pub lateness: Latencies,
     /// The largest stand-alone receipt.
     pub receipt_bytes: Option<usize>,
+    /// For the whole scheme, its confirmed payments, and the honest ones among them that went to tills.
+    pub books: Books,
+    pub to_tills: Payments,
     /// Its counts.
     pub tally: Tally,
     /// The violations in its own history, if that was checked.

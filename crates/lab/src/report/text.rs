@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Archived, ByRole, Quantiles, Reader, Report};
+use super::{Archived, ByRole, Quantiles, Reader, Report, Scheme};
 use crate::check::{Endings, Verdict, Waits};
 
 impl Display for Report {
@@ -18,6 +18,7 @@ impl Display for Report {
             let bytes = self.receipt_bytes.unwrap_or(0);
             writeln!(f, "stand-alone   {}; receipts of {bytes} bytes", self.standalone_latency)?;
         }
+        self.scheme.iter().try_for_each(|scheme| scheme.fmt(f))?;
         writeln!(f, "sent late by  {}", self.fleet_lateness)?;
         writeln!(f, "extra copies  {} hedges, {} retries, {} busy", tally.hedges, tally.retries, tally.busy)?;
         if tally.hole_fills > 0 {
@@ -47,6 +48,29 @@ impl Display for Report {
             (Some(verdict), _) => verdict.fmt(f),
             (None, Some(violations)) => write!(f, "violations    {violations}, in the fleet's history alone"),
             (None, None) => write!(f, "violations    not checked"),
+        }
+    }
+}
+
+impl Display for Scheme {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let Self { banks, tills, accounts, till_payments, spent_again, spent_again_confirmed, .. } = self;
+        let agreement =
+            if self.tills_agree { "" } else { ", which are NOT those that payers have receipts for" };
+        writeln!(f, "till          {}; {} took over 1 s", self.till_latency, self.till_over_1s)?;
+        writeln!(f, "              {tills} tills verified {till_payments} payments{agreement}")?;
+        writeln!(
+            f,
+            "spendable     {}; spent again {spent_again_confirmed} times of {spent_again}",
+            self.credit_latency
+        )?;
+        writeln!(f, "funding       {banks} banks opened {accounts} accounts in {} ms", self.funding_ms)?;
+        match &self.books {
+            None => writeln!(f, "books         not checked"),
+            Some(books) if books.differences.is_empty() => {
+                writeln!(f, "books         balance to the cent, over {} statements", books.statements)
+            }
+            Some(books) => books.differences.iter().try_for_each(|it| writeln!(f, "BOOKS DIFFER  {it}")),
         }
     }
 }

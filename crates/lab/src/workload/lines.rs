@@ -50,17 +50,15 @@ impl Lines {
 
     /// Funds a row, unless it is an overdraft.
     pub fn fund(&mut self, row: &Row) -> Result<(), String> {
-        if row.kind != Kind::Overdraft {
-            let line = self.by_payer.entry(row.payer).or_insert(self.unseen);
-            let overflow = || format!("the rows of payer {} add up to more than 64 bits hold", row.payer);
-            line.limit = line.limit.checked_add(row.amount).ok_or_else(overflow)?;
-        }
+        let line = self.by_payer.entry(row.payer).or_insert(self.unseen);
+        let overflow = || format!("the rows of payer {} add up to more than 64 bits hold", row.payer);
+        line.limit = line.limit.checked_add(row.funds()).ok_or_else(overflow)?;
         Ok(())
     }
 
     /// Gives a range to each row of the shard.
     pub fn place(mut self, rows: impl Iterator<Item = Row>, shard: Shard) -> impl Iterator<Item = Order> {
-        rows.zip(0..).filter(move |(row, _)| shard.holds(row)).map(move |(row, number)| {
+        rows.zip(0..).filter(move |(row, _)| shard.holds(row.payer)).map(move |(row, number)| {
             let line = self.by_payer.entry(row.payer).or_insert(self.unseen);
             let offset = match row.kind {
                 // As little beyond the limit as the amount allows, which is the hardest case to refuse.

@@ -21,7 +21,7 @@ use crate::usage::Usage;
 use lines::Lines;
 pub use lines::Order;
 pub use shape::{BuiltIn, During, Shape};
-pub use signer::{Signed, Signer};
+pub use signer::{ONWARD, Signed, Signer};
 
 /// What a row of load does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,9 +108,18 @@ impl Kind {
         Reference::new(&bytes).expect("eight bytes fit")
     }
 
+    /// The same as the label of a payment request, with which the request's reference begins.
+    fn label(self, row: u64) -> String {
+        format!("L{}-{row}", self as u8)
+    }
+
     /// The kind of the fleet's payment that has this reference.
     pub fn of(reference: &Reference) -> Option<Self> {
-        let &[b'L', kind, _, _, _, _, _, _] = reference.as_bytes() else { return None };
+        let kind = match *reference.as_bytes() {
+            [b'L', kind, _, _, _, _, _, _] => kind,
+            [b'L', digit @ b'0'..=b'9', b'-', ..] => digit - b'0',
+            _ => return None,
+        };
         Self::ALL.get(usize::from(kind)).copied()
     }
 }
@@ -124,8 +133,9 @@ impl Shard {
         (self.index as usize % gateways..gateways).step_by(self.count as usize).collect()
     }
 
-    fn holds(self, row: &Row) -> bool {
-        scatter(row.payer) % self.count == self.index
+    /// Whether this shard sends the payments of an account, and keeps its till.
+    pub fn holds(self, account: u64) -> bool {
+        scatter(account) % self.count == self.index
     }
 }
 
@@ -150,27 +160,49 @@ impl Workload {
 
     /// Prepares one shard of `source`. A trace is read through first, so a bad row stops the run before it starts.
     pub fn open(source: &Source, shard: Shard) -> Result<Self, Usage> {
+        let (mut lines, mut expected_orders, mut duration) = (Lines::exact(), 0, Duration::ZERO);
         match source {
-            Source::BuiltIn(load) => Ok(Self {
-                orders: Box::new(Lines::ample().place(load.rows(), shard)),
-                expected_orders: load.count() / shard.count,
-                duration: Duration::from_secs_f64(load.seconds),
-            }),
-            Source::Trace(path) => {
-                let (mut lines, mut expected_orders, mut last_us) = (Lines::exact(), 0, 0);
-                for row in trace::rows(path)? {
+            Source::BuiltIn(load) if !load.is_funded_exactly => {
+                (lines, expected_orders) = (Lines::ample(), load.count() / shard.count);
+            }
+            _ => {
+                for row in source.rows()? {
                     let row = row?;
-                    last_us = row.at_us;
-                    if shard.holds(&row) {
-                        lines.fund(&row).map_err(|reason| Usage::in_file(path, reason))?;
+                    duration = Duration::from_micros(row.at_us);
+                    if shard.holds(row.payer) {
+                        lines.fund(&row).map_err(Usage)?;
                         expected_orders += 1;
                     }
                 }
-                let rows = trace::rows(path)?.map(|row| row.expect("the trace changed during the run"));
-                let orders = Box::new(lines.place(rows, shard));
-                Ok(Self { orders, expected_orders, duration: Duration::from_micros(last_us) })
             }
         }
+        if let Source::BuiltIn(load) = source {
+            duration = Duration::from_secs_f64(load.seconds);
+        }
+        let rows = source.rows()?.map(|row| row.expect("the trace changed during the run"));
+        Ok(Self { orders: Box::new(lines.place(rows, shard)), expected_orders, duration })
+    }
+}
+
+impl Source {
+    /// The rows of all shards, by due time.
+    pub fn rows(&self) -> Result<Box<dyn Iterator<Item = Result<Row, Usage>> + Send>, Usage> {
+        Ok(match self {
+            Self::BuiltIn(load) => Box::new(load.rows().map(Ok)),
+            Self::Trace(path) => Box::new(trace::rows(path)?),
+        })
+    }
+}
+
+impl Row {
+    /// What its payer must be given for it.
+    pub fn funds(&self) -> u64 {
+        if self.kind == Kind::Overdraft { 0 } else { self.amount }
+    }
+
+    /// Who is paid by the second payment of a double spend.
+    pub fn rivals_payee(&self) -> u64 {
+        !self.payee
     }
 }
 

@@ -78,6 +78,8 @@ pub struct BuiltIn {
     pub scale: During,
     /// A time in which a percentage of the plain payments are resent or hedged instead.
     pub copies: During,
+    /// Whether each payer has just what its rows add up to, as in a trace, and not plenty.
+    pub is_funded_exactly: bool,
     /// Decides everything else.
     pub seed: u64,
 }

@@ -7,14 +7,18 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, MAX_LIFETIME, Network, Offset, Payment, PaymentId, Range, Run,
-    Salt, SecretKey, Terms, Timestamp, sample,
+    Account, Allowance, Amount, BankIndex, MAX_LIFETIME, Network, Offset, Payment, PaymentId, PaymentRequest,
+    Range, Run, Salt, SecretKey, Terms, Timestamp, sample,
 };
 
 use super::{Kind, Order, scatter};
 
 /// Enough for every merchant. Deriving a key costs as much as signing.
 const REMEMBERED_PAYEES: usize = 1 << 17;
+/// In the whole scheme, all payments but one in so many answer a request.
+const UNREQUESTED_ONE_IN: u64 = 10;
+/// The reference with which a merchant spends its takings.
+pub const ONWARD: &[u8] = b"takings";
 
 /// A payment that is ready to send.
 #[derive(Clone, Copy, Debug)]
@@ -42,20 +46,30 @@ impl Signed {
     }
 }
 
-/// Signs as every wallet, and as their banks.
+/// Signs as every wallet, and unless the whole scheme runs, as their banks.
 #[derive(Clone)]
 pub struct Signer {
     network: Arc<Network>,
     banks: Arc<[(BankIndex, SecretKey)]>,
     salt: u64,
     lifetime: Duration,
-    payees: HashMap<u64, Account>,
+    /// Each with the secret of its requests.
+    payees: HashMap<u64, (Account, [u8; 32])>,
+    /// In the whole scheme, what real banks have given each payer.
+    allowances: Option<Arc<HashMap<u64, Allowance>>>,
 }
 
 impl Signer {
     /// Opens accounts at `banks`, of which there must be one at least. Another `salt` gives other accounts.
     pub fn new(network: Arc<Network>, banks: Vec<(BankIndex, SecretKey)>, salt: u64) -> Self {
-        Self { network, banks: banks.into(), salt, lifetime: MAX_LIFETIME, payees: HashMap::default() }
+        Self {
+            network,
+            banks: banks.into(),
+            salt,
+            lifetime: MAX_LIFETIME,
+            payees: HashMap::default(),
+            allowances: None,
+        }
     }
 
     /// Gives each payment a deadline this long after it is due.
@@ -63,10 +77,39 @@ impl Signer {
         Self { lifetime, ..self }
     }
 
+    /// Opens accounts at only the first `count` of its banks.
+    pub fn keep_banks(&mut self, count: usize) {
+        self.banks = self.banks[..count].into();
+    }
+
+    /// From now on pays under these allowances, and mostly in answer to requests.
+    pub fn join_scheme(&mut self, allowances: HashMap<u64, Allowance>) {
+        self.allowances = Some(Arc::new(allowances));
+    }
+
+    /// A merchant's payment of its takings. It is in the run of the merchant's other payments, and so no rival of theirs.
+    pub fn sign_onward(
+        &self,
+        merchant: u64,
+        payee: Account,
+        range: Range,
+        allowance: Allowance,
+        now: Timestamp,
+    ) -> Payment {
+        let (payer, key) = self.wallet(merchant);
+        let terms = Terms {
+            known: Offset(0),
+            run: Some(Run(self.unique(!merchant))),
+            reference: Reference::new(ONWARD).expect("a word fits"),
+            ..Terms::new(&self.network, payer, payee, range, now, allowance)
+        };
+        terms.sign(&self.network, &key)
+    }
+
     /// Appends the one or two payments of `order`, for a load that begins at `start`.
     pub fn sign(&mut self, order: &Order, start: Timestamp, signed: &mut Vec<Signed>) {
         let Order { row, number, .. } = *order;
-        let payee = self.payee(row.payee);
+        let (payee, request_secret) = self.payee(row.payee);
         let (payer, key) = self.wallet(row.payer);
         let bank = &self.bank(row.payer).1;
         // Forgers take turns at the two signatures. Both are well formed, so only the mathematics refuses them.
@@ -75,17 +118,37 @@ impl Signer {
             (Kind::Forged, _) => (&key, &key),
             _ => (&key, bank),
         };
-        let allowance = Allowance::issue(&self.network, bank_key, &payer, Offset(order.limit));
+        let from_bank = self.allowances.as_ref().and_then(|allowances| allowances.get(&row.payer));
+        let allowance = match from_bank {
+            Some(allowance) if bank_key.public() == bank.public() => *allowance,
+            _ => Allowance::issue(&self.network, bank_key, &payer, Offset(order.limit)),
+        };
+        let is_requested = from_bank.is_some() && number % UNREQUESTED_ONE_IN > 0;
         for &rival in if row.kind == Kind::DoubleSpend { &[false, true][..] } else { &[false] } {
-            let payee = if rival { self.wallet(!row.payee).0 } else { payee };
+            let payee = if rival { self.wallet(row.rivals_payee()).0 } else { payee };
             let (offset, issued_at) = (Offset(order.offset), start + Duration::from_micros(row.at_us));
+            let deadline = issued_at + self.lifetime;
+            let reference = if is_requested && !rival {
+                let (label, lifetime_s) = (row.kind.label(number), self.lifetime.as_secs() as u32 + 1);
+                let request = PaymentRequest::new(
+                    &request_secret,
+                    payee,
+                    Amount(row.amount),
+                    &label,
+                    deadline,
+                    lifetime_s,
+                );
+                request.expect("it has a label, an amount and a lifetime").reference
+            } else {
+                row.kind.reference(number, rival)
+            };
             let terms = Terms {
                 amount: Amount(row.amount),
                 known: Offset(0),
                 run: Some(Run(self.unique(!row.payer))),
                 salt: Salt(self.unique(number)),
-                deadline: issued_at + self.lifetime,
-                reference: row.kind.reference(number, rival),
+                deadline,
+                reference,
                 ..Terms::new(
                     &self.network,
                     payer,
@@ -113,19 +176,19 @@ impl Signer {
         (u128::from(scatter(number)) << 64 | u128::from(scatter(number ^ self.salt))).to_le_bytes()
     }
 
-    fn payee(&mut self, number: u64) -> Account {
-        if let Some(account) = self.payees.get(&number) {
-            return *account;
+    fn payee(&mut self, number: u64) -> (Account, [u8; 32]) {
+        if let Some(payee) = self.payees.get(&number) {
+            return *payee;
         }
         if self.payees.len() == REMEMBERED_PAYEES {
             self.payees.clear();
         }
-        let account = self.wallet(number).0;
-        self.payees.insert(number, account);
-        account
+        let (account, key) = self.wallet(number);
+        *self.payees.entry(number).or_insert((account, PaymentRequest::secret(&key)))
     }
 
-    fn wallet(&self, number: u64) -> (Account, SecretKey) {
+    /// The account and the key that a number stands for.
+    pub fn wallet(&self, number: u64) -> (Account, SecretKey) {
         let key = sample::key(self.salt, "fleet", number);
         (Account { bank: self.bank(number).0, key: key.public() }, key)
     }

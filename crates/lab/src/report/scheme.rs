@@ -1,0 +1,149 @@
+//! The whole scheme's part of a report: what merchants measured, and whether the books balance.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Latencies, Paid, Quantiles};
+use crate::scheme::{Books, Payments};
+
+/// What one shard's merchants measured.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sold {
+    /// How many banks ran their service.
+    pub banks: usize,
+    /// How many tills it had open.
+    pub tills: usize,
+    /// How many accounts the banks opened for it.
+    pub accounts: usize,
+    /// How long that took, with their deposits and allowances.
+    pub funding_ms: u64,
+    /// Those deposits.
+    pub deposits: Books,
+    /// The honest payments that its tills were due, from all shards.
+    pub due: u64,
+    pub heard: Heard,
+    pub spent: Spent,
+}
+
+/// The honest payments that tills verified.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Heard {
+    pub payments: Payments,
+    /// How many of them answered a request.
+    pub requests_paid: u64,
+    /// From due time to the till's verified receipt, by the Unix second in which they were due.
+    pub waits: BTreeMap<u64, Latencies>,
+}
+
+/// The times that merchants spent their takings.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Spent {
+    pub begun: u64,
+    /// From when the last of the takings was due to an allowance that covers them.
+    pub credits: Latencies,
+    pub confirmed: u64,
+    /// Those confirmed payments.
+    pub books: Books,
+}
+
+/// What the bookkeeper found at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Balanced {
+    /// How many statements were drawn up.
+    pub statements: u64,
+    /// Where banks or statements differ from the payers' receipts.
+    pub differences: Vec<String>,
+}
+
+/// What a report adds for the whole scheme.
+#[derive(Clone, Debug, Serialize)]
+pub struct Scheme {
+    pub banks: usize,
+    pub tills: usize,
+    /// From due time to the till's verified receipt, for payments to merchants that have tills.
+    pub till_p99_ms: Option<f64>,
+    pub till_latency: Quantiles,
+    /// The payments that tills verified, those that answered a request, and those that took over a second or for ever.
+    pub till_payments: u64,
+    pub requests_paid: u64,
+    pub till_over_1s: u64,
+    /// The tills' p99 among what they heard of, for each second of the load in which they were due something.
+    pub till_p99_ms_by_second: Vec<Option<f64>>,
+    /// Whether the tills have exactly the payments for which their payers have receipts.
+    pub tills_agree: bool,
+    /// From due time to spendable.
+    pub credit_p99_ms: Option<f64>,
+    pub credit_latency: Quantiles,
+    /// How often merchants set out to spend their takings, and how often they got a receipt.
+    pub spent_again: u64,
+    pub spent_again_confirmed: u64,
+    /// The accounts that banks opened before the load, and how long that took the slowest shard.
+    pub accounts: usize,
+    pub funding_ms: u64,
+    /// Whether every account's balance and every bank's settled position is right to the cent, if that was checked.
+    pub books_balance: Option<bool>,
+    pub books: Option<Balanced>,
+}
+
+impl Sold {
+    /// All that this shard did to the books, given what its fleet paid.
+    pub fn books(&self, paid: &Paid) -> Books {
+        let mut books = self.deposits.clone();
+        books.absorb(&self.spent.books);
+        books.absorb(&paid.books);
+        books
+    }
+}
+
+impl Heard {
+    /// Adds what other tills heard.
+    pub fn absorb(&mut self, other: &Self) {
+        self.payments = self.payments.union(other.payments);
+        self.requests_paid += other.requests_paid;
+        other.waits.iter().for_each(|(second, waits)| self.waits.entry(*second).or_default().absorb(waits));
+    }
+}
+
+impl Scheme {
+    /// There is none unless some shard had merchants.
+    pub(super) fn of(shards: &[&Sold], fleets: &[&Paid], books: Option<Balanced>) -> Option<Self> {
+        let banks = shards.first()?.banks;
+        let sum = |count: fn(&Sold) -> u64| shards.iter().map(|sold| count(sold)).sum();
+        let (due, spent_again) = (sum(|sold| sold.due), sum(|sold| sold.spent.begun));
+        let mut heard = Heard::default();
+        shards.iter().for_each(|sold| heard.absorb(&sold.heard));
+        let waits = Latencies::sum(heard.waits.values());
+        let till_latency = Quantiles::of(&waits, due);
+        let credit_latency = Quantiles::of_all(shards.iter().map(|sold| &sold.spent.credits), spent_again);
+        let paid = fleets.iter().fold(Payments::default(), |all, fleet| all.union(fleet.to_tills));
+        let is_whole = fleets.iter().all(|fleet| fleet.shard.count == fleets.len() as u64);
+        Some(Self {
+            banks,
+            tills: shards.iter().map(|sold| sold.tills).sum(),
+            till_p99_ms: till_latency.p99_ms,
+            till_latency,
+            till_payments: heard.payments.count,
+            requests_paid: heard.requests_paid,
+            till_over_1s: waits.count_above(Duration::from_secs(1)) + due.saturating_sub(waits.count()),
+            till_p99_ms_by_second: heard.waits.values().map(|waits| waits.quantile_ms(0.99, 0)).collect(),
+            // One shard alone has not the receipts of the other shards' payers.
+            tills_agree: if is_whole { heard.payments == paid } else { heard.payments.count == due },
+            credit_p99_ms: credit_latency.p99_ms,
+            credit_latency,
+            spent_again,
+            spent_again_confirmed: sum(|sold| sold.spent.confirmed),
+            accounts: shards.iter().map(|sold| sold.accounts).sum(),
+            funding_ms: shards.iter().map(|sold| sold.funding_ms).max()?,
+            books_balance: books.as_ref().map(|books| books.differences.is_empty()),
+            books,
+        })
+    }
+
+    pub(super) fn is_success(&self) -> bool {
+        self.tills_agree
+            && self.spent_again_confirmed == self.spent_again
+            && self.books_balance != Some(false)
+    }
+}
