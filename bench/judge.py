@@ -47,6 +47,7 @@ def judge(run, programs):
     is_whole = not any(key.startswith("missing") for notes in machines.values() for key in notes)
     is_whole &= report["check"]["readers"] == len(report["readers"]) == scenario["readers"]
     is_whole &= len(report["shard_p99_ms"]) == scenario["shards"]
+    is_whole &= not scenario["banks"] or report.get("books") is not None
     passed = holds and is_whole
     report.update(scenario=scenario, machines=machines, whole=is_whole, passed=passed)
     (run / "report.json").write_text(json.dumps(report, separators=(",", ":")) + "\n")
@@ -148,6 +149,10 @@ def brief(name, report):
     parts = {
         "p50/p99/max": ms(report["p50_ms"], report["p99_ms"], report["max_ms"]),
         "payee p99": ms(*(reader["payee"]["p99_ms"] for reader in readers)),
+        "till p99": scenario["banks"] and ms(report.get("till_p99_ms")),
+        "credit p99": scenario["banks"] and ms(report.get("credit_p99_ms")),
+        "TILLS DISAGREE": scenario["banks"] and not report.get("tills_agree"),
+        "BOOKS DIFFER": report.get("books") and report["books"]["differences"][:3],
         "late p99": ms(report["fleet_lateness"]["p99_ms"]),
         "confirms": report["throughput"] and share(report["throughput"], scenario["capacity"]),
         "over 1 s": slow_until_s and f"{report['over_1s']} until {'the end' if never else f'{slow_until_s} s {calm}'}",

@@ -2,11 +2,12 @@
 
     {"validators": 150, "groups": ["near0..21", "mid0..21", "far0..21"], "weights": {"mid4": 0.5},
      "gateways": "gw0..15", "loads": "gw0..15", "archives": "ar0", "readers": "rd0..1", "attackers": "ar1",
-     "recorders": "rc0..2"}
+     "recorders": "rc0..2", "banks": "bk0..7", "deliveries": "dl0..3", "books": "st0"}
 
 Groups get equal numbers of validators, the lowest indexes first. Within a group they are shared out by each machine's
 measured speed, or by its entry in `weights`, where 1 is a usual machine. One with none still holds witnesses.
 `loads` are the gateways' machines unless given. The first reader's machine gathers the results.
+The whole scheme needs machines for `banks`, for `deliveries`, and one that settles and checks the `books`.
 In a scenario with `record=1`, the first of the `recorders` runs the black box's customers, and each other a full reader.
 """
 
@@ -58,7 +59,10 @@ class Layout:
         self.loads = hosts(file.get("loads", file["gateways"]))
         self.archives, self.attackers = hosts(file.get("archives", "")), hosts(file.get("attackers", ""))
         self.recorders = hosts(file.get("recorders", ""))
+        self.banks, self.deliveries = hosts(file.get("banks", "")), hosts(file.get("deliveries", ""))
+        self.books = hosts(file.get("books", ""))
         roles = [*self.groups, self.gateways, self.loads, self.archives, self.readers, self.attackers, self.recorders]
+        roles += [self.banks, self.deliveries, self.books]
         self.everyone = sorted({host for role in roles for host in role})
 
     def relative_speeds(self, speeds):
@@ -85,4 +89,8 @@ class Layout:
         machines = hosts(scenario.gateway_hosts) or self.gateways
         options.append("gateway=" + ",".join(machines[index % len(machines)] for index in range(scenario.gateways)))
         options += ["archive=" + ",".join(self.archives)] if self.archives else []
+        options += ["delivery=" + ",".join(self.deliveries)] if self.deliveries else []
+        # In turn too, since the first banks are the largest.
+        banks = [self.banks[index % len(self.banks)] for index in range(scenario.banks)]
+        options += ["bank=" + ",".join(banks)] if banks else []
         return [f"--on={option}" for option in options]

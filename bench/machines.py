@@ -33,6 +33,8 @@ from scenarios import SAVING_S
 
 #: How long the nodes get to be ready. A run goes on without those that are not, and its report names them.
 READY_S = 15
+#: How much longer a shard may wait for its tills than for its receipts.
+TILLS_S = 30
 LOG_TAIL_BYTES = 30_000
 
 
@@ -141,7 +143,7 @@ class Run:
         scenario = self.scenario
         built_in = [f"--rate={scenario.rate}", f"--seconds={scenario.seconds}"]
         source = [f"--trace={scenario.trace}"] if scenario.trace else built_in
-        return [*source, f"--start-at={self.start}", *scenario.load]
+        return [*source, *scenario.load]
 
     def plan(self, speeds):
         scenario = self.scenario
@@ -153,6 +155,7 @@ class Run:
         options = [f"--dir={self.net}", f"--seed={self.seed}", f"--base-port={self.args.port + 1}", "--json"]
         options += [f"--validators={scenario.validators}", f"--gateways={scenario.gateways}"]
         options += [f"--archives={len(self.layout.archives)}", *(f"--set={setting}" for setting in scenario.set)]
+        options += [f"--banks={scenario.banks}", f"--deliveries={len(self.layout.deliveries)}"] * bool(scenario.banks)
         printed, _ = self.lab("plan", *options, *self.layout.plan_options(scenario, speeds)).communicate()
         if not printed:
             sys.exit((self.results / f"plan-{self.host}.log").read_text())
@@ -164,16 +167,37 @@ class Run:
             options += [f"--history={self.results}", self.saving("host"), "--kill-at-end"]
             self.lab("host", *options, *self.scenario.host)
 
+    def fund(self):
+        """Lets the shards have their accounts funded and their tills opened, and then starts settlement."""
+        if self.host in self.layout.loads:
+            self.start_load("--start-when-told")
+            if not self.next_line("load", time.time() + self.scenario.funding_s):
+                self.notes["load_not_ready"] = True
+        self.meet("funded", None, self.layout.everyone, self.scenario.funding_s + 10)
+        if self.host in self.layout.books:
+            self.lab("books", f"--dir={self.net}", self.saving("books"))
+
+    def start_load(self, start):
+        scenario, loads = self.scenario, self.layout.loads
+        options = [start, f"--shard={loads.index(self.host)}/{len(loads)}", f"--patience-s={scenario.patience_s}"]
+        options.append(f"--presign={math.ceil(scenario.rate / len(loads) * scenario.signed_s)}")
+        options.append(f"--save-rivals={self.own_rivals}")
+        if scenario.banks:
+            options += ["--whole-scheme", f"--tills={scenario.tills}", f"--save-books={self.folder}/books"]
+        self.lab("load", *self.recording(), *self.workload(), self.saving("load"), *options)
+
     def get_ready(self):
         """Starts this machine's nodes and reader, and agrees with the others on when the load begins."""
         self.start_nodes()
+        if self.scenario.banks:
+            self.fund()
         if self.host in self.layout.readers:
             options = ["--until-told", f"--rivals={self.rivals}", f"--faults={self.folder}/faults.json"]
             self.lab("watch", *self.recording(), f"--name={self.host}", self.saving("watch"), *options)
         if self.host in self.recorders:
             self.start_recorder()
         deadline = time.time() + READY_S
-        for command in {"host", "watch", "record"} & set(self.processes):
+        for command in {"host", "watch", "record", "books"} & set(self.processes):
             if not self.next_line(command, deadline):
                 self.notes[f"{command}_not_ready"] = True
         met = self.meet("ready", None, self.layout.everyone, READY_S + 10)
@@ -184,13 +208,13 @@ class Run:
     def pay(self):
         """Starts whatever of the load is this machine's, and saves what it needs to go on after losing power."""
         scenario, loads = self.scenario, self.layout.loads
-        if self.host in loads:
-            options = [f"--shard={loads.index(self.host)}/{len(loads)}", f"--patience-s={scenario.patience_s}"]
-            options.append(f"--presign={math.ceil(scenario.rate / len(loads) * scenario.signed_s)}")
-            options.append(f"--save-rivals={self.own_rivals}")
-            self.lab("load", *self.recording(), *self.workload(), self.saving("load"), *options)
+        if scenario.banks:
+            self.tell("load", self.start)
+        elif self.host in loads:
+            self.start_load(f"--start-at={self.start}")
         if scenario.flood and self.host == self.layout.attackers[0]:
-            self.lab("flood", f"--dir={self.net}", f"--kind={scenario.flood}", *self.workload(), self.saving("flood"))
+            options = [f"--dir={self.net}", f"--kind={scenario.flood}", f"--start-at={self.start}"]
+            self.lab("flood", *options, *self.workload(), self.saving("flood"))
         state = {"text": self.text, "seed": self.seed, "start": self.start, "placed": self.placed}
         (self.folder / "state.json").write_text(json.dumps(state))
         threading.Thread(target=self.meter, daemon=True).start()
@@ -228,7 +252,7 @@ class Run:
     def finish(self):
         """Waits for the shards, then for readers and archives to catch up with them, and ends the network."""
         scenario, receipts = self.scenario, 0
-        paid_by = self.start + scenario.seconds + scenario.patience_s + SAVING_S
+        paid_by = self.start + scenario.seconds + scenario.patience_s + SAVING_S + TILLS_S * bool(scenario.banks)
         for command in {"load", "flood"} & set(self.processes):
             if not self.wait(command, paid_by):
                 self.notes[f"missing_{command}"] = True
@@ -240,6 +264,10 @@ class Run:
             self.next_line("record", paid_by)
         payers = self.layout.loads + self.layout.attackers + self.recorders[:1]
         paid = self.meet("paid", receipts, payers, paid_by + 1 - time.time())
+        if scenario.banks:
+            saved = self.folder / "books"
+            books = self.meet("books", json.loads(saved.read_text()) if saved.exists() else {}, payers, SAVING_S)
+            self.tell("books", json.dumps(list(books["values"].values())))
         self.tell("record", math.ceil(paid["time"]))
         receipts, read_by = sum(paid["values"].values()), time.time() + scenario.catch_up_s
         self.notes["traffic"] = traffic()
@@ -257,7 +285,10 @@ class Run:
             self.notes["record_cut_short"] = True
             self.processes["record"].terminate()
             self.wait("record", read_by + SAVING_S)
-        self.meet("read", None, self.layout.readers + self.layout.archives + self.recorders, read_by + SAVING_S + 1 - time.time())
+        if "books" in self.processes and not self.wait("books", read_by):
+            self.notes["missing_books"] = True
+        followers = self.layout.readers + self.layout.archives + self.layout.books + self.recorders
+        self.meet("read", None, followers, read_by + SAVING_S + 1 - time.time())
         with ThreadPoolExecutor() as pool:
             list(pool.map(self.keep_last_words, self.placed.get(self.host, [])))
         self.stop()
@@ -310,6 +341,8 @@ def check(args, layout, texts):
     for scenario in (scenarios.parse(text, layout.validators, len(layout.gateways)) for text in texts):
         if scenario.step_ms and not args.may_step_clock:
             sys.exit(f"{scenario.name} sets the machines' clocks, and needs --may-step-clock")
+        if scenario.banks and not (layout.banks and layout.deliveries and layout.archives and len(layout.books) == 1):
+            sys.exit("the whole scheme needs a layout with banks, deliveries, archives and one machine for the books")
         if scenario.flood and not layout.attackers:
             sys.exit(f"{scenario.name} needs a layout with attackers")
         if scenario.record and (len(layout.recorders) < 2 or not layout.archives):

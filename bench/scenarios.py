@@ -2,7 +2,7 @@
 
 A scenario is asked for by its name, with any of `Scenario`'s fields after commas: `frozen,rate=90000`. A list takes
 one more item each time, as in `reference,set=validator.retention_s=60`. `trace,trace=FILE,faults=FILE` replays any
-trace with any faults; every machine needs the files.
+trace with any faults; every machine needs the files. `banks=150` makes any scenario one of the whole scheme.
 """
 
 import json
@@ -24,6 +24,10 @@ class Scenario:
     gateways: int
     rate: float = 120_000
     seconds: float = 30
+    #: With any banks, the whole scheme runs: they fund the accounts within `funding_s`, and so many merchants have tills.
+    banks: int = 0
+    tills: int = 60_000
+    funding_s: float = 400
     #: The history keeps about this many honest payments in full.
     kept: int = 30_000
     #: From when the network is ready to when the load starts. The shards connect and sign meanwhile.
@@ -73,6 +77,8 @@ class Scenario:
 AT_S, FOR_S, EARLY_S = 10, 10, 5
 #: How long a shard or a reader gets to save its figures.
 SAVING_S = 5
+#: How long the last statement and the reading of every balance may take.
+BOOKS_S = 120
 #: A shard reads a trace through before it signs, at about this many rows a second.
 TRACE_ROWS_A_SECOND = 1_500_000
 MISCHIEF = ["--mischief-percent=1"]
@@ -140,6 +146,7 @@ def catalogue(n, f, gateways):
     return {
         **{name: {"seconds": 15, **changes} for name, changes in shapes.items()},
         "reference": {"seconds": 120},
+        "whole-scheme": {"seconds": 20, "banks": n},
         "trace": {"patience_s": 60, "catch_up_s": 60},
         "outage": outage,
         "rebound": rebound,
@@ -203,6 +210,8 @@ def parse(text, validators, gateways):
     scenario.set = list({setting.split("=")[0]: setting for setting in scenario.set}.values())
     if name == "trace":
         fit_to_trace(scenario)
+    if scenario.banks:
+        scenario.catch_up_s = max(scenario.catch_up_s, BOOKS_S)
     if name == "overload":
         scenario.rate = 2 * scenario.capacity
     if not scenario.rate:
