@@ -151,7 +151,7 @@ fn a_bank_is_added_suspended_and_resumed_while_others_pay() {
     carol_pays(&waiting).expect(0);
     carol_pays(&format!("--to {bob} --amount 40")).expect(0);
     stop.store(true, Ordering::Relaxed);
-    rig.assert_audit(load.join().unwrap() + 6);
+    rig.assert_audit(load.join().unwrap() + 7);
 
     // Whoever has heard of no amendment gets the same statement as one who has them all.
     let statement = rig.run("settle --network network.toml --statements books --json").json();
