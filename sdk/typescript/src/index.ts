@@ -12,13 +12,14 @@ export { type Account, accountOf, parseAccount, parseAddress } from "./protocol/
 export type { Allowance } from "./protocol/allowance.js";
 export { type Amendment, type SignedAmendment, verifyAmendment } from "./protocol/amendment.js";
 export { choiceAt } from "./protocol/ballot.js";
+export { Body } from "./protocol/body.js";
 export { order, Quorum, type Sway, type Votes } from "./protocol/bounds.js";
 export { decode, encode, type Hex } from "./protocol/codec.js";
 export { diedOfDeadline } from "./protocol/death.js";
 export { type Currency, Network, type NetworkFile } from "./protocol/network.js";
 export { parseId } from "./protocol/pasted.js";
 export { type PayBack, payBackOf } from "./protocol/payback.js";
-export { Body, Payment, paymentId, signPayment, type Terms, verifyPayment } from "./protocol/payment.js";
+export { Payment, paymentId, signPayment, type Terms, verifyPayment } from "./protocol/payment.js";
 export { type Fate, type Paid, type Verdict, verifyFate, verifyProof } from "./protocol/proof.js";
 export { showReference } from "./protocol/reference.js";
 export {

@@ -4,6 +4,7 @@ import { inspect } from "node:util";
 import { hex } from "@scure/base";
 import {
   accountOf,
+  Body,
   decode,
   encode,
   Network,
@@ -270,4 +271,11 @@ test("a key that is logged shows no secret", () => {
   const key = SecretKey.generate();
   equal(JSON.stringify(key), JSON.stringify({ publicKey: key.publicKey }));
   ok(!/seed/i.test(inspect(key, { showHidden: true })));
+});
+
+test("bodies, plain and compact", () => {
+  for (const { name, bytes, expect } of cases("bodies.jsonl")) {
+    const payments = () => decode(Body, hex.decode(bytes)).map((it) => hex.encode(encode(Payment, it)));
+    deepEqual(outcome(payments), expect.payments ?? expect, name);
+  }
 });

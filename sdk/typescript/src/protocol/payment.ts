@@ -10,7 +10,7 @@ import {
   fixed,
   type Hex,
   hash,
-  list,
+  mapped,
   optional,
   signature,
   struct,
@@ -44,7 +44,12 @@ const AfterReference = struct({
   salt: fixed(16),
   allowance: Allowance,
 });
-const OldAllowance = struct({ limit: u64, signature });
+/** An allowance with only the fields that format 1 had. */
+export const PlainAllowance = mapped(
+  struct({ limit: u64, signature }),
+  (plain): Decoded<typeof Allowance> => ({ floor: 0n, signer: null, generation: 0n, term: 0, ...plain }),
+  (allowance) => allowance,
+);
 
 /** What a payer signs. Format 1 is found only in old proofs. It has its floor in `known`, and no deadline, run or salt. */
 export type Terms = Decoded<typeof BeforeReference> &
@@ -57,7 +62,7 @@ export const Terms: Codec<Terms> = {
     ensure(terms.reference.length <= most, "malformed", `a reference has at most ${most} bytes`);
     BeforeReference.write(terms, out);
     out.push(base + terms.reference.length, ...terms.reference);
-    if (terms.format === 1) OldAllowance.write(terms.allowance, out);
+    if (terms.format === 1) PlainAllowance.write(terms.allowance, out);
     else AfterReference.write(terms, out);
   },
   read(input) {
@@ -71,7 +76,7 @@ export const Terms: Codec<Terms> = {
       input.take(length < FORMAT_2_LENGTHS ? length : length - FORMAT_2_LENGTHS),
     );
     if (length >= FORMAT_2_LENGTHS) return { format: 2, ...before, reference, ...AfterReference.read(input) };
-    const allowance = { floor: 0n, signer: null, generation: 0n, term: 0, ...OldAllowance.read(input) };
+    const allowance = PlainAllowance.read(input);
     return {
       format: 1,
       ...before,
@@ -87,9 +92,6 @@ export const Terms: Codec<Terms> = {
 export const Payment = struct({ terms: Terms, signature });
 /** Terms and the payer's signature. It may be invalid. */
 export type Payment = Decoded<typeof Payment>;
-
-/** A bundle's payments. */
-export const Body = list(Payment);
 
 const BoundTerms = struct({ network: hash, terms: Terms });
 const DatedHash = struct({ issuedAt: u64, terms: hash });
