@@ -42,12 +42,12 @@ impl Sent {
 pub fn check(observers: &[Observer], sent: &Sent, others_paid: bool) -> Findings {
     let mut findings = Findings::default();
     let has_fleet = observers.iter().any(|observer| observer.role == Role::Fleet);
-    let is_marker = |id| observers.iter().any(|observer| observer.markers.contains(id));
+    let is_aside = |id| observers.iter().any(|observer| observer.asides.contains(id));
     for observer in observers.iter().filter(|seen| seen.role == Role::Fleet || has_fleet && !others_paid) {
         let unsent = observer
             .payments
             .par_iter()
-            .filter(|(id, knew)| knew.timing.is_some() && !sent.0.contains_key(id) && !is_marker(*id));
+            .filter(|(id, knew)| knew.timing.is_some() && !sent.0.contains_key(id) && !is_aside(*id));
         for (id, _) in unsent.collect::<Vec<_>>() {
             findings.add(Promise::P8, format_args!("{} confirmed {id}, which nobody sent", observer.name));
         }

@@ -64,8 +64,8 @@ pub struct Observer {
     horizon: Option<u64>,
     /// The payments that it has said were first stamped before its start.
     pub earlier: HashSet<Id>,
-    /// The banks' markers among its payments.
-    pub markers: HashSet<Id>,
+    /// The banks' asides among its payments.
+    pub asides: HashSet<Id>,
     /// The payments that a loss notice named, with the past-perfect time by then.
     pub lost: HashMap<Id, u64>,
     pub gaps: BTreeMap<u16, BTreeSet<(u64, u64)>>,
@@ -119,7 +119,7 @@ impl Observer {
             start: 0,
             horizon: None,
             earlier: HashSet::default(),
-            markers: HashSet::default(),
+            asides: HashSet::default(),
             lost: HashMap::default(),
             gaps: BTreeMap::new(),
             heads: BTreeMap::new(),
@@ -158,7 +158,7 @@ impl Observer {
             "confirmed" => self.handle_confirmed(id()?, Timing::of(line)?),
             "earlier" => self.handle_earlier(id()?, Timing::of(line)?),
             "lost" => drop(self.lost.entry(id()?).or_insert(self.past_perfect)),
-            "marker" => drop(self.markers.insert(id()?)),
+            "aside" => drop(self.asides.insert(id()?)),
             "dead" => self.knew(id()?).dead = true,
             "past_perfect" => self.handle_past_perfect(timestamp()?),
             "horizon" => self.horizon = self.horizon.max(Some(timestamp()?)),

@@ -44,7 +44,7 @@ const EXAMPLES: &str = r#"Examples:
 
 Kinds of fault: pause, kill, reboot, power_loss, old_disk (snapshot_at_s), empty_disk, cut, slow (delay_ms),
 slow_disk (delay_ms), skew, backdate and postdate (offset_ms), equivocate, deny, withhold, kill_entry_point (entry_points).
-Pause, kill, reboot, power_loss, old_disk and empty_disk also take "entry_points", "witnesses", "archives" and "banks"."#;
+Pause, kill, reboot, power_loss, old_disk and empty_disk also take "entry_points", "witnesses", "archives", "banks" and "deliveries"."#;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -108,7 +108,7 @@ fn plan(
     network: &mut NetworkOptions,
     faults: &Faults,
     workload: &Workload,
-    whole_scheme: bool,
+    load: &LoadOptions,
 ) -> Result<Plan, Usage> {
     const SEAL_INTERVAL: &str = "validator.tuning.seal_interval_ms";
     let seal_interval_ms = u64::from(network.validators) * 1000 / SEALS_A_SECOND_IN_ALL;

@@ -47,6 +47,8 @@ pub struct Fault {
     pub archives: Vec<usize>,
     #[serde(default)]
     pub banks: Vec<usize>,
+    #[serde(default)]
+    pub deliveries: Vec<usize>,
 }
 
 /// A fault file.
@@ -66,9 +68,9 @@ impl Fault {
 
     /// The nodes that it hits.
     pub fn targets(&self) -> impl Iterator<Item = NodeId> {
-        let Self { validators, entry_points, witnesses, archives, banks, .. } = self;
+        let Self { validators, entry_points, witnesses, archives, banks, deliveries, .. } = self;
         let validators = if self.kind == Kind::KillEntryPoint { &[][..] } else { validators };
-        let lists = [&witnesses[..], validators, entry_points, archives, banks];
+        let lists = [&witnesses[..], validators, entry_points, archives, banks, deliveries];
         Role::ALL
             .into_iter()
             .zip(lists)

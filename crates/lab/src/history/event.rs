@@ -36,8 +36,8 @@ pub enum Event {
     },
     /// The fleet holds a proof of death, whose votes have this median time.
     Death { id: PaymentId, round: u32, timestamp: Timestamp, at_us: Timestamp },
-    /// A bank's marker, which a bank signs as it starts. No fleet sent it, and it moves no money.
-    Marker { id: PaymentId },
+    /// A payment that no fleet sent: a bank signed it, or a merchant spent its takings with it.
+    Aside { id: PaymentId },
     /// How far a reader had followed a validator when it stopped.
     Head { validator: ValidatorIndex, timestamp: Timestamp },
     /// Whose yeses of round 0 a reader held for one payment of a double spend, a few seconds after the first of them.

@@ -24,7 +24,7 @@ use crate::clock::{self, second_of};
 use crate::history::{self, Sampler, Stage, Writer};
 use crate::nodes::Metered;
 use crate::report::Watched;
-use crate::workload::Kind;
+use crate::workload::{Kind, ONWARD};
 
 const SAMPLE_LAG_EVERY: Duration = Duration::from_millis(10);
 /// A reader that has come no nearer to the fleet for this long is not going to.
@@ -228,6 +228,13 @@ impl Payee {
     }
 
     fn handle(&mut self, now: Timestamp, event: Event) {
+        let is_aside = |seen: &Seen| {
+            is_signed_by_a_bank(&self.network, seen) || seen.payment().terms.reference.as_bytes() == ONWARD
+        };
+        // The funding of the whole scheme's accounts would be most of the history.
+        if event.seen().is_some_and(|seen| seen.payment().terms.issued_at < self.since && is_aside(seen)) {
+            return;
+        }
         match &event {
             Event::Pending { seen, .. }
                 if Kind::of(&seen.payment().terms.reference) == Some(Kind::DoubleSpend) =>
@@ -235,10 +242,8 @@ impl Payee {
                 self.sighted.insert(seen.id());
                 self.unpolled.push_back((now + POLL_AFTER, seen.id()));
             }
-            Event::Confirmed(seen, _) | Event::Earlier(seen, _)
-                if is_signed_by_a_bank(&self.network, seen) =>
-            {
-                self.history.record(history::Event::Marker { id: seen.id() });
+            Event::Confirmed(seen, _) | Event::Earlier(seen, _) if is_aside(seen) => {
+                self.history.record(history::Event::Aside { id: seen.id() });
             }
             Event::Confirmed(seen, _) => self.count(now, seen),
             Event::PastPerfect(timestamp) => self.past_perfect = *timestamp,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tallyline_protocol::{
     Account, Allowance, Amount, BankIndex, MAX_LIFETIME, Network, Offset, Payment, PaymentId, PaymentRequest,
-    Range, Run, Salt, SecretKey, Terms, Timestamp, sample,
+    Range, Reference, Run, Salt, SecretKey, Terms, Timestamp, sample,
 };
 
 use super::{Kind, Order, scatter};

@@ -20,6 +20,7 @@ fn built_in(shape: Shape) -> BuiltIn {
         mischief_share: 0.0,
         scale: During::default(),
         copies: During::default(),
+        is_funded_exactly: false,
         seed: 7,
     }
 }
