@@ -79,6 +79,8 @@ class Run:
         # Not among the results, since at 150 validators these receipts take tens of megabytes.
         self.own_rivals, self.rivals = self.folder / "own-rivals", self.folder / "rivals"
         self.processes, self.notes, self.placed, self.start = {}, {}, {}, 0
+        #: How many payments this machine's archive had confirmed before the load.
+        self.funding = 0
 
     def lab(self, command, *options):
         """Starts one of the lab's commands."""
@@ -174,6 +176,8 @@ class Run:
             if not self.next_line("load", time.time() + self.scenario.funding_s):
                 self.notes["load_not_ready"] = True
         self.meet("funded", None, self.layout.everyone, self.scenario.funding_s + 10)
+        if self.host in self.layout.archives:
+            self.funding = self.archived()
         if self.host in self.layout.books:
             self.lab("books", f"--dir={self.net}", self.saving("books"))
 
@@ -302,12 +306,16 @@ class Run:
         port = (self.net / "config" / f"{node}.toml").read_text().split("[http]")[1].split('"')[1].split(":")[1]
         return f"http://{self.host}:{port}"
 
+    def archived(self):
+        """How many payments this machine's archive has confirmed."""
+        status = get(self.url(f"archive-{self.layout.archives.index(self.host)}") + "/v1/status")
+        return json.loads(status or "{}").get("confirmed", 0)
+
     def await_archive(self, receipts, until):
         index, began, confirmed = self.layout.archives.index(self.host), time.monotonic(), 0
         while confirmed < receipts and time.time() < until:
             time.sleep(0.1)
-            count = json.loads(get(self.url(f"archive-{index}") + "/v1/status") or "{}").get("confirmed", 0)
-            confirmed = max(confirmed, count)
+            confirmed = max(confirmed, self.archived() - self.funding)
         archived = {"index": index, "confirmed": confirmed, "after_load_ms": int((time.monotonic() - began) * 1000)}
         (self.results / f"archive-{self.host}.json").write_text(json.dumps({"archived": archived}))
 

@@ -149,6 +149,7 @@ async fn experiment(
     let patience = workload.duration.max(last_fault) + load.patience_s;
     let forge = |kind| load.workload(Shard::WHOLE).map(|same| (kind, Forgeries::new(same, signer.clone())));
     let flood = args.flood.map(forge).transpose()?;
+    let archived_before = archives::confirmed(site).await?;
     let presigned = load.presign(workload, signer, None)?;
     let attackers = args.attackers.unwrap_or(usize::MAX);
     let flood =
@@ -169,7 +170,8 @@ async fn experiment(
         }
         readers.finish(&Goal { liars, struck, ..goal }).await
     };
-    let (mut parts, archives) = tokio::try_join!(readers, archives::catch_up(site, &paid, may_lack_votes))?;
+    let (mut parts, archives) =
+        tokio::try_join!(readers, archives::catch_up(site, &paid, archived_before, may_lack_votes))?;
     parts.extend(archives.into_iter().map(Part::Archived));
     if let Some((merchants, bookkeeper)) = merchants.zip(bookkeeper) {
         let sold = merchants.finish().await;

@@ -25,6 +25,7 @@ fn fleet_options(standalone_share: f64) -> FleetOptions {
     FleetOptions {
         standalone_share,
         uneven_gateways: false,
+        with_tills: None,
         rival_after: Duration::ZERO,
         split_percents: Vec::new(),
         sample: NonZero::<u64>::MIN,

@@ -15,22 +15,45 @@ const POLL: Duration = Duration::from_millis(100);
 /// An archive that has confirmed nothing more for this long is not going to.
 const STUCK_AFTER: Duration = Duration::from_secs(15);
 
-/// Waits until each running archive has as many confirmed payments as the fleet has receipts. If some votes may be
-/// out of its reach, a double spend's may rest on them, and only the honest payments are asked for.
-pub async fn catch_up(site: &Site, paid: &Paid, may_lack_votes: bool) -> Result<Vec<Archived>> {
-    let rivals_due = if may_lack_votes { 0 } else { paid.tally.double_spends_confirmed };
-    let client = reqwest::Client::builder().no_proxy().timeout(STUCK_AFTER).build()?;
-    let archives = site.nodes.iter().filter(|node| node.id.role == Role::Archive && site.is_running(node.id));
-    Ok(join_all(archives.map(|archive| follow(&client, archive, paid, rivals_due))).await)
+/// The most payments that any archive has confirmed so far.
+pub async fn confirmed(site: &Site) -> Result<u64> {
+    let client = client()?;
+    Ok(join_all(running(site).map(|archive| count(&client, archive))).await.into_iter().max().unwrap_or(0))
 }
 
-async fn follow(client: &reqwest::Client, archive: &Node, paid: &Paid, rivals_due: u64) -> Archived {
+/// Waits until each running archive has as many confirmed payments as the fleet has receipts, beyond those `before` the load.
+/// If some votes may be out of its reach, a double spend's may rest on them, and only the honest payments are asked for.
+pub async fn catch_up(site: &Site, paid: &Paid, before: u64, may_lack_votes: bool) -> Result<Vec<Archived>> {
+    let rivals_due = if may_lack_votes { 0 } else { paid.tally.double_spends_confirmed };
+    let client = client()?;
+    Ok(join_all(running(site).map(|archive| follow(&client, archive, paid, (before, rivals_due)))).await)
+}
+
+fn client() -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder().no_proxy().timeout(STUCK_AFTER).build()
+}
+
+fn running(site: &Site) -> impl Iterator<Item = &Node> {
+    site.nodes.iter().filter(|node| node.id.role == Role::Archive && site.is_running(node.id))
+}
+
+async fn count(client: &reqwest::Client, archive: &Node) -> u64 {
     let status =
-        async || client.get(format!("{}/v1/status", archive.http)).send().await?.json::<Status>().await;
+        async { client.get(format!("{}/v1/status", archive.http)).send().await?.json::<Status>().await };
+    status.await.map_or(0, |status| status.confirmed)
+}
+
+async fn follow(
+    client: &reqwest::Client,
+    archive: &Node,
+    paid: &Paid,
+    (before, rivals_due): (u64, u64),
+) -> Archived {
     let (mut confirmed, mut give_up_at) = (0, clock::now() + STUCK_AFTER);
     loop {
-        if let Some(status) = status().await.ok().filter(|status| status.confirmed > confirmed) {
-            (confirmed, give_up_at) = (status.confirmed, clock::now() + STUCK_AFTER);
+        let now = count(client, archive).await.saturating_sub(before);
+        if now > confirmed {
+            (confirmed, give_up_at) = (now, clock::now() + STUCK_AFTER);
         }
         if confirmed >= paid.tally.honest_confirmed + rivals_due || clock::now() > give_up_at {
             let after_load_ms = clock::now().since(paid.end).as_millis() as u64;

@@ -40,6 +40,8 @@ const MAX_THREADS: usize = 8;
 const STRIPES: usize = 16;
 /// One till in so many checks every signature itself. The others share their checks of identical certificates.
 const ALONE_ONE_IN: usize = 100;
+const FILES_A_TILL: u64 = 2;
+const FILES_BESIDE_TILLS: u64 = 512;
 const CONNECTING_AT_ONCE: usize = 512;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
 /// Merchants that have heard of nothing more for this long are not going to.
@@ -73,13 +75,22 @@ impl Merchants {
                 Usage("the whole scheme needs a bank that runs its service: give --banks".into()).into()
             );
         }
+        let open_files =
+            rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
         signer.keep_banks(banks.indexes().len());
         let (customers, began) = (Customers::of(source, shard, tills)?, clock::now());
+        let own: Vec<_> =
+            customers.tills.iter().enumerate().filter(|(_, till)| shard.holds(till.0)).collect();
+        let most = open_files.saturating_sub(FILES_BESIDE_TILLS) / FILES_A_TILL;
+        if own.len() as u64 > most {
+            let advice = "raise `ulimit -n`, give fewer --tills, or use more shards";
+            return Err(
+                Usage(format!("{open_files} open files are enough for only {most} tills: {advice}")).into()
+            );
+        }
         eprintln!("{} banks open and fund {} accounts", banks.indexes().len(), customers.funds.len());
         let (allowances, deposits) = funding::fund(&banks, &customers, signer).await?;
         signer.join_scheme(allowances);
-        let own: Vec<_> =
-            customers.tills.iter().enumerate().filter(|(_, till)| shard.holds(till.0)).collect();
         let sold = Sold {
             banks: banks.indexes().len(),
             tills: own.len(),
