@@ -1,10 +1,11 @@
-"""A devnet that is run by the programs of another checkout, and used only as that version's documents say."""
+"""A devnet that is run by the program of any version, and used only as that version's documents say."""
 
 import json
 import os
 import signal
 import subprocess
 import time
+import tomllib
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
@@ -39,8 +40,8 @@ def ask(url: str, method: str = "GET", body: Json | None = None, token: str = ""
 
 
 class Devnet:
-    def __init__(self, checkout: Path, folder: Path, base_port: int | None) -> None:
-        self.program = checkout / "target/release/tallyline"
+    def __init__(self, program: Path, folder: Path, base_port: int | None) -> None:
+        self.program = program
         self.folder = folder
         self.options = ["--base-port", str(base_port)] if base_port else []
         self.nodes: list[Json] = []
@@ -55,10 +56,23 @@ class Devnet:
             self.nodes = json.loads(manifest.read_text())["nodes"]
             yield
         finally:
-            for process in self.started:
-                process.terminate()
-            for process in self.started:
-                process.wait()
+            self.stop()
+
+    def start_nodes(self, configs: list[Path]) -> None:
+        """Starts nodes as their operators would, and waits until they are ready. Each file is named after its role."""
+        for config in configs:
+            role = config.stem.split("-")[0]
+            argv = [str(self.program), role, "--config", str(config)]
+            http = "http://" + tomllib.loads(config.read_text())["http"]["listen"]
+            self.nodes.append({"role": role, "argv": argv, "http": http, "pid": self._start(argv)})
+        until("the nodes are ready", lambda: all(ask(f"{node['http']}/ready") for node in self.nodes))
+
+    def stop(self) -> None:
+        for process in self.started:
+            process.terminate()
+        for process in self.started:
+            process.wait()
+        self.nodes, self.started = [], []
 
     @contextmanager
     def without(self, nodes: list[Json]) -> Iterator[None]:

@@ -139,7 +139,7 @@ def main() -> None:
     arguments = parser.parse_args()
     checkout, out = arguments.checkout.resolve(), arguments.out.resolve()
     out.mkdir()
-    net = Devnet(checkout, out, arguments.base_port)
+    net = Devnet(checkout / "target/release/tallyline", out, arguments.base_port)
     with net.running():
         it = History(net, checkout)
         first = (it.open_accounts, it.pay_and_refund, it.settle, it.sell, it.use_the_sdk, it.amend, it.cancel)

@@ -29,6 +29,7 @@ const STEPS: &[Step] = &[
     ("python-wallet", python::example),
     ("explorer", node::explorer),
     ("api", api::test),
+    ("upgrade", python::upgrade),
     ("blackbox", python::blackbox),
     ("known-issues", python::known_issues),
 ];

@@ -19,6 +19,11 @@ pub fn explorer() -> Result<()> {
     run(&mut command("npm test --workspace explorer"))
 }
 
+pub fn build_sdk() -> Result<()> {
+    prepare()?;
+    run(&mut command("npm run build --workspace sdk/typescript"))
+}
+
 fn prepare() -> Result<()> {
     require_package("npm --version", "nodejs npm")?;
     ensure!(

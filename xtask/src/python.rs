@@ -57,6 +57,12 @@ pub fn blackbox() -> Result<()> {
     tool(&install(&[CRYPTOGRAPHY])?, "python", "-m unittest discover -s blackbox -t .")
 }
 
+/// Upgrades the data of format 1, and uses all of it.
+pub fn upgrade() -> Result<()> {
+    crate::node::build_sdk()?;
+    tool(&install(&[CRYPTOGRAPHY])?, "python", "-m unittest upgrade.test_upgrade")
+}
+
 fn tool(tools: &Path, name: &str, arguments: &str) -> Result<()> {
     let mut tool = Command::new(tools.join(name));
     run(tool.args(arguments.split(' ')).env("TALLYLINE_BIN", target().join("debug")).current_dir(root()))

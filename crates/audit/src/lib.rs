@@ -33,5 +33,6 @@ pub use export::{Export, Goal};
 pub use log::{Entry, Log};
 pub use progress::Progress;
 pub use remote::{Archive, Validators};
+pub use scratch::{Item, Sorted, Sorter};
 pub use source::{Records, Source, Wanted};
 pub use statement::{Position, Statement};

@@ -21,7 +21,7 @@ struct InTime(Entry);
 /// Writes one JSON object for each payment, one to a line, with the same names as the columns of [`csv`].
 pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
     for entry in in_order(log).map_err(io::Error::other)?.iter() {
-        let Entry { id, payer, payee, range, state, round, votes, timestamp, sway } =
+        let Entry { id, payer, payee, range, state, round, votes, timestamp, sway, .. } =
             entry.map_err(io::Error::other)?.0;
         let row = json!({
             "id": id, "state": state, "payer": payer.to_string(), "payee": payee.to_string(),
@@ -38,7 +38,7 @@ pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
 pub fn csv(log: &Log, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "id,state,payer,payee,offset,amount,votes,timestamp,min,max,round")?;
     for entry in in_order(log).map_err(io::Error::other)?.iter() {
-        let Entry { id, payer, payee, range, state, round, votes, timestamp, sway } =
+        let Entry { id, payer, payee, range, state, round, votes, timestamp, sway, .. } =
             entry.map_err(io::Error::other)?.0;
         let [timestamp, max] =
             [timestamp, sway.max].map(|time| time.map_or(String::new(), |t| t.to_string()));

@@ -27,8 +27,13 @@ pub struct Devnet {
 impl Devnet {
     /// Opens a folder that [`Devnet::create`] made.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self> {
+        tallyline_store::DataFolder::Devnet.check(dir.as_ref()).map_err(at(dir.as_ref()))?;
+        Self::open_in_any_format(dir)
+    }
+
+    /// The same, for upgrading it.
+    pub fn open_in_any_format(dir: impl AsRef<Path>) -> Result<Self> {
         let dir = std::path::absolute(&dir).map_err(at(dir.as_ref()))?;
-        tallyline_store::DataFolder::Devnet.check(&dir).map_err(at(&dir))?;
         let path = dir.join(PLAN_FILE);
         let plan: Plan = serde_json::from_slice(&fs::read(&path).map_err(at(&path))?).map_err(at(&path))?;
         let network = Arc::new(load_network(dir.join(NETWORK_FILE))?);

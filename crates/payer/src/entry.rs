@@ -30,6 +30,8 @@ pub enum Entry {
     Skipped(Offset),
     /// A payment of format 1. It counts for its bill, and claims nothing of the line. One that is pending may come again, ended.
     Inherited(Box<Payment>, PaymentState),
+    /// The bank has said something new of format 1.
+    Opened(Box<crate::Opening>),
 }
 
 /// An entry, and the proof to save with it. Every archive is owed the receipts and the releases among those.

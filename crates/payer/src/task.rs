@@ -88,6 +88,10 @@ pub enum Wait {
         "the wallet waits for an archive to list what its key has paid, on another device or since a backup"
     )]
     History,
+    #[error(
+        "the wallet waits for an archive to give the receipts of all that it paid before the network's upgrade; list one that has the whole history"
+    )]
+    OldReceipts,
     #[error("the wallet waits for a quorum of validators to vote on payment {0}")]
     Payment(PaymentId),
     #[error(

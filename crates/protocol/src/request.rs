@@ -20,6 +20,9 @@ const BASE32: &[u8; 32] = b"abcdefghijklmnopqrstuvwxyz234567";
 const NONCE: usize = 20;
 /// The longest label that a reference holds as it is.
 const STEM: usize = 40;
+/// The same two in format 1.
+const OLD_NONCE: usize = 13;
+const OLD_STEM: usize = 22;
 
 /// A till's offer to take one payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +97,17 @@ impl<'a> RequestReference<'a> {
     /// What stands for `label` in a reference.
     pub fn stem_of(label: &str) -> String {
         if label.len() <= STEM { label.to_owned() } else { letters(&Sha256::digest(label)) }
+    }
+
+    /// What stood for `label` in a request of format 1, whose reference was that, a dot and a shorter nonce.
+    pub fn old_stem_of(label: &str) -> String {
+        if label.len() <= OLD_STEM { label.to_owned() } else { letters(&Sha256::digest(label)[..OLD_STEM]) }
+    }
+
+    /// The stem of a reference that has that form.
+    pub fn parse_old(reference: &'a Reference) -> Option<&'a str> {
+        let (stem, nonce) = str::from_utf8(reference.as_bytes()).ok()?.rsplit_once('.')?;
+        (nonce.len() == OLD_NONCE && nonce.bytes().all(|byte| BASE32.contains(&byte))).then_some(stem)
     }
 
     /// The earliest date of a right payment.

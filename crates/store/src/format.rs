@@ -74,7 +74,7 @@ impl DataFolder {
     }
 
     /// Whether the folder has this program's number, which one that was emptied does not. It does not list the folder.
-    fn is_claimed(folder: &Path) -> bool {
+    pub fn is_claimed(folder: &Path) -> bool {
         mark(folder).exists()
     }
 
@@ -87,7 +87,7 @@ impl DataFolder {
             "use a newer Tallyline".to_owned()
         } else {
             format!(
-                "use the Tallyline that wrote it. (Data with no `{PREFIX}` file counts as format {UNNUMBERED}, so restore that file with a backup.)"
+                "upgrade it with `tallyline migrate`. (Data with no `{PREFIX}` file counts as format {UNNUMBERED}, so restore that file with a backup.)"
             )
         };
         let why = format!(
@@ -114,7 +114,8 @@ impl DataFolder {
         Ok(formats)
     }
 
-    pub(crate) fn is_data(self, name: &str) -> bool {
+    /// Whether a file or folder of this name counts as data.
+    pub fn is_data(self, name: &str) -> bool {
         let ends_in = |endings: &[&str]| endings.iter().any(|ending| name.ends_with(ending));
         match self {
             Self::Log => {

@@ -33,7 +33,8 @@ pub use tallyline_payer::{
     Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Wait,
 };
 pub use till::{
-    Disposition, Events, Holdup, Inbox, Order, RequestState, Requests, Returned, Taking, Terminal, Till,
+    Disposition, Events, Holdup, Inbox, OldEnd, Order, RequestState, Requests, Returned, Taking, Terminal,
+    Till,
 };
 pub use wallet::{Pending, Wallet, WalletOptions};
 pub use watch::{Cursors, Heard, Listed, Watch, Watcher};

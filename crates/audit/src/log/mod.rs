@@ -23,8 +23,8 @@ use std::time::Duration;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Digest, Domain, Evidence, Fate, Gap, Network, Order, PaymentId, Quorum, Range, Receipt, Round,
-    Sway, Timestamp, ValidatorIndex, ValidatorSet,
+    Account, Digest, Domain, Evidence, Fate, Gap, Kind, Network, Order, PaymentId, Quorum, Range, Receipt,
+    Round, Sway, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use self::heads::Heads;
@@ -67,6 +67,8 @@ pub struct Entry {
     pub payee: Account,
     /// The part of the payer's line that it claims.
     pub range: Range,
+    /// Whether it is a transfer, a cancel, or on the line of format 1.
+    pub kind: Kind,
     /// What became of it.
     pub state: Fate,
     /// The round that ended it, or else the highest that has a vote for or against it.
@@ -87,6 +89,7 @@ impl Entry {
             payer: terms.payer,
             payee: terms.payee,
             range: terms.range(),
+            kind: terms.kind(),
             state: Fate::Confirmed,
             round: confirmation.round(),
             votes: receipt.0.votes().map(|vote| vote.validator).collect::<ValidatorSet>().len() as u16,

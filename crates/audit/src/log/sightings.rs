@@ -69,8 +69,19 @@ impl Sighting {
     }
 
     pub fn entry(&self, VoteSummary { votes, timestamp, sway }: VoteSummary, standing: Standing) -> Entry {
-        let &Self { id, payer, payee, claim: Claim { range, .. }, .. } = self;
-        Entry { id, payer, payee, range, state: standing.fate, round: standing.round, votes, timestamp, sway }
+        let &Self { id, payer, payee, claim: Claim { range, kind, .. }, .. } = self;
+        Entry {
+            id,
+            payer,
+            payee,
+            range,
+            kind,
+            state: standing.fate,
+            round: standing.round,
+            votes,
+            timestamp,
+            sway,
+        }
     }
 }
 

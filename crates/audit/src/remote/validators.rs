@@ -23,6 +23,11 @@ impl<'a> Validators<'a> {
         Self { network, runtime, calls: network.validators().map(|_| Mutex::default()).collect() }
     }
 
+    /// The sequence number that a validator will release next.
+    pub fn end(&self, validator: ValidatorIndex) -> Result<Sequence, Fault> {
+        self.greet(validator).map(|(_, next)| next)
+    }
+
     /// Returns a link, and the sequence number that the validator will release next.
     fn greet(&self, validator: ValidatorIndex) -> Result<(Call, Sequence), Fault> {
         let info = self.network.validator(validator).ok_or(Fault::Missing)?;

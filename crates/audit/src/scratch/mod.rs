@@ -14,7 +14,8 @@ use std::os::unix::fs::FileExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::sorter::{Item, Merge, Sorted, Sorter};
+pub(crate) use self::sorter::Merge;
+pub use self::sorter::{Item, Sorted, Sorter};
 use crate::error::Error;
 
 /// A spool holds about this much in memory.

@@ -22,14 +22,16 @@ const SHARDS: usize = 256;
 const READ_BYTES: usize = 16 << 10;
 
 /// What can be sorted: by shard, and then by key.
-pub(crate) trait Item: Serialize + DeserializeOwned + Send {
+pub trait Item: Serialize + DeserializeOwned + Send {
     /// For each thread.
     const BUFFER_BYTES: usize = 8 << 20;
     /// This many runs of one size are merged.
     const FAN_IN: usize = 128;
 
+    /// What it is sorted by first.
     fn shard(&self) -> u8;
 
+    /// Its place in its shard.
     fn key(&self) -> impl Ord;
 
     /// The memory that it holds besides its own size.
@@ -39,14 +41,14 @@ pub(crate) trait Item: Serialize + DeserializeOwned + Send {
 }
 
 /// Takes items from any thread, in any order.
-pub(crate) struct Sorter<T> {
+pub struct Sorter<T> {
     buffers: Vec<Mutex<(Vec<T>, usize)>>,
     /// By how many times they have been merged.
     levels: Mutex<Vec<Vec<Run>>>,
 }
 
 /// Gives them back in order, any number of times.
-pub(crate) struct Sorted<T> {
+pub struct Sorted<T> {
     runs: Vec<Run>,
     item: PhantomData<fn() -> T>,
 }
@@ -72,12 +74,20 @@ struct Reader<'a> {
     taken: usize,
 }
 
+impl<T: Item> Default for Sorter<T> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl<T: Item> Sorter<T> {
+    /// With no items.
     pub fn new() -> Self {
         let buffers = (0..rayon::current_num_threads()).map(|_| Mutex::default()).collect();
         Self { buffers, levels: Mutex::default() }
     }
 
+    /// Adds an item.
     pub fn push(&self, item: T) -> Result<(), Error> {
         let thread = rayon::current_thread_index().unwrap_or(0);
         let mut buffer = self.buffers[thread % self.buffers.len()].lock();
@@ -91,6 +101,7 @@ impl<T: Item> Sorter<T> {
         self.add(Run::sorting(items)?)
     }
 
+    /// Ends the input.
     pub fn finish(self) -> Result<Sorted<T>, Error> {
         let buffers = self.buffers.into_iter().map(|buffer| buffer.into_inner().0);
         let buffers: Vec<_> = buffers.filter(|items| !items.is_empty()).collect();
@@ -120,7 +131,7 @@ impl<T: Item> Sorter<T> {
 
 impl<T: Item> Sorted<T> {
     /// How many items come before each shard, and at the end how many there are.
-    pub fn ranks(&self) -> [u64; SHARDS + 1] {
+    pub(crate) fn ranks(&self) -> [u64; SHARDS + 1] {
         let mut ranks = [0; SHARDS + 1];
         for &(shard, _, items) in self.runs.iter().flat_map(|run| &run.shards) {
             ranks[usize::from(shard) + 1] += items;
@@ -129,11 +140,11 @@ impl<T: Item> Sorted<T> {
         ranks
     }
 
-    pub fn count(&self) -> u64 {
+    pub(crate) fn count(&self) -> u64 {
         self.ranks()[SHARDS]
     }
 
-    pub fn shard(&self, shard: u8) -> Result<Merge<'_, T>, Error> {
+    pub(crate) fn shard(&self, shard: u8) -> Result<Merge<'_, T>, Error> {
         let mut cursors = Vec::new();
         for mut rest in self.runs.iter().filter_map(|run| run.reader(shard)) {
             cursors.extend(rest.next()?.map(|head| Box::new(Cursor { head, rest })));
@@ -142,12 +153,13 @@ impl<T: Item> Sorted<T> {
     }
 
     /// Everything, on one thread.
+    /// Every item, in order.
     pub fn iter(&self) -> impl Iterator<Item = Result<T, Error>> {
         self.iter_from(0)
     }
 
     /// This shard and all that follow it.
-    pub fn iter_from(&self, first: u8) -> impl Iterator<Item = Result<T, Error>> {
+    pub(crate) fn iter_from(&self, first: u8) -> impl Iterator<Item = Result<T, Error>> {
         (first..=u8::MAX).flat_map(|shard| {
             let (merge, error) = self.shard(shard).map_or_else(|e| (None, Some(e)), |it| (Some(it), None));
             merge.into_iter().flatten().chain(error.map(Err))
@@ -155,7 +167,7 @@ impl<T: Item> Sorted<T> {
     }
 
     /// Works on every shard that has items, on all cores. The results are in the shards' order.
-    pub fn map_shards<R: Send>(
+    pub(crate) fn map_shards<R: Send>(
         &self,
         work: impl Fn(Merge<T>) -> Result<R, Error> + Sync,
     ) -> Result<Vec<R>, Error> {

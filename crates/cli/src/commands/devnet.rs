@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tallyline_devnet::{Devnet, Error, Manifest, Plan, Processes, Role};
+use tallyline_devnet::{Devnet, Error, Manifest, Node, Plan, Processes, Role};
 use tallyline_service::Shutdown;
 use tallyline_store::{DataFolder, FolderLock};
 
@@ -101,9 +101,12 @@ fn resume(args: &Args) -> Result<Devnet> {
     Ok(devnet)
 }
 
-/// Starts every node, and goes on without those that fail: the network is built to. It lists them all.
-async fn start_survivors(devnet: &Devnet, processes: &mut Processes) -> Result<Manifest> {
-    devnet.nodes().iter().try_for_each(|node| processes.start(node))?;
+/// Starts these nodes, and goes on without those that fail: the network is built to. It lists them all.
+pub async fn start_survivors(
+    mut nodes: impl Iterator<Item = &Node>,
+    processes: &mut Processes,
+) -> Result<Manifest> {
+    nodes.try_for_each(|node| processes.start(node))?;
     let (manifest, mut patience) = (processes.manifest(), READY_WITHIN);
     loop {
         match processes.wait_ready(patience).await {
@@ -124,7 +127,7 @@ async fn start_survivors(devnet: &Devnet, processes: &mut Processes) -> Result<M
 async fn supervise(devnet: &Devnet, processes: &mut Processes, is_resumed: bool) -> Result<()> {
     eprintln!("Starting {} processes.", devnet.nodes().len());
     let manifest = if is_resumed {
-        start_survivors(devnet, processes).await?
+        start_survivors(devnet.nodes().iter(), processes).await?
     } else {
         start(devnet, processes).await.map(|()| processes.manifest())?
     };

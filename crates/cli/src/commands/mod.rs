@@ -6,6 +6,7 @@ mod demo;
 mod devnet;
 mod follow;
 mod member;
+mod migrate;
 mod network;
 mod node;
 mod pay;
@@ -55,6 +56,8 @@ pub enum Command {
     /// Add, suspend or resume a bank while the network runs
     #[command(after_help = amendment::EXAMPLES)]
     Amendment(amendment::Args),
+    /// Upgrade a devnet, a node, statements or a wallet from format 1
+    Migrate(migrate::Args),
     /// Run a validator, which stamps payments and seals its log
     Validator(node::ValidatorArgs),
     /// Run a witness, which guards one validator's log from another machine
@@ -86,6 +89,7 @@ impl Command {
             Self::Member(args) => member::run(args),
             Self::Network(args) => network::run(args),
             Self::Amendment(args) => block_on(1, amendment::run(args)),
+            Self::Migrate(args) => migrate::run(args),
             Self::Validator(args) => node::validator(args),
             Self::Witness(args) => node::witness(args),
             Self::Gateway(args) => node::gateway(args),

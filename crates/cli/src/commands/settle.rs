@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
     let folder =
         if args.check { StatementFolder::open } else { StatementFolder::open_for_writing }(&args.statements)?;
-    let work = if args.check { check } else { add };
+    let work = if args.check { check } else { add_as_told };
     let statement = with_progress(|progress| work(&args, &network, &folder, progress))?;
 
     let Statement { number, hash, previous, payments, positions, cut, .. } = &statement;
@@ -97,10 +97,26 @@ pub struct Summary<'a> {
     pub positions: &'a [tallyline_audit::Position],
 }
 
-fn add(args: &Args, network: &Network, folder: &StatementFolder, progress: &Progress) -> Result<Statement> {
+fn add_as_told(
+    args: &Args,
+    network: &Network,
+    folder: &StatementFolder,
+    progress: &Progress,
+) -> Result<Statement> {
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path)).collect::<Result<Vec<_>>>()?;
     let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
-    let (sources, log) = (args.sources.or(LogSource::Network), folder.log());
+    add(network, folder, &args.sources, (given, &receipts), progress)
+}
+
+/// Writes the next statement, up to the `given` cut or else the newest.
+pub fn add(
+    network: &Network,
+    folder: &StatementFolder,
+    sources: &LogSources,
+    (given, receipts): (Option<Cut>, &[Receipt]),
+    progress: &Progress,
+) -> Result<Statement> {
+    let (sources, log) = (sources.or(LogSource::Network), folder.log());
     let mut books = folder.books(network);
     let last = folder.cut(&books)?;
     if !Export::open_or_create(network, &log)?.cut().reaches(&last) {
@@ -124,7 +140,7 @@ fn add(args: &Args, network: &Network, folder: &StatementFolder, progress: &Prog
         folder.catch_up(books, &export, progress)?;
         let mut overdue = ArchiveLookups::new(network, &archives);
         let inquiry = &mut |ids: &[PaymentId]| runtime.block_on(overdue.ask(ids));
-        books.draw_up((cut, &receipts), &export, progress, Some(inquiry)).inspect(|_| overdue.warn())
+        books.draw_up((cut, receipts), &export, progress, Some(inquiry)).inspect(|_| overdue.warn())
     };
     let settlement = match draw_up(&mut books) {
         Err(error @ Error::Index(_)) => {

@@ -4,7 +4,7 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Allowance, Offset, PaymentId, Range, RangeSet};
 
-use super::Line;
+use super::{Line, OldLine};
 use crate::{OutgoingPayment, PaymentState, Topic};
 
 /// What replaces the entries so far, together with the `ended` of every earlier checkpoint.
@@ -41,7 +41,7 @@ pub struct Snapshot {
     called_off: Vec<PaymentId>,
     void: Vec<(Offset, PaymentId)>,
     payments: Vec<OutgoingPayment>,
-    inherited: u128,
+    old: OldLine,
 }
 
 impl Line {
@@ -68,7 +68,7 @@ impl Line {
             called_off: self.called_off.iter().copied().collect(),
             void: self.void.iter().copied().collect(),
             payments,
-            inherited: self.inherited,
+            old: self.old.clone(),
         };
         Checkpoint { snapshot, ended }
     }
@@ -87,7 +87,7 @@ impl Line {
             void: snapshot.void.into_iter().collect(),
             payments: Default::default(),
             topics: Default::default(),
-            inherited: snapshot.inherited,
+            old: snapshot.old,
         };
         snapshot.payments.into_iter().for_each(|outgoing| line.hold(outgoing, false));
         line

@@ -1,11 +1,14 @@
 //! What a payer knows of its account's line. Only entries change it, so a payer that replays its log knows what it knew.
 
 mod filing;
+mod old;
 
 use std::collections::BTreeSet;
 
 pub use filing::{Checkpoint, Filed, Snapshot};
 use foldhash::HashMap;
+use old::OldLine;
+pub use old::Opening;
 use tallyline_protocol::{
     Account, Allowance, Amount, Network, Offset, PayBack, Payment, PaymentId, Range, RangeSet, Terms,
 };
@@ -42,8 +45,7 @@ pub(crate) struct Line {
     payments: HashMap<PaymentId, Box<Held>>,
     /// Those of them that are not dead, oldest first.
     topics: HashMap<Topic, Vec<PaymentId>>,
-    /// The sum of the confirmed [inherited](Entry::Inherited) payments to others.
-    pub inherited: u128,
+    pub old: OldLine,
     pub entries: u64,
 }
 
@@ -126,9 +128,11 @@ impl Line {
         let open = self.open.iter().map(|&(_, id)| self.payment(id).terms.range());
         let used = RangeSet::from(open.chain(self.settled.ranges().iter().copied()).collect::<Vec<_>>());
         let unused = |end| Amount(used.missing(Range::below(end)).map(|range| range.amount().0).sum());
+        let held_back = self.old.held_back().filter_map(|id| Some(self.get(id)?.payment.terms.range()));
+        let held_back = RangeSet::from(held_back.collect::<Vec<_>>()).amount();
         Balance {
             spendable: unused(self.limit()),
-            in_flight: Amount(used.amount().0 - self.settled.amount().0),
+            in_flight: Amount((used.amount().0 - self.settled.amount().0).saturating_add(held_back.0)),
             unclaimed: unused(self.goal().min(self.limit())),
             ..Balance::default()
         }
@@ -138,7 +142,9 @@ impl Line {
     pub fn fits(&self, network: &Network, account: Account, entry: &Entry) -> bool {
         let open = |id| self.get(id).filter(|it| it.state.is_open() && !it.is_inherited());
         match entry {
-            Entry::Behind(_) | Entry::Allowed(_) | Entry::Released(_) | Entry::Top(_) => true,
+            Entry::Behind(_) | Entry::Allowed(_) | Entry::Released(_) | Entry::Top(_) | Entry::Opened(_) => {
+                true
+            }
             Entry::Signed(payment) | Entry::Adopted(payment) => {
                 let terms = &payment.terms;
                 let end = terms.offset.0.checked_add(terms.amount.0);
@@ -165,6 +171,7 @@ impl Line {
             Entry::Signed(payment) => self.add(payment.id(network), **payment, false),
             Entry::Adopted(payment) => self.add(payment.id(network), **payment, true),
             Entry::Inherited(payment, state) => self.inherit(payment.id(network), **payment, *state),
+            Entry::Opened(opening) => self.old.opening = Some((**opening).clone()),
             Entry::CalledOff(id) => _ = self.called_off.insert(*id),
             Entry::Confirmed(id) => {
                 let terms = self.end(*id, PaymentState::Confirmed, &mut ended);
@@ -212,9 +219,7 @@ impl Line {
             OutgoingPayment { id, payment, state, entry: self.entries, proof, is_adopted: true },
             false,
         );
-        if state == PaymentState::Confirmed && !payment.terms.is_self_payment() {
-            self.inherited += u128::from(payment.terms.amount.0);
-        }
+        self.old.handle_state(id, &payment.terms, state);
     }
 
     fn hold(&mut self, outgoing: OutgoingPayment, is_filed: bool) {

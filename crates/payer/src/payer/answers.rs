@@ -216,7 +216,10 @@ impl Payer {
             && !covers(&self.line.settled, payment.terms.range())
             && self.is_on_the_line(&payment.terms);
         if is_new {
-            self.handle_allowance(payment.terms.allowance);
+            // The first must come from the bank, with its word on format 1.
+            if self.line.allowance.is_some() {
+                self.handle_allowance(payment.terms.allowance);
+            }
             self.record(Entry::Adopted(Box::new(*payment)), None);
             self.signer.open_run = None;
         }

@@ -205,7 +205,7 @@ impl Payer {
                 self.jobs.in_line.remove(&ticket);
                 self.jobs.get_mut(ticket).wait = Some(wait);
                 match wait {
-                    Wait::History => self.list.want(),
+                    Wait::History | Wait::OldReceipts => self.list.want(),
                     Wait::Bank => self.bank.question.want(),
                     Wait::Release => self.await_release(now, ticket),
                     _ => {}
@@ -244,6 +244,9 @@ impl Payer {
             line: &self.line,
             date: self.clock.date(now),
         };
+        if let Some(wait) = self.await_old_payment(job)? {
+            return Ok(Step::Aside(wait));
+        }
         let has_looked = self.has_looked(job);
         let (payee, verdict) = match &job.task {
             Task::Look if !has_looked => return Ok(Step::Aside(Wait::History)),
@@ -267,7 +270,9 @@ impl Payer {
                 Ok(Verdict::Follow(id)) => return Ok(Step::Follow(id)),
                 Err(Declined::NotRefundable) => return Err(Declined::NotRefundable),
                 // An old copy would quote a wrong remainder, or give it the number of a refund that it has lost.
-                _ if self.line.is_behind => return self.get_in_line(now, job, None),
+                _ if self.line.is_behind || self.line.old.is_short() => {
+                    return self.get_in_line(now, job, None);
+                }
                 _ if pay_back.refund.number.is_none() && !has_looked => {
                     return Ok(Step::Aside(Wait::History));
                 }

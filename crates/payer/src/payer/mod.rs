@@ -4,6 +4,7 @@ mod answers;
 mod bank;
 mod filing;
 mod jobs;
+mod old_line;
 mod recovery;
 mod signing;
 
@@ -18,8 +19,8 @@ use jobs::Jobs;
 pub use signing::LEAST_LIFETIME;
 use signing::Signer;
 use tallyline_protocol::{
-    Account, Allowance, Amount, Network, Offset, PROMISED, Payment, PaymentId, ProofFile, Range, Reference,
-    SecretKey, Terms, Timestamp,
+    Account, Allowance, Amount, Network, Offset, PROMISED, PaymentId, ProofFile, Range, Reference, SecretKey,
+    Terms, Timestamp,
 };
 
 use crate::clock::Clock;
@@ -27,8 +28,7 @@ use crate::line::Line;
 use crate::question::Question;
 use crate::tracker::Tracker;
 use crate::{
-    Action, Balance, Entry, Inquiry, InvalidEntry, ListQuestion, Now, OutgoingPayment, PaymentState, Record,
-    Topic,
+    Action, Balance, Entry, Inquiry, InvalidEntry, ListQuestion, Now, OutgoingPayment, Record, Topic,
 };
 
 /// The pause before a bank or an archive is asked again. People do not notice it.
@@ -101,20 +101,6 @@ impl Payer {
         self.saved = self.line.entries;
         self.drop_anothers_allowance();
         Ok(())
-    }
-
-    /// A payment of format 1, with the proof of its end if there is one. It does nothing if that is no news.
-    pub fn handle_inherited(&mut self, payment: Payment, state: PaymentState, proof: Option<ProofFile>) {
-        let entry = Entry::Inherited(Box::new(payment), state);
-        if self.line.fits(&self.network, self.account, &entry) {
-            self.record(entry, proof);
-            self.jobs.review_all();
-        }
-    }
-
-    /// The sum of the confirmed payments of format 1 to others.
-    pub fn inherited_total(&self) -> u128 {
-        self.line.inherited
     }
 
     /// Does all that can be done now. Nothing else signs. `random` must be fresh, since salts are made from it.
@@ -190,7 +176,7 @@ impl Payer {
 
     /// Whether it has had a sign that its key may have made payments which it does not know.
     pub fn is_behind(&self) -> bool {
-        self.line.is_behind || self.line.known() < self.line.floor()
+        self.line.is_behind || self.line.known() < self.line.floor() || self.line.old.is_short()
     }
 
     /// One payment.

@@ -56,8 +56,11 @@ impl Payer {
     }
 
     /// The owner says that the proofs below the floor are lost for good. A bill that was paid there may now be paid again.
-    /// Returns the points that are given up, if any.
+    /// Returns the points that are given up, if any. Receipts of format 1 go first, and stand for as many points from 0.
     pub fn handle_history_lost(&mut self) -> Option<Range> {
+        if let Some(missing) = self.waive_old_receipts() {
+            return Some(Range::below(Offset(missing.try_into().unwrap_or(u64::MAX))));
+        }
         let lost =
             Some(Range { start: self.line.known(), end: self.line.floor() }).filter(|it| !it.is_empty())?;
         self.record(Entry::Skipped(lost.end), None);
@@ -99,6 +102,8 @@ impl Payer {
             Some(Wait::Pause)
         } else if self.line.is_behind {
             Some(Wait::History)
+        } else if self.line.old.is_short() {
+            Some(Wait::OldReceipts)
         } else if known < floor {
             Some(Wait::Proofs(Range { start: known, end: floor }))
         } else if let Some(&(_, id)) = self.line.open.first() {
@@ -109,7 +114,7 @@ impl Payer {
     }
 
     pub(super) fn work_on(&mut self, now: Now, obstacle: Wait) {
-        if matches!(obstacle, Wait::History | Wait::Proofs(_) | Wait::Sweep) {
+        if matches!(obstacle, Wait::History | Wait::OldReceipts | Wait::Proofs(_) | Wait::Sweep) {
             self.list.want();
         }
         if obstacle == Wait::Sweep && !self.cancel(now, &[Range::below(self.line.goal())]) {

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
 use tallyline_protocol::{
     Account, Expired, Fit, Network, PayBack, Payment, PaymentId, PaymentRequest, ProofFile, RequestReference,
-    SignedExpiry, Terms, wire,
+    SignedExpiry, Terms, Timestamp, wire,
 };
 use tallyline_service::api::archive::{Awaited, History, Proof, RequestState};
 use tallyline_service::api::client::{self, CallError, call};
@@ -55,8 +55,8 @@ type Shown = Mutex<BTreeMap<PaymentId, Paid>>;
 pub(super) struct Findings {
     /// Right payments and pay-backs that the order lacks, the earliest first.
     pub payments: Vec<Paid>,
-    /// Whether a majority has answered in full. Before the expiry, the only reason why not is [`Holdup::Archives`].
-    pub verdict: Result<Option<Expired>, Holdup>,
+    /// Whether the request has expired, if a majority has answered in full. Before the expiry, the only reason why not is [`Holdup::Archives`].
+    pub verdict: Result<bool, Holdup>,
 }
 
 /// What a till wants to know of one request.
@@ -86,6 +86,9 @@ impl Archives {
     pub async fn ask(&self, question: &Question<'_>) -> Findings {
         let (shown, reasons) = (Shown::default(), Mutex::new(Vec::new()));
         let answer = async |visit: Visit<'_>| {
+            if question.order.old_expiry().is_some() {
+                return Ok(visit.find_old(question).await?.then_some(None));
+            }
             let statement = if question.is_over { Some(visit.expiry(question.request).await?) } else { None };
             // After the statement, so that no payment can come between the two unseen.
             visit.find_order(question).await?;
@@ -94,9 +97,10 @@ impl Archives {
         let verdict =
             match self.majority(self.visits(&shown, question.patience).map(&answer), question.patience).await
             {
+                Some(_) if question.order.old_expiry().is_some() => Ok(question.is_over),
                 Some(statements) => {
                     let statements = Vec::from_iter(statements.into_iter().flatten());
-                    Ok(Expired::verify(&self.network, question.request, &statements).ok())
+                    Ok(Expired::verify(&self.network, question.request, &statements).is_ok())
                 }
                 None => Err(self.holdup(reasons.into_inner())),
             };
@@ -185,7 +189,26 @@ impl Visit<'_> {
                 && RequestReference::parse(&it.reference).is_some_and(|it| it.stem == stem)
         };
         let search = format!("label={}&payee={payee}&amount={amount}", hex::encode(stem));
-        let found = self.find(&search, order, is_right).await?;
+        let (found, _) = self.find(&search, order, is_right).await?;
+        self.find_returns_of_all(found, order).await
+    }
+
+    /// The same for a request of format 1, and whether the archive has come as far as the question needs. No archive signs for such
+    /// a request. Its word will do, since the till pays back whatever is confirmed after all.
+    async fn find_old(
+        &self,
+        Question { request, order, is_over, .. }: &Question<'_>,
+    ) -> Result<bool, CallError> {
+        let &PaymentRequest { payee, amount, reference, expires_at } = *request;
+        let names_it = |it: &Terms| {
+            (it.payee, it.amount, it.reference) == (payee, amount, reference) && !it.is_self_payment()
+        };
+        let search = format!("reference={}&payee={payee}&amount={amount}", hex::encode(reference.as_bytes()));
+        let (found, caught_up_to) = self.find(&search, order, names_it).await?;
+        self.find_returns_of_all(found, order).await.map(|()| !is_over || caught_up_to > expires_at)
+    }
+
+    async fn find_returns_of_all(&self, found: Vec<PaymentId>, order: &Order) -> Result<(), CallError> {
         try_join_all(order.payments().chain(found).map(|id| self.find_returns(id, order)).collect::<Vec<_>>())
             .await
             .map(drop)
@@ -200,15 +223,18 @@ impl Visit<'_> {
     }
 
     /// Fetches the receipts of the wanted payments of a search, but for those that the order holds, and returns their ids.
+    /// It also returns the time up to which the archive says that they are all.
     async fn find(
         &self,
         search: &str,
         order: &Order,
         is_wanted: impl Fn(&Terms) -> bool,
-    ) -> Result<Vec<PaymentId>, CallError> {
+    ) -> Result<(Vec<PaymentId>, Timestamp), CallError> {
+        let mut caught_up_to = Timestamp(u64::MAX);
         let (path, mut cursor, mut found) = (format!("payments?{search}&limit={PAGE}"), None, Vec::new());
         loop {
             let page: History = self.get(&path, cursor).await?;
+            caught_up_to = caught_up_to.min(page.caught_up_to);
             for listed in page.payments {
                 let payment: Payment =
                     wire::decode(&listed.payment.0).map_err(|_| lie("it lists what is no payment"))?;
@@ -220,7 +246,7 @@ impl Visit<'_> {
             }
             cursor = page.next;
             if cursor.is_none() {
-                return Ok(found);
+                return Ok((found, caught_up_to));
             }
         }
     }

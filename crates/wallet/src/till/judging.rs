@@ -69,22 +69,24 @@ impl Requests {
             owed: None,
         };
         let is_ours = terms.payee == self.account && !terms.is_self_payment();
-        let Some(named) = RequestReference::parse(&terms.reference).filter(|_| is_ours) else {
+        let Some(key) = Order::key_of(&terms.reference).filter(|_| is_ours) else {
             return Ok(unrequested);
         };
         let fit = match self.secret().await {
             Err(Error::NoWallet) => return Ok(unrequested),
             secret => Fit::of(&secret?, &self.account, &terms),
         };
-        let mut order = self.files.orders.read(named.stem).await?;
+        let mut order = self.files.orders.read(&key).await?;
+        let fit = order.old_fit(id, &terms).unwrap_or(fit);
         if (fit == Fit::Right && !order.holds(id)) || returns.iter().any(|it| !order.holds(it.id)) {
             let learn = move |order: &mut Order| {
                 order.handle_payment(id, &terms, fit);
                 returns.into_iter().for_each(|returned| order.handle_return(returned));
                 Ok(())
             };
-            order = self.files.orders.update(named.stem, learn).await?;
+            order = self.files.orders.update(&key, learn).await?;
         }
+        let fit = order.old_fit(id, &terms).unwrap_or(fit);
         Ok(Judgement {
             disposition: order.disposition(id, &terms, fit),
             returned: known(order.returned(id)),
@@ -98,11 +100,16 @@ impl Requests {
         let mut changes = Vec::new();
         for Saved { proven, .. } in payments {
             let terms = &proven.payment().terms;
-            if let Some(named) = RequestReference::parse(&terms.reference)
-                && Fit::of(&secret, &self.account, terms) == Fit::Right
+            let fit = Fit::of(&secret, &self.account, terms);
+            if (fit == Fit::Right || RequestReference::parse_old(&terms.reference).is_some())
+                && let Some(key) = Order::key_of(&terms.reference)
             {
-                changes.push((named.stem, |order: &mut Order| {
-                    order.handle_payment(proven.id(), terms, Fit::Right);
+                changes.push((key, move |order: &mut Order| {
+                    order.handle_payment(
+                        proven.id(),
+                        terms,
+                        order.old_fit(proven.id(), terms).unwrap_or(fit),
+                    );
                     Ok(())
                 }));
             }

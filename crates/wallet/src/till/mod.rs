@@ -30,7 +30,7 @@ use std::sync::{Arc, Weak};
 pub use archives::Holdup;
 pub use events::Events;
 pub use inbox::Inbox;
-pub use order::{Disposition, Order, RequestState, Returned};
+pub use order::{Disposition, OldEnd, Order, RequestState, Returned};
 use pay_backs::{PayBackQueue, PayBacks};
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;

@@ -4,8 +4,15 @@
 //! till remembers only chooses which of several right payments it calls the sale. Two tills may choose differently. That loses
 //! nothing, because the wallet returns a right payment only while another has not gone back.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, Fit, PayBack, PaymentId, PaymentRequest, Reference, Terms};
+use tallyline_protocol::{
+    Amount, Fit, Kind, PayBack, PaymentId, PaymentRequest, Reference, RequestReference, Terms, Timestamp,
+};
+
+/// Begins the key of an order of format 1. No label has this character.
+const OLD: char = char::REPLACEMENT_CHARACTER;
 
 /// Where a payment request stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +91,22 @@ struct Opened {
     has_expired: bool,
 }
 
+/// How a request ended under format 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OldEnd {
+    /// By this payment.
+    Paid(PaymentId),
+    /// With no sale.
+    Expired,
+}
+
+/// What the reference of a request of format 1 does not say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Old {
+    expires_at: Timestamp,
+    end: Option<OldEnd>,
+}
+
 /// All that a till knows of one label.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
@@ -92,9 +115,53 @@ pub struct Order {
     payments: Vec<(PaymentId, Terms)>,
     returns: Vec<Returned>,
     is_given_up: bool,
+    /// Present if its one request is of format 1.
+    old: Option<Old>,
 }
 
 impl Order {
+    /// The order of a request of format 1, and its key.
+    pub fn inherited(
+        &PaymentRequest { reference, amount, expires_at, .. }: &PaymentRequest,
+        end: Option<OldEnd>,
+    ) -> Option<(String, Self)> {
+        let requests = vec![Opened { reference, amount, has_expired: end == Some(OldEnd::Expired) }];
+        let key = format!("{OLD}{}", RequestReference::parse_old(&reference)?);
+        Some((key, Self { requests, old: Some(Old { expires_at, end }), ..Self::default() }))
+    }
+
+    /// The key of the order that a reference names, if it has the form of a request's.
+    pub(super) fn key_of(reference: &Reference) -> Option<Cow<'_, str>> {
+        let old = || Some(format!("{OLD}{}", RequestReference::parse_old(reference)?).into());
+        RequestReference::parse(reference).map(|named| named.stem.into()).or_else(old)
+    }
+
+    /// The key that the order with this label has if it is of format 1.
+    pub(super) fn old_key(label: &str) -> String {
+        format!("{OLD}{}", RequestReference::old_stem_of(label))
+    }
+
+    /// The expiry of its request, if that is of format 1.
+    pub(super) fn old_expiry(&self) -> Option<Timestamp> {
+        self.old.map(|old| old.expires_at)
+    }
+
+    /// How a payment to the shop stands to its request, if that is of format 1. Only a till that holds the request can tell.
+    pub(super) fn old_fit(&self, id: PaymentId, terms: &Terms) -> Option<Fit> {
+        let (old, request) = self.old.zip(self.requests.first())?;
+        let latest = if terms.kind() == Kind::Old { terms.issued_at } else { terms.deadline };
+        let is_in_time = latest <= old.expires_at && !request.has_expired && !self.was_turned_down(id);
+        Some(match (terms.reference, terms.amount) == (request.reference, request.amount) {
+            true if is_in_time || self.old_sale().is_some() => Fit::Right,
+            true => Fit::WrongDates,
+            false => Fit::Unrelated,
+        })
+    }
+
+    fn old_sale(&self) -> Option<PaymentId> {
+        if let OldEnd::Paid(id) = self.old?.end? { Some(id) } else { None }
+    }
+
     /// The till has opened this request. It fails with the order's amount, if that is another.
     pub fn open(&mut self, request: &PaymentRequest) -> Result<(), Amount> {
         let PaymentRequest { reference, amount, .. } = *request;
@@ -109,7 +176,8 @@ impl Order {
 
     /// The merchant no longer wants the money. This does nothing to an order that is paid.
     pub fn give_up(&mut self) {
-        self.is_given_up |= self.requests.iter().all(|it| self.sale(it.amount).is_none());
+        self.is_given_up |=
+            self.old_sale().is_none() && self.requests.iter().all(|it| self.sale(it.amount).is_none());
     }
 
     /// The till has verified a payment's receipt.
@@ -128,6 +196,10 @@ impl Order {
 
     /// The till has verified that the request with this reference has expired.
     pub fn handle_expired(&mut self, reference: &Reference) {
+        // Of a request of format 1, archives say only that its time has passed.
+        if self.old.is_some() && self.requests.iter().any(|it| self.sale(it.amount).is_some()) {
+            return;
+        }
         self.requests.iter_mut().for_each(|it| it.has_expired |= it.reference == *reference);
     }
 
@@ -137,6 +209,7 @@ impl Order {
         match self.sale(request.amount) {
             _ if self.is_given_up => RequestState::GivenUp,
             Some((id, _)) => RequestState::Paid(id),
+            None if let Some(id) = self.old_sale() => RequestState::Paid(id),
             None if has_expired => RequestState::Expired,
             None => RequestState::Open,
         }
@@ -166,6 +239,7 @@ impl Order {
         }
         match fit {
             Fit::Right if self.is_given_up => Some(Vec::new()),
+            Fit::Right if self.old_sale().is_some() => Some(Vec::new()),
             Fit::Right => self.sale(terms.amount).filter(|(sale, _)| *sale != id).map(|(_, sale)| vec![sale]),
             Fit::WrongDates | Fit::Unrelated => Some(Vec::new()),
         }
@@ -199,6 +273,10 @@ impl Order {
     /// The first right payment that has not gone back in full, or else the first that the merchant chose to refund.
     fn sale(&self, amount: Amount) -> Option<(PaymentId, Terms)> {
         let right = self.payments.iter().filter(|(_, terms)| terms.amount == amount);
+        let right = right.filter(|(id, terms)| {
+            self.old_sale().is_none_or(|sale| sale == *id)
+                && self.old_fit(*id, terms).is_none_or(|fit| fit == Fit::Right)
+        });
         right.min_by_key(|(id, _)| (self.was_turned_down(*id), self.returned(*id) >= amount)).copied()
     }
 

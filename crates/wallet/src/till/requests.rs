@@ -1,5 +1,6 @@
 //! Opening payment requests, and learning how they end.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
@@ -131,6 +132,9 @@ impl Requests {
 
     /// The request with this very reference, or else the latest one with this label.
     pub async fn find(&self, label: &str) -> Result<PaymentRequest, Error> {
+        if let Some((request, _)) = self.find_old(label).await? {
+            return Ok(request);
+        }
         let label = pasted::label(label);
         if let Some(reference) = Reference::new(label.as_bytes()) {
             match self.read(reference).await {
@@ -151,7 +155,7 @@ impl Requests {
             order.give_up();
             Ok(())
         };
-        Ok(self.files.orders.update(stem(&reference)?, give_up).await?.state(&request))
+        Ok(self.files.orders.update(&key(&reference)?, give_up).await?.state(&request))
     }
 
     /// Where a request stands by what the till has heard so far. It asks nobody.
@@ -231,6 +235,14 @@ impl Requests {
         lifetime: Duration,
         is_exact: bool,
     ) -> Result<PaymentRequest, Error> {
+        if let Some((old, order)) = self.find_old(label).await? {
+            if old.amount != amount {
+                return Err(Error::RequestTaken(old.amount));
+            }
+            if !is_exact || order.state(&old) != RequestState::Expired {
+                return Ok(old);
+            }
+        }
         let (label, secret) = (pasted::label(label), self.terminal().await?.request_secret);
         let lifetime_s = u32::try_from(lifetime.as_micros().div_ceil(1_000_000).max(1))
             .map_err(|_| RequestError::Malformed("expires_at"))?;
@@ -238,6 +250,21 @@ impl Requests {
         let stem = RequestReference::stem_of(&label);
         let reference = self.files.open(&stem, new, is_exact).await?;
         Ok(PaymentRequest::named(self.account, amount, reference).expect("a till made the reference"))
+    }
+
+    /// The request of format 1 with this label, unless the label has been opened anew. That format took a label just as it was given.
+    async fn find_old(&self, given: &str) -> Result<Option<(PaymentRequest, Order)>, Error> {
+        let (label, orders) = (pasted::label(given), &self.files.orders);
+        let mut old = orders.read(&Order::old_key(given)).await?.latest();
+        if old.is_none() && label != given {
+            old = orders.read(&Order::old_key(&label)).await?.latest();
+        }
+        match old {
+            Some(old) if orders.read(&RequestReference::stem_of(&label)).await?.latest().is_none() => {
+                self.read(old).await.map(Some)
+            }
+            _ => Ok(None),
+        }
     }
 
     async fn ask_until_ended(&self, request: &PaymentRequest) -> Result<RequestState, Error> {
@@ -271,15 +298,20 @@ impl Requests {
                 let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
                 match Returned::of(id, terms) {
                     Some(returned) => order.handle_return(returned),
-                    None => order.handle_payment(id, terms, Fit::of(&secret, &request.payee, terms)),
+                    None => {
+                        let fit = order
+                            .old_fit(id, terms)
+                            .unwrap_or_else(|| Fit::of(&secret, &request.payee, terms));
+                        order.handle_payment(id, terms, fit);
+                    }
                 }
             }
-            if let Ok(Some(_)) = verdict {
+            if verdict == Ok(true) {
                 order.handle_expired(&reference);
             }
             Ok(())
         };
-        let state = self.files.orders.update(stem(&reference)?, learn).await?.state(&request);
+        let state = self.files.orders.update(&key(&reference)?, learn).await?.state(&request);
         self.report(reference, verdict.err().filter(|_| is_over && state == RequestState::Open));
         Ok(state)
     }
@@ -297,13 +329,19 @@ impl Requests {
 
     /// A request that this till has opened, and its order.
     async fn read(&self, reference: Reference) -> Result<(PaymentRequest, Order), Error> {
-        let order = self.files.orders.read(stem(&reference)?).await?;
-        let request =
-            order.amount_of(&reference).and_then(|it| PaymentRequest::named(self.account, it, reference));
+        let order = self.files.orders.read(&key(&reference)?).await?;
+        let expires_at = RequestReference::parse(&reference).map(|it| it.expires_at).or(order.old_expiry());
+        let request = order.amount_of(&reference).zip(expires_at);
+        let request = request.map(|(amount, expires_at)| PaymentRequest {
+            payee: self.account,
+            amount,
+            reference,
+            expires_at,
+        });
         Ok((request.ok_or(Error::UnknownRequest)?, order))
     }
 }
 
-fn stem(reference: &Reference) -> Result<&str, Error> {
-    RequestReference::parse(reference).map(|it| it.stem).ok_or(Error::UnknownRequest)
+fn key(reference: &Reference) -> Result<Cow<'_, str>, Error> {
+    Order::key_of(reference).ok_or(Error::UnknownRequest)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::FutureExt;
-use tallyline_payer::{Action, BankAnswer, Checkpoint, Inquiry, ListQuestion, Listing, News, Payer};
+use tallyline_payer::{Action, BankAnswer, Checkpoint, Inquiry, ListQuestion, Listing, News, Opening, Payer};
 use tallyline_protocol::{PaymentId, Retry, random};
 use tallyline_service::api::client::CallError;
 use tallyline_store::Log;
@@ -207,6 +207,14 @@ async fn list(shared: Arc<Shared>, question: ListQuestion) {
 /// What the bank says of the account.
 pub(super) async fn account(shared: &Shared) -> Result<BankAnswer, Error> {
     let (allowance, said) = shared.inquirer.ask_bank(&shared.account, "").await?;
+    if let Some(paid) = said.paid_before {
+        let filed = said.unsettled.iter().filter_map(|it| shared.payment(it.payment).transpose());
+        let filed = filed.collect::<Result<Vec<_>, _>>()?;
+        let unsettled = said.unsettled.iter().map(|it| (it.payment, it.held)).collect();
+        shared.tell(|state, _| {
+            state.payer.handle_opening(Opening { paid, unsettled, is_waived: false }, &filed)
+        });
+    }
     Ok(BankAnswer::Account { allowance, released: said.released, horizon: said.horizon })
 }
 

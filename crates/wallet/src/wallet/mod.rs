@@ -161,10 +161,13 @@ impl Wallet {
 
     /// Asks the bank for the allowance and the archives for other devices' payments, and returns the balance. It signs nothing.
     pub async fn refresh(&self) -> Result<Balance, Error> {
-        let is_checked = self.look().await?;
+        let mut is_checked = self.look().await?;
         // Last, so that the limit covers every release and payment that the archives have shown.
         let answer = driver::account(&self.shared).await?;
         self.shared.tell(|state, _| state.payer.handle_account(answer));
+        if self.shared.state.lock().payer.wants_old_receipts() {
+            is_checked &= self.look().await?;
+        }
         self.save().await.map(|()| Balance { unchecked: !is_checked || self.is_behind(), ..self.balance() })
     }
 

@@ -107,7 +107,8 @@ impl Wallet {
         }
         let credit = || self.shared.inquirer.credit(paid);
         let allowance = patiently(credit, |error| matches!(error, Error::NotCredited(_))).await?;
-        self.shared.tell(|state, _| state.payer.handle_allowance(allowance));
+        // The payer asks for its first allowance itself, since that answer says more.
+        self.shared.tell(|state, _| state.payer.allowance().map(|_| state.payer.handle_allowance(allowance)));
         Ok(self
             .start_task(original.payer, Task::PayBack(Box::new(Return { original, refund, while_kept })))
             .await)

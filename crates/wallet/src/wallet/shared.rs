@@ -7,14 +7,14 @@ use std::time::Instant;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_payer::{Now, Payer, Settlement, Ticket};
-use tallyline_protocol::{Account, Network, Offset, PaymentId, Timestamp};
+use tallyline_protocol::{Account, Network, Offset, Payment, PaymentId, ProofFile, Receipt, Timestamp};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{Notify, watch};
 
 use super::pending::Progress;
 use super::storage::{Storage, Wanted};
 use crate::history::LineReader;
-use crate::{Error, Inquirer, OutgoingPayment};
+use crate::{Error, Inquirer, OutgoingPayment, PaymentState};
 
 pub(super) struct Shared {
     pub network: Arc<Network>,
@@ -97,5 +97,25 @@ impl LineReader for Shared {
 
     fn take(&self, settlement: Settlement) {
         self.tell(|state, now| state.payer.handle_settlement(now, settlement));
+    }
+
+    fn wants_old(&self) -> (bool, Vec<PaymentId>) {
+        let payer = &self.state.lock().payer;
+        (payer.wants_old_receipts(), payer.held_back())
+    }
+
+    fn take_old(&self, payment: Payment, receipt: Option<Receipt>) -> bool {
+        let id = payment.id(&self.network);
+        // Each archive gives the same receipts, and one check is enough.
+        if self.payment(id).is_ok_and(|known| known.is_some_and(|it| it.state.is_settled())) {
+            return true;
+        }
+        let (holds, state) = match &receipt {
+            Some(receipt) => (receipt.verify(&self.network).is_ok(), PaymentState::Confirmed),
+            None => (payment.verify(&self.network).is_ok(), PaymentState::Pending),
+        };
+        let take =
+            |it: &mut State, _| it.payer.handle_inherited(payment, state, receipt.map(ProofFile::Receipt));
+        holds && self.recalling(Wanted::Payment(id), take).inspect(|()| self.changed.notify_one()).is_ok()
     }
 }

@@ -1,0 +1,214 @@
+//! What each account owns when format 1 ends: its deposits, plus what it received, less what it paid. No I/O.
+//!
+//! The journal gives the accounts and the deposits. Payments count as the closing has them, whether or not the bank had heard of
+//! them. Releases play no part, so whatever dead payments and cancels had tied up is free again.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tallyline_protocol::{Amount, MAX_ISSUED_AHEAD, PaymentId, PublicKey, Range, SecretKey, Timestamp};
+
+use super::journal::{News, Order, Proved, Purpose};
+
+/// Format 1 refused a deposit that took an account's deposits beyond this.
+const MOST_DEPOSITED: u128 = (1 << 63) - 1;
+
+/// A confirmed payment to one of the bank's accounts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Credit {
+    pub id: PaymentId,
+    pub to: PublicKey,
+    pub amount: Amount,
+    /// No earlier than its `issued_at`.
+    pub issued_by: Timestamp,
+    /// Its place in the journal, if the bank heard of it.
+    pub heard_at: Option<u64>,
+    /// Whether the bank credited it as it came, so that it cannot have gone back.
+    pub was_credited: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Deposit {
+    pub amount: Amount,
+    /// Its place in the journal.
+    made_at: u64,
+}
+
+/// Why some money is in no opening, and waits for the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Why {
+    /// A payment from the account may have a receipt.
+    HeldBack,
+    /// A payment to the account may have a receipt.
+    MayBePaid,
+    /// A payment to the account may have gone back.
+    MayHaveGoneBack,
+    /// It was paid to an account that was never opened.
+    NotOpen,
+    /// The treasury has no room for it.
+    TooLarge,
+    /// The account has paid this much more than the journal says that it had.
+    Overdrawn,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct OldAccount {
+    pub is_open: bool,
+    pub deposits: BTreeMap<String, Deposit>,
+    deposited: u128,
+    /// Deposits and credits.
+    pub paid_in: u128,
+    /// Its confirmed payments to others.
+    pub paid: u128,
+    /// Its other payments that may have a receipt.
+    pub unsettled: Vec<(Range, PaymentId)>,
+    /// Every payment to it that was issued later is in `paid_in`.
+    pub paid_back_until: Option<Timestamp>,
+    /// Payments to it that are not in `paid_in`, and have not gone back.
+    pub undecided: Vec<(Why, PaymentId, Amount)>,
+    /// Its place in the journal.
+    opened_at: u64,
+}
+
+/// Give it the whole journal, then [`Self::end_journal`], then the payments, and then call [`Self::finish`].
+#[derive(Default)]
+pub(super) struct Accounts {
+    all: HashMap<PublicKey, OldAccount>,
+    place: u64,
+    waiting: VecDeque<Order>,
+    /// Each skip's place in the journal, and the latest date of a payment that may have gone back before it.
+    skips: Vec<(u64, Timestamp)>,
+    paid_back: HashSet<PaymentId>,
+    /// The credits that the bank may have paid back.
+    doubtful: Vec<Credit>,
+}
+
+impl Accounts {
+    /// Returns the credit that the news tells of, which is counted only by [`Self::handle_credit`].
+    pub fn handle_news(&mut self, news: News) -> Option<Credit> {
+        self.place += 1;
+        let heard_at = Some(self.place);
+        let heard = |id, to, amount, issued_by, was_credited| {
+            Some(Credit { id, to, amount, issued_by, heard_at, was_credited })
+        };
+        match news {
+            News::Paid { issued_at, id, to, amount, .. } => return heard(id, to, amount, issued_at, true),
+            News::Doubtful(to, it) => return heard(it.id, to, it.amount, it.issued_at, false),
+            News::Ordered(order) => self.waiting.push_back(order),
+            News::CarriedOut(count) => self.carry_out(count),
+            News::PaidBack(payment) => _ = self.paid_back.insert(payment.id),
+            News::Found(markers) => {
+                for (marker, proved) in markers {
+                    if let (Purpose::Skip, Proved::Confirmed(time)) = (marker.purpose, proved) {
+                        self.skips.push((self.place, time + MAX_ISSUED_AHEAD));
+                    }
+                }
+            }
+            News::Void(..) | News::Signed(_) | News::Complete | News::Kept(..) => {}
+        }
+        None
+    }
+
+    /// The orders that were saved would have taken effect at the bank's next start.
+    pub fn end_journal(&mut self) {
+        self.place += 1;
+        self.carry_out(self.waiting.len());
+    }
+
+    /// Takes each confirmed payment to the bank's accounts once.
+    pub fn handle_credit(&mut self, credit: Credit) {
+        if credit.was_credited {
+            self.account(credit.to).receive(&credit)
+        } else {
+            self.doubtful.push(credit)
+        }
+    }
+
+    pub fn account(&mut self, key: PublicKey) -> &mut OldAccount {
+        self.all.entry(key).or_default()
+    }
+
+    /// Decides the doubtful credits, and returns the accounts in the order of their keys.
+    pub fn finish(mut self, bank_key: &SecretKey) -> Vec<(PublicKey, OldAccount)> {
+        for credit in std::mem::take(&mut self.doubtful) {
+            let returner = self.all.remove(&returner_of(bank_key, credit.id)).unwrap_or_default();
+            let has_gone_back = returner.paid > 0 || self.paid_back.contains(&credit.id);
+            let account = self.all.entry(credit.to).or_default();
+            let due_at = credit.heard_at.unwrap_or(u64::MAX).max(account.opened_at);
+            let is_skipped =
+                self.skips.iter().any(|&(place, until)| place < due_at && credit.issued_by <= until);
+            let why = if is_skipped || !returner.unsettled.is_empty() {
+                Why::MayHaveGoneBack
+            } else {
+                Why::NotOpen
+            };
+            if account.is_open && !has_gone_back && why == Why::NotOpen {
+                account.receive(&credit);
+            } else if has_gone_back || account.stand_in_for(credit.id).is_none() {
+                account.leave_out(&credit, (!has_gone_back).then_some(why));
+            }
+        }
+        let mut all = Vec::from_iter(self.all);
+        all.sort_unstable_by_key(|(key, _)| *key);
+        all
+    }
+
+    fn carry_out(&mut self, count: usize) {
+        let made_at = self.place;
+        for order in self.waiting.drain(..count.min(self.waiting.len())) {
+            let (Order::Open(key) | Order::Deposit(key, ..)) = order;
+            let account = self.all.entry(key).or_default();
+            match order {
+                Order::Open(_) if !account.is_open => (account.is_open, account.opened_at) = (true, made_at),
+                Order::Deposit(_, name, amount) if account.takes(&name, amount) => {
+                    account.deposited += u128::from(amount.0);
+                    account.paid_in += u128::from(amount.0);
+                    account.deposits.insert(name, Deposit { amount, made_at });
+                }
+                Order::Open(_) | Order::Deposit(..) => {}
+            }
+        }
+    }
+}
+
+impl OldAccount {
+    fn takes(&self, name: &str, amount: Amount) -> bool {
+        self.is_open
+            && !self.deposits.contains_key(name)
+            && self.deposited + u128::from(amount.0) <= MOST_DEPOSITED
+    }
+
+    /// The deposit that is named by a payment's id.
+    fn stand_in_for(&self, id: PaymentId) -> Option<Deposit> {
+        self.deposits.get(&id.to_string()).copied()
+    }
+
+    /// Of a payment and the deposit that stands in for it, only the first counts.
+    fn receive(&mut self, credit: &Credit) {
+        match self.stand_in_for(credit.id) {
+            None => self.paid_in += u128::from(credit.amount.0),
+            Some(deposit) if credit.heard_at.is_some_and(|heard_at| heard_at < deposit.made_at) => {
+                self.paid_in = self.paid_in - u128::from(deposit.amount.0) + u128::from(credit.amount.0);
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// With no reason, the payment has gone back.
+    fn leave_out(&mut self, credit: &Credit, why: Option<Why>) {
+        // Such an order could be saved, but was refused when its turn came.
+        if let Some(refused) = self.deposits.remove(&credit.id.to_string()) {
+            self.paid_in -= u128::from(refused.amount.0);
+        }
+        self.paid_back_until = self.paid_back_until.max(Some(credit.issued_by));
+        self.undecided.extend(why.map(|why| (why, credit.id, credit.amount)));
+    }
+}
+
+/// A bank of format 1 paid each payment back from an account of its own.
+pub(super) fn returner_of(bank_key: &SecretKey, original: PaymentId) -> PublicKey {
+    let seed = Sha256::digest([&b"tl/pay-back-key"[..], &bank_key.seed(), &original.0].concat());
+    SecretKey::from_seed(seed.into()).public()
+}

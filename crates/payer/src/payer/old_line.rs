@@ -1,0 +1,78 @@
+//! Payments of format 1. They count for their bills, and no bill is signed until the payer knows them all.
+//!
+//! Nothing is signed without an allowance. The first one is taken only from the bank, and after the bank's [`Opening`].
+
+use tallyline_protocol::{Payment, PaymentId, ProofFile};
+
+use super::Payer;
+use super::jobs::Job;
+use crate::{Declined, Entry, Opening, OutgoingPayment, PaymentState, Wait};
+
+impl Payer {
+    /// A payment of format 1, with the proof of its end if there is one. It does nothing if that is no news.
+    pub fn handle_inherited(&mut self, payment: Payment, state: PaymentState, proof: Option<ProofFile>) {
+        let entry = Entry::Inherited(Box::new(payment), state);
+        if self.line.fits(&self.network, self.account, &entry) {
+            self.record(entry, proof);
+            self.end_what_has_lapsed();
+        }
+    }
+
+    /// What the bank says of format 1. Give it before the rest of that answer, with those of its payments that have been filed.
+    pub fn handle_opening(&mut self, mut opening: Opening, filed: &[OutgoingPayment]) {
+        let known: Vec<_> = opening.unsettled.iter().filter_map(|&(id, _)| self.line.get(id)).collect();
+        known
+            .into_iter()
+            .chain(filed)
+            .for_each(|it| opening.handle_state(it.id, &it.payment.terms, it.state));
+        opening.is_waived |= self.line.old.opening.as_ref().is_some_and(|it| it.is_waived);
+        if self.line.old.opening.as_ref() != Some(&opening) {
+            self.record(Entry::Opened(Box::new(opening)), None);
+        }
+        self.end_what_has_lapsed();
+    }
+
+    /// Whether a [list](crate::Action::List) should bring the account's receipts of format 1.
+    pub fn wants_old_receipts(&self) -> bool {
+        self.line.old.is_short()
+            || (self.line.is_behind && self.line.allowance.is_none() && self.line.old.paid == 0)
+    }
+
+    /// The payments whose amounts the bank holds back. A list should bring each, with its receipt if an archive has one.
+    pub fn held_back(&self) -> Vec<PaymentId> {
+        self.line.old.held_back().collect()
+    }
+
+    /// Gives up the receipts that are missing, and returns how much they paid.
+    pub(super) fn waive_old_receipts(&mut self) -> Option<u128> {
+        let opening = self.line.old.opening.clone().filter(|_| self.line.old.is_short())?;
+        let missing = opening.paid.saturating_sub(self.line.old.paid);
+        self.handle_opening(Opening { is_waived: true, ..opening }, &[]);
+        Some(missing)
+    }
+
+    /// What a task waits for if it depends on a pending payment of format 1, which no validator can end.
+    pub(super) fn await_old_payment(&self, job: &Job) -> Result<Option<Wait>, Declined> {
+        let mut alive = job.topics.iter().flat_map(|&topic| self.line.alive(Some(topic))).map(|it| it.id);
+        let pending = &self.line.old.pending;
+        match if pending.is_empty() { None } else { alive.find(|id| pending.contains(id)) } {
+            None => Ok(None),
+            Some(_) if !self.bank.question.has_answered(job.bank_serial) => Ok(Some(Wait::Bank)),
+            Some(_) if self.line.old.is_short() => Ok(Some(Wait::OldReceipts)),
+            Some(_) if self.line.allowance.is_none() => {
+                Err(self.refusal_by_bank().unwrap_or(Declined::NoAllowance))
+            }
+            Some(id) => Err(Declined::HeldBack(id)),
+        }
+    }
+
+    fn end_what_has_lapsed(&mut self) {
+        self.jobs.review_all();
+        for id in self.line.old.lapsed() {
+            let payment = *self.line.payment(id);
+            let state =
+                if payment.terms.is_self_payment() { PaymentState::Released } else { PaymentState::Dead };
+            self.record(Entry::Inherited(Box::new(payment), state), None);
+        }
+    }
+}

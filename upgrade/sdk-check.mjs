@@ -1,0 +1,69 @@
+// Opens the sample's journals with today's SDK. It runs in the folder of a devnet that has been upgraded.
+
+import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { Network, SecretKey, Till, verifyProof, Wallet } from "@tallyline/sdk";
+import { FileJournal } from "@tallyline/sdk/node";
+
+const network = Network.fromToml(readFileSync("network.toml", "utf8"));
+const { sdk, accounts, split, bill } = JSON.parse(readFileSync("facts.json", "utf8"));
+const linesOf = (path = "") => readFileSync(`wallets/${path}.journal`, "utf8").trimEnd().split("\n");
+const [payerLines, tillLines] = [linesOf("sdk-payer/wallet"), linesOf("sdk-shop/till")];
+
+/** @param {string[]} lines */
+const inMemory = (lines) => ({ read: async () => [...lines], append: async (line = "") => void lines.push(line), close: async () => {} });
+
+/** @param {string} name @param {string[]} [lines] */
+async function open(name, lines) {
+  const [, bank, secret] = /bank = (\d+)\nsecret = "(\w+)"/.exec(readFileSync(`wallets/${name}/key.toml`, "utf8")) ?? [];
+  const journal = lines ? inMemory(lines) : await FileJournal.open(`wallets/${name}/wallet.journal`);
+  return Wallet.open({ network, key: new SecretKey(secret), bank: Number(bank), journal });
+}
+
+const receipt = verifyProof(network, readFileSync("bill.receipt"));
+equal(receipt.verdict === "confirmed" && receipt.id, bill.id);
+
+// From its key alone, from each old backup, and from its own journal, no wallet pays anything again.
+const oldBill = { payee: accounts.bob, amount: 40n, reference: "sdk bill" };
+for (const lines of [...payerLines.map((_, length) => payerLines.slice(0, length)), undefined]) {
+  const wallet = await open("sdk-payer", lines);
+  deepEqual([(await wallet.payRequest(sdk.sold)).id, (await wallet.pay(oldBill)).id], [sdk.sale, sdk.bill]);
+  equal(await wallet.balance(), 10_000n - 40n - 250n + 50n);
+  await wallet.close();
+}
+for (const lines of [[], undefined]) {
+  const wallet = await open("sdk-shop", lines);
+  equal((await wallet.refund(sdk.sale, { amount: 50n, number: 1 })).id, sdk.refund);
+  await rejects(wallet.refund(sdk.sale, { amount: 201n }), { code: "too_much" });
+  equal(await wallet.balance(), 10_000n + 250n - 50n);
+  await wallet.close();
+}
+
+const splits = await open("splits", []);
+await rejects(splits.pay({ payee: accounts.bob, amount: 300n, reference: "phone" }), { code: "held_back", message: new RegExp(split[0].id) });
+await splits.close();
+
+// The second time, the journals have lines of both formats.
+const paid = new Set();
+for (const _ of [1, 2]) {
+  const [payer, shop] = [await open("sdk-payer"), await open("sdk-shop")];
+  const options = { network, account: shop.account, wallet: shop };
+  const till = await Till.open({ ...options, journal: await FileJournal.open("wallets/sdk-shop/till.journal"), from: sdk.mark });
+  await rejects(payer.fate(sdk.unsent), { code: "dead" });
+  const again = await payer.pay({ payee: accounts.bob, amount: 9n, reference: "sdk unsent" });
+  notEqual(again.id, sdk.unsent);
+  deepEqual(await till.outcome("sold"), { state: "paid", id: sdk.sale, returned: 50n });
+  equal((await till.request({ amount: 60n, reference: "open" })).uri, sdk.open);
+  const { id } = await payer.payRequest(sdk.open);
+  deepEqual(await till.outcome("open"), { state: "paid", id, returned: 0n });
+  const taking = await till.next();
+  deepEqual([taking.id, taking.number, taking.disposition], [id, 1, "paid"]);
+  paid.add(id).add(again.id);
+
+  // This backup was made before the sale.
+  const restored = await Till.open({ ...options, journal: inMemory(tillLines.slice(0, 3)) });
+  deepEqual(await restored.outcome("sold"), { state: "paid", id: sdk.sale, returned: 50n });
+  for (const it of [restored, till, payer, shop]) await it.close();
+}
+equal(paid.size, 2);
+ok(payerLines.every((line, at) => line === linesOf("sdk-payer/wallet")[at]));

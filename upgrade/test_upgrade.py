@@ -1,0 +1,235 @@
+"""Promise E6: all that format 1 stored opens whole, however often the upgrade is killed."""
+
+import itertools
+import json
+import re
+import shutil
+import subprocess
+import unittest
+from pathlib import Path
+
+from upgrade import sample
+from upgrade.devnet import PATIENCE_S, Devnet, Json, ask, until
+
+FACTS = sample.facts()
+ACCOUNTS = FACTS["accounts"]
+NETWORK = ("--network", "network.toml")
+SETTLE = ("settle", *NETWORK, "--statements", "books")
+
+
+class Case(unittest.TestCase):
+    net: Devnet
+
+    def setUp(self) -> None:
+        self.net = sample.copy()
+        self.addCleanup(shutil.rmtree, self.net.folder)
+
+    def upgrade_and_start(self) -> None:
+        self.net.run("migrate", "--dir", ".")
+        self.enterContext(self.net.running())
+
+    def balance(self, name: str) -> tuple[int, int]:
+        shown = self.net.wallet(name, "wallet", "balance")[-1]
+        return shown["spendable"], shown["in_flight"]
+
+    def pay(self, name: str, amount: int, reference: str, expect: int = 0) -> Json:
+        bill = ("--to", ACCOUNTS["bob"], "--amount", amount, "--reference", reference)
+        return self.net.wallet(name, "pay", *bill, expect=expect)[-1]
+
+    def request(self, label: str, *more: object, name: str = "bob") -> Json:
+        return self.net.wallet(name, "request", "--amount", 500, "--reference", label, *more)[-1]
+
+    def from_key(self, name: str) -> str:
+        wallets = self.net.folder / "wallets"
+        (wallets / f"{name}-key").mkdir()
+        shutil.copy(wallets / name / "key.toml", wallets / f"{name}-key")
+        return f"{name}-key"
+
+    def from_backup(self, name: str) -> str:
+        """A backup that has the first third of the wallet's log, and no till."""
+        log = self.net.folder / f"wallets/{name}-backup/log"
+        shutil.copytree(sample.original() / "wallets" / name, log.parent, ignore=shutil.ignore_patterns("till", "*.owed"))
+        for path in log.glob("*.log"):
+            path.write_bytes(path.read_bytes()[: path.stat().st_size // 3])
+        self.net.wallet(f"{name}-backup", "migrate")
+        return f"{name}-backup"
+
+    def undecided(self, bank: int) -> list[Json]:
+        lines = (self.net.folder / f"config/bank-{bank}.undecided.jsonl").read_text().splitlines()
+        return [json.loads(line) for line in lines]
+
+    def assert_nothing_is_destroyed(self, folder: Path) -> None:
+        kept = {(re.sub(r"/format-1/", "/", name), data) for name, data in sample.files(folder).items()}
+        is_precious = re.compile(r"wallets|mirrors|data/bank|books|keys").match
+        lost = [name for name, data in sample.files(sample.original()).items() if is_precious(name) and (name, data) not in kept]
+        self.assertEqual(lost, [])
+
+    def assert_balances_are_as_they_were(self) -> None:
+        for name, before in FACTS["balances"].items():
+            self.assertEqual(self.balance(name), (before["spendable"], 0), name)
+
+
+class Devnets(Case):
+    def test_an_upgrade_that_is_killed_again_and_again_keeps_balances_and_history(self) -> None:
+        self.net.wallet("alice", "wallet", "list", expect=1)
+        kills = next(step for step in itertools.count(1) if sample.migrate_until(self.net, step))
+        self.assertGreater(kills, 10)
+        self.assert_nothing_is_destroyed(self.net.folder)
+        self.assertEqual(self.net.run("migrate", "--dir", ".")[-1]["upgraded"], [])
+        self.enterContext(self.net.running())
+        self.assert_balances_are_as_they_were()
+        for name in FACTS["balances"]:
+            self.assertEqual(self.net.wallet(name, "wallet", "list"), FACTS["lists"][name])
+        self.assertEqual(self.net.run("verify", *NETWORK, "bill.receipt")[-1]["id"], FACTS["bill"]["id"])
+        for archive in self.net.of("archive"):
+            history = ask(f"{archive['http']}/v1/accounts/{ACCOUNTS['alice']}/payments") or {}
+            self.assertEqual([it["id"] for it in reversed(history["payments"])], [it["id"] for it in FACTS["lists"]["alice"]])
+
+        # A deposit that is repeated under its old name adds nothing.
+        self.net.order(0, f"{ACCOUNTS['cancels']}/deposits/first", {"amount": str(FACTS["deposit"])})
+        self.assert_balances_are_as_they_were()
+
+        self.pay("alice", 5, "after")
+        statement = self.net.run(*SETTLE)[-1]
+        self.assertEqual(statement["previous"], FACTS["statements"][-1]["hash"])
+        self.assertEqual([it["net"] for it in statement["positions"]], [-5, 5])
+        self.net.run(*SETTLE, "--check")
+        self.net.run(*SETTLE, "--check", "--from", "archive-1")
+        before = self.net.run("audit", *NETWORK, "--cut", "cut.json", "--from", "validators")[-1]
+        for count in ("confirmed", "pending", "contested", "dead", "past_perfect"):
+            self.assertEqual(before[count], FACTS["audit"][count])
+        # An audit follows each log link by link, from its first seal.
+        audit = self.net.run("audit", *NETWORK)[-1]
+        self.assertEqual((audit["evidence"], audit["cut_short"], audit["holes"]), (0, [], []))
+
+        # Validators replay logs of both formats, and still know what they have voted for since.
+        with self.net.without(self.net.of("validator")):
+            pass
+        self.assertEqual(self.pay(self.from_backup("alice"), 5, "after")["id"], self.pay("alice", 5, "after")["id"])
+
+    def test_a_kill_at_any_step_after_the_closing_changes_nothing(self) -> None:
+        def outcome(net: Devnet) -> dict[str, bytes | None]:
+            is_compared = re.compile(r"(wallets|mirrors|data/bank|config/bank.*jsonl|FORMAT)(?!.*(fingerprint|\.run|\.tmp))").match
+            is_exact = re.compile(r"config|wallets/[^/]*/log").match
+            return {name: data if is_exact(name) else None for name, data in sample.files(net.folder).items() if is_compared(name)}
+
+        self.net.run("migrate", "--dir", ".")
+        for step in itertools.count(1):
+            net = sample.copy()
+            shutil.copytree(self.net.folder / "closing", net.folder / "closing")
+            if sample.migrate_until(net, step):
+                break
+            net.run("migrate", "--dir", ".")
+            self.assertEqual(outcome(net), outcome(self.net), f"step {step}")
+            self.assert_nothing_is_destroyed(net.folder)
+            shutil.rmtree(net.folder)
+        self.assertGreater(step, 100)
+
+    def test_no_wallet_pays_a_bill_or_a_refund_again(self) -> None:
+        self.upgrade_and_start()
+        for name in (self.from_key("alice"), self.from_backup("alice"), "alice"):
+            self.assertEqual(self.pay(name, 1000, "Miete März")["id"], FACTS["bill"]["id"])
+            sold = FACTS["requests"][0]
+            self.assertEqual(self.pay(name, 500, sold["reference"])["id"], sold["id"])
+        refund = ("refund", "--payment", FACTS["bill"]["id"], "--amount")
+        for name in (self.from_key("bob"), self.from_backup("bob"), "bob"):
+            self.assertEqual(self.net.wallet(name, *refund, 200, "--number", 2)[-1]["id"], FACTS["refunds"][1]["id"])
+            self.net.wallet(name, *refund, 701, expect=1)
+            self.net.wallet(name, "refund", "--payment", FACTS["late"]["id"], expect=1)
+        self.assert_balances_are_as_they_were()
+        self.assertEqual(self.net.wallet("bob", *refund, 700)[-1]["number"], 3)
+
+    def test_a_wallet_that_lacks_old_receipts_signs_nothing(self) -> None:
+        self.upgrade_and_start()
+        name, sold = self.from_backup("alice"), FACTS["requests"][0]
+        with self.net.without(self.net.of("archive")):
+            bill = ("--to", ACCOUNTS["bob"], "--amount", 500, "--reference", sold["reference"])
+            self.net.wallet(name, "pay", *bill, "--timeout-s", 2, expect=1)
+            # One that has them all needs no archive.
+            self.pay("alice", 1, "meanwhile")
+        self.assertEqual(self.pay(name, 500, sold["reference"])["id"], sold["id"])
+
+    def test_a_till_keeps_its_takings_and_requests(self) -> None:
+        self.upgrade_and_start()
+        for before in FACTS["requests"]:
+            now = self.request(before["label"])
+            self.assertEqual(now, now | before)
+        sold, expired, unpaid = FACTS["requests"]
+        paid = self.net.wallet("cancels", "pay", "--request", unpaid["uri"])[-1]
+        self.assertEqual(self.request("open", "--wait")["id"], paid["id"])
+        for amount, request in ((500, unpaid), (500, sold), (500, expired)):
+            self.pay("unsent", amount, request["reference"])
+        self.pay("waits", 499, sold["reference"])
+        takings = self.net.wallet("bob", "wallet", "watch", "--count", 10)
+        self.assertEqual(takings[:4], [now | before for now, before in zip(takings, FACTS["takings"], strict=False)])
+        self.assertCountEqual([it["disposition"] for it in takings[5:]], ["paid", "duplicate", "duplicate", "late", "wrong_amount"])
+
+        def all_else_is_back() -> bool:
+            self.net.wallet("bob", "wallet", "watch", "--count", 10)
+            return self.balance("unsent") == self.balance("waits") == (FACTS["deposit"], 0)
+
+        until("the till has paid back", all_else_is_back)
+        self.assertEqual(self.balance("bob"), (FACTS["balances"]["bob"]["spendable"] + 500, 0))
+
+    def test_payments_that_had_not_ended_lapse_or_are_held_back(self) -> None:
+        self.upgrade_and_start()
+        for name, reference in (("waits", "pending"), ("unsent", "unsent")):
+            self.pay(name, 300, reference)
+            self.assertEqual([it["state"] for it in self.net.wallet(name, "wallet", "list")], ["dead", "confirmed"])
+            self.assertEqual(self.balance(name), (9700, 0))
+        for name in ("splits", "splits-tablet", self.from_key("splits")):
+            self.assertIn(FACTS["split"][0]["id"], json.dumps(self.pay(name, 300, "phone", expect=1)))
+            self.assertEqual(self.balance(name), (9700, 300))
+        [held], [awaited] = self.undecided(0), self.undecided(1)
+        self.assertEqual((held["why"], awaited["why"]), ("held_back", "may_be_paid"))
+        self.net.order(0, f"{held['account']}/deposits/{held['name']}", {"amount": held["amount"]})
+        self.assertEqual(self.pay("splits", 300, "phone")["id"], self.pay("splits-tablet", 300, "phone")["id"])
+        self.assertEqual(self.balance("splits"), (9700, 0))
+
+    def test_the_sdk_opens_its_old_journals(self) -> None:
+        self.upgrade_and_start()
+        subprocess.run(["node", sample.HERE / "sdk-check.mjs"], cwd=self.net.folder, check=True, timeout=PATIENCE_S)
+
+
+class Members(Case):
+    """The steps of docs/operations.md, with one validator that is late."""
+
+    def upgrade(self, *nodes: str, more: tuple[str, ...] = ()) -> list[Json]:
+        reports = [self.net.run("migrate", "--config", f"config/{node}.toml", *more)[-1] for node in nodes]
+        self.net.start_nodes([self.net.folder / f"config/{node}.toml" for node in nodes])
+        return reports
+
+    def test_each_upgrades_its_own_and_a_third_archive_is_added(self) -> None:
+        self.addCleanup(self.net.stop)
+        close = ("migrate", *NETWORK, "--statements", "books")
+        self.net.run(*close, expect=1)
+        self.upgrade("archive-0", "archive-1", *(f"{role}-{n}" for role in ("witness", "validator") for n in range(5)))
+        self.net.run("migrate", "--config", "config/bank-0.toml", "--statements", "books", expect=2)
+        closed = self.net.run(*close)[-1]
+        self.assertEqual((closed["closing"]["statement"], closed["closing"]["not_whole"]), (2, [5]))
+        self.net.run(*SETTLE, "--check")
+
+        # Bank 1 is late too, and its customer is paid meanwhile.
+        self.assertEqual(self.upgrade("bank-0", "gateway-0", more=close[-2:])[0]["digest"], closed["digest"])
+        for name in ("alice", "bob", "waits"):
+            self.net.wallet(name, "migrate")
+        self.pay("alice", 5, "after")
+        self.net.run(*SETTLE)
+        self.assertEqual(self.net.run(*close)[-1], closed)
+        self.upgrade("bank-1", more=close[-2:])
+        until("bob has it", lambda: self.balance("bob") == (FACTS["balances"]["bob"]["spendable"] + 5, 0))
+        # Its three yeses, a liar's and one in the late log would have made a receipt.
+        self.assertEqual(self.balance("waits"), (9700, 300))
+        self.upgrade("witness-5", "validator-5")
+
+        host = f"127.0.0.1:{int(self.net.options[1]) + sample.PORTS - 3}"
+        self.net.run("member", "init", "--dir", "third", "--name", "third", "--data", "data", "--archive", host)
+        with (self.net.folder / "network.toml").open("a") as file:
+            file.write((self.net.folder / "third/public.toml").read_text())
+        self.net.stop()
+        self.net.start_nodes([*self.net.folder.glob("config/*.toml"), self.net.folder / "third/archive.toml"])
+        self.net.run(*SETTLE, "--check", "--from", "archive-2")
+        self.net.kill(self.net.of("archive")[:1])
+        brief = ("request", "--amount", 5, "--reference", "brief", "--expires-in-s", 1, "--wait")
+        self.assertEqual(self.net.wallet("bob", *brief, expect=1)[-1]["state"], "expired")
+        self.assertEqual(self.net.run("audit", *NETWORK)[-1]["evidence"], 0)
