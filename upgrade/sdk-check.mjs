@@ -11,11 +11,16 @@ const linesOf = (path = "") => readFileSync(`wallets/${path}.journal`, "utf8").t
 const [payerLines, tillLines] = [linesOf("sdk-payer/wallet"), linesOf("sdk-shop/till")];
 
 /** @param {string[]} lines */
-const inMemory = (lines) => ({ read: async () => [...lines], append: async (line = "") => void lines.push(line), close: async () => {} });
+const inMemory = (lines) => ({
+  read: async () => [...lines],
+  append: async (line = "") => void lines.push(line),
+  close: async () => {},
+});
 
 /** @param {string} name @param {string[]} [lines] */
 async function open(name, lines) {
-  const [, bank, secret] = /bank = (\d+)\nsecret = "(\w+)"/.exec(readFileSync(`wallets/${name}/key.toml`, "utf8")) ?? [];
+  const [, bank, secret] =
+    /bank = (\d+)\nsecret = "(\w+)"/.exec(readFileSync(`wallets/${name}/key.toml`, "utf8")) ?? [];
   const journal = lines ? inMemory(lines) : await FileJournal.open(`wallets/${name}/wallet.journal`);
   return Wallet.open({ network, key: new SecretKey(secret), bank: Number(bank), journal });
 }
@@ -40,7 +45,10 @@ for (const lines of [[], undefined]) {
 }
 
 const splits = await open("splits", []);
-await rejects(splits.pay({ payee: accounts.bob, amount: 300n, reference: "phone" }), { code: "held_back", message: new RegExp(split[0].id) });
+await rejects(splits.pay({ payee: accounts.bob, amount: 300n, reference: "phone" }), {
+  code: "held_back",
+  message: new RegExp(split[0].id),
+});
 await splits.close();
 
 // The second time, the journals have lines of both formats.
@@ -48,7 +56,11 @@ const paid = new Set();
 for (const _ of [1, 2]) {
   const [payer, shop] = [await open("sdk-payer"), await open("sdk-shop")];
   const options = { network, account: shop.account, wallet: shop };
-  const till = await Till.open({ ...options, journal: await FileJournal.open("wallets/sdk-shop/till.journal"), from: sdk.mark });
+  const till = await Till.open({
+    ...options,
+    journal: await FileJournal.open("wallets/sdk-shop/till.journal"),
+    from: sdk.mark,
+  });
   await rejects(payer.fate(sdk.unsent), { code: "dead" });
   const again = await payer.pay({ payee: accounts.bob, amount: 9n, reference: "sdk unsent" });
   notEqual(again.id, sdk.unsent);

@@ -48,7 +48,9 @@ class Case(unittest.TestCase):
     def from_backup(self, name: str) -> str:
         """A backup that has the first third of the wallet's log, and no till."""
         log = self.net.folder / f"wallets/{name}-backup/log"
-        shutil.copytree(sample.original() / "wallets" / name, log.parent, ignore=shutil.ignore_patterns("till", "*.owed"))
+        shutil.copytree(
+            sample.original() / "wallets" / name, log.parent, ignore=shutil.ignore_patterns("till", "*.owed")
+        )
         for path in log.glob("*.log"):
             path.write_bytes(path.read_bytes()[: path.stat().st_size // 3])
         self.net.wallet(f"{name}-backup", "migrate")
@@ -61,7 +63,11 @@ class Case(unittest.TestCase):
     def assert_nothing_is_destroyed(self, folder: Path) -> None:
         kept = {(re.sub(r"/format-1/", "/", name), data) for name, data in sample.files(folder).items()}
         is_precious = re.compile(r"wallets|mirrors|data/bank|books|keys").match
-        lost = [name for name, data in sample.files(sample.original()).items() if is_precious(name) and (name, data) not in kept]
+        lost = [
+            name
+            for name, data in sample.files(sample.original()).items()
+            if is_precious(name) and (name, data) not in kept
+        ]
         self.assertEqual(lost, [])
 
     def assert_balances_are_as_they_were(self) -> None:
@@ -83,7 +89,9 @@ class Devnets(Case):
         self.assertEqual(self.net.run("verify", *NETWORK, "bill.receipt")[-1]["id"], FACTS["bill"]["id"])
         for archive in self.net.of("archive"):
             history = ask(f"{archive['http']}/v1/accounts/{ACCOUNTS['alice']}/payments") or {}
-            self.assertEqual([it["id"] for it in reversed(history["payments"])], [it["id"] for it in FACTS["lists"]["alice"]])
+            self.assertEqual(
+                [it["id"] for it in reversed(history["payments"])], [it["id"] for it in FACTS["lists"]["alice"]]
+            )
 
         # A deposit that is repeated under its old name adds nothing.
         self.net.order(0, f"{ACCOUNTS['cancels']}/deposits/first", {"amount": str(FACTS["deposit"])})
@@ -109,9 +117,15 @@ class Devnets(Case):
 
     def test_a_kill_at_any_step_after_the_closing_changes_nothing(self) -> None:
         def outcome(net: Devnet) -> dict[str, bytes | None]:
-            is_compared = re.compile(r"(wallets|mirrors|data/bank|config/bank.*jsonl|FORMAT)(?!.*(fingerprint|\.run|\.tmp))").match
+            is_compared = re.compile(
+                r"(wallets|mirrors|data/bank|config/bank.*jsonl|FORMAT)(?!.*(fingerprint|\.run|\.tmp))"
+            ).match
             is_exact = re.compile(r"config|wallets/[^/]*/log").match
-            return {name: data if is_exact(name) else None for name, data in sample.files(net.folder).items() if is_compared(name)}
+            return {
+                name: data if is_exact(name) else None
+                for name, data in sample.files(net.folder).items()
+                if is_compared(name)
+            }
 
         self.net.run("migrate", "--dir", ".")
         for step in itertools.count(1):
@@ -162,7 +176,9 @@ class Devnets(Case):
         self.pay("waits", 499, sold["reference"])
         takings = self.net.wallet("bob", "wallet", "watch", "--count", 10)
         self.assertEqual(takings[:4], [now | before for now, before in zip(takings, FACTS["takings"], strict=False)])
-        self.assertCountEqual([it["disposition"] for it in takings[5:]], ["paid", "duplicate", "duplicate", "late", "wrong_amount"])
+        self.assertCountEqual(
+            [it["disposition"] for it in takings[5:]], ["paid", "duplicate", "duplicate", "late", "wrong_amount"]
+        )
 
         def all_else_is_back() -> bool:
             self.net.wallet("bob", "wallet", "watch", "--count", 10)
@@ -226,6 +242,7 @@ class Members(Case):
         self.net.run("member", "init", "--dir", "third", "--name", "third", "--data", "data", "--archive", host)
         with (self.net.folder / "network.toml").open("a") as file:
             file.write((self.net.folder / "third/public.toml").read_text())
+        shutil.copy(self.net.folder / "network.toml", self.net.folder / "third")
         self.net.stop()
         self.net.start_nodes([*self.net.folder.glob("config/*.toml"), self.net.folder / "third/archive.toml"])
         self.net.run(*SETTLE, "--check", "--from", "archive-2")
