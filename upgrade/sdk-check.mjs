@@ -19,7 +19,7 @@ const inMemory = (lines) => ({
 
 /** @param {string} name @param {string[]} [lines] */
 async function open(name, lines) {
-  const [, bank, secret] =
+  const [, bank, secret = ""] =
     /bank = (\d+)\nsecret = "(\w+)"/.exec(readFileSync(`wallets/${name}/key.toml`, "utf8")) ?? [];
   const journal = lines ? inMemory(lines) : await FileJournal.open(`wallets/${name}/wallet.journal`);
   return Wallet.open({ network, key: new SecretKey(secret), bank: Number(bank), journal });
