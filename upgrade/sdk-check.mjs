@@ -1,6 +1,7 @@
 // Opens the sample's journals with today's SDK. It runs in the folder of a devnet that has been upgraded.
 
 import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { Network, SecretKey, Till, verifyProof, Wallet } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
@@ -75,7 +76,21 @@ for (const _ of [1, 2]) {
   // This backup was made before the sale.
   const restored = await Till.open({ ...options, journal: inMemory(tillLines.slice(0, 3)) });
   deepEqual(await restored.outcome("sold"), { state: "paid", id: sdk.sale, returned: 50n });
-  for (const it of [restored, till, payer, shop]) await it.close();
+
+  // This one has a request that was open, and whose time has run out since.
+  const json = JSON.stringify({
+    request: { reference: "brief.aaaaaaaaaaaaa", amount: "1", expiresAt: Date.now() * 1000 },
+  });
+  const checksum = createHash("sha256")
+    .update(`${tillLines[0]?.slice(0, 16)}${json}`)
+    .digest("hex")
+    .slice(0, 16);
+  const lapsed = await Till.open({
+    ...options,
+    journal: inMemory([...tillLines.slice(0, 1), `${checksum} ${json}`]),
+  });
+  equal((await lapsed.outcome("brief")).state, "expired");
+  for (const it of [lapsed, restored, till, payer, shop]) await it.close();
 }
 equal(paid.size, 2);
 ok(payerLines.every((line, at) => line === linesOf("sdk-payer/wallet")[at]));

@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import unittest
+import zlib
 from pathlib import Path
 
 from upgrade import sample
@@ -142,14 +143,14 @@ class Devnets(Case):
     def test_no_wallet_pays_a_bill_or_a_refund_again(self) -> None:
         self.upgrade_and_start()
         for name in (self.from_key("alice"), self.from_backup("alice"), "alice"):
-            self.assertEqual(self.pay(name, 1000, "Miete März")["id"], FACTS["bill"]["id"])
             sold = FACTS["requests"][0]
-            self.assertEqual(self.pay(name, 500, sold["reference"])["id"], sold["id"])
+            self.assertEqual(self.net.wallet(name, "pay", "--request", sold["uri"])[-1]["id"], sold["id"])
+            self.assertEqual(self.pay(name, 1000, "Miete März")["id"], FACTS["bill"]["id"])
         refund = ("refund", "--payment", FACTS["bill"]["id"], "--amount")
         for name in (self.from_key("bob"), self.from_backup("bob"), "bob"):
             self.assertEqual(self.net.wallet(name, *refund, 200, "--number", 2)[-1]["id"], FACTS["refunds"][1]["id"])
             self.net.wallet(name, *refund, 701, expect=1)
-            self.net.wallet(name, "refund", "--payment", FACTS["late"]["id"], expect=1)
+            self.net.wallet(name, "refund", "--payment", FACTS["late"]["id"], "--amount", 1, "--number", 1, expect=1)
         self.assert_balances_are_as_they_were()
         self.assertEqual(self.net.wallet("bob", *refund, 700)[-1]["number"], 3)
 
@@ -186,6 +187,22 @@ class Devnets(Case):
 
         until("the till has paid back", all_else_is_back)
         self.assertEqual(self.balance("bob"), (FACTS["balances"]["bob"]["spendable"] + 500, 0))
+
+    def test_a_till_that_had_not_heard_how_its_requests_ended_finds_out(self) -> None:
+        for before in FACTS["requests"][:2]:
+            [path] = self.net.folder.glob(f"wallets/bob/till/*/requests/{before['label'].encode().hex()}.request")
+            # The end takes the last 36 bytes before the checksum.
+            still_open = path.read_bytes()[:-40] + b"\0"
+            path.write_bytes(still_open + zlib.crc32(still_open).to_bytes(4, "big"))
+        self.upgrade_and_start()
+        for before in FACTS["requests"][:2]:
+            self.assertEqual(self.request(before["label"])["state"], before["state"])
+
+    def test_lost_disks_are_made_good_from_their_copies(self) -> None:
+        for lost in ("data/bank-0", "mirrors/bank-1", "data/validator-1", "data/witness-2", "data/archive-0"):
+            shutil.rmtree(self.net.folder / lost)
+        self.upgrade_and_start()
+        self.assert_balances_are_as_they_were()
 
     def test_payments_that_had_not_ended_lapse_or_are_held_back(self) -> None:
         self.upgrade_and_start()

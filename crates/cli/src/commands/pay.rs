@@ -195,6 +195,9 @@ impl Paying {
             {
                 println!("{}", json!({"error": "not_signed"}));
             }
+            Error::Declined(Declined::HeldBack(id)) if self.json => {
+                println!("{}", json!({"error": "held_back", "id": id}))
+            }
             _ => {}
         }
         explain(wallet.network(), error)

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tallyline_protocol::{Amount, MAX_ISSUED_AHEAD, PaymentId, PublicKey, Range, SecretKey, Timestamp};
+use tallyline_protocol::{
+    Amount, MAX_ISSUED_AHEAD, Offset, PaymentId, PublicKey, Range, SecretKey, Timestamp,
+};
 
 use super::journal::{News, Order, Proved, Purpose};
 
@@ -76,6 +78,9 @@ pub(super) struct OldAccount {
 #[derive(Default)]
 pub(super) struct Accounts {
     all: HashMap<PublicKey, OldAccount>,
+    /// The offset of the highest marker that the journal knows, and of the highest that is confirmed.
+    pub known_markers: Option<Offset>,
+    pub logged_markers: Option<Offset>,
     place: u64,
     waiting: VecDeque<Order>,
     /// Each skip's place in the journal, and the latest date of a payment that may have gone back before it.
@@ -101,12 +106,14 @@ impl Accounts {
             News::PaidBack(payment) => _ = self.paid_back.insert(payment.id),
             News::Found(markers) => {
                 for (marker, proved) in markers {
+                    self.known_markers = self.known_markers.max(Some(marker.offset));
                     if let (Purpose::Skip, Proved::Confirmed(time)) = (marker.purpose, proved) {
                         self.skips.push((self.place, time + MAX_ISSUED_AHEAD));
                     }
                 }
             }
-            News::Void(..) | News::Signed(_) | News::Complete | News::Kept(..) => {}
+            News::Signed(marker) => self.known_markers = self.known_markers.max(Some(marker.offset)),
+            News::Void(..) | News::Complete | News::Kept(..) => {}
         }
         None
     }
@@ -211,4 +218,9 @@ impl OldAccount {
 pub(super) fn returner_of(bank_key: &SecretKey, original: PaymentId) -> PublicKey {
     let seed = Sha256::digest([&b"tl/pay-back-key"[..], &bank_key.seed(), &original.0].concat());
     SecretKey::from_seed(seed.into()).public()
+}
+
+/// It signed its markers from this one.
+pub(super) fn anchor_of(bank_key: &SecretKey) -> PublicKey {
+    SecretKey::from_seed(Sha256::digest([&b"tl/anchor-key"[..], &bank_key.seed()].concat()).into()).public()
 }

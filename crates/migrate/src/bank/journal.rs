@@ -53,7 +53,7 @@ pub(super) struct Misdirected {
 /// One of the cancels by which the bank had validators order its decisions.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub(super) struct Marker {
-    pub _offset: Offset,
+    pub offset: Offset,
     pub purpose: Purpose,
     pub _rest: ([u8; 32], Timestamp),
 }

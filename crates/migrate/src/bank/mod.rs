@@ -16,13 +16,14 @@ use std::io::{BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use accounts::{Accounts, Credit, Why};
-use anyhow::{Context, Result, ensure};
+use accounts::{Accounts, Credit, Why, anchor_of};
+use anyhow::{Context, Result, bail, ensure};
 pub use orders::Opened;
 use serde::Serialize;
 use tallyline_audit::{Entry, Item, Sorter};
 use tallyline_protocol::{
-    Account, BankIndex, Fate, Kind, MAX_ISSUED_AHEAD, Network, PaymentId, Quorum, SecretKey, pasted,
+    Account, BankIndex, Fate, Kind, MAX_ISSUED_AHEAD, Network, PaymentId, PublicKey, Quorum, SecretKey,
+    pasted,
 };
 use tallyline_service::write_atomic;
 use tallyline_store::DataFolder;
@@ -34,8 +35,8 @@ use crate::{ClosedLog, Closing};
 pub struct Bank {
     /// That file.
     pub config: PathBuf,
-    /// Whether it has `opening_orders`.
-    pub has_orders: bool,
+    /// Its `opening_orders`.
+    pub opening_orders: Option<PathBuf>,
     /// Its `data`.
     pub data: PathBuf,
     /// Its `mirror`.
@@ -64,7 +65,14 @@ impl Bank {
         closed: impl FnOnce() -> Result<&'a ClosedLog>,
     ) -> Result<Option<Opened>> {
         let _locks = [lock(&self.data.join("orders"))?, lock(&self.mirror)?];
-        let opened = if self.has_orders { None } else { Some(self.write_orders(network, closed()?)?) };
+        let opened = match &self.opening_orders {
+            None => Some(self.write_orders(network, closed()?)?),
+            Some(orders) if *orders == self.orders_file() && orders.exists() => None,
+            Some(_) => bail!(
+                "{} has `opening_orders` that the upgrade did not write; take that line out",
+                self.config.display()
+            ),
+        };
         for (folder, kind) in [(&self.data, DataFolder::Bank), (&self.mirror, DataFolder::Log)] {
             if kind.is_old(folder)? {
                 set_aside(folder, kind)?;
@@ -73,9 +81,13 @@ impl Bank {
         Ok(opened)
     }
 
+    fn orders_file(&self) -> PathBuf {
+        self.config.with_extension("opening.jsonl")
+    }
+
     fn write_orders(&self, network: &Network, closed: &ClosedLog) -> Result<Opened> {
         let accounts = self.count(network, closed)?.finish(&self.key);
-        let (path, mut opened) = (self.config.with_extension("opening.jsonl"), Opened::default());
+        let (path, mut opened) = (self.orders_file(), Opened::default());
         let (mut orders, mut undecided) = (Lines::create(&path)?, Lines::create(&self.undecided_file())?);
         for (key, account) in accounts {
             let lines = opened.add(Account { bank: self.index, key }, account);
@@ -103,8 +115,19 @@ impl Bank {
         accounts.end_journal();
         let mut lost_votes = HashMap::new();
         cut.losses.iter().flat_map(|it| &it.lost.ids).for_each(|&id| *lost_votes.entry(id).or_default() += 1);
-        let count = Count { bank: self.index, quorum: network.quorum(), closing, lost_votes };
+        let count = Count {
+            bank: self.index,
+            quorum: network.quorum(),
+            closing,
+            lost_votes,
+            anchor: anchor_of(&self.key),
+        };
         count.payments(&mut accounts, log.entries(), heard.finish()?.iter())?;
+        if accounts.logged_markers > accounts.known_markers {
+            tracing::warn!(
+                "the journal is an old copy, and may lack accounts and deposits; repeat your orders once the bank has started"
+            );
+        }
         Ok(accounts)
     }
 }
@@ -125,6 +148,7 @@ struct Count<'a> {
     quorum: Quorum,
     closing: &'a Closing,
     lost_votes: HashMap<PaymentId, usize>,
+    anchor: PublicKey,
 }
 
 impl Count<'_> {
@@ -143,7 +167,7 @@ impl Count<'_> {
                 accounts.handle_credit(credit);
                 (is_heard, next) = (logged.is_some(), heard.next().transpose()?);
             }
-            if let Some(entry) = entry.filter(|it| it.kind == Kind::Old && it.payer != it.payee) {
+            if let Some(entry) = entry.filter(|it| it.kind == Kind::Old) {
                 self.take(accounts, &entry, is_heard);
             }
         }
@@ -158,7 +182,11 @@ impl Count<'_> {
     ) {
         let (is_from_here, is_news_here) = (payer.bank == self.bank, payee.bank == self.bank && !is_heard);
         let amount = range.amount();
-        if entry.state == Fate::Confirmed {
+        if payer == payee {
+            if payer.key == self.anchor && entry.state == Fate::Confirmed {
+                accounts.logged_markers = accounts.logged_markers.max(Some(range.start));
+            }
+        } else if entry.state == Fate::Confirmed {
             if is_from_here {
                 accounts.account(payer.key).paid += u128::from(amount.0);
             }

@@ -82,8 +82,13 @@ fn upgrade(journal: &[Vec<News>], log: &[Entry], not_whole: u16) -> Result<Outco
         hash: Digest([0; 32]),
         not_whole: (0..not_whole).map(ValidatorIndex).collect(),
     };
-    let count =
-        Count { bank: ANN.bank, quorum: quorum(), closing: &closing, lost_votes: [(id(77), 2)].into() };
+    let count = Count {
+        bank: ANN.bank,
+        quorum: quorum(),
+        closing: &closing,
+        lost_votes: [(id(77), 2)].into(),
+        anchor: anchor_of(&bank_key()),
+    };
     count.payments(&mut accounts, log.iter().copied().map(Ok), heard.into_iter().map(Ok))?;
     let [(key, account)] = <[_; 1]>::try_from(accounts.finish(&bank_key())).unwrap();
     let (orders, undecided) = Opened::default().add(Account { key, ..ANN }, account);
@@ -157,7 +162,7 @@ fn a_payment_that_came_before_its_account_is_credited_unless_it_may_have_gone_ba
 
 #[test]
 fn after_a_skip_only_a_deposit_makes_an_older_payment_good() {
-    let marker = Marker { _offset: Offset(0), purpose: Purpose::Skip, _rest: ([0; 32], TIME) };
+    let marker = Marker { offset: Offset(0), purpose: Purpose::Skip, _rest: ([0; 32], TIME) };
     let (skip, log) =
         (vec![News::Found(vec![(marker, Proved::Confirmed(TIME))])], [logged(1, [STRANGER, ANN], 0..11, 5)]);
     assert_eq!(money(&[doubtful(1, 11), open(), skip.clone()], &log), (11, vec![]));

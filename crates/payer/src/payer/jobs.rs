@@ -294,6 +294,9 @@ impl Payer {
             (_, Some(dead)) => Err(Declined::Dead(dead)),
             (Err(Declined::Expired), None) if !has_looked => Ok(Step::Aside(Wait::History)),
             (Err(Declined::Expired), None) if self.line.is_behind => self.get_in_line(now, job, None),
+            (Err(Declined::Expired), None) if let Some(wait) = self.await_old_bills(job) => {
+                Ok(Step::Aside(wait))
+            }
             (dates, None) => Err(dates.expect_err("only a task that has had a payment is cancelled")),
         }
     }

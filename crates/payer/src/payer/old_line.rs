@@ -66,6 +66,12 @@ impl Payer {
         }
     }
 
+    /// What a task waits for before it is told that its bill has no payment.
+    pub(super) fn await_old_bills(&self, job: &Job) -> Option<Wait> {
+        let is_untold = self.line.allowance.is_none() && !self.bank.question.has_answered(job.bank_serial);
+        is_untold.then_some(Wait::Bank).or(self.line.old.is_short().then_some(Wait::OldReceipts))
+    }
+
     fn end_what_has_lapsed(&mut self) {
         self.jobs.review_all();
         for id in self.line.old.lapsed() {

@@ -97,6 +97,7 @@ export class BillTask implements Task {
     const deadline = least(issuedAt + left, this.expiresAt);
     if (least(left, deadline - now.time) < LEAST_LIFETIME) {
       if (this.ledger.isBehind) return { wait: { for: "history" } };
+      if (this.ledger.old.isShort) return { wait: { for: "old_receipts" } };
       throw new TallylineError(
         "expired",
         "under 5 s are left to pay the bill, and this wallet knows of no payment for it",

@@ -250,8 +250,10 @@ export class Wallet {
     const task = new BillTask(ledger, this.account, bill, payer.corrected(now()), isHeld);
     await this.#learnOfAmendments(task.payee, signal);
     // An old journal would say that nothing was paid, and a fast clock that the time is up.
-    if (payer.corrected(now()).time + LEAST_LIFETIME > task.expiresAt)
-      await until(Promise.all([driver.readHistory(GLANCE_MS), driver.checkClock()]), signal);
+    if (payer.corrected(now()).time + LEAST_LIFETIME > task.expiresAt) {
+      const opening = ledger.allowance ?? driver.askBank(signal).catch(() => {});
+      await until(Promise.all([driver.readHistory(GLANCE_MS), driver.checkClock(), opening]), signal);
+    }
     return task;
   }
 

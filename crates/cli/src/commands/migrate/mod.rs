@@ -133,7 +133,7 @@ fn bank(path: &Path, network: &Network) -> Result<Bank> {
     let index = config.index_in(network, &key.public())?;
     config.check_apart()?;
     let tallyline_bank::Config { data, mirror, opening_orders, .. } = config;
-    Ok(Bank { config: path.to_owned(), has_orders: opening_orders.is_some(), data, mirror, index, key })
+    Ok(Bank { config: path.to_owned(), opening_orders, data, mirror, index, key })
 }
 
 fn wallet(folder: &Path, network: &Arc<Network>, report: &mut Report) -> Result<()> {
