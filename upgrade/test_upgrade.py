@@ -117,16 +117,13 @@ class Devnets(Case):
         self.assertEqual(self.pay(self.from_backup("alice"), 5, "after")["id"], self.pay("alice", 5, "after")["id"])
 
     def test_a_kill_at_any_step_after_the_closing_changes_nothing(self) -> None:
-        def outcome(net: Devnet) -> dict[str, bytes | None]:
-            is_compared = re.compile(
-                r"(wallets|mirrors|data/bank|config/bank.*jsonl|FORMAT)(?!.*(fingerprint|\.run|\.tmp))"
-            ).match
-            is_exact = re.compile(r"config|wallets/[^/]*/log").match
-            return {
-                name: data if is_exact(name) else None
-                for name, data in sample.files(net.folder).items()
-                if is_compared(name)
-            }
+        def outcome(net: Devnet) -> set[tuple[str, bytes | int]]:
+            """The banks' orders, and the sizes of other files, since a log has a random salt."""
+            is_upgraded = re.compile(r"wallets|mirrors|data/bank|config/bank.*jsonl|FORMAT").match
+            has_a_random_name = re.compile(r"\.(fingerprint|run|manifest)$").search
+            files = sample.files(net.folder)
+            names = (name for name in files if is_upgraded(name) and not has_a_random_name(name))
+            return {(name, files[name] if name.startswith("config") else len(files[name])) for name in names}
 
         self.net.run("migrate", "--dir", ".")
         for step in itertools.count(1):
