@@ -64,6 +64,12 @@ fn close(devnet: &Devnet, sources: &LogSources) -> Result<()> {
         .nodes()
         .iter()
         .filter(|node| matches!(node.id.role, Role::Witness | Role::Validator | Role::Archive));
+    // The nodes of a run that was killed take a moment to follow it, and have the ports until then.
+    for node in nodes.clone() {
+        [node.data.clone(), node.data.join("journal")]
+            .iter()
+            .try_for_each(|it| tallyline_migrate::lock(it).map(drop))?;
+    }
     block_on(1, async { start_survivors(nodes, &mut processes).await.map(drop) })?;
     closing::draw_up(devnet.network(), &devnet.dir().join(CLOSING), sources)?;
     block_on(1, async {
