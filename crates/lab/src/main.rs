@@ -16,6 +16,7 @@ mod flood;
 mod history;
 mod nodes;
 mod payee;
+mod press;
 mod report;
 mod scheme;
 mod usage;

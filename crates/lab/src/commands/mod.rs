@@ -9,6 +9,7 @@ mod load;
 mod merge;
 mod options;
 mod plan;
+mod press;
 mod run;
 mod watch;
 
@@ -31,6 +32,8 @@ pub enum Command {
     Run(run::Args),
     /// Apply load to a network that is already running
     Load(load::Args),
+    /// Find how much one validator, its witness and its archives can take
+    Press(press::Args),
     /// Check a history against the promises
     Check(check::Args),
     /// Compute quorums and bounds for the cases on stdin, one JSON object a line
@@ -56,6 +59,7 @@ impl Command {
         let succeeded = match self {
             Self::Run(args) => block_on(MAX_THREADS, run::run(args, json))?,
             Self::Load(args) => block_on(MAX_THREADS, load::run(args, json))?,
+            Self::Press(args) => block_on(4, press::run(args, json)).map(|()| true)?,
             Self::Check(args) => check::run(args, json)?,
             Self::Bounds => bounds::run().map(|()| true)?,
             Self::Plan(args) => plan::run(args, json).map(|()| true)?,

@@ -29,7 +29,8 @@ pub async fn catch_up(site: &Site, paid: &Paid, before: u64, may_lack_votes: boo
     Ok(join_all(running(site).map(|archive| follow(&client, archive, paid, (before, rivals_due)))).await)
 }
 
-fn client() -> reqwest::Result<reqwest::Client> {
+/// A client for [`wait_for`].
+pub fn client() -> reqwest::Result<reqwest::Client> {
     reqwest::Client::builder().no_proxy().timeout(STUCK_AFTER).build()
 }
 
@@ -49,15 +50,21 @@ async fn follow(
     paid: &Paid,
     (before, rivals_due): (u64, u64),
 ) -> Archived {
+    let confirmed = wait_for(client, archive, before, paid.tally.honest_confirmed + rivals_due).await;
+    let after_load_ms = clock::now().since(paid.end).as_millis() as u64;
+    Archived { index: archive.id.index, confirmed, rivals_due, after_load_ms }
+}
+
+/// Waits until an archive has confirmed `payments` beyond those `before`, or is stuck. Returns how many it has.
+pub async fn wait_for(client: &reqwest::Client, archive: &Node, before: u64, payments: u64) -> u64 {
     let (mut confirmed, mut give_up_at) = (0, clock::now() + STUCK_AFTER);
     loop {
         let now = count(client, archive).await.saturating_sub(before);
         if now > confirmed {
             (confirmed, give_up_at) = (now, clock::now() + STUCK_AFTER);
         }
-        if confirmed >= paid.tally.honest_confirmed + rivals_due || clock::now() > give_up_at {
-            let after_load_ms = clock::now().since(paid.end).as_millis() as u64;
-            return Archived { index: archive.id.index, confirmed, rivals_due, after_load_ms };
+        if confirmed >= payments || clock::now() > give_up_at {
+            return confirmed;
         }
         tokio::time::sleep(POLL).await;
     }

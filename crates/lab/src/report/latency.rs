@@ -66,7 +66,8 @@ impl Latencies {
         bucket.map(|bucket| bucket.value_iterated_to().min(self.max_us) as f64 / 1e3)
     }
 
-    fn record_many(&mut self, micros: u64, count: u64) {
+    /// Adds `count` waits of the same length.
+    pub fn record_many(&mut self, micros: u64, count: u64) {
         // The histogram cannot grow to the very top of the range.
         self.micros.record_n(micros.min(u64::MAX / 4), count).expect("the histogram grows as needed");
         self.max_us = self.max_us.max(micros);
