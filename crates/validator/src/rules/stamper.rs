@@ -5,7 +5,8 @@
 //! validator continues after it, and the ranges that it took are still taken. Noes that go into no log wait for an entry
 //! too: their reasons are its time and the yeses up to it, which must outlast a lost disk as well.
 //!
-//! The witness gets the whole entry, bodies and all, once the local disk has it. So a vote can be proved from either disk.
+//! The witness gets the whole entry, bodies and all, so a vote can be proved from either disk. The two disks save it at the
+//! same time. After a crash either may be ahead, and the start copies the longer log to the shorter.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -169,8 +170,8 @@ impl Stamper {
 
     /// The next entry, if one is due. The caller writes it to the disk.
     ///
-    /// A crash before the disk has it forgets the entry and its ranges together. After that, the restart copies it to the
-    /// witness and signs it; its senders retry and get their votes as duplicates.
+    /// A crash before either disk has it forgets the entry and its ranges together. After that, the restart copies it to the
+    /// other disk and signs it; its senders retry and get their votes as duplicates.
     pub fn poll_entry(&mut self, now: Moment) -> Option<Entry> {
         if self.deadline()? > now.uptime {
             return None;
@@ -213,11 +214,11 @@ impl Stamper {
         Some(entry)
     }
 
-    /// The next entry that the local disk has and the witness has not been sent.
+    /// The next entry that the witness has not been sent.
     pub fn poll_witness(&mut self) -> Option<Entry> {
-        let due = self.sent.max(self.witnessed)..self.synced;
+        let due = self.sent.max(self.witnessed);
         let mut entries = self.unsigned.iter().map(|unsigned| &unsigned.entry);
-        let entry = entries.find(|entry| due.contains(&entry.sequence())).filter(|_| self.witness_in_step)?;
+        let entry = entries.find(|entry| entry.sequence() >= due).filter(|_| self.witness_in_step)?;
         self.sent = entry.sequence().next();
         Some(entry.clone())
     }

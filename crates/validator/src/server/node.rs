@@ -118,11 +118,6 @@ impl Node {
     }
 
     fn act(&mut self) {
-        while let Some(witness) = &self.witness
-            && let Some(entry) = self.parts.stamper.poll_witness()
-        {
-            witness.send(&ToWitness::Append(vec![entry]));
-        }
         while let Some(release) = self.parts.stamper.poll_release() {
             self.release(release);
         }
@@ -131,6 +126,11 @@ impl Node {
         if let Some(entry) = self.parts.stamper.poll_entry(now) {
             self.made_at.push_back((entry.sequence(), Instant::now()));
             self.parts.writer.append(entry);
+        }
+        while let Some(witness) = &self.witness
+            && let Some(entry) = self.parts.stamper.poll_witness()
+        {
+            witness.send(&ToWitness::Append(vec![entry]));
         }
         while self.can_check()
             && let Some(batch) = self.parts.intake.poll_batch(now.uptime)
@@ -305,6 +305,8 @@ impl Node {
             }
             Ok(FromWitness::Damaged(entries)) => {
                 let history = self.parts.feed.history.clone();
+                // The witness may be ahead of the local disk, and must not be told that an entry on its way there is lost.
+                let entries = entries.start..entries.end.min(history.next()).max(entries.start);
                 self.work.spawn_blocking(move || Finished::Copied(entries.clone(), history.copies(entries)));
             }
             Ok(FromWitness::Rejected(sequence)) => return Err(ReconcileError::Fenced(sequence).into()),

@@ -301,16 +301,31 @@ fn a_log_is_refused_by_a_table_with_other_shards() {
 }
 
 #[test]
-fn the_witness_is_sent_an_entry_only_once_its_bodies_are_on_disk() {
-    let mut site = Site::new();
-    let mut running = site.start().unwrap();
-    let entry = site.entry(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
-    assert_eq!(running.stamper.poll_witness(), None);
-    site.save_locally(&mut running, &entry);
-    assert_eq!(running.stamper.poll_witness(), Some(entry.clone()));
-    assert_eq!(running.stamper.poll_witness(), None);
-    site.disk.crash(1);
-    assert_eq!(site.start().unwrap().chain.history().bodies(entry.sequence()).unwrap(), entry.bodies);
+fn both_disks_get_an_entry_at_once_and_either_alone_brings_back_its_bodies() {
+    for (local_has_it, witness_has_it) in [(false, false), (true, false), (false, true)] {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        let entry = site.entry(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
+        assert_eq!(running.stamper.poll_witness(), Some(entry.clone()));
+        assert_eq!(running.stamper.poll_witness(), None);
+        if local_has_it {
+            site.save_locally(&mut running, &entry);
+        }
+        if witness_has_it {
+            site.save_at_witness(&mut running, &entry);
+        }
+        assert!(running.stamper.poll_release().is_none());
+
+        site.disk.crash(1);
+        site.witness_disk.crash(1);
+        site.restart_witness_on(site.witness_disk.clone());
+        let mut running = site.start().unwrap();
+        let is_kept = local_has_it || witness_has_it;
+        for history in [running.chain.history(), site.witness.chain().history()] {
+            assert_eq!(history.bodies(entry.sequence()).ok(), is_kept.then(|| entry.bodies.clone()));
+        }
+        assert_eq!(site.stamps(&mut running, 1, 0, 10), !is_kept);
+    }
 }
 
 #[test]
