@@ -57,8 +57,9 @@ pub struct WitnessAddress {
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, default)]
 pub struct Tuning {
-    /// The most threads that check signatures at once, or that read the log at a start.
-    pub verify_threads: usize,
+    /// The most threads that check signatures at once, or that read the log at a start. Without this key, three for every four cores, and at least 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub verify_threads: Option<usize>,
     /// How long bundles gather for a seal. Each seal costs two fsyncs, and every reader a signature check.
     pub seal_interval_ms: u64,
     /// How many recent payments are answered with their original vote when they come again.
@@ -90,7 +91,7 @@ impl Default for Tuning {
     fn default() -> Self {
         let (pace, quotas) = (Pace::default(), Quotas::default());
         Self {
-            verify_threads: 4,
+            verify_threads: None,
             seal_interval_ms: pace.seal_interval.as_millis() as u64,
             recent_payments: pace.recent_payments,
             most_holes: pace.most_holes,
@@ -106,12 +107,22 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    pub(crate) fn checking_threads(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.verify_threads.unwrap_or_else(|| (cores() * 3 / 4).max(4)).max(1)
+    }
+
+    /// Moving a payment's bytes costs about an eighth of what checking it does.
+    pub(crate) fn link_threads(&self) -> usize {
+        self.checking_threads().div_ceil(8)
+    }
+
     pub(crate) fn pace(&self) -> Pace {
         Pace {
             seal_interval: Duration::from_millis(self.seal_interval_ms),
             recent_payments: self.recent_payments,
             checkpoint_cycle_bytes: self.checkpoint_cycle_kib << 10,
-            replay_threads: self.verify_threads,
+            replay_threads: self.checking_threads(),
             most_holes: self.most_holes.min(MOST_HOLES),
             ranges_a_bank: self.ranges_a_bank,
             later_votes: self.later_votes,

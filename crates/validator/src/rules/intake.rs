@@ -37,6 +37,11 @@ const LARGEST_BATCH: usize = 2000;
 /// that came later and went to the other threads. So a batch grows beyond full only to one part in this many of what waits.
 const BATCHES_PER_QUEUE: usize = 8;
 
+/// This many threads take any batch that is due. Each further one waits for [`GATHERED_A_THREAD`] payments for each that is busy, so
+/// that a busier validator has larger batches, which are cheaper.
+const EAGER_THREADS: usize = 4;
+const GATHERED_A_THREAD: usize = FULL_BATCH / EAGER_THREADS;
+
 /// How long the sender of a bad bundle is not served, and its address comes last among strangers. It makes spoiled
 /// batches rare, and costs a gateway that was merely faulty little.
 const PENALTY: Duration = Duration::from_secs(2);
@@ -100,6 +105,8 @@ pub struct Intake {
     unanswered: BTreeMap<(Client, BundleRoot), Vec<usize>>,
     last_batch_at: Option<Duration>,
     strangers_next: bool,
+    /// How many batches are being checked.
+    busy: usize,
 }
 
 /// How long the strangers' share of the log takes to pay for this many bytes.
@@ -124,12 +131,28 @@ impl Intake {
             unanswered: BTreeMap::new(),
             last_batch_at: None,
             strangers_next: false,
+            busy: 0,
         }
     }
 
     /// Whether more may be checked while this many checked payments wait for a seal.
     pub fn may_check(&self, checked_payments: usize) -> bool {
         checked_payments < self.quotas.checked_payments
+    }
+
+    /// Whether enough waits to start another batch beside those that are being checked.
+    pub fn is_worth_a_thread(&self) -> bool {
+        self.busy < EAGER_THREADS || self.waiting() >= self.full_batch()
+    }
+
+    /// Whether listed senders' bundles are waiting. Their batch is due within the batch interval.
+    pub fn is_gathering(&self) -> bool {
+        self.listed.cost() > 0
+    }
+
+    /// Says how many batches are being checked.
+    pub fn handle_busy(&mut self, busy: usize) {
+        self.busy = busy;
     }
 
     /// The cost of what is waiting to be checked.
@@ -229,8 +252,13 @@ impl Intake {
         }
         listed.then(|| {
             (self.strangers_next, self.last_batch_at) = (true, Some(uptime));
-            self.listed.take_batch((self.listed.cost() / BATCHES_PER_QUEUE).clamp(FULL_BATCH, LARGEST_BATCH))
+            self.listed
+                .take_batch((self.listed.cost() / BATCHES_PER_QUEUE).clamp(self.full_batch(), LARGEST_BATCH))
         })
+    }
+
+    fn full_batch(&self) -> usize {
+        (self.busy * GATHERED_A_THREAD).clamp(FULL_BATCH, LARGEST_BATCH)
     }
 
     fn remove(&mut self, sender: Sender, unwanted: impl Fn(&Submission) -> bool) -> Vec<Submission> {

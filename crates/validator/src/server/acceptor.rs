@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tallyline_link::{AccessList, Listener, SharedRate};
 use tallyline_protocol::{Network, PublicKey};
-use tokio::runtime::{Builder, Handle};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::amendments::Witnessed;
@@ -14,12 +14,13 @@ use super::event::Event;
 use super::feed::Feed;
 use super::health::Health;
 use super::pruning::Pruning;
+use super::threads::Threads;
 use crate::rules::{Client, Sender};
 
 /// With their queues and buffers full, this many take about a gigabyte.
 const MAX_STRANGERS: usize = 256;
 
-/// What each listed key may send: four times the whole network's peak.
+/// What each listed key may send: about 450,000 payments a second.
 const LISTED_BYTES_PER_S: u32 = 128 << 20;
 /// What all strangers together may send: several times the payments that the intake takes from them.
 const STRANGER_BYTES_PER_S: u32 = 32 << 20;
@@ -28,7 +29,7 @@ const STRANGER_BYTES_PER_S: u32 = 32 << 20;
 pub(super) struct Acceptor {
     welcoming: watch::Sender<bool>,
     _accepting: JoinSet<()>,
-    _strangers_stop: oneshot::Sender<()>,
+    _strangers: Threads,
 }
 
 impl Acceptor {
@@ -37,6 +38,7 @@ impl Acceptor {
         AccessList { listed: listed(network), strangers: MAX_STRANGERS }
     }
 
+    /// Listed clients are served on the current runtime.
     pub(super) fn open(
         listener: Listener,
         feed: Arc<Feed>,
@@ -45,19 +47,15 @@ impl Acceptor {
         health: Health,
         amendments: Witnessed,
     ) -> std::io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_time().build()?;
-        let strangers = runtime.handle().clone();
-        let (stop, stopped) = oneshot::channel::<()>();
-        std::thread::Builder::new().name("strangers".into()).spawn(move || runtime.block_on(stopped))?;
-
+        let strangers = Threads::start("strangers", 1)?;
         let welcoming = watch::Sender::new(false);
         let mut accepting = JoinSet::new();
         accepting.spawn(accept(
             listener,
-            strangers,
+            strangers.handle().clone(),
             Shared { feed, pruning, events, health, amendments, welcoming: welcoming.subscribe() },
         ));
-        Ok(Self { welcoming, _accepting: accepting, _strangers_stop: stop })
+        Ok(Self { welcoming, _accepting: accepting, _strangers: strangers })
     }
 
     pub(super) fn welcome(&self) {

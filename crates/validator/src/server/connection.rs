@@ -26,7 +26,7 @@ const OUTBOX_BYTES: usize = 1 << 20;
 /// All of it is read, copied and held for nothing if the stranger never reads.
 const STRANGER_OUTBOX_BYTES: usize = 128 << 10;
 
-/// The shortest frame is as much work for the thread that makes seals as receiving this many bytes.
+/// The shortest frame is as much work as receiving this many bytes.
 const LEAST_FRAME_BYTES: usize = 4 << 10;
 
 /// The same for starting a stream, which may read and sign a run of old seals.
@@ -292,7 +292,7 @@ impl Connection {
                 self.send(&FromValidator::Lost(Box::new(notice))).await?;
             }
             self.send(&FromValidator::Body(root, held.as_ref().and_then(|bodies| bodies.get(root)))).await?;
-            // Other links, and for a listed client the seals too, wait for this thread.
+            // Other links wait for this thread.
             tokio::task::yield_now().await;
         }
         Ok(())

@@ -1,8 +1,8 @@
 //! The validator's process: sockets, threads and clocks around [`crate::rules`].
 //!
-//! One thread runs the [`node`] loop and the links of listed gateways and archives. Signatures are checked on
-//! worker threads, the log is written on its own, and strangers' links share one more, so that however many
-//! they open they can take at most that thread. Handshakes have yet another.
+//! One thread runs the [`node`] loop, which votes and seals. The links of the witness and of listed gateways and archives have
+//! threads of their own, signatures are checked on workers, and one thread writes the log. Strangers' links share one more, so
+//! that however many they open they can take at most that thread. Handshakes have yet another.
 
 mod acceptor;
 mod amendments;
@@ -18,6 +18,7 @@ mod node;
 mod pruning;
 mod repairing;
 mod start;
+mod threads;
 mod vouching;
 mod witness;
 
@@ -82,7 +83,12 @@ impl Clocks {
 
 /// Runs disk reads or signature checks off the calling thread.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
+    joined(tokio::task::spawn_blocking(work).await).await
+}
+
+/// What a task has returned.
+async fn joined<T>(outcome: Result<T, tokio::task::JoinError>) -> T {
+    match outcome {
         Ok(value) => value,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and is about to drop this task too.

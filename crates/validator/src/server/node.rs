@@ -74,7 +74,7 @@ pub(super) struct Node {
 }
 
 impl Node {
-    pub(super) const INBOX: usize = 256;
+    pub(super) const INBOX: usize = 1024;
 
     pub(super) fn new(parts: Parts, witness: WitnessLink, inbox: mpsc::Receiver<Event>) -> Self {
         Self {
@@ -102,19 +102,23 @@ impl Node {
         housekeeping.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             self.act();
+            let listens = !self.wakes_soon();
             let wake_at = self.parts.clocks.started + self.deadline();
             tokio::select! {
-                Some(event) = self.inbox.recv() => {
-                    self.handle_event(event)?;
-                    self.take_events()?;
-                }
+                Some(event) = self.inbox.recv(), if listens => self.handle_event(event)?,
                 Some(finished) = self.work.join_next() => self.handle_finished(finished.expect("workers do not panic"))?,
                 synced = self.parts.writer.synced() => self.handle_synced(synced?),
                 reply = reply_from(&mut self.witness) => self.handle_witness(reply)?,
                 _ = housekeeping.tick() => self.keep_house(),
                 () = tokio::time::sleep_until(wake_at.into()) => {}
             }
+            self.take_events()?;
         }
+    }
+
+    /// Whether a batch will shortly be due or done. Bundles can then wait in the inbox, and need not wake this thread one by one.
+    fn wakes_soon(&self) -> bool {
+        self.parts.intake.is_gathering() && (self.can_check() || self.checking > 0)
     }
 
     fn act(&mut self) {
@@ -130,7 +134,7 @@ impl Node {
         while let Some(witness) = &self.witness
             && let Some(entry) = self.parts.stamper.poll_witness()
         {
-            witness.send(&ToWitness::Append(vec![entry]));
+            witness.send(ToWitness::Append(vec![entry]));
         }
         while self.can_check()
             && let Some(batch) = self.parts.intake.poll_batch(now.uptime)
@@ -147,6 +151,7 @@ impl Node {
 
     fn can_check(&self) -> bool {
         self.checking < self.parts.verify_threads
+            && self.parts.intake.is_worth_a_thread()
             && self.has_room()
             && self.parts.intake.may_check(self.parts.stamper.waiting_payments())
     }
@@ -159,6 +164,7 @@ impl Node {
         let (network, seconds) = (self.parts.amendments.network(), self.parts.metrics.verify_seconds.clone());
         let (known, me) = (self.known.clone(), self.parts.feed.identity.index);
         self.checking += 1;
+        self.parts.intake.handle_busy(self.checking);
         self.work.spawn_blocking(move || {
             let started = Instant::now();
             let verdicts = check_batch(&network, me, &known, &batch);
@@ -247,9 +253,9 @@ impl Node {
                 self.parts.metrics.unarchived_seals.set(unarchived as i64);
                 self.parts.metrics.free_bytes.set(i64::try_from(free_bytes).unwrap_or(i64::MAX));
                 if let Some(witness) = &self.witness {
-                    witness.send(&ToWitness::Prune(before));
+                    witness.send(ToWitness::Prune(before));
                     if let Some(entries) = self.parts.feed.scrubber.poll_damaged() {
-                        witness.send(&ToWitness::Copy(entries));
+                        witness.send(ToWitness::Copy(entries));
                     }
                 }
             }
@@ -259,10 +265,10 @@ impl Node {
                 let Some(witness) = &self.witness else { return Ok(()) };
                 let lacked = asked.start..copies.first().map_or(asked.end, Entry::sequence);
                 if !lacked.is_empty() {
-                    witness.send(&ToWitness::Lacks(lacked));
+                    witness.send(ToWitness::Lacks(lacked));
                 }
                 if !copies.is_empty() {
-                    witness.send(&ToWitness::Repair(copies));
+                    witness.send(ToWitness::Repair(copies));
                 }
             }
         }
@@ -271,6 +277,7 @@ impl Node {
 
     fn handle_verdicts(&mut self, batch: &[Submission], verdicts: Vec<Result<Checked, ProposalError>>) {
         self.checking -= 1;
+        self.parts.intake.handle_busy(self.checking);
         for (sent, verdict) in batch.iter().zip(verdicts) {
             match verdict {
                 Ok(bundle) => self.parts.stamper.handle_bundle(sent.client, bundle),

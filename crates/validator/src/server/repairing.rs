@@ -61,7 +61,7 @@ async fn fetch(
     witness: &mut WitnessLink,
 ) -> Result<Vec<Entry>, ReconcileError> {
     loop {
-        witness.send(&ToWitness::Copy(entries.clone()));
+        witness.send(ToWitness::Copy(entries.clone()));
         if let Ok(FromWitness::Copy(_, copies)) = witness.reply().await {
             return Ok(copies);
         }

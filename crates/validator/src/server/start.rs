@@ -24,6 +24,7 @@ use super::health::Health;
 use super::metrics::Metrics;
 use super::node::{Node, Parts};
 use super::pruning::Pruning;
+use super::threads::{Threads, run_on};
 use super::witness::WitnessDialer;
 use super::{Clocks, Environment, Error, blocking, repairing, vouching};
 use crate::config::Config;
@@ -97,7 +98,9 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     let finder = scrubber.clone();
     blocking(move || finder.find_missing()).await?;
     let writer = Writer::start(chain)?;
+    let links = Threads::start("links", config.tuning.link_threads())?;
     let dialer = WitnessDialer {
+        links: links.handle().clone(),
         witness: config.witness.clone(),
         link_key: link_key.clone(),
         amendments: witnessed.clone(),
@@ -112,9 +115,13 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     let (events, mut inbox) = mpsc::channel(Node::INBOX);
     let feed = Arc::new(Feed::new(identity.clone(), history.clone(), scrubber.clone()));
     let access_list = Acceptor::access_list(&identity.network);
-    let listener = Listener::bind_for(access_list, config.listen, &link_key, MAX_FRAME_BYTES).await?;
-    let acceptor =
-        Acceptor::open(listener, feed.clone(), pruning.clone(), events.clone(), health, witnessed.clone())?;
+    let (address, key) = (config.listen, link_key.clone());
+    let bind = async move { Listener::bind_for(access_list, address, &key, MAX_FRAME_BYTES).await };
+    let listener = run_on(links.handle(), bind).await?;
+    let acceptor = {
+        let _there = links.handle().enter();
+        Acceptor::open(listener, feed.clone(), pruning.clone(), events.clone(), health, witnessed.clone())?
+    };
     let pace = config.tuning.pace();
     let asking = Asking::start(&feed, &link_key, &events);
     let (memory, ..) = tokio::join!(
@@ -144,7 +151,7 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     let parts = Parts {
         amendments: amendments.clone(),
         intake: Intake::new(config.tuning.quotas()),
-        verify_threads: config.tuning.verify_threads.max(1),
+        verify_threads: config.tuning.checking_threads(),
         metrics: Metrics::new(monitor),
         stamper,
         clocks,

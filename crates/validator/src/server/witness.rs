@@ -1,20 +1,25 @@
 //! The validator's end of the link to its witness.
 
 use tallyline_chain::{FromWitness, MAX_FRAME_BYTES, ToWitness, WitnessStatus};
-use tallyline_link::{Backoff, Outbox, Receiver, connect, outbox};
-use tallyline_protocol::{SecretKey, Sequence, wire};
+use tallyline_link::{Backoff, Receiver, Sender, connect};
+use tallyline_protocol::{SecretKey, Sequence};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::PEER_TIMEOUT;
 use super::amendments::Witnessed;
 use super::disk::WriterHandle;
 use super::health::Health;
+use super::threads::run_on;
 use crate::config::WitnessAddress;
 use crate::rules::{Phase, ReconcileError, Reconciler, RivalWatch, Step};
 
 /// Connects to the witness and compares logs.
 #[derive(Clone)]
 pub(super) struct WitnessDialer {
+    /// The threads that serve the link.
+    pub(super) links: Handle,
     pub(super) witness: WitnessAddress,
     pub(super) link_key: SecretKey,
     pub(super) amendments: Witnessed,
@@ -27,9 +32,10 @@ pub(super) struct WitnessLink {
     /// Where both logs ended.
     pub(super) next: Sequence,
     pub(super) status: WitnessStatus,
-    receiver: Receiver,
-    outbox: Outbox,
-    _sending: JoinSet<tallyline_link::Result<()>>,
+    /// The seals in flight bound both queues, but for two small requests a second.
+    requests: mpsc::UnboundedSender<ToWitness>,
+    replies: mpsc::UnboundedReceiver<tallyline_link::Result<FromWitness>>,
+    _serving: JoinSet<()>,
 }
 
 enum Failure {
@@ -40,6 +46,11 @@ enum Failure {
 impl WitnessDialer {
     /// Tries until the logs are equal, or never can be. Meanwhile the validator is not ready, and says why.
     pub(super) async fn reconcile(&self, phase: Phase) -> Result<WitnessLink, ReconcileError> {
+        let dialer = self.clone();
+        run_on(&self.links, async move { dialer.keep_trying(phase).await }).await
+    }
+
+    async fn keep_trying(&self, phase: Phase) -> Result<WitnessLink, ReconcileError> {
         let (mut backoff, mut reported) = (Backoff::new(), String::new());
         let mut rivals = RivalWatch::default();
         self.health.set_witness(None);
@@ -83,35 +94,53 @@ impl WitnessDialer {
             match step? {
                 Step::Send(next) => request = next,
                 Step::Done(next, status) => {
-                    let (outbox, drain) = outbox(tallyline_chain::MAX_UNSIGNED as usize * MAX_FRAME_BYTES);
-                    let mut sending = JoinSet::new();
-                    sending.spawn(async move {
-                        tokio::select! {
-                            ended = drain.run(sender) => ended,
-                            error = stranded => Err(error),
-                        }
+                    let ((requests, queued), (replied, replies)) =
+                        (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+                    let mut serving = JoinSet::new();
+                    serving.spawn(async move {
+                        let error = tokio::select! {
+                            Err(error) = send_requests(queued, sender) => error,
+                            Err(error) = pass_replies(receiver, &replied) => error,
+                            error = stranded => error,
+                        };
+                        let _ = replied.send(Err(error));
                     });
                     let amendments = self.amendments.clone();
-                    sending.spawn(async move { match amendments.keep_in_step().await {} });
-                    return Ok(WitnessLink { next, status, receiver, outbox, _sending: sending });
+                    serving.spawn(async move { match amendments.keep_in_step().await {} });
+                    return Ok(WitnessLink { next, status, requests, replies, _serving: serving });
                 }
             }
         }
     }
 }
 
+async fn send_requests(
+    mut queued: mpsc::UnboundedReceiver<ToWitness>,
+    mut sender: Sender,
+) -> tallyline_link::Result<()> {
+    while let Some(request) = queued.recv().await {
+        sender.send(&request).await?;
+    }
+    Ok(())
+}
+
+async fn pass_replies(
+    mut receiver: Receiver,
+    replied: &mpsc::UnboundedSender<tallyline_link::Result<FromWitness>>,
+) -> tallyline_link::Result<()> {
+    while replied.send(Ok(receiver.next().await?)).is_ok() {}
+    Ok(())
+}
+
 impl WitnessLink {
-    /// The queue has room for all that can be in flight. If the link has failed, [`Self::reply`] says so.
-    pub(super) fn send(&self, request: &ToWitness) {
-        let _ = self.outbox.try_push(wire::encode(request));
+    /// If the link has failed, [`Self::reply`] says so.
+    pub(super) fn send(&self, request: ToWitness) {
+        let _ = self.requests.send(request);
     }
 
     /// The next reply. Cancel-safe.
     pub(super) async fn reply(&mut self) -> tallyline_link::Result<FromWitness> {
-        tokio::select! {
-            reply = self.receiver.next() => reply,
-            () = self.outbox.closed() => Err(tallyline_link::Error::Closed),
-        }
+        self.replies.recv().await.unwrap_or(Err(tallyline_link::Error::Closed))
     }
 }
 
