@@ -12,5 +12,5 @@ mod server;
 mod witness;
 
 pub use config::Config;
-pub use server::{Error, create_log, run, run_on};
+pub use server::{Error, THREADS, create_log, run, run_on};
 pub use witness::{Session, Witness};

@@ -1,34 +1,49 @@
-//! The validator's requests, in order. Entries that have queued up behind one fsync are joined, and share the next.
+//! The validator's requests, in order. They are read while the disk syncs. Entries that have queued up behind one fsync are
+//! joined, and share the next.
 
-use futures_util::FutureExt;
 use tallyline_chain::{MAX_UNSIGNED, ToWitness};
 use tallyline_link::Receiver;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+/// Every entry that can be in flight, and as many other requests.
+const QUEUED: usize = 2 * MAX_UNSIGNED as usize;
 
 pub(crate) struct Requests {
-    receiver: Receiver,
+    queued: mpsc::Receiver<tallyline_link::Result<ToWitness>>,
     read_ahead: Option<tallyline_link::Result<ToWitness>>,
+    _reading: JoinSet<()>,
 }
 
 impl Requests {
     /// For a link whose first message has been read.
-    pub fn after(first: ToWitness, receiver: Receiver) -> Self {
-        Self { receiver, read_ahead: Some(Ok(first)) }
+    pub fn after(first: ToWitness, mut receiver: Receiver) -> Self {
+        let ((read, queued), mut reading) = (mpsc::channel(QUEUED), JoinSet::new());
+        reading.spawn(async move {
+            loop {
+                let request = receiver.next().await;
+                if request.is_err() | read.send(request).await.is_err() {
+                    return;
+                }
+            }
+        });
+        Self { queued, read_ahead: Some(Ok(first)), _reading: reading }
     }
 
     /// Cancel-safe.
     pub async fn next(&mut self) -> tallyline_link::Result<ToWitness> {
         let mut request = match self.read_ahead.take() {
             Some(request) => request?,
-            None => self.receiver.next().await?,
+            None => self.queued.recv().await.unwrap_or(Err(tallyline_link::Error::Closed))?,
         };
         while let ToWitness::Append(entries) = &mut request
             && entries.len() < MAX_UNSIGNED as usize
             && self.read_ahead.is_none()
         {
-            match self.receiver.next().now_or_never() {
-                Some(Ok(ToWitness::Append(more))) => entries.extend(more),
-                Some(other) => self.read_ahead = Some(other),
-                None => break,
+            match self.queued.try_recv() {
+                Ok(Ok(ToWitness::Append(more))) => entries.extend(more),
+                Ok(other) => self.read_ahead = Some(other),
+                Err(_) => break,
             }
         }
         Ok(request)

@@ -18,6 +18,9 @@ use crate::readiness::Readiness;
 use crate::requests::Requests;
 use crate::witness::{Session, Witness};
 
+/// How many threads its runtime should have, so that the link is read while the disk syncs.
+pub const THREADS: usize = 2;
+
 const CHECK_FILES_EVERY: Duration = Duration::from_millis(500);
 
 /// Why a witness stopped.
@@ -147,8 +150,7 @@ impl Server {
             else {
                 return Ok(None);
             };
-            // This blocks on the disk. The witness has nothing else to do meanwhile, and a hand-over to another
-            // thread would only add to every payment's latency.
+            // This blocks on the disk. The next requests are read by a task of their own meanwhile.
             let reply = self.witness.handle(session, request, SystemClock.now())?;
             let awaits_missing = self.witness.chain().scrubber().awaits_missing();
             self.readiness.handle_log(session, self.witness.is_in_step(), awaits_missing);

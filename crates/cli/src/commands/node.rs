@@ -56,9 +56,9 @@ pub fn validator(args: ValidatorArgs) -> Result<()> {
 }
 
 pub fn witness(args: LogArgs) -> Result<()> {
-    use tallyline_witness::{Config, create_log, run};
+    use tallyline_witness::{Config, THREADS, create_log, run};
     let config = Config::load(&args.node.config)?;
-    if args.create_log { Ok(create_log(&config)?) } else { serve(1, config, run) }
+    if args.create_log { Ok(create_log(&config)?) } else { serve(THREADS, config, run) }
 }
 
 pub fn gateway(args: Args) -> Result<()> {
