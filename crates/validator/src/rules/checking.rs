@@ -1,7 +1,7 @@
 //! The part of judging a bundle or a proposal that needs no state. It is the slow part, and runs on worker threads.
 
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tallyline_protocol::wire::FromValidator;
 use tallyline_protocol::{
@@ -10,6 +10,8 @@ use tallyline_protocol::{
 };
 
 use super::Client;
+use super::ranges::Salt;
+use super::voting::Facts;
 
 /// Who is answerable for a bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +46,7 @@ pub struct Submission {
 pub struct Checked {
     pub(super) bundle: ValidBundle,
     pub(super) purpose: Purpose,
+    facts: OnceLock<Vec<Facts>>,
 }
 
 #[derive(Clone, Debug)]
@@ -120,10 +123,26 @@ impl Submission {
     }
 }
 
+impl Checked {
+    fn new(bundle: ValidBundle, purpose: Purpose) -> Self {
+        Self { bundle, purpose, facts: OnceLock::new() }
+    }
+
+    /// Does on this thread the part of voting that needs no state, which the stamper would otherwise do.
+    pub(crate) fn prepare(&self, salt: &Salt) {
+        self.facts(salt);
+    }
+
+    pub(super) fn facts(&self, salt: &Salt) -> &[Facts] {
+        self.facts
+            .get_or_init(|| self.bundle.payments().iter().map(|it| Facts::new(&it.terms, salt)).collect())
+    }
+}
+
 /// A gateway's bundle, with no payment that a bank has signed.
 impl From<ValidBundle> for Checked {
     fn from(bundle: ValidBundle) -> Self {
-        Self { bundle, purpose: Purpose::FirstRound { archive: None, by_bank: Positions::default() } }
+        Self::new(bundle, Purpose::FirstRound { archive: None, by_bank: Positions::default() })
     }
 }
 
@@ -140,7 +159,8 @@ pub fn check_batch(
     let check = |(sent, bundle): (&Submission, Result<_, _>)| {
         let bundle = bundle.and_then(|_| verdicts.next().expect("one for each bundle"));
         let bundle = bundle.map_err(ProposalError::Bundle)?;
-        Ok(Checked { purpose: sent.purpose(network, me, &bundle)?, bundle })
+        let purpose = sent.purpose(network, me, &bundle)?;
+        Ok(Checked::new(bundle, purpose))
     };
     batch.iter().zip(decoded).map(check).collect()
 }

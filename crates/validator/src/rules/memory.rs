@@ -8,9 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tallyline_chain::{Error, Head, History};
 use tallyline_protocol::wire::Refusal;
-use tallyline_protocol::{
-    Ballot, Choice, Positions, Round, SealHeader, Sequence, Stamp, Timestamp, ValidBundle,
-};
+use tallyline_protocol::{Ballot, Choice, Positions, Round, SealHeader, Sequence, Stamp, Timestamp};
 
 use super::ahead::in_order;
 use super::checking::{Asked, Checked, Purpose};
@@ -19,7 +17,7 @@ use super::log_budget::LogBudget;
 use super::payload::{Cast, Payload, precedes_every_vote};
 use super::ranges::{AccountKey, Kept, Ranges, Rebuilding, Salt, Search, Slice};
 use super::recent::{self, Logged, Recent};
-use super::voting::Case;
+use super::voting::{Case, Facts};
 use super::{Identity, Pace};
 
 /// However quiet the network was, a restart looks no further back than this for recent payments.
@@ -124,15 +122,17 @@ impl Memory {
     /// Votes on a bundle in the entry `sequence`, and decides whether that goes into the log.
     pub(super) fn vote(
         &mut self,
-        Checked { bundle, purpose }: &Checked,
+        checked @ Checked { bundle, purpose, .. }: &Checked,
         budget: &mut LogBudget,
         sequence: Sequence,
         now: Timestamp,
     ) -> Outcome {
         let (archive, (ballot, mut outcome)) = match *purpose {
-            Purpose::FirstRound { archive, ref by_bank } => (archive, self.first_round(bundle, by_bank, now)),
+            Purpose::FirstRound { archive, ref by_bank } => {
+                (archive, self.first_round(checked, by_bank, now))
+            }
             Purpose::LaterRound { archive, round, ref asked } if budget.has_room(archive, round) => {
-                (Some(archive), self.later_round(bundle, round, archive, asked, now))
+                (Some(archive), self.later_round(checked, round, archive, asked, now))
             }
             Purpose::LaterRound { ref asked, .. } => {
                 let refuse =
@@ -175,14 +175,14 @@ impl Memory {
 
     fn first_round(
         &mut self,
-        bundle: &ValidBundle,
+        checked @ Checked { bundle, .. }: &Checked,
         by_bank: &Positions,
         now: Timestamp,
     ) -> (Ballot, Outcome) {
         let casts = Vec::with_capacity(bundle.ids().len());
         let (mut ballot, mut outcome) = (Ballot::default(), Outcome { casts, ..Outcome::default() });
-        for (index, key) in self.keys(bundle).into_iter().enumerate() {
-            let (id, case) = (bundle.ids()[index], self.case(bundle, index, key, now));
+        for (index, (facts, &id)) in self.warm(checked).iter().zip(bundle.ids()).enumerate() {
+            let (key, case) = (facts.key, Case { ranges: &self.ranges, id, facts, now });
             match case.first_round(bundle.bank_refusal(index), by_bank.contains(index)) {
                 Ok(Some(yes)) => self.keep(Cast { id, account: key, vote: Kept::Yes(yes) }, &mut outcome),
                 Ok(None) => ballot.say_no(index),
@@ -203,7 +203,7 @@ impl Memory {
     /// A vote that was cast in this round before is repeated, whatever is asked now.
     fn later_round(
         &mut self,
-        bundle: &ValidBundle,
+        checked @ Checked { bundle, .. }: &Checked,
         round: Round,
         archive: u16,
         asked: &[Option<Asked>],
@@ -211,12 +211,12 @@ impl Memory {
     ) -> (Ballot, Outcome) {
         let (mut ballot, mut outcome, mut search) =
             (Ballot::new(round), Outcome::default(), Search::default());
-        for (index, (key, asked)) in self.keys(bundle).into_iter().zip(asked).enumerate() {
+        for (index, (facts, asked)) in self.warm(checked).iter().zip(asked).enumerate() {
             let Some(asked) = asked else {
                 ballot.abstain(index);
                 continue;
             };
-            let case = self.case(bundle, index, key, now);
+            let (key, case) = (facts.key, Case { ranges: &self.ranges, id: bundle.ids()[index], facts, now });
             let vote = match case.vote_in(round) {
                 _ if ballot.is_full() => Err(Refusal::BallotFull),
                 Some(first_yes) => Ok(first_yes),
@@ -240,27 +240,10 @@ impl Memory {
         (ballot, outcome)
     }
 
-    fn keys(&self, bundle: &ValidBundle) -> Vec<AccountKey> {
-        let keys: Vec<_> =
-            bundle.payments().iter().map(|payment| self.salt.key(&payment.terms.payer)).collect();
-        self.ranges.warm(keys.iter().copied());
-        keys
-    }
-
-    fn case<'a>(
-        &'a self,
-        bundle: &'a ValidBundle,
-        index: usize,
-        key: AccountKey,
-        now: Timestamp,
-    ) -> Case<'a> {
-        Case {
-            ranges: &self.ranges,
-            key,
-            id: bundle.ids()[index],
-            terms: &bundle.payments()[index].terms,
-            now,
-        }
+    fn warm<'a>(&self, checked: &'a Checked) -> &'a [Facts] {
+        let facts = checked.facts(&self.salt);
+        self.ranges.warm(facts.iter().map(|facts| facts.key));
+        facts
     }
 
     fn keep(&mut self, cast: Cast, outcome: &mut Outcome) {

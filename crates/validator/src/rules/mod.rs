@@ -33,6 +33,7 @@ pub use checking::{Checked, Sender, Submission, check_batch};
 pub use intake::{Intake, Quotas};
 pub use memory::Memory;
 pub use payload::loss_notice;
+pub(crate) use ranges::Salt;
 pub use ranges::{MOST_HOLES, RANGES_A_BANK};
 pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
 pub use retention::{Retention, archived};

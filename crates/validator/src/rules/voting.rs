@@ -14,15 +14,32 @@ use tallyline_protocol::{
 };
 
 use super::checking::Asked;
-use super::ranges::{AccountKey, LaterVote, Ranges, Search, Taken, Yes};
+use super::ranges::{AccountKey, LaterVote, Ranges, Salt, Search, Taken, Yes};
+
+/// What a vote depends on in a valid payment's terms. It is a fifth of their size, and a worker thread can extract it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Facts {
+    pub key: AccountKey,
+    /// What a yes in round 0 would record.
+    yes: Yes,
+    issued_at: Timestamp,
+    deadline: Timestamp,
+}
 
 /// A valid payment, and all that a vote on it in a seal of the time `now` rests on.
 pub(super) struct Case<'a> {
     pub ranges: &'a Ranges,
-    pub key: AccountKey,
     pub id: PaymentId,
-    pub terms: &'a Terms,
+    pub facts: &'a Facts,
     pub now: Timestamp,
+}
+
+impl Facts {
+    pub fn new(terms: &Terms, salt: &Salt) -> Self {
+        let Terms { payer, allowance, issued_at, deadline, .. } = terms;
+        let yes = Yes { claim: terms.claim(), floor: allowance.floor, generation: allowance.generation };
+        Self { key: salt.key(payer), yes, issued_at: *issued_at, deadline: *deadline }
+    }
 }
 
 impl Case<'_> {
@@ -32,8 +49,8 @@ impl Case<'_> {
         bank_refusal: Option<BankRefusal>,
         by_bank: bool,
     ) -> Result<Option<Yes>, Refusal> {
-        let &Self { ranges, key, id, terms, now } = self;
-        let (claim, allowance) = (terms.claim(), &terms.allowance);
+        let &Self { ranges, id, facts: &Facts { key, yes, deadline, .. }, now } = self;
+        let claim = yes.claim;
         let (line, taken) = ranges.look(key, claim.range);
         if claim.range.start < line.floor {
             return Err(Refusal::BelowFloor);
@@ -42,8 +59,8 @@ impl Case<'_> {
             return Err(Refusal::Overlaps);
         }
         let passes = taken == Taken::Nothing
-            && now <= terms.deadline
-            && allowance.generation >= line.generation
+            && now <= deadline
+            && yes.generation >= line.generation
             && line.is_known_to(&claim)
             // A later yes has dated the payment, and this seal would date it again.
             && ranges.later(key).first_yes(key, id, claim.range.end).is_none();
@@ -55,14 +72,14 @@ impl Case<'_> {
         if claim.kind != Kind::Cancel && claim.known < line.floor {
             return Err(Refusal::BelowFloor);
         }
-        let yes = Yes { claim, floor: allowance.floor, generation: allowance.generation };
         ranges.check_room(key, &yes, by_bank)?;
         Ok(Some(yes))
     }
 
     /// The vote that the payment already has in a later round: its `first_yes`, or `None` for a no.
     pub fn vote_in(&self, round: Round) -> Option<Option<Timestamp>> {
-        let mut votes = self.ranges.later(self.key).votes_on(self.key, self.id, self.terms.range().end);
+        let &Facts { key, yes, .. } = self.facts;
+        let mut votes = self.ranges.later(key).votes_on(key, self.id, yes.claim.range.end);
         votes.find_map(|(held, first_yes)| (held == round).then_some(first_yes))
     }
 
@@ -74,10 +91,10 @@ impl Case<'_> {
         asked: &Asked,
         search: &mut Search,
     ) -> Result<LaterVote, Refusal> {
-        let &Self { ranges, key, id, terms, now } = self;
-        let (claim, later) = (terms.claim(), ranges.later(key));
+        let &Self { ranges, id, facts: &Facts { key, yes, .. }, now } = self;
+        let (claim, later) = (yes.claim, ranges.later(key));
         let (line, taken) = ranges.look(key, claim.range);
-        if terms.offset < line.floor {
+        if claim.range.start < line.floor {
             return Err(Refusal::BelowFloor);
         }
         self.check_date()?;
@@ -94,7 +111,7 @@ impl Case<'_> {
             return Ok(no);
         }
         // A no that nobody has proposed, and that stands for no rival's yes, could kill a payment that has a receipt.
-        if terms.known < line.floor {
+        if claim.known < line.floor {
             return Err(Refusal::BelowFloor);
         }
         let first_yes = match asked.own_yes {
@@ -107,6 +124,6 @@ impl Case<'_> {
     }
 
     fn check_date(&self) -> Result<(), Refusal> {
-        if self.terms.issued_at > self.now + MAX_ISSUED_AHEAD { Err(Refusal::Early) } else { Ok(()) }
+        if self.facts.issued_at > self.now + MAX_ISSUED_AHEAD { Err(Refusal::Early) } else { Ok(()) }
     }
 }

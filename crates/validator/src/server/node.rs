@@ -25,7 +25,7 @@ use super::repairing::repair;
 use super::witness::{WitnessDialer, WitnessLink};
 use super::{Clocks, Error};
 use crate::rules::{
-    Checked, Client, Intake, Phase, ReconcileError, Release, Stamper, Submission, check_batch,
+    Checked, Client, Intake, Phase, ReconcileError, Release, Salt, Stamper, Submission, check_batch,
 };
 
 /// How often the log is pruned and scrubbed, and the gauges are set.
@@ -63,6 +63,7 @@ pub(super) struct Node {
     work: JoinSet<Finished>,
     checking: usize,
     known: Arc<KnownValid>,
+    salt: Salt,
     is_pruning: bool,
     clients: HashMap<Client, (Answers, bool)>,
     short_of_room: bool,
@@ -78,6 +79,7 @@ impl Node {
 
     pub(super) fn new(parts: Parts, witness: WitnessLink, inbox: mpsc::Receiver<Event>) -> Self {
         Self {
+            salt: Salt::new(&parts.feed.identity.key),
             parts,
             inbox,
             witness_short_of_room: witness.status.short_of_room,
@@ -163,11 +165,13 @@ impl Node {
     fn check(&mut self, batch: Vec<Submission>) {
         let (network, seconds) = (self.parts.amendments.network(), self.parts.metrics.verify_seconds.clone());
         let (known, me) = (self.known.clone(), self.parts.feed.identity.index);
+        let salt = self.salt;
         self.checking += 1;
         self.parts.intake.handle_busy(self.checking);
         self.work.spawn_blocking(move || {
             let started = Instant::now();
             let verdicts = check_batch(&network, me, &known, &batch);
+            verdicts.iter().flatten().for_each(|checked| checked.prepare(&salt));
             seconds.observe(started.elapsed().as_secs_f64());
             Finished::Checked(batch, verdicts)
         });

@@ -47,7 +47,7 @@ pub(super) struct AccountKey([u8; 16]);
 
 /// Makes [`AccountKey`]s.
 #[derive(Clone, Copy)]
-pub(super) struct Salt([u8; 16]);
+pub(crate) struct Salt([u8; 16]);
 
 pub(super) struct Ranges {
     shards: Vec<Shard>,
@@ -78,7 +78,7 @@ impl AccountKey {
 }
 
 impl Salt {
-    pub(super) fn new(key: &SecretKey) -> Self {
+    pub(crate) fn new(key: &SecretKey) -> Self {
         Self(first_half(Domain::Account.hash_bytes(&[b"salt", &key.seed()]).0))
     }
 
