@@ -15,7 +15,7 @@ use super::checking::{Asked, Checked, Purpose};
 use super::checkpoint::Checkpoint;
 use super::log_budget::LogBudget;
 use super::payload::{Cast, Payload, precedes_every_vote};
-use super::ranges::{AccountKey, Kept, Ranges, Rebuilding, Salt, Search, Slice};
+use super::ranges::{Kept, Ranges, Rebuilding, Salt, Search, Slice};
 use super::recent::{self, Logged, Recent};
 use super::voting::{Case, Facts};
 use super::{Identity, Pace};

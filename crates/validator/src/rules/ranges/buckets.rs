@@ -11,17 +11,19 @@ use super::AccountKey;
 
 /// The table doubles when its buckets hold more records than this on average.
 const LOAD: usize = 8;
+/// A bucket grows in steps of this many bytes, so most insertions allocate nothing. Each allocation would miss the cache twice.
+const GROWTH_BYTES: usize = 128;
 const HEAD_BYTES: usize = size_of::<AccountKey>() + size_of::<u16>();
 
 pub(super) struct Buckets {
     /// Their number is a power of two.
-    buckets: Vec<Box<[u8]>>,
+    buckets: Vec<Vec<u8>>,
     len: usize,
 }
 
 impl Default for Buckets {
     fn default() -> Self {
-        Self { buckets: vec![Box::default()], len: 0 }
+        Self { buckets: vec![Vec::new()], len: 0 }
     }
 }
 
@@ -31,7 +33,7 @@ impl Buckets {
         saved: impl Iterator<Item = &'a [u8]>,
         is_sound: impl Fn(&[u8]) -> bool,
     ) -> Option<Self> {
-        let buckets: Vec<Box<[u8]>> = saved.map(Box::from).collect();
+        let buckets: Vec<_> = saved.map(|bucket| copy_with_room(bucket, 0)).collect();
         let (mut len, mut keys) = (0, Vec::new());
         for (number, bucket) in buckets.iter().enumerate() {
             let mut end = 0;
@@ -83,12 +85,14 @@ impl Buckets {
             Some(at) if at.len() == HEAD_BYTES + value.len() => {
                 bucket[at][HEAD_BYTES..].copy_from_slice(value)
             }
-            Some(at) => {
-                *bucket = [&bucket[..at.start], &bucket[at.end..], &key.0, &length, value].concat().into()
-            }
-            None => {
-                *bucket = [&bucket[..], &key.0, &length, value].concat().into();
-                self.len += 1;
+            old => {
+                let is_new = old.map(|at| drop(bucket.drain(at))).is_none();
+                let spare = bucket.capacity().checked_sub(bucket.len() + HEAD_BYTES + value.len());
+                if spare.is_none_or(|spare| spare > 2 * GROWTH_BYTES) {
+                    *bucket = copy_with_room(bucket, HEAD_BYTES + value.len());
+                }
+                [&key.0[..], &length, value].into_iter().for_each(|part| bucket.extend_from_slice(part));
+                self.len += usize::from(is_new);
                 self.make_room_for(self.len);
             }
         }
@@ -97,7 +101,7 @@ impl Buckets {
     pub(super) fn remove(&mut self, key: AccountKey) {
         let bucket = self.bucket(key);
         if let Some(at) = find(bucket, key) {
-            *bucket = [&bucket[..at.start], &bucket[at.end..]].concat().into();
+            *bucket = [&bucket[..at.start], &bucket[at.end..]].concat();
             self.len -= 1;
         }
     }
@@ -115,16 +119,22 @@ impl Buckets {
             gathered.clear();
             let moving = records(from).filter(|&(key, _)| index(key, count) == number);
             moving.for_each(|(_, at)| gathered.extend_from_slice(&from[at]));
-            Box::from(&gathered[..])
+            copy_with_room(&gathered, 0)
         };
         let grown = (0..count).map(gather).collect();
         self.buckets = grown;
     }
 
-    fn bucket(&mut self, key: AccountKey) -> &mut Box<[u8]> {
+    fn bucket(&mut self, key: AccountKey) -> &mut Vec<u8> {
         let index = index(key, self.buckets.len());
         &mut self.buckets[index]
     }
+}
+
+fn copy_with_room(bucket: &[u8], more_bytes: usize) -> Vec<u8> {
+    let mut copy = Vec::with_capacity((bucket.len() + more_bytes).next_multiple_of(GROWTH_BYTES));
+    copy.extend_from_slice(bucket);
+    copy
 }
 
 /// A key is a salted hash already. Its first bytes chose the shard, so its last choose the bucket.

@@ -1,12 +1,31 @@
 //! Ranges in a few bytes each: the distance from each end to the next, seven bits a byte.
 
+use smallvec::SmallVec;
 use tallyline_protocol::{Offset, Range};
 
 /// So many ranges are packed together at most, since any change unpacks them all.
 pub(super) const MAX_PACKED: usize = 32;
 
+/// Bytes in the making. Those of a usual account need no allocation.
+pub(super) type Packed = SmallVec<[u8; 128]>;
+
+/// Ranges that ascend and do not touch, with the points of one more.
+pub(super) fn including(held: impl Iterator<Item = Range>, added: Range) -> impl Iterator<Item = Range> {
+    let (mut held, mut added) = (held.peekable(), Some(added).filter(|added| !added.is_empty()));
+    std::iter::from_fn(move || {
+        let Some(mut joined) = added.take_if(|added| held.peek().is_none_or(|next| added.start <= next.end))
+        else {
+            return held.next();
+        };
+        while let Some(next) = held.next_if(|next| next.start <= joined.end) {
+            joined = Range { start: joined.start.min(next.start), end: joined.end.max(next.end) };
+        }
+        Some(joined)
+    })
+}
+
 /// Packs ranges that ascend.
-pub(super) fn pack(ranges: impl Iterator<Item = Range>, bytes: &mut Vec<u8>) {
+pub(super) fn pack(ranges: impl Iterator<Item = Range>, bytes: &mut Packed) {
     let mut last = 0;
     for Offset(point) in ranges.flat_map(|range| [range.start, range.end]) {
         let mut distance = point - last;

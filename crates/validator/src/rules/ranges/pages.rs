@@ -2,7 +2,7 @@
 
 use tallyline_protocol::{Offset, REVOKING_FROM, Range, RangeSet};
 
-use super::packing::{MAX_PACKED, pack, unpack};
+use super::packing::{MAX_PACKED, Packed, pack, unpack};
 
 /// Ranges that ascend and neither overlap nor touch, within a page or between two. No page is empty.
 pub(super) struct Pages {
@@ -87,7 +87,7 @@ fn ranges(pages: &[Page]) -> impl Iterator<Item = Range> {
 fn paginate(set: &RangeSet) -> impl Iterator<Item = Page> {
     let len = set.ranges().len();
     set.ranges().chunks(len.div_ceil(len.div_ceil(MAX_PACKED))).map(|ranges| {
-        let mut packed = Vec::with_capacity(8 * ranges.len());
+        let mut packed = Packed::new();
         pack(ranges.iter().copied(), &mut packed);
         Page { start: ranges[0].start, packed: packed.as_slice().into() }
     })

@@ -7,7 +7,7 @@ use tallyline_protocol::{Range, RangeSet};
 
 use super::buckets::Buckets;
 use super::holes::{check_room, opens_a_hole};
-use super::packing::{MAX_PACKED, count_packed, pack, unpack};
+use super::packing::{MAX_PACKED, Packed, count_packed, including, pack, unpack};
 use super::pages::Pages;
 use super::{AccountKey, Later, Line, Taken, Yes};
 
@@ -45,8 +45,8 @@ impl Serialize for Raw<'_> {
     }
 }
 
-fn join(line: &Line, ranges: impl Iterator<Item = Range>) -> Vec<u8> {
-    let mut value = postcard::to_extend(line, Vec::with_capacity(64)).expect("a vector has room");
+fn join(line: &Line, ranges: impl Iterator<Item = Range>) -> Packed {
+    let mut value = Packed::from_slice(postcard::to_slice(line, &mut [0; 64]).expect("a line is shorter"));
     pack(ranges, &mut value);
     value
 }
@@ -78,7 +78,8 @@ impl Shard {
     }
 
     pub(super) fn save(&self) -> Saved<'_> {
-        let paged = self.many.iter().map(|(&key, (line, pages))| (key, join(line, pages.ranges()).into()));
+        let paged =
+            self.many.iter().map(|(&key, (line, pages))| (key, join(line, pages.ranges()).into_vec().into()));
         Saved {
             buckets: self.few.save().map(Raw).collect(),
             paged: paged.collect(),
@@ -170,13 +171,17 @@ impl Shard {
             }
             (line, before, after)
         } else {
-            let ((line, held), mut ranges) = (self.one_of_few(key), Vec::with_capacity(MAX_PACKED + 2));
-            ranges.extend(held);
-            let before = ranges.len();
-            ranges.extend(yes.points());
-            let set = RangeSet::from(ranges);
-            self.put(key, line.after_yes(yes), &set);
-            (line, before, set.ranges().len())
+            let ((line, held), [below, claimed]) = (self.one_of_few(key), yes.points());
+            let (mut before, mut after) = (0, 0);
+            let ranges = including(including(held.inspect(|_| before += 1), below), claimed);
+            let value = join(&line.after_yes(yes), ranges.inspect(|_| after += 1));
+            if after <= MAX_PACKED {
+                self.few.insert(key, &value);
+            } else {
+                let (line, packed) = split(&value).expect("it has just been joined");
+                self.put(key, line, &unpack(packed).collect::<Vec<_>>().into());
+            }
+            (line, before, after)
         };
         let forgotten = if yes.floor > line.floor { self.later.forget(key, yes.floor) } else { Vec::new() };
         (after as isize - before as isize, forgotten)
