@@ -62,7 +62,7 @@ pub struct Tuning {
     pub verify_threads: Option<usize>,
     /// How long bundles gather for a seal. Each seal costs two fsyncs, and every reader a signature check.
     pub seal_interval_ms: u64,
-    /// How many recent payments are answered with their original vote when they come again.
+    /// The most recent payments that get their original vote when they come again, at 16 bytes of memory each. Beyond 3.6 million, only those of the last 30 s are kept.
     pub recent_payments: usize,
     /// How many holes one account may have, from 32 up to the default.
     pub most_holes: usize,

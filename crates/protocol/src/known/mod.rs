@@ -10,10 +10,10 @@ use crate::bundle::{Bundle, BundleError, ValidBundle};
 use crate::hash::Digest;
 use crate::network::Network;
 
-/// The ring holds `1 << RING_BITS` leaves: two seconds at the peak, in 8 MiB.
-const RING_BITS: u32 = 18;
-const POSITION: u32 = (1 << RING_BITS) - 1;
-const SLOTS: usize = 2 << RING_BITS;
+/// The ring starts with room for this many leaves, which is two seconds at 120,000 payments a second. Each takes 40 bytes.
+const LEAST_LEAVES: usize = 1 << 18;
+const MOST_LEAVES: usize = 1 << 21;
+const POSITION: u32 = MOST_LEAVES as u32 - 1;
 
 /// The valid payments of the last few seconds. Threads share one, and hold its lock for no signature check.
 #[derive(Debug, Default)]
@@ -24,7 +24,7 @@ pub struct KnownValid(Mutex<Ring>);
 struct Ring {
     leaves: Vec<Digest>,
     next: u32,
-    /// The newest leaf of each slot: its position in the low bits, and its tag above. It is only a hint.
+    /// Two for each leaf that there is room for. The newest leaf of each slot: its position in the low bits, and its tag above. It is only a hint.
     slots: Vec<u32>,
 }
 
@@ -47,6 +47,16 @@ impl KnownValid {
         verdicts
     }
 
+    /// Grows to hold so many payments, up to two million. It never shrinks.
+    pub fn make_room_for(&self, payments: usize) {
+        let (room, mut held) = (payments.min(MOST_LEAVES).next_power_of_two(), self.lock());
+        if room > held.room() {
+            let old = std::mem::replace(&mut *held, Ring::new(room));
+            let (newer, older) = old.leaves.split_at(old.next as usize);
+            older.iter().chain(newer).for_each(|leaf| held.add(leaf));
+        }
+    }
+
     fn lock(&self) -> MutexGuard<'_, Ring> {
         self.0.lock().expect("nothing panics under this lock")
     }
@@ -61,31 +71,39 @@ fn current(bundle: ValidBundle) -> Result<ValidBundle, BundleError> {
 
 impl Default for Ring {
     fn default() -> Self {
-        Self { leaves: Vec::new(), next: 0, slots: vec![0; SLOTS] }
+        Self::new(LEAST_LEAVES)
     }
 }
 
 impl Ring {
+    fn new(room: usize) -> Self {
+        Self { leaves: Vec::new(), next: 0, slots: vec![0; 2 * room] }
+    }
+
+    fn room(&self) -> usize {
+        self.slots.len() / 2
+    }
+
+    fn slot_and_tag(&self, leaf: &Digest) -> (usize, u32) {
+        let bits = u64::from_le_bytes(*leaf.0.first_chunk().expect("32 bytes hold 8"));
+        (bits as usize & (self.slots.len() - 1), (bits >> 32) as u32 & !POSITION)
+    }
+
     fn has(&self, leaf: &Digest) -> bool {
-        let (slot, tag) = slot_and_tag(leaf);
+        let (slot, tag) = self.slot_and_tag(leaf);
         let hint = self.slots[slot];
         hint & !POSITION == tag && self.leaves.get((hint & POSITION) as usize) == Some(leaf)
     }
 
     fn add(&mut self, leaf: &Digest) {
-        let (slot, tag) = slot_and_tag(leaf);
+        let (slot, tag) = self.slot_and_tag(leaf);
         self.slots[slot] = tag | self.next;
         match self.leaves.get_mut(self.next as usize) {
             Some(oldest) => *oldest = *leaf,
             None => self.leaves.push(*leaf),
         }
-        self.next = (self.next + 1) & POSITION;
+        self.next = (self.next + 1) & (self.room() as u32 - 1);
     }
-}
-
-fn slot_and_tag(leaf: &Digest) -> (usize, u32) {
-    let bits = u64::from_le_bytes(*leaf.0.first_chunk().expect("32 bytes hold 8"));
-    (bits as usize % SLOTS, (bits >> 32) as u32 & !POSITION)
 }
 
 #[cfg(test)]

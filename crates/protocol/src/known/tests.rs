@@ -43,13 +43,26 @@ fn a_valid_payment_is_known_in_any_bundle() {
 #[test]
 fn the_ring_forgets_the_oldest_and_trusts_no_hint() {
     let leaf = |number: u32| Domain::PaymentLeaf.hash(&number);
-    let (mut ring, count) = (Ring::default(), POSITION + 1001);
+    let (mut ring, count) = (Ring::default(), LEAST_LEAVES as u32 + 1000);
     (0..count).for_each(|number| ring.add(&leaf(number)));
-    assert_eq!(ring.leaves.len(), 1 << RING_BITS);
+    assert_eq!(ring.leaves.len(), LEAST_LEAVES);
     assert!(!(0..1000).any(|number| ring.has(&leaf(number))));
 
     let mut newest = leaf(count - 1);
     assert!(ring.has(&newest));
     newest.0[31] ^= 1;
     assert!(!ring.has(&newest));
+}
+
+#[test]
+fn a_ring_that_grows_keeps_what_it_knew_and_then_holds_more() {
+    let (known, leaf) = (KnownValid::default(), |number: usize| Domain::PaymentLeaf.hash(&number));
+    let count =
+        |numbers: std::ops::Range<usize>| numbers.filter(|&number| known.lock().has(&leaf(number))).count();
+    (0..300_000).for_each(|number| known.lock().add(&leaf(number)));
+    let before = count(0..300_000);
+    known.make_room_for(2_000_000);
+    assert!(count(0..300_000) >= before);
+    (300_000..1_000_000).for_each(|number| known.lock().add(&leaf(number)));
+    assert!(count(200_000..300_000) > 80_000);
 }

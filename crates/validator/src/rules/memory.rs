@@ -70,7 +70,7 @@ impl Memory {
         );
         let mut checkpoint = Checkpoint::new(shards, pace.checkpoint_cycle_bytes, start);
         let mut recent = Recent::new(pace.recent_payments, history.first());
-        let recent_from = recent_from(history, pace.recent_payments)?;
+        let recent_from = recent_from(history, pace.recent_payments, newest.header.timestamp)?;
         let read = |sequence| match decode(history, Sequence(sequence), shards) {
             // Before the checkpoint it would only have told which payments are recent.
             Err(error) if error.damaged().is_some() && sequence < start.0 => Ok(None),
@@ -260,13 +260,14 @@ impl Memory {
 }
 
 /// The oldest entry whose payments still count as recent.
-fn recent_from(history: &History, payments: usize) -> Result<Sequence, Error> {
+fn recent_from(history: &History, payments: usize, now: Timestamp) -> Result<Sequence, Error> {
     let mut from = history.next();
     let oldest = history.first().0.max(from.0.saturating_sub(MAX_RECENT_ENTRIES));
-    let mut weight = 0;
-    while from.0 > oldest && weight < payments {
+    let (mut weight, mut is_young) = (0, true);
+    while from.0 > oldest && weight < payments && (is_young || weight < recent::LEAST_PAYMENTS) {
         from = Sequence(from.0 - 1);
         let head = history.head_if_whole(from)?;
+        is_young = head.as_ref().is_none_or(|head| recent::is_young(head.header.timestamp, now));
         weight += head
             .map_or(0, |head| head.payments as usize + head.stamps.iter().map(recent::weight).sum::<usize>());
     }

@@ -79,7 +79,7 @@ pub struct Pace {
     pub heartbeat: Duration,
     /// How many entries may wait for the disks at once.
     pub seals_in_flight: usize,
-    /// How many payments are remembered with their votes.
+    /// The most payments that are remembered with their votes.
     pub recent_payments: usize,
     /// A checkpoint of few accounts is still spread over this much log.
     pub checkpoint_cycle_bytes: u64,
@@ -103,7 +103,7 @@ impl Default for Pace {
             seal_interval: SEAL_INTERVAL,
             heartbeat: HEARTBEAT,
             seals_in_flight: MAX_UNSIGNED as usize,
-            recent_payments: 3_600_000,
+            recent_payments: 36_000_000,
             checkpoint_cycle_bytes: 256 << 20,
             shard_bits: 11,
             replay_threads: 0,

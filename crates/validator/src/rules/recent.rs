@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::{BundleRoot, PaymentId, Sequence, Stamp, Timestamp, Vote};
@@ -17,8 +18,16 @@ use super::Identity;
 use super::payload::Cast;
 use super::ranges::Kept;
 
-/// The oldest table is dropped whole, which costs nothing for each payment.
-const TABLES: usize = 4;
+/// Payments are kept in at least this many tables. The oldest is dropped whole, which costs nothing for each payment.
+const LEAST_TABLES: usize = 4;
+
+/// As far as the configured most allows, this many payments are kept whatever their age, and all those of [`KEPT_FOR`].
+pub(super) const LEAST_PAYMENTS: usize = 3_600_000;
+const KEPT_FOR: Duration = Duration::from_secs(30);
+
+pub(super) fn is_young(stamped_at: Timestamp, now: Timestamp) -> bool {
+    now.since(stamped_at) <= KEPT_FOR
+}
 
 /// A stamp takes about as much memory as this many payments.
 pub(super) fn weight(stamp: &Stamp) -> usize {
@@ -43,6 +52,7 @@ struct Table {
 pub(super) struct Recent {
     tables: VecDeque<Table>,
     table_size: usize,
+    most_tables: usize,
     /// The oldest entry that has not been pruned.
     pub(super) first: Sequence,
 }
@@ -64,8 +74,10 @@ fn fingerprint(hash: &[u8; 32]) -> [u8; 8] {
 }
 
 impl Recent {
-    pub(super) fn new(payments: usize, first: Sequence) -> Self {
-        Self { tables: VecDeque::new(), table_size: payments / TABLES, first }
+    pub(super) fn new(most_payments: usize, first: Sequence) -> Self {
+        let table_size = most_payments.min(LEAST_PAYMENTS) / LEAST_TABLES;
+        let most_tables = (most_payments / (LEAST_PAYMENTS / LEAST_TABLES)).max(LEAST_TABLES);
+        Self { tables: VecDeque::new(), table_size, most_tables, first }
     }
 
     /// The stamp of a payment that has come again, in `bundle`.
@@ -88,7 +100,7 @@ impl Recent {
     pub(super) fn insert(&mut self, logged: &Arc<Logged>, casts: &[Cast]) {
         let has_yeses = matches!(casts.first(), Some(Cast { vote: Kept::Yes(_), .. }));
         let weight = weight(&logged.stamp) + if has_yeses { casts.len() } else { 0 };
-        let table = self.table_with_room(weight);
+        let table = self.table_with_room(weight, logged.timestamp);
         let at = table.stamps.len() as u32;
         if has_yeses {
             table.by_hash.extend(casts.iter().map(|cast| (fingerprint(&cast.id.0), at)));
@@ -99,9 +111,13 @@ impl Recent {
         table.weight += weight;
     }
 
-    fn table_with_room(&mut self, weight: usize) -> &mut Table {
+    fn table_with_room(&mut self, weight: usize, now: Timestamp) -> &mut Table {
         if self.tables.back().is_none_or(|newest| newest.weight + weight > self.table_size) {
-            if self.tables.len() == TABLES {
+            let is_old =
+                |table: &Table| table.stamps.last().is_none_or(|newest| !is_young(newest.timestamp, now));
+            while self.tables.len() == self.most_tables
+                || (self.tables.len() >= LEAST_TABLES && is_old(&self.tables[0]))
+            {
                 self.tables.pop_front();
             }
             // Sized at once, because growing a table this large would hold up a seal.
@@ -109,5 +125,30 @@ impl Recent {
             self.tables.push_back(Table { stamps: Vec::new(), by_hash, weight: 0 });
         }
         self.tables.back_mut().expect("one was just ensured")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::Ballot;
+
+    use super::*;
+
+    /// How many of 100 stamps are remembered, if they come `apart` and each fills a table.
+    fn remembered(apart: Duration) -> usize {
+        let mut recent = Recent { table_size: 1, ..Recent::new(10 * LEAST_PAYMENTS, Sequence(0)) };
+        let stamp = |number| Stamp { bundle: BundleRoot([number; 32]), ballot: Ballot::default() };
+        for number in 0..100 {
+            recent.insert(
+                &Logged::new(stamp(number), Sequence(0), Timestamp::ZERO + apart * number.into()),
+                &[],
+            );
+        }
+        (0..100).rev().take_while(|&number| recent.find_stamp(&stamp(number)).is_some()).count()
+    }
+
+    #[test]
+    fn a_higher_rate_keeps_more_tables_up_to_the_configured_most() {
+        assert_eq!([60_000, 1000, 10].map(|ms| remembered(Duration::from_millis(ms))), [4, 31, 40]);
     }
 }

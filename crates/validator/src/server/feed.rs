@@ -4,6 +4,7 @@
 //! release. Readers pull at their own pace, and the validator keeps nothing for one that falls behind.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,14 +12,17 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tallyline_chain::{Entry, Head, History, Scrubber};
 use tallyline_protocol::wire::{self, FromValidator, Start};
-use tallyline_protocol::{Body, Bundle, BundleRoot, LossNotice, Record, SealOrVote, Sequence};
+use tallyline_protocol::{Body, Bundle, BundleRoot, LossNotice, Record, SealOrVote, Sequence, Timestamp};
 use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::rules::{Amnesia, Identity, check_shown, loss_notice};
 
 type Result<T> = std::result::Result<T, tallyline_chain::Error>;
 
-const TAIL_BYTES: usize = 48 << 20;
+/// The tail has the bodies of this long, within these bounds. Readers ask for a body a round trip after its record, and again
+/// elsewhere within a second.
+const TAIL_TIME: Duration = Duration::from_millis(1500);
+const TAIL_BYTES: RangeInclusive<usize> = 48 << 20..=512 << 20;
 const TAIL_ENTRIES: usize = 1024;
 
 /// How many records one read returns.
@@ -56,6 +60,7 @@ struct Tail {
 /// The bodies that the validator has of one entry's stamps.
 pub(super) struct Bodies {
     pub(super) sequence: Sequence,
+    timestamp: Timestamp,
     held: Vec<(BundleRoot, Body)>,
     /// Whether they have rotted on both disks.
     pub(super) are_lost: bool,
@@ -65,7 +70,7 @@ impl Bodies {
     fn new(head: &Head, bodies: Vec<Body>) -> Arc<Self> {
         let are_lost = bodies.len() < head.stamps.len();
         let held = head.stamps.iter().map(|stamp| stamp.bundle).zip(bodies).collect();
-        Arc::new(Self { sequence: head.header.sequence, held, are_lost })
+        Arc::new(Self { sequence: head.header.sequence, timestamp: head.header.timestamp, held, are_lost })
     }
 
     pub(super) fn get(&self, root: BundleRoot) -> Option<Body> {
@@ -82,6 +87,21 @@ fn frame(record: Record) -> Bytes {
 }
 
 impl Tail {
+    fn push(&mut self, bodies: Arc<Bodies>, frame: Bytes) {
+        let now = bodies.timestamp;
+        self.bytes += bodies.bytes();
+        self.entries.push_back((bodies, frame));
+        while let Some((oldest, _)) = self.entries.front() {
+            let most_bytes =
+                if now.since(oldest.timestamp) > TAIL_TIME { TAIL_BYTES.start() } else { TAIL_BYTES.end() };
+            if self.bytes <= *most_bytes && self.entries.len() <= TAIL_ENTRIES {
+                break;
+            }
+            self.bytes -= oldest.bytes();
+            self.entries.pop_front();
+        }
+    }
+
     fn from(&self, sequence: Sequence) -> Option<impl Iterator<Item = &(Arc<Bodies>, Bytes)>> {
         let position = usize::try_from(sequence.0.checked_sub(self.entries.front()?.0.sequence.0)?).ok()?;
         (position < self.entries.len()).then(|| self.entries.range(position..))
@@ -108,13 +128,9 @@ impl Feed {
     pub(super) fn publish(&self, entry: Entry, record: Record) {
         let (next, frame) = (entry.sequence().next(), frame(record));
         let (bodies, mut tail) = (Bodies::new(&entry.head, entry.bodies), self.tail.write());
-        tail.bytes += bodies.bytes();
-        tail.entries.push_back((bodies, frame));
+        tail.push(bodies, frame);
         // Moved under the lock, so that nobody can hold a seal that is not yet counted as released.
         self.released.send_replace(next);
-        while tail.bytes > TAIL_BYTES || tail.entries.len() > TAIL_ENTRIES {
-            tail.bytes -= tail.entries.pop_front().map_or(0, |(oldest, _)| oldest.bytes());
-        }
     }
 
     /// Finds out whether the validator's key has signed `shown` though its log does not have it.
@@ -222,5 +238,28 @@ impl Feed {
             // The runtime is shutting down, and is about to drop this task too.
             Err(_) => std::future::pending().await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many entries the tail keeps, if one with so many bytes comes every 5 ms.
+    fn kept(bytes: usize) -> usize {
+        let (mut tail, held) = (Tail::default(), vec![(BundleRoot([0; 32]), Body(vec![0; bytes].into()))]);
+        for number in 0..2000 {
+            let (sequence, timestamp) = (Sequence(number), Timestamp(5000 * number));
+            tail.push(
+                Arc::new(Bodies { sequence, timestamp, held: held.clone(), are_lost: false }),
+                Bytes::new(),
+            );
+        }
+        tail.entries.len()
+    }
+
+    #[test]
+    fn the_tail_outlasts_a_second_at_a_million_payments_a_second_and_is_bounded_beyond() {
+        assert_eq!([0, 96 << 10, 1500 << 10, 8 << 20].map(kept), [1024, 512, 301, 64]);
     }
 }

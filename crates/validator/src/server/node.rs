@@ -31,6 +31,9 @@ use crate::rules::{
 /// How often the log is pruned and scrubbed, and the gauges are set.
 const HOUSEKEEPING: Duration = Duration::from_millis(500);
 
+/// A copy of a payment that comes within this many rounds of housekeeping has no signature checked, at any rate.
+const KNOWN_FOR_ROUNDS: u64 = 4;
+
 /// What the loop's own background work comes back with.
 enum Finished {
     Checked(Vec<Submission>, Vec<Result<Checked, ProposalError>>),
@@ -63,6 +66,8 @@ pub(super) struct Node {
     work: JoinSet<Finished>,
     checking: usize,
     known: Arc<KnownValid>,
+    /// How many payments had been stamped at the last housekeeping.
+    payments_before: u64,
     salt: Salt,
     is_pruning: bool,
     clients: HashMap<Client, (Answers, bool)>,
@@ -87,6 +92,7 @@ impl Node {
             work: JoinSet::new(),
             checking: 0,
             known: Arc::default(),
+            payments_before: 0,
             is_pruning: false,
             clients: HashMap::default(),
             short_of_room: false,
@@ -351,6 +357,8 @@ impl Node {
         self.report_readiness();
         let Parts { metrics, stamper, feed, pruning, .. } = &self.parts;
         metrics.show(stamper);
+        let payments_before = std::mem::replace(&mut self.payments_before, metrics.payments.get());
+        self.known.make_room_for((KNOWN_FOR_ROUNDS * (self.payments_before - payments_before)) as usize);
         metrics.first_sequence.set(feed.first().0 as i64);
         metrics.clients.set(self.clients.len() as i64);
         metrics.witness_connected.set(i64::from(self.witness.is_some()));
