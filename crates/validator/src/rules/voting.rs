@@ -10,11 +10,11 @@
 
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{
-    BankRefusal, Choice, Kind, MAX_ISSUED_AHEAD, OwnYes, PaymentId, Round, Terms, Timestamp,
+    BankRefusal, Choice, Claim, Kind, MAX_ISSUED_AHEAD, OwnYes, PaymentId, Round, Terms, Timestamp,
 };
 
 use super::checking::Asked;
-use super::ranges::{AccountKey, LaterVote, Ranges, Salt, Search, Taken, Yes};
+use super::ranges::{AccountKey, LaterVote, Line, Ranges, Salt, Search, Taken, Yes};
 
 /// What a vote depends on in a valid payment's terms. It is a fifth of their size, and a worker thread can extract it.
 #[derive(Clone, Copy, Debug)]
@@ -92,9 +92,9 @@ impl Case<'_> {
         search: &mut Search,
     ) -> Result<LaterVote, Refusal> {
         let &Self { ranges, id, facts: &Facts { key, yes, .. }, now } = self;
-        let (claim, later) = (yes.claim, ranges.later(key));
-        let (line, taken) = ranges.look(key, claim.range);
-        if claim.range.start < line.floor {
+        let (claim @ Claim { range, known, .. }, later) = (yes.claim, ranges.later(key));
+        let (Line { floor, .. }, taken) = ranges.look(key, range);
+        if range.start < floor {
             return Err(Refusal::BelowFloor);
         }
         self.check_date()?;
@@ -111,7 +111,7 @@ impl Case<'_> {
             return Ok(no);
         }
         // A no that nobody has proposed, and that stands for no rival's yes, could kill a payment that has a receipt.
-        if claim.known < line.floor {
+        if known < floor {
             return Err(Refusal::BelowFloor);
         }
         let first_yes = match asked.own_yes {
