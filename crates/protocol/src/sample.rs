@@ -164,6 +164,12 @@ impl Sample {
         terms.sign(&self.network, &self.wallet(payer))
     }
 
+    /// A bundle whose body spells every payment out, so that it is as large as if they had nothing in common.
+    pub fn plain_bundle(&self, payments: &[Payment]) -> Bundle {
+        Bundle::decode(&self.network, crate::Body(crate::wire::encode(payments)))
+            .expect("callers bound their bundles")
+    }
+
     /// A payment of format 1.
     pub fn old_payment(&self, payer: u64, payee: u64, offset: u64, amount: u64) -> Payment {
         let terms = self.terms(payer, payee, offset, amount);

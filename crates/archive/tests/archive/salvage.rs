@@ -8,6 +8,7 @@ use std::time::Duration;
 use tallyline_protocol::{Bundle, Payment, wire};
 use tallyline_service::api::archive::{LogPage, PaymentStatus, State, Status};
 use tallyline_service::{Clock, SystemClock};
+use tallyline_store::DataFolder;
 
 use crate::faults::{acknowledged_and_pruned, assert_has_all, assert_has_all_beside, pay};
 use crate::process::Process;
@@ -112,7 +113,7 @@ async fn an_old_backup_of_another_archive_gives_what_was_lost() {
     let archive = rig.spawn(0);
     eventually("it is set aside", async || rig.data(0).join("damaged-1").exists().then_some(())).await;
     drop(archive);
-    fs::create_dir(&backup).unwrap();
+    DataFolder::write_number(&backup).unwrap();
     fs::write(backup.join(FILE), &fs::read(journal(&rig, 1)).unwrap()[..end]).unwrap();
     let _archive = rig.spawn(0);
     assert_salvaged(&rig, &payments, &damaged).await;
@@ -123,7 +124,7 @@ async fn a_second_backup_under_the_same_number_is_salvaged_beside_the_first() {
     let (rig, ..) = only_copies().await;
     let bytes = fs::read(journal(&rig, 1)).unwrap();
     for (name, contents) in [("salvaged-9", &b"the first"[..]), ("damaged-9", &bytes)] {
-        fs::create_dir(rig.data(0).join(name)).unwrap();
+        DataFolder::write_number(&rig.data(0).join(name)).unwrap();
         fs::write(rig.data(0).join(name).join(FILE), contents).unwrap();
     }
     let _archives = [rig.spawn(0), rig.spawn(1)];
@@ -547,7 +548,7 @@ async fn rot_in_the_last_record_of_a_stopped_log_does_not_stop_the_archive() {
 async fn an_archive_stops_when_it_is_told_to_while_it_reads_its_disk_at_the_start() {
     let rig = Rig::new().await;
     // It takes no room, and an hour or more to search for entries.
-    fs::create_dir_all(rig.data(0).join("damaged-1")).unwrap();
+    DataFolder::write_number(&rig.data(0).join("damaged-1")).unwrap();
     fs::File::create(rig.data(0).join("damaged-1").join(FILE)).unwrap().set_len(1 << 32).unwrap();
     let mut archive = rig.spawn(0);
     eventually("it has begun", async || journal(&rig, 0).exists().then_some(())).await;

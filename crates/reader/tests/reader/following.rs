@@ -146,7 +146,7 @@ fn lone_bundles_fetched(debtors: u16, silent: u16) -> usize {
         for debtor in 0..debtors {
             let mut payments = vec![payment; 180];
             payments[0].terms.offset.0 = 1000 * turn + u64::from(debtor);
-            let bundle = Bundle::new(&rig.sample.network, payments);
+            let bundle = rig.sample.plain_bundle(&payments);
             rig.bodies.insert(bundle.root(), bundle.body().clone());
             rig.seal([debtor], at(100 * turn), &[stamp(&bundle, &[])]);
         }

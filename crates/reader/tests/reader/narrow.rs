@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tallyline_protocol::wire::{self, FromArchive, FromValidator};
-use tallyline_protocol::{Bundle, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Timestamp, ValidatorIndex};
 use tallyline_reader::{Begin, Follower, Options};
 use tallyline_stand_in::Conduct;
 
@@ -89,7 +89,7 @@ pub fn backlog(archives: &[Serves], records: u64, bundles: u64, payments: usize)
         let mut stamps = Vec::new();
         for bundle in 0..bundles {
             payments[0].terms.offset.0 = record * bundles + bundle;
-            let bundle = Bundle::new(&rig.sample.network, payments.clone());
+            let bundle = rig.sample.plain_bundle(&payments);
             rig.bodies.insert(bundle.root(), bundle.body().clone());
             stamps.push(stamp(&bundle, &[]));
         }

@@ -290,11 +290,13 @@ impl Intake {
         self.log_due() > self.spent_until
     }
 
-    /// Forgers run the strangers' budget into debt, and one full bundle takes a second of their share of the log. So in either
-    /// case small bundles also have an express batch that does not wait. That is charged to the same budgets, and takes half
-    /// of them at most, even if it is all forged.
+    /// Forgers run the strangers' budget into debt, one full bundle takes a second of their share of the log, and many links
+    /// make a long queue. So in each case small bundles also have an express batch that does not wait. That is charged to the
+    /// same budgets, and takes half of them at most, even if it is all forged.
     fn express_due(&self) -> Option<Duration> {
-        let is_needed = !self.forgers.is_empty() || self.is_log_short();
+        let is_needed = !self.forgers.is_empty()
+            || self.is_log_short()
+            || self.strangers_time(self.strangers.cost()) > BURST;
         (is_needed && self.next_for_express(EXPRESS_BATCH).is_some()).then_some(self.express_spent_until)
     }
 

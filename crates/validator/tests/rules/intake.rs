@@ -183,11 +183,11 @@ fn an_honest_stranger_gets_past_forgers_who_get_no_more_than_the_budget() {
     }
 }
 
-/// So many links each keep a bundle of a size waiting for a minute, and a wallet sends a payment every 100 ms. Returns the
+/// So many links each keep this bundle waiting for a minute, and a wallet sends a payment every 100 ms. Returns the
 /// wallet's longest wait in milliseconds, the bytes taken, and the most by which those were ever ahead of the readers' rate.
-fn beside_a_flood(links: u64, size: usize, is_stamped: bool) -> (u128, u64, u64) {
+fn beside_a_flood(links: u64, flood: Submission, is_stamped: bool) -> (u128, u64, u64) {
     let mut intake = Intake::new(Quotas::default());
-    let (flood, single) = (of_size(Sender::Listed(0), size), of_size(Sender::Listed(0), 1));
+    let single = of_size(Sender::Listed(0), 1);
     let from = |link, sent: &Submission| Submission {
         client: Client(link),
         sender: Sender::Stranger(Client(link)),
@@ -214,7 +214,7 @@ fn beside_a_flood(links: u64, size: usize, is_stamped: bool) -> (u128, u64, u64)
 #[test]
 fn strangers_add_no_more_to_the_log_than_readers_fetch_and_a_single_payment_gets_past_them() {
     for (links, size) in [(1, 1024), (255, 1024), (255, 128), (255, 16), (255, 1)] {
-        let (longest_ms, bytes, ahead) = beside_a_flood(links, size, true);
+        let (longest_ms, bytes, ahead) = beside_a_flood(links, of_size(Sender::Listed(0), size), true);
         assert!(longest_ms < 500, "{longest_ms} ms beside {links} links with bundles of {size}");
         assert!((45..60).contains(&(bytes / LONE_BYTES_PER_S)), "{bytes} bytes in bundles of {size}");
         assert!(ahead < 8 * LONE_BYTES_PER_S, "{ahead} bytes ahead in bundles of {size}");
@@ -223,7 +223,10 @@ fn strangers_add_no_more_to_the_log_than_readers_fetch_and_a_single_payment_gets
 
 #[test]
 fn bundles_that_get_no_stamp_take_nothing_of_the_strangers_share_of_the_log() {
-    assert!(beside_a_flood(1, 1024, false).1 > 10 * 60 * LONE_BYTES_PER_S);
+    let sample = Sample::new(1, 1);
+    let body = sample.plain_bundle(&[sample.payment(1, 2, 0, 1)].repeat(1024)).body().clone();
+    let flood = Submission { body, ..of_size(Sender::Listed(0), 1024) };
+    assert!(beside_a_flood(1, flood, false).1 > 10 * 60 * LONE_BYTES_PER_S);
 }
 
 #[test]

@@ -114,7 +114,7 @@ impl Voter {
     }
 
     pub fn bundle(&self, pays: &[Pay]) -> Bundle {
-        Bundle::new(&self.site.sample.network, pays.iter().map(|&pay| self.sign(pay)).collect())
+        self.site.sample.plain_bundle(&pays.iter().map(|&pay| self.sign(pay)).collect::<Vec<_>>())
     }
 
     /// Checks a submission, and queues it for the next entry.
