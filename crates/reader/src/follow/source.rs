@@ -26,7 +26,7 @@ const FIRST_HEDGE_WINDOW: usize = 4;
 const MARKER_PREFIX: [u8; 24] = [0; 24];
 
 /// Whom a body comes from. Archives are numbered as in the network file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Peer {
     Validator(ValidatorIndex),
     Archive(usize),

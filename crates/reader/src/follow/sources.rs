@@ -7,6 +7,9 @@
 //! Asking another, or *hedging*, only adds to the delay if that is the reader's own line's. So a hedge goes only to a source
 //! whose own answers have been much quicker, and a source whose answers come late and second is asked for fewer at a time.
 //!
+//! Liars can make themselves the quickest, and then fail one after another. So in a backlog, where each failure is dear, the
+//! next stamper is drawn by lot, and is given only about as long as it usually takes.
+//!
 //! An archive is asked when the stampers are away or have pruned the body, and when a few of them have been tried in vain.
 //!
 //! A bundle is *lone* while no more than β validators have shown a stamp for it. Liars can invent any number
@@ -15,8 +18,10 @@
 //! the budgets never hold up more than β logs, or one that a quorum needs: every log in debt is then forgiven as much as one
 //! that must be honest or is needed. Liars get no more than that, and cannot bring it about.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
+use foldhash::quality::FixedState;
 use tallyline_protocol::{BundleRoot, Quorum, Sequence, Timestamp, ValidatorIndex};
 
 use super::losses::Losses;
@@ -150,8 +155,7 @@ impl Sources {
     }
 
     /// The quickest stamper that does not already owe the body. There are too many to try them all, so once they have
-    /// failed, every other try goes to an archive. In a backlog one failure is enough, since each takes half a second, and the
-    /// next quickest may be a liar too.
+    /// failed, every other try goes to an archive. In a backlog one failure is enough, since it takes half a second.
     pub(super) fn next_offer(
         &self,
         root: &BundleRoot,
@@ -176,8 +180,11 @@ impl Sources {
     /// reader that is itself the bottleneck does not fetch everything many times.
     pub(super) fn ask(&mut self, root: BundleRoot, offer: Offer, tries: u32, now: Timestamp) -> Duration {
         self.get(offer.peer).ask(offer.sequence, root, now);
-        let expected =
-            if self.catching_up { SLOW_ANSWER } else { self.prompt_latency().min(offer.latency * 3 / 2) };
+        let expected = match (self.catching_up, tries) {
+            (false, _) => self.prompt_latency().min(offer.latency * 3 / 2),
+            (true, 0) => SLOW_ANSWER,
+            (true, _) => SLOW_ANSWER.min(2 * offer.latency),
+        };
         expected + TICK * (2 * tries.clamp(1, 25) - 1)
     }
 
@@ -212,6 +219,13 @@ impl Sources {
                 && offer.latency < SLOW_ANSWER;
             (may_have_it && source.can_be_asked(root, lone, waited)).then_some((is_answering, offer))
         });
+        if let Some((_, asked_at)) = last.filter(|_| self.catching_up) {
+            // Whoever makes a bundle cannot know when it will be asked for, and so cannot choose who is drawn.
+            let lot = |offer: &Offer| FixedState::with_seed(asked_at.0).hash_one((root, offer.peer));
+            return offers
+                .map(|(_, offer)| offer)
+                .min_by_key(|offer| (offer.latency > SLOW_ANSWER, lot(offer)));
+        }
         offers.min_by_key(|&(is_answering, offer)| (!is_answering, offer.latency)).map(|(_, offer)| offer)
     }
 

@@ -137,7 +137,6 @@ fn liars_that_all_hold_back_the_same_bodies_do_not_keep_a_reader_behind_the_peak
 }
 
 #[test]
-#[should_panic(expected = "the reader hardly gains")]
 fn nor_do_they_when_no_archive_gives_those_bodies() {
     let took = time_to_read_the_peak_among_liars(&[]);
     assert!(took < ms(7500), "the reader hardly gains: {took:?}");
