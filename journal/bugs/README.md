@@ -205,7 +205,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [`amendment sign`, run as root, left files that the validator could not use](N-operator-signing-as-root.md) | fixed |
 |  | [The procedure for a skip made money when the bank started on a backup](N-operator-skip-on-a-backup.md) | fixed |
 |  | [`status` and `/ready` called a bank ready that answered 503 for every account](N-operator-status-of-a-restored-bank.md) | fixed |
-|  | [Liars that hold back the same bodies keep a reader behind the peak](N-reader-liars-in-turn-pace-a-backlog.md) | partly fixed |
+|  | [Liars that hold back the same bodies keep a reader behind the peak](N-reader-liars-in-turn-pace-a-backlog.md) | fixed |
 |  | [After lost packets, archives did not hear a validator, and a credit took 2 s](N-reader-mended-line-delays-a-credit.md) | fixed |
 |  | [A reader on a narrow line hardly got through a backlog](N-reader-narrow-line.md) | fixed |
 |  | [One slow or lying source kept a reader from catching up](N-reader-one-source-paces-a-backlog.md) | fixed |

@@ -20,14 +20,12 @@ impl Requests {
     pub fn after(first: ToWitness, mut receiver: Receiver) -> Self {
         let ((read, queued), mut reading) = (mpsc::channel(QUEUED), JoinSet::new());
         reading.spawn(async move {
-            loop {
-                let request = receiver.next().await;
-                if request.is_err() | read.send(request).await.is_err() {
-                    return;
-                }
+            let mut request = Ok(first);
+            while request.is_ok() & read.send(request).await.is_ok() {
+                request = receiver.next().await;
             }
         });
-        Self { queued, read_ahead: Some(Ok(first)), _reading: reading }
+        Self { queued, read_ahead: None, _reading: reading }
     }
 
     /// Cancel-safe.
