@@ -69,7 +69,7 @@ pub async fn run(devnet: &Devnet, program: &Path, cores: Option<&str>, bundles: 
     }
     let (end, mut archives_level_after_ms) = (clock::now(), None);
     for archive in devnet.nodes().iter().filter(|node| node.id.role == Role::Archive) {
-        let confirmed = archives::wait_for(&archives::client()?, archive, 0, payments).await?;
+        let confirmed = archives::wait_for(&archives::client()?, archive, 0, payments).await;
         ensure!(confirmed == payments, "{} confirmed {confirmed} payments of {payments}", archive.id);
         archives_level_after_ms = Some(clock::now().since(end).as_millis());
     }
