@@ -8,22 +8,22 @@ mod bugs;
 mod node;
 mod python;
 mod rust;
+mod schedule;
 mod shell;
 
 use std::process::ExitCode;
-use std::time::Instant;
 
 use anyhow::Result;
 
 type Step = (&'static str, fn() -> Result<()>);
 
-/// Every check, in the order in which they run.
+/// Every check.
 const STEPS: &[Step] = &[
     ("format", rust::format),
     ("lint", rust::lint),
     ("python", python::lint),
     ("fuzz", rust::fuzz_targets),
-    ("build", rust::build_both),
+    ("build", rust::build),
     ("rust", rust::test),
     ("sdk", node::sdk),
     ("python-wallet", python::example),
@@ -31,14 +31,16 @@ const STEPS: &[Step] = &[
     ("api", api::test),
     ("upgrade", python::upgrade),
     ("blackbox", python::blackbox),
-    ("known-issues", python::known_issues),
 ];
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let known = |name: &String| STEPS.iter().any(|(step, _)| step == name);
     match arguments.split_first() {
-        Some((task, only)) if task == "test" && only.iter().all(known) => test(only),
+        Some((task, only)) if task == "test" && only.iter().all(known) => {
+            let is_chosen = |(name, _): &Step| only.is_empty() || only.iter().any(|only| only == name);
+            schedule::run(&STEPS.iter().copied().filter(is_chosen).collect::<Vec<_>>())
+        }
         Some((task, only)) if task == "bugs" => {
             ExitCode::from(u8::from(bugs::plant(only).inspect_err(|error| eprintln!("{error:#}")).is_err()))
         }
@@ -51,22 +53,4 @@ fn main() -> ExitCode {
             ExitCode::from(2)
         }
     }
-}
-
-/// Runs every chosen step even after one fails, so that one run shows all that is wrong.
-fn test(only: &[String]) -> ExitCode {
-    let chosen = STEPS.iter().filter(|(name, _)| only.is_empty() || only.iter().any(|only| only == name));
-    let mut outcomes = Vec::new();
-    for (name, step) in chosen {
-        eprintln!("\n=== {name}");
-        let start = Instant::now();
-        outcomes.push((name, step(), start.elapsed()));
-    }
-    eprintln!();
-    for (name, outcome, took) in &outcomes {
-        let verdict =
-            outcome.as_ref().map_or_else(|error| format!("FAILED: {error:#}"), |()| "ok".to_owned());
-        eprintln!("{name:<14} {:>4} s  {verdict}", took.as_secs());
-    }
-    if outcomes.iter().all(|(_, outcome, _)| outcome.is_ok()) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

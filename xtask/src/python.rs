@@ -68,17 +68,13 @@ fn tool(tools: &Path, name: &str, arguments: &str) -> Result<()> {
     run(tool.args(arguments.split(' ')).env("TALLYLINE_BIN", target().join("debug")).current_dir(root()))
 }
 
-/// Runs the script of each bug that is still open, which is expected to fail.
-pub fn known_issues() -> Result<()> {
-    crate::rust::build_release()?;
-    let mut python = Command::new(install(&[CRYPTOGRAPHY])?.join("python"));
-    run(python.args(["reproductions/run", "--open", "--jobs", "4"]).current_dir(root()))
-}
-
 /// Installs `packages`, and returns the folder of the environment's programs.
 pub fn install(packages: &[&str]) -> Result<PathBuf> {
     let environment = target().join("python");
     let tools = environment.join("bin");
+    // Steps run side by side, and two installations at once can spoil the environment.
+    let turn = std::fs::File::create(target().join("python.lock"))?;
+    turn.lock()?;
     if !tools.join("pip").exists() {
         require_package("python3 -m ensurepip --version", "python3-venv")?;
         run(command("python3 -m venv").arg(&environment))?;

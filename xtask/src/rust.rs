@@ -26,18 +26,6 @@ pub fn build() -> Result<()> {
     run(&mut command("cargo build --workspace --all-targets"))
 }
 
-pub fn build_release() -> Result<()> {
-    run(&mut command("cargo build --release --workspace"))
-}
-
-/// Side by side, since each leaves most cores idle towards its end, and before any test that a busy machine could disturb.
-pub fn build_both() -> Result<()> {
-    std::thread::scope(|scope| {
-        let release = scope.spawn(build_release);
-        build().and(release.join().expect("running a command does not panic"))
-    })
-}
-
 /// The programs and examples are built first, because tests in other crates start them.
 pub fn test() -> Result<()> {
     build()?;

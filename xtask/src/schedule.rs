@@ -1,0 +1,63 @@
+//! Running the steps: those that compile one after another, and then the tests side by side.
+
+use std::fs::File;
+use std::io::Seek;
+use std::process::{Command, ExitCode};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+
+use crate::Step;
+
+/// These take every core, and Cargo lets only one run at a time.
+const COMPILING: [&str; 4] = ["format", "lint", "fuzz", "build"];
+/// Each of these takes about as long as all the other tests together, which share `node_modules` and so take turns.
+const LONG: [&str; 2] = ["rust", "blackbox"];
+
+type Outcome = (&'static str, Result<()>, Duration);
+
+/// Runs every step even after one fails, so that one run shows all that is wrong.
+pub fn run(steps: &[Step]) -> ExitCode {
+    let (first, tests): (Vec<Step>, Vec<Step>) =
+        steps.iter().partition(|(name, _)| steps.len() == 1 || COMPILING.contains(name));
+    let here = |(name, step): Step| {
+        eprintln!("\n=== {name}");
+        timed(name, step)
+    };
+    let mut outcomes: Vec<_> = first.into_iter().map(here).collect();
+    let (long, short): (Vec<Step>, Vec<Step>) = tests.iter().partition(|(name, _)| LONG.contains(name));
+    std::thread::scope(|scope| {
+        let in_turn =
+            |lane: &[Step]| lane.iter().map(|(name, _)| timed(name, || apart(name))).collect::<Vec<_>>();
+        let lanes: Vec<_> =
+            long.chunks(1).chain([&short[..]]).map(|lane| scope.spawn(move || in_turn(lane))).collect();
+        outcomes.extend(
+            lanes.into_iter().flat_map(|lane| lane.join().expect("running a command does not panic")),
+        );
+    });
+    eprintln!();
+    for (name, outcome, took) in &outcomes {
+        let verdict =
+            outcome.as_ref().map_or_else(|error| format!("FAILED: {error:#}"), |()| "ok".to_owned());
+        eprintln!("{name:<14} {:>4} s  {verdict}", took.as_secs());
+    }
+    if outcomes.iter().all(|(_, outcome, _)| outcome.is_ok()) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn timed(name: &'static str, step: impl FnOnce() -> Result<()>) -> Outcome {
+    let start = Instant::now();
+    (name, step(), start.elapsed())
+}
+
+/// Runs one step in a process of its own, and prints its output in one piece when it ends.
+fn apart(name: &str) -> Result<()> {
+    let path = crate::shell::target().join(format!("{name}.log"));
+    let mut log = File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
+    eprintln!("{name} has begun, and writes to {}", path.display());
+    let mut step = Command::new(std::env::args_os().next().expect("a program has a name"));
+    let status = step.args(["test", name]).stdout(log.try_clone()?).stderr(log.try_clone()?).status()?;
+    log.rewind()?;
+    std::io::copy(&mut log, &mut std::io::stderr().lock())?;
+    ensure!(status.success(), "see its output above, or {}", path.display());
+    Ok(())
+}
