@@ -15,10 +15,6 @@ use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::text::Base64;
 use tallyline_validator::rules::{Client, Memory, Moment, Stamper};
-<<<<<<< HEAD
-=======
-use tallyline_payer as payer;
->>>>>>> format2
 
 /// Every validator's vote on the bundle, signed and sealed by turns.
 fn votes() -> Vec<Vote> {
@@ -202,7 +198,6 @@ fn write_wallet() {
     let problem = json!(Problem::unavailable("busy", "later").with("holes", [1]));
     write("answers", [json!(state), status(0), page, problem].map(|answer| answer.to_string()));
 
-<<<<<<< HEAD
     let entries = [
         payer::Entry::Allowed(payment.terms.allowance.into()),
         payer::Entry::Signed(payment.into()),
@@ -214,19 +209,6 @@ fn write_wallet() {
         payer::Entry::Top(Offset(15)),
         payer::Entry::Behind(false),
         payer::Entry::Released(vec![Range { start: Offset(10), end: Offset(15) }].into()),
-=======
-    let rival = rejected.payments()[0];
-    let entries = [
-        payer::Entry::Behind(false),
-        payer::Entry::Allowed(payment.terms.allowance.into()),
-        payer::Entry::Signed(payment.into()),
-        payer::Entry::Adopted(rival.into()),
-        payer::Entry::CalledOff(id),
-        payer::Entry::Top(rival.terms.range().end),
-        payer::Entry::Confirmed(id),
-        payer::Entry::Dead(rejected.ids()[0]),
-        payer::Entry::Released(vec![rival.terms.range()].into()),
->>>>>>> format2
     ];
     write("wallet_entries", (4..=entries.len()).map(|count| encode(&entries[..count])));
 }

@@ -10,14 +10,13 @@ use tallyline_protocol::{Amount, Network, Reference, sample::Sample};
 static NETWORK: LazyLock<Arc<Network>> = LazyLock::new(|| Arc::new(network().clone()));
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-<<<<<<< HEAD
     let (Some(entries), now) = (decode::<Vec<Entry>>(bytes), Now::from(Sample::EPOCH)) else { return };
     let mut payer = Payer::new(NETWORK.clone(), HISTORY.sample.account(0), HISTORY.sample.wallet(0));
     if entries.iter().any(|entry| payer.replay(entry).is_err()) {
         return;
     }
     payer.handle_resume(now);
-    let (earlier, _) = (payer.payments(), payer.balance(now));
+    let (earlier, _) = (payer.payments(), payer.balance());
     payer.handle_task(now, Task::Pay(Bill::new(HISTORY.sample.account(1), Amount(1), Reference::EMPTY)));
     payer.advance(now, [1; 32]);
     for record in payer.poll_unsaved() {
@@ -29,22 +28,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 .filter(|it| it.state != PaymentState::Dead && !it.payment.terms.is_self_payment());
             assert!(alive.all(|it| !it.payment.terms.overlaps(&new.terms)));
         }
-=======
-    let Some(entries) = decode::<Vec<Entry>>(bytes) else { return };
-    let (sample, now) = (&HISTORY.sample, Now::from(Sample::EPOCH));
-    let mut payer = Payer::new(NETWORK.clone(), sample.account(0), sample.wallet(0));
-    if entries.iter().any(|entry| payer.replay(entry).is_err()) {
-        return;
-    }
-    let (earlier, _) = (payer.payments(), payer.balance());
-    let ticket = payer.handle_task(now, Task::Pay(Bill::new(sample.account(1), Amount(1), Reference::EMPTY)));
-    payer.advance(now, [1; 32]);
-    if let Some(id) = payer.following(ticket) {
-        let terms = payer.outgoing(id).unwrap().payment.terms;
-        assert!(
-            earlier.iter().all(|it| it.state == PaymentState::Dead || !it.payment.terms.overlaps(&terms))
-        );
->>>>>>> format2
     }
     earlier.iter().for_each(|outgoing| _ = payer.handle_cancel(now, outgoing.id));
     payer.advance(now, [2; 32]);

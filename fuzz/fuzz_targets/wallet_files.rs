@@ -19,7 +19,7 @@ static FOLDERS: LazyLock<[Snapshot; 2]> = LazyLock::new(|| {
 async fn check_wallet() -> Result<(), Error> {
     let options = WalletOptions { resume: false, ..WalletOptions::default() };
     let wallet = Wallet::open(DEVNET.wallet("alice"), DEVNET.network().clone(), options).await?;
-    for (number, held) in wallet.payments().into_iter().enumerate() {
+    for (number, held) in wallet.payments()?.into_iter().enumerate() {
         assert_eq!(held.payment.terms.amount, Amount(PAID[number]));
         if held.state.is_settled() {
             assert_eq!(wallet.receipt(held.id).await?.confirmation.id(), held.id);

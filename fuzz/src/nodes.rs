@@ -69,6 +69,7 @@ pub fn start(node: &Node) {
         Role::Gateway => run!(tallyline_gateway),
         Role::Archive => run!(tallyline_archive),
         Role::Bank => run!(tallyline_bank),
+        Role::Delivery => run!(tallyline_delivery),
     }
 }
 
