@@ -34,8 +34,11 @@ def times_to_end(h: History) -> list[float]:
 
 
 def _ended_at(h: History, id: str) -> float:
-    """When the logs first had a quorum of one round, for it or against it."""
-    ledger = h.ledger
+    """When the logs first had a quorum of one round, for it or against it.
+
+    The archives may hold another branch of a forked log than the cut does, so a forker counts as having voted.
+    """
+    ledger, forkers = h.ledger, h.validators_in("equivocate")
     votes = [(vote, vote.first_yes is not None) for vote in ledger.casts[id]]
     votes += [
         (vote, False) for rival in ledger.rivals[id] for vote in ledger.casts[rival] if vote.first_yes is not None
@@ -43,7 +46,7 @@ def _ended_at(h: History, id: str) -> float:
     voters: dict[tuple[int, bool], set[int]] = defaultdict(set)
     for vote, is_yes in sorted(votes, key=lambda it: it[0].seal.timestamp):
         voters[vote.round, is_yes].add(vote.seal.validator)
-        if len(voters[vote.round, is_yes]) >= h.quorum.alpha:
+        if len(voters[vote.round, is_yes] | forkers) >= h.quorum.alpha:
             return vote.seal.timestamp
     return math.inf
 
@@ -52,6 +55,9 @@ def _ended_at(h: History, id: str) -> float:
 def every_payment_ends_and_the_archives_have_its_proof(h: History) -> Iterator[str]:
     due = dict(_due(h))
     yield from (f"{id} is open: {dict(h.ledger.yeses[id])}" for id in due if _ended_at(h, id) == math.inf)
+    for name, events in h.readers.items():
+        ended, start = {e["id"] for e in events if e["event"] in ("confirmed", "dead")}, h.start(name)
+        yield from (f"{name} shows no end of {id}" for id in due.keys() - ended if h.answers_for(start, id))
     for lookup in h.events["lookup"]:
         payment, state = lookup["payment"], lookup["body"].get("state")
         is_due = lookup.get("last") and payment.id in due and h.ledger.payments[payment.id] == payment

@@ -105,7 +105,8 @@ def a_bill_is_paid_anew_only_when_its_payment_is_dead(h: History):
             unknown = (
                 old["id"] not in h.ledger.payments and old["issued_at"] < forgotten.get(account, 0) < new["issued_at"]
             )
-            if old["id"] in h.confirmed or not (unknown or _is_dead(h, old, payments[account], new["issued_at"])):
+            earlier = [p for p in payments[account] if p.issued_at < new["issued_at"]]
+            if old["id"] in h.confirmed or not (unknown or _is_dead(h, old, earlier, new["issued_at"])):
                 yield f"{account} signed {new['id']} for a bill while {old['id']} could still pay it"
 
 

@@ -56,6 +56,9 @@ def lying_archive(honest: str, lie=at_random) -> str:
                 self.end_headers()
                 self.wfile.write(body)
 
+        def do_POST(self):
+            """It hangs up on whatever is handed in."""
+
         def log_message(self, *_):
             pass
 

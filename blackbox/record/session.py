@@ -200,6 +200,8 @@ class Session:
     def network_with(self, name: str, **roles: list[dict] | None) -> Path:
         """A copy of the network file, with these changes to each member of a role, or with the role out of reach."""
         file, ports = tomllib.loads(self.network_file.read_text()), itertools.count()
+        if "archives" in roles:  # Or a till would not need them.
+            file.pop("delivery", None)
         for role, changes in roles.items():
             for index, member in enumerate(file[role][: len(changes or file[role])]):
                 closed = {"address": nowhere(next(ports)), "http": f"http://{nowhere(next(ports))}"}

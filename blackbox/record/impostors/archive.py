@@ -5,19 +5,32 @@ import itertools
 import json
 
 from ...protocol.payment import Payment
+from ...protocol.wire import listed, sized
 from ..session import Session, encoded
 from .forgery import Pieces
-from .server import head, listen, request, respond
+from .server import BINARY, head, listen, request, respond
 
 LIE_EVERY_S = 0.2
 
 
+def _event(id: str, proof: Pieces | str, cursor: str) -> bytes:
+    event = {"id": id, "cursor": cursor, "proof": proof.receipt() if isinstance(proof, Pieces) else proof}
+    return f"event: payment\nid: {cursor}\ndata: {json.dumps(event)}\n\n".encode()
+
+
+def _page(id: str, proof: Pieces, cursor: str) -> bytes:
+    named = [bytes.fromhex(id)] * (id != proof.payment.id)
+    page = listed([proof.parcel()]) + listed(named) + sized(cursor.encode()) + b"\0\0"
+    return len(page).to_bytes(4) + page
+
+
 class Archive:
-    def __init__(self, session: Session, other: Pieces, takings: dict[str, tuple[str, str]]):
-        """`takings` has an id and a proof for each lie to a till."""
+    def __init__(self, session: Session, other: Pieces, takings: dict[str, tuple[str, Pieces | str]]):
+        """`takings` has an id for each lie to a till, and a receipt or another proof's file."""
         self.session, self.other = session, other
         self.takings, self.lookups = itertools.cycle(takings.items()), itertools.count()
         self.cursors = itertools.count()
+        self.pages = itertools.cycle([lie for lie in takings.items() if isinstance(lie[1][1], Pieces)])
 
     async def open(self) -> dict:
         """Returns its entry for a network file."""
@@ -26,7 +39,11 @@ class Archive:
     async def _serve(self, reader, writer) -> None:
         path, payment = await request(self.session.network, reader)
         if "/incoming" in path:
-            await self._stream(path.split("/")[3], reader, writer)
+            writer.write(head(200, "text/event-stream"))
+            await self._stream(path, self.takings, _event, reader, writer)
+        elif "/accounts/" in path and "/receipts" in path:
+            writer.write(head(200, BINARY))
+            await self._stream(path, self.pages, _page, reader, writer)
         elif payment:
             respond(writer, 200, self._status(payment))
         elif "/settled" in path:
@@ -51,11 +68,10 @@ class Archive:
             | {"payment": encoded(payment), "state": state, "proof": proof, "votes": 1000, "noes": 0, "round": 0}
         )
 
-    async def _stream(self, account: str, reader, writer) -> None:
-        writer.write(head(200, "text/event-stream"))
-        while not reader.at_eof() and not writer.is_closing():
-            lie, (id, proof) = next(self.takings)
-            event = {"id": id, "cursor": f"{next(self.cursors)}", "proof": proof}
-            writer.write(f"event: payment\nid: {event['cursor']}\ndata: {json.dumps(event)}\n\n".encode())
-            self.session.journal.write("false taking", account=account, lie=lie)
+    async def _stream(self, path: str, lies, encode, reader, writer) -> None:
+        for lie, taking in lies:
+            writer.write(encode(*taking, str(next(self.cursors))))
+            self.session.journal.write("false taking", account=path.split("/")[3], lie=lie)
             await asyncio.sleep(LIE_EVERY_S)
+            if reader.at_eof() or writer.is_closing():
+                return

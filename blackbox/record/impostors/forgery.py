@@ -8,7 +8,7 @@ from ...protocol.network import Network
 from ...protocol.payment import Payment
 from ...protocol.proof import DEATH, RECEIPT, decode_vote
 from ...protocol.signatures import MerklePath
-from ...protocol.wire import Decoder, decode, integer, listed
+from ...protocol.wire import Decoder, decode, integer, listed, sized
 
 
 class Part(NamedTuple):
@@ -65,7 +65,14 @@ class Pieces:
     def as_the_death_of(self, payment: Payment) -> str:
         return self._file(DEATH, payment.encode() + listed([self._endorsement()]) + listed([]))
 
+    def _certificates(self) -> bytes:
+        return listed([part.bundle + listed(part.votes) for part in self.parts])
+
+    def _places(self) -> bytes:
+        return listed([integer(number) + part.place for number, part in enumerate(self.parts)])
+
     def batch(self) -> bytes:
-        certificates = listed([part.bundle + listed(part.votes) for part in self.parts])
-        places = listed([integer(number) + part.place for number, part in enumerate(self.parts)])
-        return certificates + listed([bytes.fromhex(self.payment.id) + places])
+        return self._certificates() + listed([bytes.fromhex(self.payment.id) + self._places()])
+
+    def parcel(self) -> bytes:
+        return sized(self._certificates()) + listed([sized(self.payment.encode() + self._places())])

@@ -596,6 +596,13 @@ def a_payment_is_left_with_one_vote_past_its_deadline(h):
     del h.ledger.casts[payment.id][1:]
 
 
+@caught_by(ENDS)
+def a_reader_leaves_an_overdue_payment_pending(h):
+    payment = sent(h, "honest")["payment"]
+    h.ledger.payments[payment.id] = replace(payment, deadline=payment.issued_at)
+    h.readers["reader-first"] = [event for event in h.readers["reader-first"] if event.get("id") != payment.id]
+
+
 @caught_by("a_payment_ends_five_seconds_after_its_deadline_or_a_rival")
 def an_end_comes_a_minute_late(h):
     payment = sent(h, "honest")["payment"]
