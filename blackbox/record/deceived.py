@@ -58,21 +58,21 @@ class Deceived:
         self.session.announce(payment, "honest")
         return Pieces.of(self.session.network, await self._until(payment, "receipt"))
 
-    async def _false_takings(self) -> dict[str, tuple[str, str]]:
+    async def _false_takings(self) -> dict[str, tuple[str, Pieces | str]]:
         """The first few are true proofs, so a till has no forgery to hang up on."""
         owner, dead, unsent = self.market.owner, self._sale(), self._sale()
         sale, own = await self._paid(self._sale()), await self._paid(owner.sign(owner.account, 0, PRICE))
         await self._paid(self.customer.sign(self.customer.account, dead.offset, PRICE))
         self.session.announce(dead, "hopeless")
         return {
-            "a true sale": (sale.payment.id, sale.receipt()),
-            "the same again": (sale.payment.id, sale.receipt()),
-            "its own cancel": (own.payment.id, own.receipt()),
-            "the same under another id": (unsent.id, sale.receipt()),
-            "a payment to someone else": (self.other.payment.id, self.other.receipt()),
+            "a true sale": (sale.payment.id, sale),
+            "the same again": (sale.payment.id, sale),
+            "its own cancel": (own.payment.id, own),
+            "the same under another id": (unsent.id, sale),
+            "a payment to someone else": (self.other.payment.id, self.other),
             "a proof of death": (dead.id, await self._until(dead, "proof")),
-            "another's votes": (unsent.id, sale.claiming(unsent).receipt()),
-            "no votes": (unsent.id, replace(sale, payment=unsent, parts=[]).receipt()),
+            "another's votes": (unsent.id, sale.claiming(unsent)),
+            "no votes": (unsent.id, replace(sale, payment=unsent, parts=[])),
         }
 
     async def run(self) -> None:

@@ -40,7 +40,7 @@ class Shop:
 
     async def archives_that_tell(self, sales: list[Pieces]) -> Path:
         """A network file whose archives give true sales, but only these and in this order."""
-        takings = {sale.payment.id: (sale.payment.id, sale.receipt()) for sale in sales}
+        takings = {sale.payment.id: (sale.payment.id, sale) for sale in sales}
         archives = [await Archive(self.session, sales[0], takings).open() for _ in self.session.network.archives]
         return self.session.network_with(f"{self.purse.name}-archives", archives=archives)
 

@@ -22,7 +22,7 @@ from ..direct import Cast, Direct, bundle, place, root
 from ..http import call
 from ..session import Session
 from .link import Link
-from .server import head, listen, raw_request, respond
+from .server import BINARY, head, listen, raw_request, respond
 
 ROUNDS, ATTEMPTS, PAUSE_S = 4, 5, 0.3
 
@@ -97,8 +97,8 @@ class Turncoat:
         start, content = await raw_request(reader)
         method, path = start.split()[:2]
         await asyncio.sleep(self.session.random.choice([0, 0.2, 1]))
-        if "/incoming" in path:
-            writer.write(head(200, "text/event-stream"))
+        if stream := re.match(r"/v1/(?:accounts|banks)/\w+/(incoming|receipts)", path):
+            writer.write(head(200, "text/event-stream" if stream[1] == "incoming" else BINARY))
             await reader.read()
         elif path.startswith(("/v1/receipts", "/v1/releases")):
             respond(writer, 200, {})
@@ -116,7 +116,7 @@ class Turncoat:
             return {"state": chance.choice(["pending", "confirmed", "dead"]), "proof": None}
         lists = (name for name in ("payments", "proofs", "void") if isinstance(true.get(name), list))
         hidden: dict[str, Any] = {name: [item for item in true[name] if chance.random() < 0.3] for name in lists}
-        return hidden | ({"extract": "AAA="} if "extract" in true else {})
+        return hidden | {name: nothing for name, nothing in (("extract", "AAA="), ("named", "AA==")) if true.get(name)}
 
     async def _false_expiry(self, query: dict[str, str]) -> dict[str, Any]:
         link = await Link.to(tomllib.loads(self.session.network_file.read_text())["archives"][0]["address"])
