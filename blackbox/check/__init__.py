@@ -20,6 +20,7 @@ from . import (  # noqa: F401 (their checks)
     liveness,
     manners,
     money,
+    orders,
     overload,
     paybacks,
     receipts,

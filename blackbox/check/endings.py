@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from ..journal import SECOND
 from .history import History
-from .liveness import RECOVERY, circumstances, outages
+from .liveness import RECOVERY, circumstances, no_archive, outages
 from .registry import SLOW, STUCK, check
 
 ENDS_WITHIN = 5 * SECOND
@@ -24,8 +24,9 @@ def _due(h: History) -> Iterator[tuple[str, int]]:
 
 
 def resumed(h: History, due: int) -> float:
-    """That time, or else when the network has recovered from an outage that it met."""
-    return max([due, *(end + RECOVERY for start, end in outages(h) if start <= due + ENDS_WITHIN and due <= end)])
+    """That time, or else when the network has recovered from a time with no quorum, or with no archive, that it met."""
+    stalls = outages(h) + no_archive(h)
+    return max([due, *(end + RECOVERY for start, end in stalls if start <= due + ENDS_WITHIN and due <= end)])
 
 
 def times_to_end(h: History) -> list[float]:

@@ -24,9 +24,8 @@ def a_wallet_that_slept_finds_its_payment_and_pays_no_more(h: History):
     if not (h.events["asleep"] and h.commands("woken")):
         yield "no wallet slept and woke"
     for asleep in h.events["asleep"]:
-        made = [
-            id for id, payment in (h.ledger.payments | h.confirmed).items() if str(payment.payer) == asleep["account"]
-        ]
+        holders = ((id, p) for id, p in (h.ledger.payments | h.confirmed).items() if not p.allowance.signer)
+        made = [id for id, payment in holders if str(payment.payer) == asleep["account"]]
         if len(made) != 1:
             yield f"one bill became the payments {made}"
         for command in h.commands("woken"):

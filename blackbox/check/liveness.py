@@ -18,6 +18,12 @@ def outages(h: History) -> list[tuple[int, float]]:
     return h.outages(*EXCUSES)
 
 
+def no_archive(h: History) -> list[tuple[int, float]]:
+    down = ([f for f in h.faults if f"archive-{index}" in f.nodes] for index in range(len(h.network.archives)))
+    overlaps = ((max(f.start for f in faults), min(f.end for f in faults)) for faults in itertools.product(*down))
+    return [(start, end) for start, end in overlaps if start < end]
+
+
 def deadline_for(due: int, excused: list[tuple[int, float]]) -> float:
     """One that meets an outage is part of a backlog, which has `RECOVERY` to drain. One that comes after it is not."""
     deadline = due + LIMIT
@@ -145,12 +151,9 @@ def readers_finish_what_a_payer_abandons(h: History):
 @check("bank", SLOW)
 def received_money_can_be_spent_within_a_second(h: History):
     """Claimed only while the payee's own bank and an archive are up."""
-    down = ([f for f in h.faults if f"archive-{index}" in f.nodes] for index in range(len(h.network.archives)))
-    overlaps = ((max(f.start for f in faults), min(f.end for f in faults)) for faults in itertools.product(*down))
-    no_archive = [(start, end) for start, end in overlaps if start < end]
     for event in h.events["spendable"]:
         took = event["at"] - event["paid"]
         no_bank = [fault for fault in h.faults if event["bank"] in indexes(fault.nodes, "bank")]
-        excused = outages(h) + no_archive + [(fault.start, fault.end) for fault in no_bank]
+        excused = outages(h) + no_archive(h) + [(fault.start, fault.end) for fault in no_bank]
         if took > LIMIT and not any(start - LIMIT <= event["paid"] <= end for start, end in excused):
             yield f"{event['id'][:12]} took {took // 1000} ms {circumstances(h, event['paid'])}"

@@ -12,6 +12,8 @@ from .ledger import rival_pairs
 from .registry import STUCK, check
 
 TOTALS = ("deposited", "received", "released")
+# From this point up, a line has only the cancels by which its bank revokes allowances.
+BANKS_CANCELS = 2**63
 
 
 @check("P8")
@@ -74,9 +76,9 @@ def _entitlements(h: History) -> dict[str, dict[str, tuple[int, int]]]:
     """For each account that a bank was asked about, the least and the most that each of its totals may come to."""
     paid, received = defaultdict(list), defaultdict(list)
     for payment in (h.ledger.payments | h.confirmed).values():
-        paid[str(payment.payer)].append(payment)
-        returned_by_bank = any(back.payer != payment.payee for back in h.pay_backs.get(payment.id, []))
-        if payment.id in h.confirmed and payment.payer != payment.payee and not returned_by_bank:
+        if payment.offset < BANKS_CANCELS:
+            paid[str(payment.payer)].append(payment)
+        if payment.id in h.confirmed and not (payment.is_cancel or payment.payer.is_treasury):
             received[str(payment.payee)].append(payment)
     deposits = {(e["account"], e["name"]): e["amount"] for e in h.events["deposit"]}
     entitlements = {}
@@ -101,12 +103,11 @@ def a_bank_mints_nothing(h: History):
     entitlements = _entitlements(h)
     for event in _standings(h):
         account, body = event["account"], event["body"]
-        allowance = Allowance.from_json(body)
         if event.get("forbidden"):
-            yield f"{account} took a changed or unauthorised deposit"
-        if allowance.limit != sum(int(body[total]) for total in TOTALS):
+            yield f"{account} took a changed, unfunded or unauthorised order"
+        if int(body["limit"]) != sum(int(body[total]) for total in TOTALS):
             yield f"{account} has a limit that is not the sum of {body}"
-        if not allowance.holds(h.network, Account.parse(account)):
+        if body["state"] == "open" and not Allowance.from_json(body).holds(h.network, Account.parse(account)):
             yield f"{account} has an allowance that does not hold"
         for total, (_, most) in entitlements[account].items():
             if int(body[total]) > most:

@@ -19,8 +19,9 @@ def _commands(h: History, action: str | None = None) -> list[dict]:
 
 
 def _lists_of_lone_devices(h: History) -> list[dict]:
-    """Devices that share a key list what the others have signed too, and `devices.py` judges them."""
+    """A wallet that shares its line with other devices, or with its bank, lists what they have signed too."""
     shared = {household["account"] for household in h.events["household"]}
+    shared |= {purse["account"] for purse in h.events["purse"] if purse.get("is_shared")}
     return [command for command in _commands(h, "list") if command["purse"] not in shared]
 
 
@@ -73,7 +74,7 @@ def a_wallet_calls_nothing_paid_or_dead_that_is_not(h: History):
                     yield f"{_name(command)} calls {line['id']} dead"
         if command["action"] == "pay" and command["code"] == 0:
             paid = {
-                p.id for p in _paid_out(h, payments[command["purse"]]) if p.reference.decode() == command["reference"]
+                p.id for p in _paid_out(h, payments[command["purse"]]) if p.reference == command["reference"].encode()
             }
             if not paid or {line["id"] for line in command["lines"]} - paid:
                 yield f"{_name(command)} says that it paid {command['reference']}"
@@ -203,7 +204,8 @@ def the_liars_were_heard(h: History):
 @check("wallet")
 def a_till_that_is_lied_to_shows_each_real_sale_once(h: History):
     for account, lines in h.markets.items():
-        real = Counter(id for id, p in h.confirmed.items() if str(p.payee) == account and p.payer != p.payee)
+        sales = (p for p in h.confirmed.values() if not (p.is_cancel or p.payer.is_treasury))
+        real = Counter(sale.id for sale in sales if str(sale.payee) == account)
         shown = Counter(line["id"] for line in lines)
         yield from (f"{account} showed {id} {shown[id]} times" for id in (shown - real) + (real - shown))
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from .. import journal
 from ..protocol.account import Account
 from ..record.http import call
+from . import faults
 from .lying_archive import lying_archive, without_payments
 from .rig import Node, Rig, wait_until
 
@@ -64,6 +65,22 @@ def lose(rig: Rig, bank: Node, copy: str) -> None:
         rig.journal.write("journal lost", nodes=[str(bank)], copy=copy, before=before, after=standings(rig, bank))
         rig.kill([bank])
         rig.start([bank])
+
+
+def lose_both(rig: Rig, banks: list[Node], backed_up_s_before: float = 0) -> None:
+    """Their folders and their mirrors are emptied, or go back to backups. No operator helps."""
+    folders = [folder(bank, copy) for bank in banks for copy in ("orders", "mirror")]
+    if backed_up_s_before:
+        faults.kill(rig, banks, 0, meanwhile=lambda _: [shutil.copytree(each, f"{each}.backup") for each in folders])
+        time.sleep(backed_up_s_before)
+
+    def replace(_banks: list[Node]) -> None:
+        for each in folders:
+            empty(each)
+            if backed_up_s_before:
+                Path(f"{each}.backup").replace(each)
+
+    faults.kill(rig, banks, 0.5, "both disks lost", replace)
 
 
 def damage(rig: Rig, bank: Node, copy: str, running: bool) -> None:

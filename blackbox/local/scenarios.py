@@ -269,6 +269,17 @@ def busy_archives(rig: Rig) -> None:
         fault(rig, rig.named("archive", index) + rig.named("validator", index))
 
 
+def failing_banks(rig: Rig) -> None:
+    """A validator misses the first orders, and an archive is away when the banks have to read them back."""
+    named, banks = rig.named, rig.named("bank")
+    faults.kill(rig, named("validator", 0), 4)
+    mirrors.lose_both(rig, banks, backed_up_s_before=4)
+    faults.pause(rig, banks + named("validator", 1), 2)
+    time.sleep(2)
+    faults.kill(rig, named("archive", 0), 0, meanwhile=lambda _: mirrors.lose_both(rig, banks))
+    faults.wipe(rig, named("validator", 2))
+
+
 def floods(rig: Rig) -> None:
     faults.flood(rig, FLOODS, 500, 3)
 
@@ -329,9 +340,10 @@ SCENARIOS = {
         _at(18, 14, "equivocate", 3, 7),
         _at(26, 2, "kill", 0, 1),
     ),
+    "orders": Scenario(26, failing_banks, start_few, extras=("orders",)),
     "splits": Scenario(24, busy_archives, start_few, extras=("splits",)),
-    "splits-and-crashes": Scenario(32, busy_day, extras=("splits",)),
-    "splits-and-turncoat": hosted(30, _at(2, 24, "kill", 3, 7), extras=("splits", "turncoat")),
+    "splits-and-crashes": Scenario(32, busy_day, extras=("splits", "orders")),
+    "splits-and-turncoat": hosted(30, _at(2, 24, "kill", 3, 7), extras=("splits", "orders", "turncoat")),
     "splits-and-liars": hosted(
         42,
         _at(1, 11, "deny", 3, 7),

@@ -8,6 +8,7 @@ from .wire import Refused, integer
 ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 GENERATOR = 0x3B6A57B2, 0x26508E6D, 0x1EA119FA, 0x3D4233DD, 0x2A1462B3
 BECH32M = 0x2BC830A3
+TREASURY = b"tallyline treasury".ljust(32, b"\0")
 PREFIX = [3, 3, 0, 20, 12]  # "tl", as the checksum takes it
 
 
@@ -43,6 +44,10 @@ class Account(NamedTuple):
         if str(account) != address:
             raise Refused("malformed")
         return account
+
+    @property
+    def is_treasury(self) -> bool:
+        return self.key == TREASURY
 
     def __str__(self) -> str:
         return _address(self.bank, self.key)

@@ -21,6 +21,7 @@ from .latecomers import Latecomers
 from .misled import Misled
 from .newcomer import Newcomer
 from .observers import Observers
+from .orders import Orders
 from .second_thoughts import SecondThoughts
 from .session import PATIENCE_S, Session
 from .splits import Splits
@@ -43,6 +44,7 @@ EXTRAS = {
     "checkouts": "shops ask for payments, pay back and refund, while their tills are killed and go back to backups",
     "newcomer": "customers use a bank that is added and suspended meanwhile, so only for a network on this machine",
     "splits": "votes are split, for cheats, for devices that share a key, and for a shop with many terminals",
+    "orders": "a bank's operator freezes accounts, replaces keys and withdraws, and thieves try the old keys",
     "turncoat": "the recorder lies in the place of the last archive, so only for a network on this machine",
     "holes": "at the end, one account makes holes until it is refused",
 }
@@ -71,6 +73,7 @@ class Recording:
         self.users += [Gibberish(session)] if "frames" in extras else []
         self.users += [Blinkered(session, self.observers)] if "blinkered" in extras else []
         self.users += [Turncoat(session)] if "turncoat" in extras else []
+        self.users += [Orders(session)] if "orders" in extras else []
         if "splits" in extras:
             direct = Direct(session)
             self.users += [Splits(session, direct), Terminals(session, direct)]

@@ -39,6 +39,11 @@ async def deposit(session: Session, account: str, name: str, amount: int) -> dic
     return await insist(session, account, "PUT", f"/deposits/{name}", {"amount": str(amount)}, deposit=name)
 
 
+async def withdraw(session: Session, account: str, name: str, amount: int) -> None:
+    session.journal.write("withdrawal", account=account, name=name, amount=amount)
+    await insist(session, account, "PUT", f"/withdrawals/{name}", {"amount": str(amount)})
+
+
 class Customer:
     def __init__(self, session: Session, key: SecretKey | None = None, bank: int | None = None):
         self.session = session

@@ -9,7 +9,7 @@ import itertools
 import shutil
 from typing import Any
 
-from .customer import Customer, ask_bank
+from .customer import Customer, ask_bank, withdraw
 from .direct import Direct
 from .impostors.splitter import Splitter
 from .purse import FUNDS, Purse
@@ -39,7 +39,7 @@ class Household:
 
     async def run(self) -> None:
         steps = [self._pay_at_once, self._hurry, self._pay_one_bill_at_once, self._take_turns]
-        steps += [self._cancel_in_a_race, self._go_back_to_a_backup, self._die_in_a_race]
+        steps += [self._cancel_in_a_race, self._go_back_to_a_backup, self._die_in_a_race, self._withdraw_in_a_race]
         self.session.random.shuffle(steps)
         for number, step in enumerate(itertools.cycle(steps)):
             if number >= len(steps) and not self.session.running():
@@ -90,6 +90,10 @@ class Household:
         killed = self._pay(first, bill, must_pay=False, timeout_s=self.session.random.uniform(0.05, 1.5))
         await asyncio.gather(killed, self._pay(second, self._new_bill()))
         await self._pay(second, bill)
+
+    async def _withdraw_in_a_race(self) -> None:
+        withdrawal = withdraw(self.session, str(self.owner.account), f"cash-{len(self.bills)}", 50)
+        await asyncio.gather(withdrawal, self._pay_at_once())
 
     async def _cancel_in_a_race(self) -> None:
         """One device calls off a payment that it could not send, while another pays that very bill."""

@@ -86,7 +86,7 @@ async def _send_nonsense(session: Session) -> None:
     requests += [("PUT", f"{bank}/{account}/deposits/nonsense", body) for body in bad("amount", amounts)]
     strangers = ["x", *unchecked, sent.payer._replace(bank=9999), sent.payer._replace(key=bytes(32))]
     requests += [(method, f"{bank}/{name}", None) for method in ("GET", "PUT") for name in strangers]
-    requests += [("DELETE", url, None) for url in (posts[0][0], posts[-1][0], f"{bank}/{account}")]
+    requests += [("PATCH", url, None) for url in (posts[0][0], posts[-1][0], f"{bank}/{account}")]
     for method, url, body in requests:
         answer = await call(method, url, body, session.tokens[sent.payer.bank] if url.startswith(bank) else None)
         session.journal.write("nonsense", request=f"{method} {url} {body and body[:60]}", **vars(answer))

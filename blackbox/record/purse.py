@@ -18,13 +18,15 @@ class Purse:
         self.owner = owner or Customer(session, SecretKey(), bank)
         self.account = str(self.owner.account)
 
-    def create(self) -> None:
-        self._write_key(f'bank = {self.owner.account.bank}\nsecret = "{self.owner.key.seed.hex()}"\n')
+    def create(self, signer: SecretKey | None = None) -> None:
+        """With the account's own key, or with the one that has replaced it."""
+        key = f'bank = {self.owner.account.bank}\nsecret = "{(signer or self.owner.key).seed.hex()}"\n'
+        self._write_key(key + f'account = "{self.account}"\n' * bool(signer))
 
-    async def open(self) -> "Purse":
+    async def open(self, **notes) -> "Purse":
         await self.create_unused()
         await self.owner.open(FUNDS)
-        self.session.journal.write("purse", account=self.account, name=self.name, funds=FUNDS)
+        self.session.journal.write("purse", account=self.account, name=self.name, funds=FUNDS, **notes)
         await self.wallet("balance")
         return self
 

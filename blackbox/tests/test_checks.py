@@ -1,6 +1,6 @@
 """Every check can fail: a real record is spoiled in a different way for each. So can every exemption count.
 
-It records four networks side by side, with the programs in $TALLYLINE_BIN or else target/release.
+It records five networks side by side, with the programs in $TALLYLINE_BIN or else target/release.
 """
 
 import copy
@@ -20,10 +20,11 @@ from ..check import CHECKS, EXEMPTIONS, SLOW, History
 from ..local.scenarios import SCENARIOS, SMALLEST
 from .spoilers import SPOILERS
 
-RECORDED = {name: SCENARIOS[name] for name in ("amendments", "splits-and-liars", "checkouts")} | {"smallest": SMALLEST}
+RECORDED = {name: SCENARIOS[name] for name in ("amendments", "splits-and-liars", "checkouts", "orders")}
+RECORDED |= {"smallest": SMALLEST}
 FINDERS = {name: check.run for name, check in CHECKS.items()} | EXEMPTIONS
 TRUE: dict[str, History] = {}
-AT_ONCE = max(1, os.cpu_count() // 8)
+AT_ONCE = max(1, os.cpu_count() // 6)
 FORK = multiprocessing.get_context("fork")
 
 

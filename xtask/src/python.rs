@@ -10,9 +10,10 @@ use crate::shell::{command, require_package, root, run, target};
 const CRYPTOGRAPHY: &str = "cryptography==48.0.0";
 const MYPY: &str = "mypy==2.5.0";
 /// The black box's modules that have annotations throughout.
-const TYPED: [&str; 14] = [
+const TYPED: [&str; 16] = [
     "check/devices",
     "check/endings",
+    "check/orders",
     "heavy/judge/endings",
     "nowhere",
     "protocol/allowance",
@@ -23,6 +24,7 @@ const TYPED: [&str; 14] = [
     "record/households",
     "record/impostors/splitter",
     "record/impostors/turncoat",
+    "record/orders",
     "record/splits",
     "record/terminals",
 ];

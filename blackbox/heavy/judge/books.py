@@ -10,8 +10,8 @@ from ...protocol import proof
 from ...protocol.account import Account
 from ...protocol.payment import pay_back_reference
 from ...protocol.wire import decode
-from ..rig import call, indexes
-from .verdict import Verdict
+from ..rig import call
+from .verdict import TREASURIES, Verdict
 
 
 def money(seen: Verdict) -> None:
@@ -36,7 +36,7 @@ def money(seen: Verdict) -> None:
     for payer, payee, amount in payments.values():
         seen.net_positions[bank(payer)] -= amount
         seen.net_positions[bank(payee)] += amount
-        if payer != payee:
+        if payer != payee and payer not in TREASURIES:
             seen.received[payee] += amount
             seen.spent[payer] += amount
     stated = Counter()
@@ -71,11 +71,11 @@ def _paid_back_by_a_bank(seen: Verdict, id: str, payee: str) -> int:
         decode(base64.b64decode(row["payment"]), lambda d: proof.Payment.decode(seen.r.network, d))
         for row in page["payments"]
     )
-    return sum(str(back.payer) != payee for back in found)
+    return sum(str(back.payer) != payee or bool(back.allowance.signer) for back in found)
 
 
 def unopened(seen: Verdict) -> None:
-    """What a bank has paid back it does not owe. `banks` then finds a payment that is credited too, or neither."""
+    """A pay-back is spent from the address itself. `banks` then finds a balance that still has it."""
     if not seen.r.scenario.unopened or not seen.log:
         return
     for event in (event for event in seen.events["unopened"] if event["id"] in seen.log):
@@ -91,7 +91,6 @@ def unopened(seen: Verdict) -> None:
             "a payment to an account that was never opened did not go back",
             [event["id"]] * (not backs and event["account"] not in seen.r.books),
         )
-        seen.received[event["account"]] -= event["amount"] * bool(backs)
     sales = [(id, row[1]) for id, row in seen.log.items() if row[1] != row[0] and row[1] in seen.r.accounts.values()]
     seen.looked["payments to open accounts"] = len(sales)
     seen.fail(
@@ -142,7 +141,7 @@ def hidden(seen: Verdict) -> None:
 
 
 def banks(seen: Verdict) -> None:
-    # B19: a bank that has lost both its folders may answer with less until its operator is done, if it says so.
+    # B19: a bank that has lost both its folders may answer with less until it is ready, if it says so.
     restoring = lambda e: any(
         r["bank"] == Account.parse(e["account"]).bank and r["start"] < e["at"] and e["asked"] < r["at"]
         for r in seen.events["restore"]
@@ -170,15 +169,16 @@ def banks(seen: Verdict) -> None:
     for account, body in zip(accounts, bodies):
         seen.looked["balances reconciled"] += 1
         owed = {"deposited": str(seen.deposited[account]), "received": str(seen.received[account])}
+        # The load signs its own allowances, so its accounts may have paid more than they got.
+        owed["balance"] = str(max(0, seen.deposited[account] + seen.received[account] - seen.spent[account]))
         if seen.log and {key: body.get(key) for key in owed} != owed:
             seen.fail(
                 "D27",
                 "a bank's totals are wrong at the end",
                 [f"{account[:16]} is owed {owed}, and has { {key: body.get(key) for key in (*owed, 'code')} }"],
             )
-    no_archive = seen.times_with(lambda out: len(indexes(out, "archive")) == len(seen.r.network.archives))
     for bank in (0, 1):
-        out = seen.outages + no_archive + seen.times_with(lambda out: f"bank-{bank}" in out)
+        out = seen.outages + seen.no_archive + seen.times_with(lambda out: f"bank-{bank}" in out)
         credits = [e for e in seen.events["credit"] if e["bank"] == bank and seen.is_timed(e["paid"], out)]
         seen.looked["credits timed"] += len(credits)
         # It is asked at growing intervals, so the answer before the last came at five sixths of the time.

@@ -21,11 +21,12 @@ def every_payment_ends(seen: Verdict) -> None:
     seen.looked["endings"], seen.looked["expired"] = len(owed), len(seen.expired)
     seen.fail("E1", "a payer never got a proof", (f"{id[:12]} of {seen.when(owed[id])}" for id in owed.keys() - ended))
     waits = sorted((ended[id] - due, due) for id, due in owed.items() if id in ended)
-    timed = [wait for wait in waits if not any(start - ENDS_WITHIN <= wait[1] <= end for start, end in seen.outages)]
+    stalls = seen.outages + seen.no_archive
+    timed = [wait for wait in waits if not any(start - ENDS_WITHIN <= wait[1] <= end for start, end in stalls)]
     if timed:
         seen.figures["p50 and slowest ending, ms"] = [timed[at][0] // 1000 for at in (len(timed) // 2, -1)]
     seen.fail_late("E1", "a payment took over 5 s to end", [wait for wait in timed if wait[0] > ENDS_WITHIN])
-    backlog = [(took, due) for took, due in set(waits) - set(timed) if due + took > seen.drained()]
+    backlog = [(took, due) for took, due in set(waits) - set(timed) if due + took > seen.drained(stalls)]
     seen.fail_late("E1", "a payment of an outage was still open long after it", backlog)
 
 

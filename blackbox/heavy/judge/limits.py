@@ -29,7 +29,7 @@ def speed(seen: Verdict) -> None:
     seen.fail_late(
         "B6", "an honest payment took over 1 s with at most f out", [wait for wait in timed if wait[0] > SECOND]
     )
-    drained = seen.drained()
+    drained = seen.drained(seen.outages)
     backlog = [(took, due) for took, due in waits if not seen.is_timed(due) and due + took > drained]
     seen.fail_late("B7", "a payment of an outage still waited long after it", backlog)
     commands = [

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from ...protocol import proof
 from ...protocol.wire import decode
 from ..rig import call
-from .verdict import Verdict
+from .verdict import TREASURIES, Verdict
 
 
 def bills_and_requests(seen: Verdict) -> None:
@@ -62,7 +62,7 @@ def bills_and_requests(seen: Verdict) -> None:
     )
     for shop in (name for name in accounts if name.startswith("shop-")):
         shown = Counter(event["id"] for event in seen.events["taking"] if event["wallet"] == shop)
-        real = Counter(id for id, row in seen.log.items() if row[1] == accounts[shop] != row[0])
+        real = Counter(id for id, row in seen.log.items() if row[1] == accounts[shop] != row[0] not in TREASURIES)
         seen.looked["takings"] += len(real)
         seen.fail(
             "D32",

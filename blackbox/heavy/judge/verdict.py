@@ -4,10 +4,12 @@ import math
 from collections import Counter, defaultdict
 
 from ...journal import SECOND
+from ...protocol.account import TREASURY, Account
 from ..record import Record
 from ..rig import LIES, indexes
 
 SERVICES = ("archive", "bank", "gateway")
+TREASURIES = {str(Account(bank, TREASURY)) for bank in (0, 1)}
 BACK_WITHIN = 10 * SECOND
 
 
@@ -43,6 +45,7 @@ class Verdict:
         # How far an honest clock may be from the true time.
         self.skew = max([0] + [abs(f.more["offset_ms"]) * 1000 for f in self.net.faults if f.kind == "skew"]) + 1000
         self.outages = self.times_with(lambda out: len(indexes(out, "validator", "witness")) > self.quorum.beta)
+        self.no_archive = self.times_with(lambda out: len(indexes(out, "archive")) == len(record.network.archives))
 
     def fail(self, promise: str, what: str, cases) -> None:
         if cases := list(cases):
@@ -61,10 +64,10 @@ class Verdict:
     def is_timed(self, due: int, outages=None) -> bool:
         return not any(start - SECOND <= due <= end for start, end in (self.outages if outages is None else outages))
 
-    def drained(self) -> int:
+    def drained(self, outages: list[tuple[int, int]]) -> int:
         """X29. A backlog gets 6 s, and twice the outage's length, since only the spare capacity drains it."""
-        lasted = sum(end - start for start, end in self.outages)
-        return self.outages[-1][1] + 6 * SECOND + 2 * lasted if self.outages else 0
+        lasted = sum(end - start for start, end in outages)
+        return max(end for _, end in outages) + 6 * SECOND + 2 * lasted if outages else 0
 
     def dated(self, id: str, timestamp: int, low: int, high) -> None:
         high = math.inf if high is None else high

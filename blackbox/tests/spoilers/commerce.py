@@ -100,16 +100,41 @@ def a_bank_keeps_a_stray_payment(h):
     h.pay_backs[a_returned_stray(h).id].clear()
 
 
-@caught_by("a_bank_mints_nothing", "amendments")
-def a_bank_pays_back_and_credits(h):
+def standing_of_a_returned_stray(h: History) -> dict:
     stray = a_returned_stray(h)
-    last = next(e for e in h.events["bank"] if e.get("last") and e["account"] == str(stray.payee))
-    last["body"]["received"] = str(stray.amount)
+    return next(e for e in h.events["bank"] if e.get("last") and e["account"] == str(stray.payee))["body"]
+
+
+@caught_by("a_bank_ends_with_the_balances_that_the_log_gives", "amendments")
+def a_bank_pays_back_and_credits(h):
+    standing = standing_of_a_returned_stray(h)
+    standing["balance"] = standing["received"]
 
 
 @caught_by("a_bank_credits_everything_in_the_end", "amendments")
 def a_bank_neither_pays_back_nor_credits(h):
+    standing_of_a_returned_stray(h)["received"] = "0"
     a_bank_keeps_a_stray_payment(h)
+
+
+@caught_by(REVOKED := "a_revoked_key_pays_nothing_and_gets_no_allowance", "orders")
+def a_thief_pays(h):
+    h.events["theft"][0]["id"] = next(iter(h.confirmed))
+
+
+@caught_by(REVOKED, "orders")
+def a_restored_bank_forgets_a_freeze(h):
+    h.events["bank"].append({"account": "a", "at": 0, "is_revoked": True, "status": 200, "body": {}})
+
+
+@caught_by(ORDERED := "the_log_has_each_deposit_and_withdrawal_once", "orders")
+def a_withdrawal_is_made_twice(h):
+    add(h, next(payment for payment in h.confirmed.values() if payment.reference == b"cash"), offset=10**6)
+
+
+@caught_by(ORDERED, "orders")
+def a_deposit_is_only_in_the_books(h):
+    h.events["deposit"].append(h.events["deposit"][0] | {"name": "another"})
 
 
 @caught_by("pay_backs_go_to_the_payer_and_never_exceed_the_payment", "amendments")
