@@ -21,13 +21,14 @@ def a_revoked_key_pays_nothing_and_gets_no_allowance(h: History) -> Iterator[str
 @check("bank")
 def the_log_has_each_deposit_and_withdrawal_once(h: History) -> Iterator[str]:
     accounts, payments = {event["account"] for event in h.events["bank"]}, h.confirmed.values()
+    cut = min((command["asked"] for command in h.commands("settle")), default=0)
     made = {
         "deposit": [(p.payee, p) for p in payments if p.payer.is_treasury],
         "withdrawal": [(p.payer, p) for p in payments if p.payee.is_treasury],
     }
     for kind, own in made.items():
         logged = Counter((str(account), p.reference, p.amount) for account, p in own if str(account) in accounts)
-        ordered = Counter({(e["account"], e["name"].encode(), e["amount"]) for e in h.events[kind]})
+        ordered = Counter({(e["account"], e["name"].encode(), e["amount"]) for e in h.events[kind] if e["at"] < cut})
         wrong = (logged - ordered) + (ordered - logged)
         yield from (f"the {kind} {order} is in the log {logged[order]} times" for order in wrong)
 
