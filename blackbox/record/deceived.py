@@ -119,7 +119,7 @@ class Deceived:
             while not gateways.tricksters:  # Its time may be up before it has reached them.
                 await purse.pay(*bill, ALONE_WITH_LIARS_S, trick=trick, hopeless=True, **route)
                 self.session.journal.note_if_overdue("a wallet's first request to a gateway", due)
-            await purse.wallet("list", trick=trick, hopeless=True)
+            await purse.wallet("list", trick=trick, hopeless=True, **route)
             await purse.insist(*bill, owed=True)
 
         await asyncio.gather(*itertools.starmap(suffer, enumerate(TRICKS)))
