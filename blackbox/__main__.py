@@ -24,6 +24,8 @@ def _record(options) -> bool:
     keys, tallyline = options.keys or options.network.parent / "keys", str(options.bin / "tallyline")
     session = new_session(options.network, keys, options.out, tallyline, options.seed)
     session.suspects = set(options.suspect)
+    if sys.version_info < (3, 12):  # Before that, the event loop stops to start a thread for every command.
+        asyncio.set_child_watcher(asyncio.PidfdChildWatcher())
     asyncio.run(Recording(session, options.also).run(options.seconds, options.rate, options.until_told))
     return True
 

@@ -11,6 +11,7 @@ from ..protocol.payment import Payment
 from ..protocol.proof import decode_vote
 from ..protocol.signatures import SecretKey, merkle_root
 from ..protocol.wire import Decoder, Refused, listed, sized
+from .http import patience
 from .impostors.link import Link
 from .session import Session
 
@@ -72,7 +73,7 @@ class Direct:
 
     async def ask(self, validator: int, payment: Payment, message: bytes) -> Cast | None:
         with contextlib.suppress(OSError, EOFError):
-            async with asyncio.timeout(PATIENCE_S), self._turns[validator]:
+            async with patience(PATIENCE_S), self._turns[validator]:
                 # A link that fails or is left in mid-answer is not used again.
                 link = self._links.pop(validator, None)
                 link = link or await greet(self.session.network, self._addresses[validator], self._key)

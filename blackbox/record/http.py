@@ -1,10 +1,14 @@
 """One HTTP request on one connection, so that no answer can be taken for another's."""
 
 import asyncio
+import contextlib
 import json
 import re
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from urllib.parse import urlsplit
+
+STEPS = 20
 
 
 @dataclass
@@ -13,10 +17,33 @@ class Answer:
     body: dict | list
 
 
+@contextlib.asynccontextmanager
+async def patience(seconds: float) -> AsyncIterator[None]:
+    """A time-out that passes in steps, so that a recorder which has stalled reads the answers that came meanwhile.
+
+    With a plain one it would record them as silence, ask again, and fall ever further behind.
+    """
+    loop = asyncio.get_running_loop()
+
+    def step(left: int) -> None:
+        nonlocal timer
+        if left:
+            timer = loop.call_later(seconds / STEPS, step, left - 1)
+        else:
+            limit.reschedule(loop.time())
+
+    async with asyncio.timeout(None) as limit:
+        timer = loop.call_soon(step, STEPS)
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+
 async def call(method: str, url: str, body=None, token: str | None = None, timeout_s: float = 8) -> Answer:
     try:
         # Not `wait_for`, which in Python 3.11 swallows a cancellation that comes together with the answer.
-        async with asyncio.timeout(timeout_s):
+        async with patience(timeout_s):
             raw = await _exchange(method, url, body, token)
         head, _, content = raw.partition(b"\r\n\r\n")
         return Answer(int(head.split()[1]), json.loads(content))
