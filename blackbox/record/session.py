@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import json
 import random
+import signal
 import tomllib
 from collections.abc import Callable
 from functools import cached_property
@@ -13,6 +14,7 @@ from pathlib import Path
 
 from ..journal import OVERTIME_S, SECOND, Journal, json_lines, now
 from ..nowhere import nowhere
+from ..processes import Pid
 from ..protocol.network import Network
 from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
@@ -178,12 +180,13 @@ class Session:
         pipe, asked = asyncio.subprocess.PIPE, now()
         how = {"network": network, "sdk": sdk, "no_room": notes.get("no_room", False)}
         process = await self.start(*arguments, **how, stdout=pipe, stderr=pipe)
+        pid = Pid(process.pid)
         talk = asyncio.ensure_future(process.communicate())
         try:
             await asyncio.wait([talk], timeout=timeout_s)
         finally:
             if process.returncode is None:
-                process.kill()
+                pid.signal(signal.SIGKILL)  # `process.kill` may reap it, and so lose its exit code.
         out, error = await talk
         result = {"code": process.returncode, "lines": json_lines(out.decode()), "error": error.decode()[-600:]}
         self.journal.write("command", arguments=arguments, asked=asked, sdk=sdk, **result, **notes)
