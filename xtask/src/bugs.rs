@@ -12,8 +12,15 @@ use crate::shell::{command, root, run};
 const SEEDS: u32 = 20_000;
 /// The kinds of scenario take turns of this many seeds, since some bugs show in only one kind.
 const TURN: usize = 500;
-const KINDS: [Option<&str>; 6] =
-    [Some("--wallets"), None, Some("--disks"), Some("--holes"), Some("--rot"), Some("--amendments")];
+const KINDS: [Option<&str>; 7] = [
+    Some("--wallets"),
+    Some("--bank"),
+    None,
+    Some("--disks"),
+    Some("--holes"),
+    Some("--rot"),
+    Some("--amendments"),
+];
 
 /// One expression to replace.
 struct Bug<'a> {

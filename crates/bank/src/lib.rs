@@ -25,6 +25,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 
 pub use config::{Config, OpeningDeposit};
+pub use disk::Journal;
 pub use error::{Error, Result};
 pub use floors::{FloorStep, Floors, surveyed_floor};
 use tallyline_service::api::bank::Release;

@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
 use tallyline_protocol::{Network, SecretKey, random};
-use tallyline_wallet::{Courier, CourierOptions, Delivery, Outcome, Route, Submission};
+use tallyline_wallet::{Courier, CourierOptions, Route, Submission};
 
 use crate::bank::Bank;
-use crate::books::{Entry, Fact};
 use crate::teller::Action;
-use crate::writer::Writer;
 use crate::{Error, Result};
 
 /// A long run leaves in parts of this many payments, so that validators check one while the next is signed.
@@ -33,7 +31,10 @@ pub async fn run(bank: Arc<Bank>, actions: Receiver<Vec<Action>>) -> Result<Infa
         .name("signer".into())
         .spawn(move || send(&network, &key, &courier, actions))?;
     while let Some(news) = deliveries.next().await {
-        bank.tell(|writer| news.into_iter().try_for_each(|delivery| take(writer, delivery)))?;
+        bank.tell(|writer| {
+            let now = writer.now();
+            news.into_iter().try_for_each(|delivery| writer.teller.handle_delivery(now, delivery))
+        })?;
     }
     Err(Error::Stopping)
 }
@@ -53,20 +54,4 @@ fn send(network: &Network, key: &SecretKey, courier: &Courier, actions: Receiver
             }
         }
     }
-}
-
-fn take(writer: &mut Writer, Delivery { id, outcome, .. }: Delivery) -> Result<()> {
-    let (now, teller) = (writer.now(), &mut writer.teller);
-    match outcome {
-        Outcome::Confirmed(it) => {
-            let entry = Entry::new(teller.network(), &it.confirmation(), &it.payment().terms);
-            teller.handle_fact(now, Fact::Confirmed(entry))?;
-        }
-        Outcome::Dead(dead) => teller.handle_death(now, dead.death()),
-        Outcome::Contested | Outcome::Overlaps => teller.handle_contested(id),
-        // An account's quota of holes does not bind the bank.
-        Outcome::Holes { .. } => {}
-        Outcome::Invalid(reason) => unreachable!("the bank has signed an invalid payment: {reason}"),
-    }
-    Ok(())
 }

@@ -7,6 +7,7 @@
 //! Results go to stdout, and progress to stderr. The exit code is 0 on success, 1 when a check or a payment
 //! fails, and 2 on bad usage.
 
+mod bank;
 mod check;
 mod clock;
 mod commands;

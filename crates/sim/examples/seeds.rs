@@ -41,6 +41,9 @@ struct Arguments {
     /// Add accounts that have real wallets on several devices, tills, and three archives.
     #[arg(long, conflicts_with = "disks")]
     wallets: bool,
+    /// The same, with a real bank that has two processes, old disks and lost disks.
+    #[arg(long, conflicts_with = "disks")]
+    bank: bool,
     /// Leave out every fault and liar.
     #[arg(long)]
     no_faults: bool,
@@ -64,6 +67,7 @@ fn main() -> ExitCode {
         rot,
         disks,
         wallets,
+        bank,
         no_faults,
         trace,
     } = Arguments::parse();
@@ -75,6 +79,8 @@ fn main() -> ExitCode {
         while let Some(seed) = take().filter(|seed| seed - first < count) {
             let scenario = if disks {
                 Scenario::losing_disks_in_turn
+            } else if bank {
+                Scenario::with_a_bank
             } else if wallets {
                 Scenario::with_wallets
             } else {

@@ -22,6 +22,8 @@ pub(crate) enum Address {
     Wallet,
     /// One of a holder's devices. They are numbered across all holders.
     Device(usize),
+    /// One of the two machines of the real bank.
+    Bank(usize),
     /// Under load, the payers who try this gateway first.
     Fleet(usize),
     Reader(usize),

@@ -14,6 +14,7 @@
 //! `cargo run --release -p tallyline-sim --example load -- outage`.
 
 mod amending;
+mod banking;
 mod context;
 mod dice;
 mod fault;

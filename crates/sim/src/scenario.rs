@@ -12,6 +12,7 @@ use tallyline_protocol::{Account, BundleRoot, Network, PaymentRequest, Validator
 use tallyline_validator::rules::Pace;
 
 use crate::amending::Amending;
+use crate::banking::Banking;
 use crate::dice::{Dice, ms};
 use crate::fault::{self, Fault};
 use crate::holders::{self, Holder};
@@ -35,6 +36,7 @@ pub struct Scenario {
     pub(crate) requests: Vec<PaymentRequest>,
     pub(crate) faults: Vec<(Duration, Fault)>,
     pub(crate) amending: Amending,
+    pub(crate) banking: Option<Banking>,
     /// Whether the reader that is not the archive jumps over what validators have pruned.
     pub(crate) skips_holes: bool,
     /// Whether honest validators tell that reader that they have lost some bodies.
@@ -111,6 +113,7 @@ impl Scenario {
             sample,
             dice,
             amending: Amending::default(),
+            banking: None,
             skips_holes: false,
             has_rot: false,
             load: None,
@@ -120,8 +123,12 @@ impl Scenario {
     /// Like [`Self::new`], but some accounts have real wallets on several devices, which are put back from snapshots and cloned.
     /// There are three archives, of which one may lie or stay down, and some runs are long enough for deadlines to pass.
     pub fn with_wallets(seed: u64, validators: Option<u16>) -> Self {
+        Self::wallets_for_longer(seed, validators, Duration::ZERO)
+    }
+
+    fn wallets_for_longer(seed: u64, validators: Option<u16>, longer: Duration) -> Self {
         let mut scenario = Self::adjusted(seed, validators, 3, |dice, setting| {
-            setting.heals_at += dice.pick(&[ms(0), ms(1000), ms(5000)]);
+            setting.heals_at += longer + dice.pick(&[ms(0), ms(1000), ms(5000)]);
             (setting.honest_archives, setting.lying_archive) =
                 dice.pick(&[(3, None), (2, None), (2, Some(2)), (2, Some(2)), (2, Some(2))]);
         });
@@ -133,10 +140,25 @@ impl Scenario {
         setting.clients.push(Address::Schemer);
         for holder in holders.iter() {
             setting.clients.extend(holder.devices.clone().map(Address::Device));
-            faults.extend(fault::of_devices(dice, setting, holder.devices.clone()));
+            faults.extend(fault::of_devices(dice, setting, holder.devices.clone().map(Address::Device)));
         }
         faults.extend(fault::around_holders(dice, setting));
         scenario
+    }
+
+    /// Like [`Self::with_wallets`], but the first holder's bank runs the product's decisions on two machines, which have the same
+    /// faults as devices. Its operator gives both every order.
+    pub fn with_a_bank(seed: u64, validators: Option<u16>) -> Self {
+        let mut scenario = Self::wallets_for_longer(seed, validators, ms(5000));
+        let Self { dice, sample, setting, holders, faults, banking, .. } = &mut scenario;
+        *banking = Some(Banking::plan(dice, sample, setting, &mut holders[0]));
+        setting.clients.extend((0..2).map(Address::Bank));
+        faults.extend(fault::of_devices(dice, setting, (0..2).map(Address::Bank)));
+        scenario
+    }
+
+    pub(crate) fn banking(&self) -> &Banking {
+        self.banking.as_ref().expect("only what runs with the real bank asks")
     }
 
     /// The same, with no fault, no liar and no loss of packets.
@@ -198,6 +220,7 @@ impl Scenario {
             faults: load.faults(),
             dice: Dice::new(load.seed),
             amending: Amending::default(),
+            banking: None,
             skips_holes: false,
             has_rot: false,
             load: Some(load),

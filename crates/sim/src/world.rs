@@ -93,7 +93,8 @@ impl World {
         self.judge.check_safety();
         self.judge.verdict_so_far().and(outcome)?;
         for holder in &self.scenario.holders {
-            let limit = self.services.allowance(&self.scenario, holder).limit;
+            let limit =
+                self.services.allowance(&self.scenario, holder).expect("every account ends open").limit;
             self.judge.check_last_limit(holder, limit);
         }
         self.judge.check_reports();

@@ -151,3 +151,15 @@ fn every_planted_bug_still_has_its_place() {
         assert_eq!(source.unwrap_or_default().matches(&right[2..]).count(), 1, "{name}");
     }
 }
+
+#[test]
+fn a_bank_with_two_processes_and_old_disks_carries_out_each_order_once() {
+    let counts = |seed| {
+        let run = run(Scenario::with_a_bank(seed, None), false);
+        run.unwrap_or_else(|violation| panic!("seed {seed}, with a bank, breaks {violation}")).counts
+    };
+    let met: BTreeSet<_> = (0..60).flat_map(|seed| counts(seed).into_keys()).collect();
+    for what in ["banks superseded", "payments after a freeze", "payments paid back by their bank"] {
+        assert!(met.contains(what), "no seed had {what}");
+    }
+}

@@ -30,6 +30,7 @@ pub struct Place {
     tag: [u8; 16],
 }
 
+/// Both copies of the journal.
 pub struct Journal {
     folders: [PathBuf; 2],
     log: MirroredLog,
@@ -38,6 +39,7 @@ pub struct Journal {
 }
 
 impl Journal {
+    /// Opens or makes the journal of a network's bank in these folders.
     pub fn open(folders: [PathBuf; 2], owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
         let (one, other) = (RealDisk::open(&folders[0])?, RealDisk::open(&folders[1])?);
         let log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
@@ -88,6 +90,7 @@ impl Journal {
         self.log.next_pair(round)
     }
 
+    /// See [`MirroredLog::repair`].
     pub fn repair(&mut self, pair: &Pair) -> Result<(), MirrorError> {
         let before = self.log.repaired();
         self.log.repair(pair).inspect(|()| self.report_repairing(before))

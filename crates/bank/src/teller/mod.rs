@@ -28,13 +28,15 @@ use tallyline_payer::Now;
 use tallyline_protocol::{
     Account, Death, MAX_ISSUED_AHEAD, Network, Offset, PaymentId, PublicKey, SecretKey, Terms, Timestamp,
 };
+pub use tallyline_service::api::bank::State;
+use tallyline_wallet::{Delivery, Outcome};
 
 use self::desk::{Desk, Errand};
 use self::outbox::Outbox;
 use self::pay_backs::PayBacks;
 use self::treasury::Treasury;
 use crate::Result;
-use crate::books::{Books, Fact, Movement, Rows};
+use crate::books::{Books, Entry, Fact, Movement, Rows};
 
 /// A request that has waited this long is answered with [`Refused::Undecided`], and nothing more is signed for it. That is enough
 /// for the run in flight and then its own, even if that is split.
@@ -133,12 +135,28 @@ impl<R: Rows> Teller<R> {
                 None => {}
             }
         }
-        if let Fact::Confirmed(crate::books::Entry { payer, .. }) | Fact::Void(payer, ..) = &fact
+        if let Fact::Confirmed(Entry { payer, .. }) | Fact::Void(payer, ..) = &fact
             && self.desks.contains_key(&payer.key)
         {
             self.stirred.insert(payer.key);
         }
         self.books.handle_fact(fact)
+    }
+
+    /// A courier's news of one of the bank's payments.
+    pub fn handle_delivery(&mut self, now: Now, Delivery { id, outcome, .. }: Delivery) -> Result<()> {
+        match outcome {
+            Outcome::Confirmed(it) => {
+                let entry = Entry::new(&self.outbox.network, &it.confirmation(), &it.payment().terms);
+                self.handle_fact(now, Fact::Confirmed(entry))?;
+            }
+            Outcome::Dead(dead) => self.handle_death(now, dead.death()),
+            Outcome::Contested | Outcome::Overlaps => self.handle_contested(id),
+            // An account's quota of holes does not bind the bank.
+            Outcome::Holes { .. } => {}
+            Outcome::Invalid(reason) => unreachable!("the bank has signed an invalid payment: {reason}"),
+        }
+        Ok(())
     }
 
     /// One of the bank's payments has a verified proof of death.
@@ -151,7 +169,7 @@ impl<R: Rows> Teller<R> {
     }
 
     /// A gateway says that one of the bank's payments can get no receipt in round 0. A lie costs a cancel.
-    pub fn handle_contested(&mut self, id: PaymentId) {
+    fn handle_contested(&mut self, id: PaymentId) {
         let Some(payer) = self.outbox.payer_of(&id) else { return };
         self.desks
             .get_mut(&payer)
@@ -219,11 +237,6 @@ impl<R: Rows> Teller<R> {
             Some(end) if end < self.books.head().treasury_end => Phase::Superseded,
             Some(_) => Phase::Started,
         }
-    }
-
-    /// The network.
-    pub fn network(&self) -> &Network {
-        &self.outbox.network
     }
 
     /// What it knows of the time.

@@ -4,7 +4,9 @@ use std::fs;
 use std::ops::Range;
 
 use tallyline_devnet::{Devnet, Node, NodeId, Plan, Probe, Processes, Role};
-use tallyline_protocol::{Account, REVOKING_FROM};
+use tallyline_protocol::{Account, REVOKING_FROM, wire};
+use tallyline_service::api::archive::PaymentStatus;
+use tallyline_service::api::client::{self, call};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -139,11 +141,22 @@ impl Rig {
         eventually("each has every vote", || {
             self.run("audit --network network.toml --jsonl audited.jsonl").expect(0);
             let log = fs::read_to_string(self.devnet.dir().join("audited.jsonl")).unwrap();
-            let is_whole =
-                |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["votes"] == validators;
+            let rows = log.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+            let short: Vec<_> = rows.filter(|row| row["votes"] != validators).collect();
+            short.iter().for_each(|row| _ = self.offer_to_all(row["id"].as_str().unwrap()));
             let count = log.lines().count();
-            (count >= self.devnet.plan().banks && log.lines().all(is_whole)).then_some(count as u64)
+            (count >= self.devnet.plan().banks && short.is_empty()).then_some(count as u64)
         })
+    }
+
+    /// A bank starts as soon as a quorum has, so a validator that was slower may have missed its payment.
+    fn offer_to_all(&self, id: &str) -> Option<()> {
+        let url = format!("{}/v1/payments/{id}", self.node(Role::Archive.node(0)).http);
+        let status: PaymentStatus =
+            self.runtime.block_on(async { call(client::new().unwrap().get(url), PATIENCE).await }).ok()?;
+        let payment = wire::decode(&status.payment.0).unwrap();
+        (0..self.devnet.plan().validators)
+            .try_for_each(|validator| self.offer(validator, &[payment]).ok().map(drop))
     }
 
     /// An audit's summary, with the banks' orders, deposits, withdrawals and revoking cancels taken out of its counts. Their number depends on timing.

@@ -48,6 +48,8 @@ pub enum Command {
     Flood(flood::Args),
     /// Settle beside a load of the whole scheme, and then check the books
     Books(books::Args),
+    /// Measure one bank: openings, freezes, credits, allowances, memory and a restart
+    Bank(crate::bank::Args),
     /// Make one report of what several machines saved
     Merge(merge::Args),
     #[command(hide = true)]
@@ -67,6 +69,9 @@ impl Command {
             Self::Watch(args) => block_on(2, watch::run(args, json)).map(|()| true)?,
             Self::Flood(args) => block_on(1, flood::run(args)).map(|()| true)?,
             Self::Books(args) => block_on(MAX_THREADS, books::run(args))?,
+            Self::Bank(args) => {
+                print(&block_on(MAX_THREADS, crate::bank::run(args))?, json).map(|()| true)?
+            }
             Self::Merge(args) => merge::run(args, json)?,
             Self::FaultyNode(args) => block_on(0, wrapper::run(args)).map(|()| true)?,
         };

@@ -9,7 +9,7 @@
 
 mod kind;
 mod liar;
-mod proxy;
+pub mod proxy;
 pub mod schedule;
 #[cfg(test)]
 mod tests;

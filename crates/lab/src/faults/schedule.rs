@@ -62,6 +62,15 @@ impl Schedule {
     }
 
     /// Reads the published faults, and watches for the start time. Needs a Tokio runtime.
+    /// A path that adds this delay all the time.
+    pub fn always_slow(delay_ms: u64) -> Self {
+        let fault = serde_json::json!({"at_s": 0, "kind": "slow", "delay_ms": delay_ms});
+        Self {
+            faults: vec![serde_json::from_value(fault).expect("it is a fault")],
+            start: Timestamp::ZERO.into(),
+        }
+    }
+
     pub fn open(dir: &Path, node: NodeId) -> Result<Arc<Self>> {
         let path = dir.join(START_FILE);
         let announced = move || Some(Timestamp(std::fs::read_to_string(&path).ok()?.parse().ok()?));

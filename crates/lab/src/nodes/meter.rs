@@ -68,7 +68,7 @@ impl Metered {
 }
 
 /// User and system time of all threads, and resident bytes. The fields are those of proc_pid_stat(5).
-fn read(pid: u32) -> Option<(u64, u64)> {
+pub fn read(pid: u32) -> Option<(u64, u64)> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
     let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();

@@ -5,7 +5,7 @@
 
 pub mod archives;
 pub mod driver;
-mod meter;
+pub mod meter;
 pub mod placement;
 mod restarts;
 

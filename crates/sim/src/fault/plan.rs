@@ -5,7 +5,6 @@ use crate::dice::{Dice, ms};
 use crate::host::Address;
 use crate::links::Cut;
 use crate::scenario::{Setting, WARM_UP};
-use std::ops::Range;
 use std::time::Duration;
 use tallyline_protocol::ValidatorIndex;
 
@@ -123,9 +122,9 @@ pub(crate) fn around_holders(dice: &mut Dice, setting: &Setting) -> Vec<(Duratio
 pub(crate) fn of_devices(
     dice: &mut Dice,
     setting: &Setting,
-    devices: Range<usize>,
+    devices: impl Iterator<Item = Address>,
 ) -> Vec<(Duration, Fault)> {
-    let devices: Vec<_> = devices.map(Address::Device).collect();
+    let devices: Vec<_> = devices.collect();
     let mut planner = Planner { dice, setting, faults: Vec::new() };
     for _ in 0..planner.dice.pick(&[0, 1, 3, 8]) {
         let (target, other) = (planner.dice.pick(&devices), planner.dice.pick(&devices));

@@ -23,6 +23,7 @@ impl Judge {
         let (what, excused) = match exit {
             Exit::DiskFailed => ("stops for a failed disk", true),
             Exit::Fenced => ("stops for another copy", self.scenario.faults.iter().any(is_twin)),
+            Exit::Superseded => ("banks superseded", true),
             Exit::Stuck(reason) => return self.stuck(address, reason),
         };
         self.count(what);
@@ -44,7 +45,7 @@ impl Judge {
     /// Something that a healed network has yet to do.
     pub fn outstanding(&self) -> Option<Violation> {
         let work = self.outstanding_work().map(|detail| Violation { promise: Promise::Liveness, detail });
-        work.or_else(|| self.outstanding_money())
+        work.or_else(|| self.outstanding_orders()).or_else(|| self.outstanding_money())
     }
 
     fn outstanding_work(&self) -> Option<String> {

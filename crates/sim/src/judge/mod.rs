@@ -10,6 +10,7 @@ mod endings;
 mod liveness;
 mod logs;
 mod money;
+mod orders;
 mod promise;
 mod reports;
 mod sales;
@@ -43,6 +44,7 @@ pub(crate) struct Judge {
     /// When the first archive had each payment's proof.
     ends: BTreeMap<PaymentId, Duration>,
     money: money::Money,
+    orders: orders::Orders,
     sales: sales::Sales,
     violation: Option<Violation>,
     pub counts: BTreeMap<&'static str, u64>,
@@ -60,6 +62,7 @@ impl Judge {
             receipts: BTreeMap::new(),
             ends: BTreeMap::new(),
             money: Default::default(),
+            orders: Default::default(),
             sales: Default::default(),
             violation: None,
             counts: BTreeMap::new(),

@@ -31,6 +31,7 @@ impl Judge {
     /// A valid payment has left its signer.
     pub fn signed(&mut self, id: PaymentId, payment: Payment) {
         if !self.votes.is_valid(&id, &payment) {
+            self.note_first_sending(id, &payment.terms);
             self.money.emptying.iter_mut().for_each(|signed| _ = signed.insert(id));
         }
         self.votes.meet(id, payment);

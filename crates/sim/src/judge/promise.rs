@@ -32,6 +32,8 @@ pub enum Promise {
     MoneyConserved,
     /// A bill is paid exactly once, by any number of devices and copies.
     BillPaidOnce,
+    /// A bank's order takes effect once, and holds from the moment that it is answered.
+    OrderHolds,
     /// Once faults end, every validator comes back and every honest payment is confirmed.
     Liveness,
     /// Nothing panics.

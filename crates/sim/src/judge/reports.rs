@@ -134,6 +134,7 @@ impl Judge {
         self.check_single_ends();
         self.check_generations();
         self.check_money();
+        self.check_orders();
         self.check_sales();
     }
 

@@ -1,6 +1,7 @@
 //! The processes. Each honest one drives production state machines in the order that its real shell does.
 
 mod archive;
+mod bank;
 mod conduct;
 mod device;
 mod dialer;
@@ -45,6 +46,8 @@ pub(crate) enum Exit {
     DiskFailed,
     /// It found that another copy of it has signed.
     Fenced,
+    /// A later process of its bank has started.
+    Superseded,
     /// Something that would need an operator.
     Stuck(String),
 }
@@ -79,6 +82,7 @@ pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
             Box::new(archive::Archive::start(context, number))
         }
         Address::Archive(_) | Address::Schemer => Box::new(schemer::Schemer::start(context)),
+        Address::Bank(_) => Box::new(bank::Bank::start(context)?),
         Address::Wallet => Box::new(wallet::Wallet::start(context)),
         Address::Device(number) => Box::new(device::Device::start(context, number)?),
         Address::Fleet(number) => Box::new(fleet::Fleet::start(context, number)),

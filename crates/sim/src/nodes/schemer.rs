@@ -161,9 +161,9 @@ fn pick_payment(context: &mut Context, holder: &Holder) -> Option<PaymentId> {
 /// Signs any valid terms near the top of the line, under any allowance that the holder has had, often in a run that is in use.
 fn cheat(context: &mut Context, holder: &Holder) -> Option<Payment> {
     let (scenario, now) = (context.scenario.clone(), context.wall());
-    let newest = context.services().allowance(&scenario, holder);
+    context.services().allowance(&scenario, holder);
     let issued = context.services().books(holder).issued.clone();
-    let (dice, overheard) = context.dice_and_overheard();
+    let ((dice, overheard), newest) = (context.dice_and_overheard(), *issued.last()?);
     let allowance = if dice.percent(50) { newest } else { dice.pick(&issued) };
     let voted: Vec<_> = overheard
         .line(&holder.account)

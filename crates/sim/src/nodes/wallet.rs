@@ -51,6 +51,24 @@ pub(super) fn take_reply(
     Ok(())
 }
 
+/// Gives a courier what happens on its links to the honest gateways.
+pub(super) fn hear_gateways(
+    context: &mut Context,
+    gateways: &mut Dialer,
+    courier: &mut Dispatcher,
+    input: Input,
+) {
+    match gateways.handle(context, input) {
+        News::Up(route) => courier.handle_connected(context.steady(), route),
+        News::Down(route) => courier.handle_disconnected(context.steady(), route),
+        News::From(route, bytes) => {
+            let taken = take_reply(context, courier, route, decode(&bytes));
+            context.judge().require(taken.is_ok(), Promise::P1, || format!("gateway {route} sent {taken:?}"));
+        }
+        News::Other(..) | News::Nothing => {}
+    }
+}
+
 /// Gateways bring only the receipts of round 0, and a payer asks an archive for the others.
 fn later_receipt(context: &mut Context, id: &PaymentId) -> Option<Confirmation> {
     let network = context.scenario.network.clone();

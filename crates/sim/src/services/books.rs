@@ -1,14 +1,16 @@
-//! A bank's books for one account. The product's rules give the limit and the floor, and nothing else of a bank is here.
+//! What a bank says of one account. A thin bank has only the product's rules for the limit and the floor. The real one shows its own books.
 
 use std::collections::BTreeMap;
 
+use tallyline_bank::books::Standing;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Allowance, Amount, Fate, Generation, Grant, Offset, Payment, PaymentId, REVOKING_FROM, Range, RangeSet,
-    Terms, Timestamp, highest_floor, limit,
+    Account, Allowance, Amount, Fate, Generation, Grant, Offset, Payment, PaymentId, REVOKING_FROM, Range,
+    RangeSet, Terms, Timestamp, highest_floor, limit,
 };
 
 use super::Ledger;
+use crate::Scenario;
 use crate::holders::Holder;
 
 #[derive(Default)]
@@ -16,6 +18,8 @@ pub(crate) struct Books {
     credits: BTreeMap<PaymentId, Amount>,
     pub released: RangeSet,
     generation: Generation,
+    /// The account as a process of the real bank last had it.
+    pub shown: Option<Standing>,
     /// Every allowance that it has signed, the newest last.
     pub issued: Vec<Allowance>,
 }
@@ -37,11 +41,32 @@ impl Books {
 
     /// How much of a limit is released money.
     pub fn released_below(&self, limit: Offset) -> u64 {
+        if let Some(shown) = &self.shown {
+            return shown.released as u64;
+        }
         limit.0 - self.released.missing(Range::below(limit)).map(|range| range.amount().0).sum::<u64>()
     }
 
-    /// Reads the honest archives. A real bank also waits an hour before it raises a floor, which must not be needed.
-    pub fn allowance(&mut self, sample: &Sample, holder: &Holder, archives: &[Ledger]) -> Allowance {
+    /// The allowance for the holder's own key, if it may have one now.
+    pub fn allowance(
+        &mut self,
+        scenario: &Scenario,
+        holder: &Holder,
+        archives: &[Ledger],
+    ) -> Option<Allowance> {
+        let (sample, account) = (&scenario.sample, &holder.account);
+        let grant = match scenario.banking.as_ref().filter(|it| it.holder == *account) {
+            Some(_) => self.shown.as_ref()?.grant(Sample::EPOCH).filter(|grant| grant.signer.is_none())?,
+            None => self.thin_grant(holder, archives),
+        };
+        if self.issued.last().is_none_or(|last| last.grant() != grant) {
+            self.issued.push(grant.sign(&sample.network, &sample.bank_key(account.bank), account));
+        }
+        self.issued.last().copied()
+    }
+
+    /// Reads the honest archives.
+    fn thin_grant(&mut self, holder: &Holder, archives: &[Ledger]) -> Grant {
         let account = &holder.account;
         for ledger in archives {
             let incoming = ledger
@@ -54,17 +79,15 @@ impl Books {
         let paid_in = Amount(holder.deposit.0 + self.credits.values().map(|amount| amount.0).sum::<u64>());
         let mut grant = Grant { generation: self.generation, ..Grant::up_to(limit(paid_in, &self.released)) };
         if holder.has_floors {
-            let filed = archives
-                .iter()
-                .map(|ledger| ledger.settled_up_to(account, Offset(0)))
-                .min()
-                .unwrap_or_default();
-            grant.floor =
-                highest_floor(archives[0].confirmed(account).map(|it| it.payment.terms.claim()), filed);
+            grant.floor = allowed_floor(account, archives);
         }
-        if self.issued.last().is_none_or(|last| last.grant() != grant) {
-            self.issued.push(grant.sign(&sample.network, &sample.bank_key(account.bank), account));
-        }
-        self.issued[self.issued.len() - 1]
+        grant
     }
+}
+
+/// The highest floor that the honest archives allow. A bank's shell also waits an hour, which must not be needed.
+pub(crate) fn allowed_floor(account: &Account, archives: &[Ledger]) -> Offset {
+    let filed =
+        archives.iter().map(|ledger| ledger.settled_up_to(account, Offset(0))).min().unwrap_or_default();
+    highest_floor(archives[0].confirmed(account).map(|it| it.payment.terms.claim()), filed)
 }

@@ -11,7 +11,7 @@ use tallyline_protocol::{
     Account, Allowance, Bundle, Choice, Payment, PaymentId, Receipt, Round, SignedExpiry, Vote,
 };
 
-pub(crate) use self::books::Books;
+pub(crate) use self::books::{Books, allowed_floor};
 pub(crate) use self::ledger::{Ledger, Voted};
 use crate::Scenario;
 use crate::holders::Holder;
@@ -65,9 +65,9 @@ impl Services {
         self.books.get_mut(&holder.account).expect("every holder has an account")
     }
 
-    pub fn allowance(&mut self, scenario: &Scenario, holder: &Holder) -> Allowance {
+    pub fn allowance(&mut self, scenario: &Scenario, holder: &Holder) -> Option<Allowance> {
         let books = self.books.get_mut(&holder.account).expect("every holder has an account");
-        books.allowance(&scenario.sample, holder, &self.ledgers)
+        books.allowance(scenario, holder, &self.ledgers)
     }
 
     pub fn overhear_payment(&mut self, scenario: &Scenario, id: PaymentId, payment: Payment) {

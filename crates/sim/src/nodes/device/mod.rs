@@ -16,7 +16,7 @@ use tallyline_wallet::{CourierOptions, Delivery, Dispatcher, Outcome, Submission
 
 use self::questions::{Asker, Reply};
 use self::till::Till;
-use super::dialer::{Dialer, News};
+use super::dialer::Dialer;
 use super::{Exit, Input, Node, decode, wallet};
 use crate::context::Context;
 use crate::dice::ms;
@@ -289,17 +289,7 @@ impl Device {
 
 impl Node for Device {
     fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
-        match self.gateways.handle(context, input) {
-            News::Up(route) => self.courier.handle_connected(context.steady(), route),
-            News::Down(route) => self.courier.handle_disconnected(context.steady(), route),
-            News::From(route, bytes) => {
-                let taken = wallet::take_reply(context, &mut self.courier, route, decode(&bytes));
-                context
-                    .judge()
-                    .require(taken.is_ok(), Promise::P1, || format!("gateway {route} sent {taken:?}"));
-            }
-            News::Other(..) | News::Nothing => {}
-        }
+        wallet::hear_gateways(context, &mut self.gateways, &mut self.courier, input);
         Ok(())
     }
 

@@ -127,7 +127,9 @@ impl Asker<'_, '_> {
         if self.context.now < scenario.setting.heals_at && self.context.dice().percent(10) {
             return Reply::Bank(BankAnswer::Silent);
         }
-        let allowance = self.context.services().allowance(&scenario, self.holder);
+        let Some(allowance) = self.context.services().allowance(&scenario, self.holder) else {
+            return Reply::Bank(BankAnswer::Silent);
+        };
         let released = self.context.services().books(self.holder).released_below(allowance.limit).into();
         Reply::Bank(BankAnswer::Account { allowance, released, horizon: None })
     }

@@ -1,0 +1,124 @@
+//! The judge of the real bank's orders: none is carried out twice, each answer is true, and a freeze or a new key stops the holder.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyline_bank::books::{Movement, Standing};
+use tallyline_bank::teller::{Refused, Request};
+use tallyline_protocol::{Account, Generation, PayBack, PaymentId, Reference, Terms};
+
+use super::{Judge, Promise, Violation};
+
+#[derive(Default)]
+pub(super) struct Orders {
+    /// The orders that a process has said are in effect, by number, each with the account as that process showed it.
+    answered: BTreeMap<usize, Standing>,
+    /// The holder's generation, by the answer to its last opening or change.
+    generation: Generation,
+    /// Whether the holder has been stopped, and no order to undo that has been given.
+    is_stopped: bool,
+    /// The payments that the holder's key first sent meanwhile.
+    barred: BTreeSet<PaymentId>,
+}
+
+impl Judge {
+    /// What to ask a process for, if this order is still wanted and its turn has come. A change names the generation that it
+    /// replaces, since one process may get to it long after another.
+    pub fn give_order(&mut self, number: usize) -> Option<Request> {
+        let (order, orders) = (&self.scenario.banking().orders[number], &mut self.orders);
+        if orders.answered.contains_key(&number)
+            || order.after.is_some_and(|it| !orders.answered.contains_key(&it))
+        {
+            return None;
+        }
+        let Request::Change(change, _) = order.request else { return Some(order.request.clone()) };
+        orders.is_stopped = false;
+        Some(Request::Change(change, Some(orders.generation)))
+    }
+
+    pub fn answered_order(&mut self, number: usize, answer: Result<(), Refused>, standing: Standing) {
+        let scenario = self.scenario.clone();
+        let (order, is_late) =
+            (&scenario.banking().orders[number], self.orders.answered.contains_key(&number));
+        let is_true = match answer {
+            Ok(()) => self.payments_of_order(number).is_none_or(|count| count == 1),
+            Err(Refused::Stale(_)) => is_late,
+            Err(refused) => matches!(refused, Refused::Undecided | Refused::Insufficient(_)),
+        };
+        self.require(is_true, Promise::OrderHolds, || format!("{order:?} is answered with {answer:?}"));
+        if answer.is_ok() && !is_late {
+            if order.account == scenario.banking().holder && !matches!(order.request, Request::Move(..)) {
+                (self.orders.generation, self.orders.is_stopped) =
+                    (standing.generation, order.stops_the_holder());
+            }
+            self.orders.answered.insert(number, standing);
+            self.count("orders in effect");
+        }
+    }
+
+    /// A payment has left its signer for the first time.
+    pub(super) fn note_first_sending(&mut self, id: PaymentId, terms: &Terms) {
+        if self.orders.is_stopped && terms.signer() == self.scenario.banking().holder.key {
+            self.count("payments after a freeze");
+            self.orders.barred.insert(id);
+        }
+    }
+
+    pub(super) fn check_orders(&mut self) {
+        let scenario = self.scenario.clone();
+        let Some(banking) = &scenario.banking else { return };
+        let broken = self.orders.barred.iter().copied().find(|id| self.votes.is_confirmable(id));
+        self.require(broken.is_none(), Promise::OrderHolds, || {
+            format!("{broken:?} was first sent after a freeze")
+        });
+        for (number, order) in banking.orders.iter().enumerate() {
+            let is_once = self.payments_of_order(number).is_none_or(|count| count <= 1);
+            self.require(is_once, Promise::OrderHolds, || format!("{order:?} was carried out twice"));
+        }
+        for (id, terms, pay_backs) in self.strays() {
+            let opening =
+                self.orders.answered.iter().find(|(it, _)| banking.orders[**it].account == terms.payee);
+            let may_go_back = opening.is_none_or(|(_, shown)| Some(terms.issued_at) <= shown.paid_back_until);
+            (0..pay_backs).for_each(|_| self.count("payments paid back by their bank"));
+            self.require(pay_backs <= may_go_back.into(), Promise::OrderHolds, || {
+                format!("{id:?} has gone back {pay_backs} times")
+            });
+        }
+    }
+
+    /// What the bank has yet to do.
+    pub(super) fn outstanding_orders(&self) -> Option<Violation> {
+        let banking = self.scenario.banking.as_ref()?;
+        let waiting =
+            (0..).zip(&banking.orders).find(|(number, _)| !self.orders.answered.contains_key(number));
+        let owed = || {
+            self.strays()
+                .into_iter()
+                .find(|(_, it, pay_backs)| it.payee == banking.strays[1] && *pay_backs == 0)
+        };
+        let detail = match waiting {
+            Some(order) => format!("{order:?} is not in effect"),
+            None => format!("{:?} has not gone back", owed()?.0),
+        };
+        Some(Violation { promise: Promise::OrderHolds, detail })
+    }
+
+    /// How many payments carry out this order, if it moves money.
+    fn payments_of_order(&self, number: usize) -> Option<usize> {
+        let order = &self.scenario.banking().orders[number];
+        let Request::Move(movement, name, _) = &order.request else { return None };
+        let mut sides = [Account::treasury(order.account.bank), order.account];
+        sides.rotate_left((*movement == Movement::Withdrawal).into());
+        Some(self.payments_between(sides, Reference::new(name.as_bytes())?))
+    }
+
+    /// The payments to accounts that may not have been open, each with how often it has gone back.
+    fn strays(&self) -> Vec<(PaymentId, Terms, usize)> {
+        let strays = self.paid().filter(|(_, terms)| self.scenario.banking().strays.contains(&terms.payee));
+        let pay_back = |original| PayBack { original, number: PayBack::AUTOMATIC }.reference();
+        strays.map(|(id, it)| (id, *it, self.payments_between([it.payee, it.payer], pay_back(id)))).collect()
+    }
+
+    fn payments_between(&self, sides: [Account; 2], reference: Reference) -> usize {
+        self.paid().filter(|(_, it)| [it.payer, it.payee] == sides && it.reference == reference).count()
+    }
+}
