@@ -32,6 +32,7 @@ use tallyline_service::api::bank::Release;
 use tallyline_service::api::client;
 use tallyline_service::http::Server;
 use tallyline_service::{Monitor, Shutdown};
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::api::Token;
@@ -41,9 +42,33 @@ use crate::teller::Phase;
 
 /// How many threads its runtime needs. They sign allowances; proofs and the disks have threads of their own.
 pub const THREADS: usize = 4;
+const CHORE_THREADS: usize = 3;
 
 /// The file in `data` that keeps a superseded process from being started again, which would stop its successor in turn.
 const SUPERSEDED: &str = "superseded";
+
+/// The runtime of the feeds and of the bank's own payments. It is not the API's, so that no crowd that asks for allowances holds up
+/// a credit or a freeze.
+struct Chores(Option<Runtime>);
+
+impl Chores {
+    fn start() -> io::Result<Self> {
+        Ok(Self(Some(
+            Builder::new_multi_thread()
+                .worker_threads(CHORE_THREADS)
+                .thread_name("chores")
+                .enable_all()
+                .build()?,
+        )))
+    }
+}
+
+impl Drop for Chores {
+    /// A plain drop would wait, which another runtime's thread must not.
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
 
 /// Runs the bank until `shutdown`, until its disk fails, or until a later process starts with its key.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
@@ -63,11 +88,15 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
         tracing::warn!("the network file lists no archive, so no payment will be credited");
     }
     let (follower, mut tasks) = (Follower::new(bank.clone(), http.clone(), monitor.clone()), JoinSet::new());
-    follower.start(&mut tasks);
-    tasks.spawn(sender::run(bank.clone(), actions));
-    tasks.spawn(openings::run(bank.clone(), config));
-    tasks.spawn(floors::run(bank.clone(), http, monitor.clone()));
-    tasks.spawn(disk::scrub::run(bank.clone(), monitor.clone()));
+    let chores = Chores::start()?;
+    {
+        let _on_their_threads = chores.0.as_ref().map(Runtime::enter);
+        follower.start(&mut tasks);
+        tasks.spawn(sender::run(bank.clone(), actions));
+        tasks.spawn(openings::run(bank.clone(), config));
+        tasks.spawn(floors::run(bank.clone(), http, monitor.clone()));
+        tasks.spawn(disk::scrub::run(bank.clone(), monitor.clone()));
+    }
 
     let server = server
         .allowing_bodies_of(Release::max_bytes(bank.network.quorum().validators()))

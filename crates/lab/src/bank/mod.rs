@@ -34,9 +34,12 @@ pub struct Args {
     /// Further accounts to open and fund, while others are frozen one after another
     #[arg(long, default_value_t = 100_000)]
     openings: u64,
-    /// Payments to its accounts that are made while it is paused, and that it then credits while it gives allowances
+    /// Payments to its accounts that are made as fast as the network takes them, while it gives allowances
     #[arg(long, default_value_t = 1_000_000)]
     credits: u64,
+    /// Pause the bank while they are made, so that it credits them from the archives' backlog
+    #[arg(long)]
+    backlog: bool,
     /// Added between the bank and the gateways
     #[arg(long, default_value_t = 60)]
     round_trip_ms: u64,
@@ -56,6 +59,8 @@ pub struct Report {
     allowances: u64,
     cpu_us_per_allowance: f64,
     credits: u64,
+    /// From the last receipt to the last credit.
+    credit_lag_ms: u128,
     allowances_beside_credits: u64,
     peak_rss_mib: u64,
     restart_after_kill_s: f64,
@@ -100,7 +105,7 @@ pub async fn run(args: Args) -> Result<Report> {
     money += bench.open_and_fund(args.accounts..args.accounts + args.openings).await?;
     let live = bench.report.freezes as u64..args.accounts;
     bench.give_allowances(live.clone()).await?;
-    money += bench.credit(live, args.credits).await?;
+    money += bench.credit(live, args.credits, args.backlog).await?;
     bench.report.peak_rss_mib = bench.peak_rss_mib()?;
     bench.processes.kill(BANK)?;
     let killed = Instant::now();

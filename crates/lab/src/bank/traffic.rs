@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rayon::prelude::*;
 use tallyline_devnet::Role;
-use tallyline_protocol::{Account, Allowance, BankIndex, Offset, Run, SecretKey, Terms, random};
-use tallyline_wallet::{Courier, Outcome, Route};
+use tallyline_protocol::{Account, Allowance, BankIndex, Offset, Payment, Run, SecretKey, Terms, random};
+use tallyline_wallet::{Courier, Delivery, Outcome, Route};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -21,7 +21,7 @@ use crate::nodes::meter;
 
 const CONNECTIONS: usize = 64;
 const PAYMENTS_PER_PAYER: u64 = 500;
-const PAYERS_AT_ONCE: u64 = 20;
+const IN_FLIGHT: usize = 16_000;
 const ALLOWANCES_FOR: Duration = Duration::from_secs(5);
 
 impl Bench {
@@ -36,11 +36,17 @@ impl Bench {
     }
 
     /// Each payment is of one unit. Returns their sum.
-    pub async fn credit(&mut self, accounts: Range<u64>, count: u64) -> Result<u128> {
-        self.processes.pause(BANK)?;
-        let count = self.pay(accounts.clone(), count).await?;
-        self.processes.resume(BANK)?;
+    pub async fn credit(&mut self, accounts: Range<u64>, count: u64, as_backlog: bool) -> Result<u128> {
+        let mut payments = self.sign(accounts.clone(), count)?;
+        let count = payments.len() as u64;
+        if as_backlog {
+            self.processes.pause(BANK)?;
+            self.pay(std::mem::take(&mut payments)).await?;
+            self.processes.resume(BANK)?;
+        }
         let (began, (askers, given)) = (Instant::now(), self.ask_for_allowances(accounts));
+        self.pay(payments).await?;
+        let paid = Instant::now();
         let metrics = async || self.http.get(format!("{}/metrics", self.url)).send().await?.text().await;
         while number_after(&metrics().await?, "tallyline_bank_credited_payments_total")? < count {
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -48,11 +54,12 @@ impl Bench {
         let rate = |count| (count as f64 / began.elapsed().as_secs_f64()) as u64;
         (self.report.credits, self.report.allowances_beside_credits) =
             (rate(count), rate(stop(askers, &given)?));
+        self.report.credit_lag_ms = paid.elapsed().as_millis();
         Ok(count.into())
     }
 
-    /// Half of the payments go to a thousand shops, and the others to any account. Returns how many were made.
-    async fn pay(&self, accounts: Range<u64>, count: u64) -> Result<u64> {
+    /// Half of the payments go to a thousand shops, and the others to any account.
+    fn sign(&self, accounts: Range<u64>, count: u64) -> Result<Vec<Payment>> {
         let (network, bank_key) =
             (self.devnet.network().clone(), self.devnet.keys(Role::Bank.node(1))?.signing);
         let run = |_| {
@@ -68,26 +75,25 @@ impl Bench {
                 Terms { known: Offset(0), run: Some(Run([1; 16])), ..terms }.sign(&network, &key)
             }))
         };
+        Ok((0..count.div_ceil(PAYMENTS_PER_PAYER)).into_par_iter().flat_map_iter(run).collect())
+    }
+
+    async fn pay(&self, payments: Vec<Payment>) -> Result<()> {
+        let network = self.devnet.network();
         let (courier, mut deliveries) =
-            Courier::start(network.clone(), Route::gateways(&network), Default::default());
-        let mut made = 0;
-        while made < count {
-            let payments: Vec<_> = (0..PAYERS_AT_ONCE).into_par_iter().flat_map_iter(run).collect();
-            let goal = made + payments.len() as u64;
-            courier.submit(payments.into_iter().map(Into::into))?;
-            while made < goal {
-                for delivery in deliveries.next().await.context("the courier has stopped")? {
-                    let is_confirmed = matches!(delivery.outcome, Outcome::Confirmed(_));
-                    ensure!(
-                        is_confirmed || !delivery.outcome.is_final(),
-                        "a payment ended as {:?}",
-                        delivery.outcome
-                    );
-                    made += u64::from(is_confirmed);
-                }
+            Courier::start(network.clone(), Route::gateways(network), Default::default());
+        let (mut sent, mut confirmed) = (0, 0);
+        while confirmed < payments.len() {
+            let end = payments.len().min(confirmed + IN_FLIGHT);
+            courier
+                .submit(payments[std::mem::replace(&mut sent, end)..end].iter().copied().map(Into::into))?;
+            for Delivery { outcome, .. } in deliveries.next().await.context("the courier has stopped")? {
+                let is_confirmed = matches!(outcome, Outcome::Confirmed(_));
+                ensure!(is_confirmed || !outcome.is_final(), "a payment ended as {outcome:?}");
+                confirmed += usize::from(is_confirmed);
             }
         }
-        Ok(made)
+        Ok(())
     }
 
     /// Each connection asks for one random account's allowance after another.

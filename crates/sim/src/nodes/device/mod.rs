@@ -151,6 +151,11 @@ impl Device {
     fn do_chores(&mut self, context: &mut Context, holder: &Holder) {
         if holder.is_shop() {
             for (original, task) in self.memory.till.look(context, self.number, holder) {
+                // A real till first gets an allowance that includes the payment.
+                let scenario = context.scenario.clone();
+                if let Some(allowance) = context.services().allowance(&scenario, holder) {
+                    self.memory.payer.handle_allowance(allowance);
+                }
                 self.memory.begin(context, Errand::PayBack(original), task);
             }
         }
