@@ -23,6 +23,7 @@ mod writer;
 
 use std::io;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 pub use config::{Config, OpeningDeposit};
 pub use disk::Journal;
@@ -43,6 +44,8 @@ use crate::teller::Phase;
 /// How many threads its runtime needs. They sign allowances; proofs and the disks have threads of their own.
 pub const THREADS: usize = 4;
 const CHORE_THREADS: usize = 3;
+/// A name lookup can block for longer, and must not hold up the exit.
+const LONGEST_STOP: Duration = Duration::from_secs(2);
 
 /// The file in `data` that keeps a superseded process from being started again, which would stop its successor in turn.
 const SUPERSEDED: &str = "superseded";
@@ -60,6 +63,12 @@ impl Chores {
                 .enable_all()
                 .build()?,
         )))
+    }
+
+    /// A scrub that is under way keeps the folders locked against a successor, so it is waited for.
+    async fn stop(mut self) {
+        let runtime = self.0.take().expect("it stops once");
+        _ = spawn_blocking(|| runtime.shutdown_timeout(LONGEST_STOP)).await;
     }
 }
 
@@ -108,6 +117,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
         Some(Ok(Err(error))) = tasks.join_next() => Err(error),
     };
     tasks.shutdown().await;
+    chores.stop().await;
     bank.stop();
     if writing.await.map_err(io::Error::other)?? == Phase::Superseded {
         std::fs::File::create(&superseded)?.sync_all()?;

@@ -4,6 +4,7 @@ use std::fs;
 
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
+use tallyline_devnet::OPENING_DEPOSIT;
 use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator};
 use tallyline_protocol::{
     Account, Allowance, BankIndex, Choice, Endorsement, Offset, Part, Payment, Range, Receipt, Run,
@@ -185,6 +186,31 @@ fn a_freeze_beats_a_holder_who_races_it_with_a_liars_help() {
     // The payment that raced the freeze may have ended either way.
     assert!([999 - next, 1009 - next].contains(&(left as u64)), "{left} is left");
     thief.assert_bank_withdraws(&rig, left as u64);
+}
+
+#[test]
+fn a_new_key_spends_the_same_address_and_pays_no_old_bill_again_and_the_old_key_is_told_why_it_cannot_pay() {
+    let rig = Rig::whole();
+    let alice = rig.devnet.customers().unwrap()[0].account;
+    let pay = |from: &str, bill: &str| {
+        rig.run(&format!("pay --dir . --from {from} --to bob --amount 100 --reference {bill} --json"))
+    };
+    let rent = pay("alice", "rent").json();
+    rig.order(Method::PUT, alice, "/frozen", json!({})).unwrap();
+    assert!(pay("alice", "theft").expect(1).stderr.contains("frozen"));
+
+    let key = rig.wallet("phone", &format!("create --account {alice}")).remove(0)["key"].take();
+    rig.carry_out(0, &[json!({"signer": alice, "key": key}), json!({"unfreeze": alice})]);
+    assert!(pay("alice", "theft").expect(1).stderr.contains("key"));
+    assert_eq!(pay("phone", "rent").json()["id"], rent["id"]);
+    pay("phone", "tea").expect(0);
+    rig.carry_out(0, &[json!({"withdraw": alice, "name": "fee", "amount": "5"})]);
+    pay("phone", "cake").expect(0);
+    rig.assert_spendable("phone", OPENING_DEPOSIT.0 - 305);
+    rig.assert_spendable("bob", OPENING_DEPOSIT.0 + 300);
+
+    rig.carry_out(0, &[json!({"daily_limit": alice, "amount": "99"})]);
+    assert!(pay("phone", "dinner").expect(1).stderr.contains("daily limit"));
 }
 
 #[test]
