@@ -3,6 +3,8 @@
 mod database;
 mod journal;
 pub mod scrub;
+#[cfg(test)]
+mod tests;
 
 pub use database::Database;
 pub use journal::Journal;

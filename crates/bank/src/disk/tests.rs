@@ -1,0 +1,59 @@
+//! The books' rows across checkpoints, and after damage.
+
+use proptest::prelude::*;
+use tallyline_protocol::{BankIndex, NetworkId};
+use tallyline_store::drill::{Snapshot, scratch};
+
+use super::Database;
+use crate::Result;
+use crate::books::{Key, Memory, Rows, Table};
+
+fn open(folder: &std::path::Path) -> Result<Database> {
+    Database::open(folder, (NetworkId([3; 32]), BankIndex(0)), Default::default())
+}
+
+fn key(number: u8) -> Key {
+    [Table::Postings, Table::Edges][usize::from(number / 16)].key(&[&[number]])
+}
+
+#[test]
+fn damaged_books_are_refused_or_show_every_row() {
+    let scratch = scratch();
+    let (folder, numbers) = (scratch.path().join("books"), [1, 2, 20, 21]);
+    let read = |books: Database| numbers.iter().map(|&it| books.get(&key(it))).collect::<Result<Vec<_>>>();
+    let mut books = open(&folder).unwrap();
+    for number in numbers {
+        books.set(key(number), Some(&[number]));
+        books.checkpoint().unwrap();
+    }
+    let (truth, files) = (read(books).unwrap(), Snapshot::take(&folder));
+    for damage in [files.flips(|_| true), files.losses()].concat() {
+        files.restore(&[damage]);
+        assert!(open(&folder).and_then(read).ok().is_none_or(|shown| shown == truth), "{damage:?}");
+    }
+    files.restore(&[]);
+    assert_eq!(open(&folder).and_then(read).unwrap(), truth);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn rows_read_the_same_whichever_checkpoints_have_them(steps in prop::collection::vec((0..32u8, 0..12u8), 0..80)) {
+        let scratch = scratch();
+        let (mut books, mut model) = (open(&scratch.path().join("books")).unwrap(), Memory::default());
+        for (number, step) in steps {
+            let (value, table) = ([step], key(number).table);
+            books.set(key(number), (step % 2 == 0).then_some(&value));
+            model.set(key(number), (step % 2 == 0).then_some(&value));
+            if step < 2 {
+                books.checkpoint().unwrap();
+            }
+            for from in (0..32).map(key).filter(|key| key.table == table) {
+                let keys = from..=*table.keys(&[]).end();
+                prop_assert_eq!(books.get(&from).unwrap(), model.get(&from).unwrap());
+                prop_assert_eq!(books.first(keys.clone()).unwrap(), model.first(keys).unwrap());
+            }
+        }
+    }
+}
