@@ -18,7 +18,7 @@ use crate::books::{Entry, Fact, Movement, OPENING, Order, Rows};
 /// Deposits stop here, so that the rest of the treasury's line is left for orders.
 const DEPOSITS_END: u64 = REVOKING_FROM.0 - (1 << 60);
 /// A run ends once it comes to this, since one that dies uses up that much of the line.
-const RUN_AMOUNT: u64 = 1 << 50;
+const RUN_AMOUNT: u64 = 1 << 54;
 /// A skip goes to the next multiple of this.
 const SKIP: u64 = 1 << 56;
 
