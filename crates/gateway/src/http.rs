@@ -29,12 +29,17 @@ use crate::archives::{Archives, Busy};
 use crate::refusals::RefusalPace;
 
 #[derive(OpenApi)]
-#[openapi(info(title = "Tallyline gateway"), paths(submit, describe_network), components(schemas(Hole)))]
+#[openapi(
+    info(title = "Tallyline gateway"),
+    paths(submit, crate::batch::submit_batch, describe_network),
+    components(schemas(Hole))
+)]
 struct Document;
 
-struct Api {
-    network: Arc<Network>,
-    relay: Relay,
+pub(crate) struct Api {
+    pub network: Arc<Network>,
+    pub relay: Relay,
+    pub batches: tokio::sync::Semaphore,
     archives: Archives,
     origins: RandomState,
     refusals: Mutex<RefusalPace>,
@@ -49,10 +54,12 @@ struct Posted {
 pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) -> Router {
     Router::new()
         .route("/v1/payments", post(submit))
+        .route("/v1/payments/batch", post(crate::batch::submit_batch))
         .route("/v1/network", get(describe_network))
         .with_state(Arc::new(Api {
             network,
             relay,
+            batches: tokio::sync::Semaphore::new(crate::batch::MAX_OPEN),
             archives,
             origins: RandomState::default(),
             refusals: RefusalPace::new(Instant::now()).into(),
@@ -149,7 +156,7 @@ impl<S: Send + Sync> FromRequest<S> for Posted {
 
 impl Api {
     /// Requests come and go, so forgeries are blamed on the address.
-    fn origin(&self, address: IpAddr) -> Origin {
+    pub fn origin(&self, address: IpAddr) -> Origin {
         Origin(self.origins.hash_one(tallyline_link::source(address)) | 1 << 63)
     }
 

@@ -4,6 +4,7 @@
 //! the validators answer that one with the votes that they have already cast.
 
 mod archives;
+mod batch;
 mod config;
 mod followers;
 mod http;

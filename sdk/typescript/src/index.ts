@@ -20,7 +20,15 @@ export { type Currency, Network, type NetworkFile } from "./protocol/network.js"
 export { parseId } from "./protocol/pasted.js";
 export { type PayBack, payBackOf } from "./protocol/payback.js";
 export { Payment, paymentId, signPayment, type Terms, verifyPayment } from "./protocol/payment.js";
-export { type Fate, type Paid, type Verdict, verifyFate, verifyProof } from "./protocol/proof.js";
+export {
+  checkFate,
+  checkProof,
+  type Fate,
+  type Paid,
+  type Verdict,
+  verifyFate,
+  verifyProof,
+} from "./protocol/proof.js";
 export { showReference } from "./protocol/reference.js";
 export {
   type PaymentRequest,

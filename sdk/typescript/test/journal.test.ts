@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { FileJournal } from "@tallyline/sdk/node";
-import { JournalWriter, type Recall } from "../src/journal/journal.js";
+import { JournalWriter } from "../src/journal/journal.js";
 import { ACCOUNT } from "./device.js";
 import { cases, network } from "./vectors.js";
 
@@ -78,13 +78,13 @@ test("a journal that is longer than any string opens", async (t) => {
 test("an entry that is recalled comes from the disk, and is checked again", async (t) => {
   const path = newPath(t);
   await visit(path, ENTRIES.slice(0, 2));
-  const [writer, recalls] = [new JournalWriter<object>(await FileJournal.open(path)), [] as Recall<object>[]];
-  await writer.scan((entry) => recalls.push(writer.recall(entry)));
+  const [writer, recalls] = [new JournalWriter<object>(await FileJournal.open(path)), [] as number[]];
+  await writer.scan((entry) => recalls.push(writer.keep(entry)));
   for (const entry of ENTRIES.slice(2)) {
     void writer.write(entry);
-    recalls.push(writer.recall(entry));
+    recalls.push(writer.keep(entry));
   }
-  const recallAll = () => Promise.all(recalls.map((recall) => recall()));
+  const recallAll = () => Promise.all(recalls.map((line) => writer.recall(line)));
   deepEqual(await recallAll(), ENTRIES);
   writeFileSync(path, readFileSync(path, "utf8").replace("paid", "laid"));
   await rejects(recallAll(), { code: "damaged_journal" });

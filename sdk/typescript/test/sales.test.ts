@@ -149,7 +149,7 @@ class Process extends Device {
     const [{ payer, ledger }, isLucky] = [this, () => world.isHealed || world.below(3) > 0];
     world.nowMs += 5000;
     const now = at(world.nowMs);
-    for (const [task, step] of payer.advance(now, this.tasks)) {
+    for (const [task, step] of payer.advance(now, [...this.tasks])) {
       if ("refusal" in step) equal(step.refusal.code, "none_kept");
       if ("refusal" in step || ("follow" in step && ledger.get(step.follow).state === "confirmed"))
         this.tasks.delete(task);

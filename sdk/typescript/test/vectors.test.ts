@@ -5,6 +5,7 @@ import { hex } from "@scure/base";
 import {
   accountOf,
   Body,
+  checkProof,
   decode,
   encode,
   Network,
@@ -26,7 +27,7 @@ import { SignedExpiry, verifyExpiry } from "../src/protocol/expiry.js";
 import { Path, pathRoot, treeRoot } from "../src/protocol/merkle.js";
 import { fitOf, makeRequest, requestSecretOf, stemOf } from "../src/protocol/request.js";
 import { areRivals, runOf } from "../src/protocol/rivals.js";
-import { signatureHolds } from "../src/protocol/signature.js";
+import { quickly, signatureHolds } from "../src/protocol/signature.js";
 import { stampLeaf } from "../src/protocol/vote.js";
 import { cases, network, outcome, read, withArchives } from "./vectors.js";
 
@@ -170,9 +171,14 @@ test("amendments", () => {
   }
 });
 
-test("signatures", () => {
+test("signatures", async () => {
   for (const { name, key, label, digest, signature, holds } of cases("signatures.jsonl")) {
     equal(signatureHolds(key, label, digest, signature), holds, `${name}: ${signature}`);
+    equal(
+      await quickly(() => signatureHolds(key, label, digest, signature)),
+      holds,
+      `quickly, ${name}: ${signature}`,
+    );
   }
 });
 
@@ -233,6 +239,19 @@ const judge = (bytes: string) => outcome(() => summary(verifyProof(network, hex.
 test("receipts, proofs of death, releases and evidence", () => {
   for (const { name, bytes, expect } of ["proofs.jsonl", "packed.jsonl", "releases.jsonl"].flatMap(cases))
     deepEqual(judge(bytes), expect, name);
+});
+
+test("the platform's help changes no verdict, and nor does its absence", async (t) => {
+  const files = ["proofs", "packed", "releases", "format-1/proofs", "format-1/packed"];
+  for (const hasPlatform of [true, false]) {
+    if (!hasPlatform) t.mock.method(crypto.subtle, "verify", () => Promise.reject(new Error("unsupported")));
+    for (const { name, bytes } of files.flatMap((file) => cases(`${file}.jsonl`)))
+      deepEqual(
+        await checkProof(network, hex.decode(bytes)).then(summary, ({ code }) => ({ error: code })),
+        judge(bytes),
+        name,
+      );
+  }
 });
 
 test("proofs of format 1 keep their verdicts", () => {

@@ -126,7 +126,8 @@ impl Relay {
         self.answering.clone()
     }
 
-    fn session_from(&self, origin: Option<Origin>) -> (Submitter, Replies) {
+    /// A [`Self::session`] whose payments count as those of `origin`, if it is given.
+    pub fn session_from(&self, origin: Option<Origin>) -> (Submitter, Replies) {
         let (session, replies) = self.sessions.open();
         let client = Client { session, origin: origin.unwrap_or(Origin(session)) };
         (Submitter { client, submissions: self.submissions.clone() }, replies)

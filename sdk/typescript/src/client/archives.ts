@@ -3,7 +3,7 @@
 import { ensure, TallylineError } from "../error.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { type Paid, verifyFate } from "../protocol/proof.js";
+import { checkFate, type Paid } from "../protocol/proof.js";
 import { call, fromBase64 } from "./http.js";
 import { backoffMs, pause, Scope } from "./time.js";
 
@@ -21,7 +21,7 @@ export async function fetchReceipt(
 ): Promise<Paid | undefined> {
   const fetchFrom = async (archive: string) => {
     const { proof } = await call<{ proof: string }>(archive, `/v1/payments/${id}/receipt`, { signal });
-    const fate = verifyFate(network, id, fromBase64(proof));
+    const fate = await checkFate(network, id, fromBase64(proof));
     ensure(fate.verdict === "confirmed", "malformed", `${archive} gives another proof for a receipt`);
     return fate;
   };
@@ -99,16 +99,20 @@ export async function forward(
   { id, proof, handed }: SavedProof,
   signal: AbortSignal,
 ): Promise<void> {
-  type Status = { state?: string } | null;
   if (!id) return void (await call(archive, "/v1/releases", { body: { proof }, signal }));
-  if (!handed) {
-    const known = await call<Status>(archive, `/v1/payments/${id}`, { signal }).catch((error) => {
-      if (error.code === "unreachable") throw error;
-    });
-    if (known?.state === "confirmed") return;
-  }
+  if (!handed && (await hasConfirmed(archive, id, signal))) return;
   const taken = await call<Status>(archive, "/v1/receipts", { body: { proof }, signal });
   ensure(taken?.state === "confirmed", "malformed", "the archive takes a receipt, and confirms nothing");
+}
+
+type Status = { state?: string } | null;
+
+/** Whether an archive says that a payment is confirmed. That costs it far less than checking a receipt. */
+export async function hasConfirmed(archive: string, id: Hex, signal: AbortSignal): Promise<boolean> {
+  const known = await call<Status>(archive, `/v1/payments/${id}`, { signal }).catch((error) => {
+    if (error.code === "unreachable") throw error;
+  });
+  return known?.state === "confirmed";
 }
 
 export const noArchive = () => new TallylineError("no_archive", "no archive answered", true);

@@ -41,6 +41,8 @@ type Totals = {
   allowance: Allowance;
   released: bigint;
   horizon: bigint | undefined;
+  /** The most that the account may pay in one day, if there is a most. */
+  dailyLimit?: bigint;
   /** Only a payment issued by this time can have gone back for coming before the account was opened. If none can, it is -1. */
   paidBackUntil: number;
   /** Present if the account dates from format 1. */
@@ -125,6 +127,7 @@ async function askTotals(
     signature: string;
     released: string;
     horizon?: number;
+    daily_limit?: string;
     paid_back_until?: number;
     paid_before?: string;
     unsettled?: Opening["unsettled"];
@@ -144,6 +147,9 @@ async function askTotals(
   };
   verifyAllowance(network, { payer: account, allowance, format: 2 });
   const released = /^[0-9]{1,39}$/.test(answer.released) ? BigInt(answer.released) : 0n;
+  const dailyLimit = /^[0-9]{1,20}$/.test(answer.daily_limit ?? "")
+    ? BigInt(answer.daily_limit ?? 0)
+    : undefined;
   const horizon = answer.horizon ?? undefined;
   ensure(horizon === undefined || Number.isInteger(horizon), "malformed", "the bank's horizon is not a time");
   const paidBackUntil = answer.paid_back_until ?? -1;
@@ -162,5 +168,6 @@ async function askTotals(
     opening,
     horizon: horizon === undefined ? undefined : BigInt(horizon),
     paidBackUntil,
+    dailyLimit,
   };
 }

@@ -5,11 +5,13 @@
 
 import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
-import { encode } from "../protocol/codec.js";
+import { ReceiptBatch, verifyBatch } from "../protocol/batch.js";
+import { bytes, decode, encode, type Hex, list } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { Payment, verifyPayment } from "../protocol/payment.js";
-import { type Fate, verifyFate } from "../protocol/proof.js";
+import { Body, Payment, verifyPayment } from "../protocol/payment.js";
+import { checkFate, type Fate, type Paid } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
+import { quickly } from "../protocol/signature.js";
 import { call, fromBase64, post } from "./http.js";
 import { type Attempt, attemptAt, backlogGateway, FIRST_DEADLINE_MS, patienceMs, pauseMs } from "./retry.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
@@ -25,6 +27,8 @@ export interface CourierOptions {
 
 export interface DeliveryOptions {
   signal?: AbortSignal;
+  /** Its id, from a caller who knows it to be valid. It is then not checked again. */
+  id?: string;
   /** While this is true the payment is shown to nobody, since whoever sees it can send it. Archives are asked by its id. */
   withheld?: () => boolean;
   /** It has probably ended long ago, so the archives are asked before it is sent. */
@@ -33,6 +37,17 @@ export interface DeliveryOptions {
   ageMs?: number;
   /** Fills the holes that validators complain of, through the gateway that told of them. */
   fill?: (holes: Range[], gateway: string) => Promise<unknown>;
+}
+
+/** Payments that are sent in one request. */
+interface Run {
+  signal: AbortSignal;
+  /** Those that still want a receipt, by id. */
+  unpaid: () => ReadonlyMap<Hex, Payment>;
+  /** Given verified receipts, and the encoded batch that they came in. */
+  onReceipts: (receipts: Paid[], batch: Uint8Array) => void;
+  /** A gateway has answered, and left some without a receipt. */
+  onOverdue: () => void;
 }
 
 /** One payment on its way. */
@@ -49,6 +64,8 @@ type Status = { proof?: string };
 
 /** How long an archive is asked to wait for a payment's end. A browser has few connections to each. */
 const LONG_POLL_MS = 1000;
+/** How long the first gateway has for a run, before the next is tried as well. */
+const RUN_PATIENCE_MS = 1000;
 /** No honest refusal names more. */
 const MAX_HOLES = 16;
 
@@ -69,7 +86,7 @@ export class Courier {
 
   /** Tries until there is a proof or the signal aborts. Every payment to another account gets one. A cancel may not. */
   async deliver(payment: Payment, options: DeliveryOptions = {}): Promise<Fate> {
-    const id = verifyPayment(this.network, payment);
+    const id = options.id ?? verifyPayment(this.network, payment);
     const scope = new Scope(options.signal);
     const headStart = new Scope(scope.signal);
     if (options.isOld) headStart.end();
@@ -83,6 +100,47 @@ export class Courier {
     } finally {
       scope.end();
     }
+  }
+
+  /** Sends a run to one gateway after another, ever more slowly, until the signal aborts. It brings only receipts. */
+  deliverAll({ signal, unpaid, onReceipts, onOverdue }: Run): Promise<void> {
+    const [gateways, started] = [this.#gateways, performance.now()];
+    const ask = async (gateway: string, attempt: Attempt) => {
+      const [payments, verified] = [unpaid(), [] as [Paid[], Uint8Array][]];
+      if (payments.size === 0) return;
+      try {
+        const answer = await post(
+          gateway,
+          `/v1/payments/batch?attempt=${attempt}`,
+          encode(Body, [...payments.values()]),
+          signal,
+        );
+        for (const batch of decode(list(bytes), answer))
+          verified.push([
+            await quickly(() => verifyBatch(this.network, decode(ReceiptBatch, batch), payments)),
+            batch,
+          ]);
+      } catch (error) {
+        if (!signal.aborted) this.options.onSetback?.(gateway, error);
+      }
+      for (const [receipts, batch] of verified) if (!signal.aborted) onReceipts(receipts, batch);
+      if (!signal.aborted) onOverdue();
+      else if (verified.length > 0)
+        this.#gateways = [gateway, ...gateways.filter((other) => other !== gateway)];
+    };
+    return new Promise((resolve, reject) => {
+      const send = (copy: number) => {
+        if (signal.aborted) return resolve();
+        const ageMs = performance.now() - started;
+        const attempt = copy === 0 ? "first" : ageMs < RUN_PATIENCE_MS ? "retry" : "backlog";
+        const asked = ask(gateways[copy % gateways.length] ?? "", attempt).catch(reject);
+        const refused = asked.then(() => pause(backoffMs(copy), signal));
+        void Promise.race([refused, pause(RUN_PATIENCE_MS * Math.min(2 ** copy, 8), signal)]).then(() =>
+          send(copy + 1),
+        );
+      };
+      send(0);
+    });
   }
 
   /** Sends a payment once, for the sake of validators that missed it. */
@@ -113,7 +171,7 @@ export class Courier {
         [turn, wasBusy] = [attempt === "backlog" && wasBusy ? backlogGateway() : turn + 1, false];
         const gateway = gateways[turn % gateways.length] ?? "";
         try {
-          resolve(verifyFate(this.network, delivery.id, await this.#submit(delivery, gateway, attempt)));
+          resolve(await checkFate(this.network, delivery.id, await this.#submit(delivery, gateway, attempt)));
           this.#gateways = [gateway, ...this.#gateways.filter((other) => other !== gateway)];
         } catch (error) {
           this.#setback(delivery, gateway, error);
@@ -169,7 +227,7 @@ export class Courier {
               body: { payment: base64.encode(body) },
               signal,
             }));
-        if (proof) return verifyFate(this.network, id, fromBase64(proof));
+        if (proof) return await checkFate(this.network, id, fromBase64(proof));
       } catch (error) {
         this.#setback(delivery, archive, error);
       }

@@ -17,7 +17,7 @@ const BINARY = "application/octet-stream";
  * say `dead`, `expired` or `too_much`. Its own word is in the error's `members`.
  */
 const SERVERS_CODES = new Set(
-  `bank_refused busy catching_up deposit_conflict deposit_too_large early invalid_amendment invalid_payment invalid_proof invalid_release
+  `account_closed account_frozen bank_refused busy catching_up deposit_conflict deposit_too_large early invalid_amendment invalid_payment invalid_proof invalid_release
   malformed malformed_payment no_quorum not_amended not_confirmed not_credited not_dead overlaps rate_limited split too_many_holes
   unauthorized unknown_account unknown_bank unknown_payment`.split(/\s+/),
 );

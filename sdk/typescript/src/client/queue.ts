@@ -19,7 +19,7 @@ export interface Progress {
 export interface QueueOptions<Item> {
   name: string;
   /** It grows, with items that are durable. */
-  items: readonly Item[];
+  items: { readonly length: number; at(number: number): Item | undefined };
   work: (item: Item, signal: AbortSignal) => Promise<unknown>;
   save: (note: Progress) => Promise<void>;
   onSetback?: (server: string, error: unknown) => void;
@@ -65,7 +65,8 @@ export class WorkQueue<Item> {
   async tryOnceMore(signal: AbortSignal): Promise<void> {
     const { name, items, work, onSetback } = this.options;
     try {
-      for (const item of items.slice(this.#done).reverse()) await work(item, signal);
+      for (let number = items.length - 1; number >= this.#done; number--)
+        await work(items.at(number) as Item, signal);
     } catch (error) {
       onSetback?.(name, error);
     }
@@ -89,7 +90,7 @@ export class WorkQueue<Item> {
       ) {
         const number = next < end ? next++ : (failed.shift() ?? 0);
         try {
-          await work(items[number] as Item, signal);
+          await work(items.at(number) as Item, signal);
         } catch (error) {
           failed.push(number);
           if (!signal.aborted) onSetback?.(name, error);

@@ -5,7 +5,7 @@ import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { payBackOf } from "../protocol/payback.js";
 import { Payment, paymentId, type Terms } from "../protocol/payment.js";
-import { type Paid, verifyFate } from "../protocol/proof.js";
+import { checkFate, type Paid } from "../protocol/proof.js";
 import { callWhenFree, hearMost, isMost } from "./archives.js";
 import { ANSWER_WITHIN_MS, cursorFrom, fromBase64 } from "./http.js";
 import { pause, Scope } from "./time.js";
@@ -46,7 +46,7 @@ export async function search(
     for (const { terms } of payments.map(({ payment }) => decode(Payment, fromBase64(payment)))) {
       const id = paymentId(network, terms);
       if (!isWanted(id, terms)) continue;
-      const fate = verifyFate(
+      const fate = await checkFate(
         network,
         id,
         fromBase64((await get<{ proof: string }>(`/v1/payments/${id}/receipt`)).proof),

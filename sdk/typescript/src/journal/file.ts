@@ -1,4 +1,4 @@
-// A journal in a file, for Node. With its lock, it is the only part of the SDK that browsers cannot load.
+// A journal in a file, for Node. With its lock and its index, it is the only part of the SDK that browsers cannot load.
 
 import { createReadStream } from "node:fs";
 import {
@@ -17,20 +17,32 @@ import { dirname, join, resolve } from "node:path";
 import { ensure } from "../error.js";
 import { damaged, type Journal } from "./journal.js";
 import { lock } from "./lock.js";
+import { RowFiles } from "./row-files.js";
+import type { JournalIndex } from "./rows.js";
 
 const NEWLINE = 10;
+/** So much of a line has its checksum, which covers every line before it too. */
+const LINE_START_BYTES = 16;
+
+/** What an index covers: so many lines, of which the last lies from `start` to `end`, and `begins` like this. */
+type Covered = { kind: string; lines: number; start: number; end: number; begins: string; note: string };
 
 export class FileJournal implements Journal {
   #length = 0;
-  /** Where each line ends, after its newline. */
-  #ends: number[] = [];
+  /** Where the lines start that the index does not cover, and then where the last one ends. */
+  #edges = [0];
+  #covered = 0;
+  #kind = "";
+  readonly #rows: RowFiles<Covered>;
 
   private constructor(
     private readonly path: string,
     private readonly file: FileHandle,
     private readonly release: () => Promise<void>,
     readonly identity: string,
-  ) {}
+  ) {
+    this.#rows = new RowFiles(`${path}.index`);
+  }
 
   /** Opens or makes the file. It throws `in_use` while another process of this machine has it open. */
   static async open(name: string): Promise<FileJournal> {
@@ -52,15 +64,24 @@ export class FileJournal implements Journal {
     }
   }
 
+  get index(): JournalIndex {
+    return {
+      resume: (kind) => this.#resume(kind),
+      get: (key) => this.#rows.get(key),
+      file: (lines, note, rows) => this.#file(lines, note, rows),
+    };
+  }
+
   async read(): Promise<string[]> {
     const lines: string[] = [];
-    await this.scan((line) => lines.push(line));
+    if (this.#covered > 0) await readLines(this.path, 0, (line) => lines.push(line));
+    else await this.scan((line) => lines.push(line));
     return lines;
   }
 
   async scan(visit: (line: string) => void): Promise<void> {
-    const { ends, size } = await readLines(this.path, visit);
-    const whole = ends.at(-1) ?? 0;
+    const { edges, size } = await readLines(this.path, this.#edges[0] ?? 0, visit);
+    const whole = edges.at(-1) ?? 0;
     const noted = await notedLengths(this.path);
     if (noted.some((length) => whole < length && length <= size)) {
       throw damaged(`${this.path} has lost the end of a line that was saved`);
@@ -72,15 +93,15 @@ export class FileJournal implements Journal {
     await mkdir(notes(this.path), { recursive: true });
     await writeFile(note(this.path, whole), "");
     for (const length of noted) if (length !== whole) await rm(note(this.path, length));
-    [this.#length, this.#ends] = [whole, ends];
+    [this.#length, this.#edges] = [whole, edges];
   }
 
   async line(index: number): Promise<string> {
-    const [start = 0, end = start + 1] = [this.#ends[index - 1], this.#ends[index]];
-    // A file of its own, since a wallet that is closed still gives its receipts.
-    const file = await open(this.path, "r");
-    const read = file.read(Buffer.alloc(end - start - 1), 0, end - start - 1, start);
-    return (await read.finally(() => file.close())).buffer.toString();
+    const at = index - this.#covered;
+    const edges =
+      at < 0 ? this.#rows.get(`line ${index}`)?.split(" ").map(Number) : this.#edges.slice(at, at + 2);
+    const [start = 0, end = start + 1] = edges ?? [];
+    return this.#text(start, end - start - 1);
   }
 
   async append(line: string): Promise<void> {
@@ -91,7 +112,7 @@ export class FileJournal implements Journal {
     await this.file.datasync();
     const before = note(this.path, this.#length);
     this.#length += Buffer.byteLength(line) + 1;
-    this.#ends.push(this.#length);
+    this.#edges.push(this.#length);
     const after = note(this.path, this.#length);
     // The line is saved, whatever becomes of its note.
     await rename(before, after)
@@ -100,29 +121,65 @@ export class FileJournal implements Journal {
   }
 
   async close(): Promise<void> {
+    this.#rows.close();
     await this.file.close();
     await this.release();
   }
+
+  async #resume(kind: string): Promise<string | undefined> {
+    const fits = async (it: Covered) =>
+      it.kind === kind &&
+      (await this.#text(it.start, LINE_START_BYTES)) === it.begins &&
+      (await this.#text(it.end - 1, 1)) === "\n";
+    const covered = await this.#rows.open(fits);
+    [this.#kind, this.#covered, this.#edges] = [kind, covered?.lines ?? 0, [covered?.end ?? 0]];
+    return covered?.note;
+  }
+
+  async #file(lines: number, note: string, rows: Iterable<[string, string]>): Promise<void> {
+    const [first, edges] = [this.#covered, this.#edges.slice(0, lines - this.#covered + 1)];
+    function* withLines(): Iterable<[string, string]> {
+      yield* rows;
+      for (let at = 0; first + at < lines; at++)
+        yield [`line ${first + at}`, `${edges[at]} ${edges[at + 1]}`];
+    }
+    const [start = 0, end = 0] = edges.slice(-2);
+    const begins = await this.#text(start, LINE_START_BYTES);
+    await this.#rows.add(withLines(), { kind: this.#kind, lines, start, end, begins, note });
+    [this.#covered, this.#edges] = [lines, this.#edges.slice(lines - first)];
+  }
+
+  async #text(start: number, length: number): Promise<string> {
+    // A file of its own, since a wallet that is closed still gives its receipts.
+    const file = await open(this.path, "r");
+    return (
+      await file.read(Buffer.alloc(length), 0, length, start).finally(() => file.close())
+    ).buffer.toString();
+  }
 }
 
-/** Visits the lines that have their ends, and says where those are. No string could hold a long file. */
+/** Visits the lines from `start` on that have their ends, and says where they are. No string could hold a long file. */
 async function readLines(
   path: string,
+  start: number,
   visit: (line: string) => void,
-): Promise<{ ends: number[]; size: number }> {
-  const ends: number[] = [];
-  let [unended, size]: [Buffer[], number] = [[], 0];
-  for await (const chunk of createReadStream(path, { highWaterMark: 1 << 20 }) as AsyncIterable<Buffer>) {
+): Promise<{ edges: number[]; size: number }> {
+  const edges = [start];
+  let [unended, size]: [Buffer[], number] = [[], start];
+  for await (const chunk of createReadStream(path, {
+    start,
+    highWaterMark: 1 << 20,
+  }) as AsyncIterable<Buffer>) {
     let from = 0;
     for (let end = chunk.indexOf(NEWLINE); end >= 0; end = chunk.indexOf(NEWLINE, from)) {
       visit(Buffer.concat([...unended, chunk.subarray(from, end)]).toString());
       [unended, from] = [[], end + 1];
-      ends.push(size + from);
+      edges.push(size + from);
     }
     unended.push(chunk.subarray(from));
     size += chunk.length;
   }
-  return { ends, size };
+  return { edges, size };
 }
 
 /** A folder with one empty file, whose name is the journal's length. Copying a backup over both leaves that name behind. */

@@ -1,6 +1,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { ensure, TallylineError } from "../error.js";
+import { type JournalIndex, Rows } from "./rows.js";
 
 /**
  * Where a wallet or a till keeps what it must not forget: lines of text, only ever appended, with one writer.
@@ -9,6 +10,8 @@ import { ensure, TallylineError } from "../error.js";
 export interface Journal {
   /** If it can tell: some text that stays the same for this journal, and differs for any copy of it. */
   readonly identity?: string;
+  /** A journal with this, `scan` and `line` is opened in the same time however long it is. */
+  readonly index?: JournalIndex;
   /** Every line so far, oldest first. */
   read(): Promise<string[]>;
   /** As `read`, and called in its place, for a journal that need not hold all its lines in memory. */
@@ -20,9 +23,9 @@ export interface Journal {
   close(): Promise<void>;
 }
 
-/** Gets a bulky entry back when it is needed. */
-export type Recall<Entry> = () => Promise<Entry>;
-
+/** After so many characters, what they led to is filed in the index: while the journal is in use, and as it is opened or closed. */
+const MAX_UNFILED = 2 << 20;
+const MAX_UNFILED_AT_REST = 128 << 10;
 const CHECKSUM_DIGITS = 16;
 /** What this release writes. A journal that names no format is of format 1. */
 const FORMAT = 2;
@@ -46,12 +49,35 @@ export class JournalWriter<Entry> {
   #lines = 0;
   /** Whether a line has named this format. Those before it are of format 1. */
   #isCurrent = false;
+  /** Where its owner keeps whatever grows with the journal. */
+  readonly rows: Rows;
+  /** The bulky entries of a journal that cannot give a line again. */
+  readonly #kept = new Map<number, Entry>();
+  #snapshot: (() => unknown) | undefined;
+  #unfiled = 0;
+  #filing: Promise<void> | undefined;
 
   /** A journal's first line names its `owner`, and any other is refused: its entries are believed without being verified. */
   constructor(
     private readonly journal: Journal,
     private readonly owner?: string,
-  ) {}
+  ) {
+    this.rows = new Rows(journal.index);
+  }
+
+  /**
+   * Lets `scan`, which comes next, leave out the entries that the index covers, and returns the `snapshot` that they led to.
+   * Between two tasks, that and `rows` must be what all the entries so far lead to. An index for other `settings` is made again.
+   */
+  async resume<Snapshot>(snapshot: () => Snapshot, settings = ""): Promise<Snapshot | undefined> {
+    if (!this.journal.index) return undefined;
+    this.#snapshot = snapshot;
+    const note = await this.journal.index.resume(checksumAfter(settings, `${FORMAT} ${this.owner}`));
+    if (note === undefined) return undefined;
+    const saved = JSON.parse(note);
+    [this.#lines, this.#checksum, this.#isCurrent] = [saved.lines, saved.checksum, saved.isCurrent];
+    return saved.snapshot;
+  }
 
   /** Visits every entry so far. One of format 1 is visited as what `upgrade` makes of it. This or `read` must be called once, before any write. */
   async scan(
@@ -64,6 +90,7 @@ export class JournalWriter<Entry> {
       const newer = `the journal is of format ${format}, and this SDK reads up to format ${FORMAT}`;
       ensure(format <= FORMAT, "newer_format", `${newer}: upgrade the SDK. Nothing was changed`);
       this.#lines += 1;
+      this.#unfiled += line.length;
       if (!line.startsWith(this.#chain(json))) throw damaged(`line ${this.#lines} fails its checksum`);
       this.#isCurrent ||= format === FORMAT;
       const entry = JSON.parse(json);
@@ -73,6 +100,7 @@ export class JournalWriter<Entry> {
       ensure(entry.owner === this.owner, "wrong_account", `${whose}: give each a journal of its own`);
     };
     await (this.journal.scan?.(take) ?? this.journal.read().then((lines) => lines.forEach(take)));
+    this.#fileAfter(MAX_UNFILED_AT_REST);
   }
 
   /** Every entry so far. */
@@ -92,16 +120,30 @@ export class JournalWriter<Entry> {
 
   #append(entry: Entry | { format: number; owner: string }): Promise<void> {
     this.#lines += 1;
-    this.#last = this.#last.then(() => {
-      const json = JSON.stringify(entry);
-      return this.journal.append(this.#chain(json) + json);
-    });
+    const json = JSON.stringify(entry);
+    const line = this.#chain(json) + json;
+    this.#last = this.#last.then(() => this.journal.append(line));
+    this.#unfiled += line.length;
+    this.#fileAfter(MAX_UNFILED);
     return this.#last;
   }
 
-  /** Lets the caller forget the entry that was last visited or written. */
-  recall<Bulky extends Entry>(entry: Bulky): Recall<Bulky> {
-    return this.journal.line ? this.#recallAt(this.#lines - 1) : async () => entry;
+  /** Lets the caller forget the entry that was last visited or written. It returns the line at which to `recall` it. */
+  keep(entry: Entry): number {
+    if (!this.journal.line) this.#kept.set(this.#lines - 1, entry);
+    return this.#lines - 1;
+  }
+
+  async recall<Bulky>(index: number): Promise<Bulky> {
+    // Only its own write matters, and a later one may have failed.
+    await this.#last.catch(() => {});
+    if (!this.journal.line) return this.#kept.get(index) as Bulky;
+    const lineAt = async (index: number) => (index < 0 ? "" : ((await this.journal.line?.(index)) ?? ""));
+    const [before, line] = await Promise.all([lineAt(index - 1), lineAt(index)]);
+    const json = line.slice(CHECKSUM_DIGITS + 1);
+    const isSound = line.startsWith(`${checksumAfter(before.slice(0, CHECKSUM_DIGITS), json)} `);
+    if (!isSound) throw damaged(`line ${index + 1} fails its checksum`);
+    return JSON.parse(json);
   }
 
   /** Resolves once all that has been written so far is durable. */
@@ -110,22 +152,33 @@ export class JournalWriter<Entry> {
   }
 
   async close(): Promise<void> {
-    await Promise.allSettled([this.#last]);
+    await Promise.allSettled([this.#last, this.#filing]);
+    this.#fileAfter(MAX_UNFILED_AT_REST);
+    this.#snapshot = undefined;
+    await this.#filing;
     await this.journal.close();
   }
 
-  /** A closure that was made beside the entry would keep it in memory. */
-  #recallAt<Bulky>(index: number): Recall<Bulky> {
-    return async () => {
-      // Only its own write matters, and a later one may have failed.
-      await this.#last.catch(() => {});
-      const lineAt = async (index: number) => (index < 0 ? "" : ((await this.journal.line?.(index)) ?? ""));
-      const [before, line] = await Promise.all([lineAt(index - 1), lineAt(index)]);
-      const json = line.slice(CHECKSUM_DIGITS + 1);
-      const isSound = line.startsWith(`${checksumAfter(before.slice(0, CHECKSUM_DIGITS), json)} `);
-      if (!isSound) throw damaged(`line ${index + 1} fails its checksum`);
-      return JSON.parse(json);
-    };
+  /** A failure to file only makes the next start slower. */
+  #fileAfter(characters: number): void {
+    const snapshot = this.#snapshot;
+    if (!snapshot || this.#filing || this.#unfiled < characters) return;
+    // In a moment, since whoever is writing an entry may not yet have made the rows for it.
+    this.#filing = Promise.resolve()
+      .then(() => {
+        this.#unfiled = 0;
+        const note = {
+          lines: this.#lines,
+          checksum: this.#checksum,
+          isCurrent: this.#isCurrent,
+          snapshot: snapshot(),
+        };
+        return this.rows.file(this.#lines, JSON.stringify(note), this.#last);
+      })
+      .catch(() => {})
+      .then(() => {
+        this.#filing = undefined;
+      });
   }
 
   /** Takes the next entry into the chain, and returns what its line begins with. */

@@ -4,6 +4,7 @@ import { bech32m, hex } from "@scure/base";
 import { ensure } from "../error.js";
 import { type Hex, hash, mapped, struct, u16 } from "./codec.js";
 import { lowerCase, pastedCode } from "./pasted.js";
+import { remembering } from "./recent.js";
 
 /** A key at a bank, written as an address: `tl1…`. Each account has one spelling, so `===` compares them. */
 export type Account = string;
@@ -14,11 +15,20 @@ export function accountOf(bank: number, key: Hex): Account {
     "malformed",
     "expected a bank's index and a key",
   );
-  return bech32m.encode("tl", bech32m.toWords(Uint8Array.of(bank >> 8, bank & 0xff, ...hex.decode(key))));
+  return spelled(bank.toString(16).padStart(4, "0") + key);
 }
+
+/** Each account of a run is spelled and read several times. */
+const REMEMBERED = 4096;
+const spelled = remembering(REMEMBERED, (data) => bech32m.encode("tl", bech32m.toWords(hex.decode(data))));
+const parsed = remembering(REMEMBERED, read);
 
 /** Refuses an address with a typo as `mistyped`. Call it on what people type, to tell them at once. */
 export function parseAccount(address: string): { bank: number; key: Hex } {
+  return { ...parsed(address) };
+}
+
+function read(address: string): { bank: number; key: Hex } {
   const shape = "an address is 64 letters and digits, and starts with `tl1`";
   const account = typeof address === "string" ? lowerCase(pastedCode(address)) : "";
   ensure(account.length === 64 && account.startsWith("tl1"), "malformed", shape);

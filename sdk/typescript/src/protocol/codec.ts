@@ -1,7 +1,6 @@
 // The encoding (protocol §1). Only shortest forms are read, so a value that decodes has exactly one encoding.
 
-import { hex } from "@scure/base";
-import { ensure } from "../error.js";
+import { ensure, TallylineError } from "../error.js";
 
 /** Fixed-length bytes (a hash, a key or a signature) in lower-case hex, so that `===` compares them. */
 export type Hex = string;
@@ -17,26 +16,33 @@ type Struct<F extends Fields> = { [K in keyof F]: Decoded<F[K]> };
 type Variant<V extends Record<string, Fields>> = { [K in keyof V]: { kind: K } & Struct<V[K]> }[keyof V];
 
 class Input {
-  constructor(public rest: Uint8Array) {}
+  at = 0;
+
+  constructor(readonly bytes: Uint8Array) {}
 
   take(length: number): Uint8Array {
-    ensure(length <= this.rest.length, "malformed", "the bytes end too soon");
-    const taken = this.rest.subarray(0, length);
-    this.rest = this.rest.subarray(length);
-    return taken;
+    ensure(length <= this.bytes.length - this.at, "malformed", "the bytes end too soon");
+    this.at += length;
+    return this.bytes.subarray(this.at - length, this.at);
+  }
+
+  byte(): number {
+    const byte = this.bytes[this.at++];
+    ensure(byte !== undefined, "malformed", "the bytes end too soon");
+    return byte;
   }
 }
 
 export function encode<T>(codec: Pick<Codec<T>, "write">, value: T): Uint8Array {
   const out: number[] = [];
   codec.write(value, out);
-  return Uint8Array.from(out);
+  return new Uint8Array(out);
 }
 
 export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
   const input = new Input(bytes);
   const value = codec.read(input);
-  ensure(input.rest.length === 0, "malformed", "there are bytes after the end");
+  ensure(input.at === bytes.length, "malformed", "there are bytes after the end");
   return value;
 }
 
@@ -64,7 +70,7 @@ const leb128: Codec<bigint> = {
   },
   read(input) {
     for (let value = 0n, shift = 0n; ; shift += 7n) {
-      const [byte = 0] = input.take(1);
+      const byte = input.byte();
       ensure(
         shift < 64n && (byte > 0 || shift === 0n),
         "malformed",
@@ -92,14 +98,31 @@ export const bytes: Codec<Uint8Array> = {
   read: (input) => Uint8Array.from(input.take(count.read(input))),
 };
 
+const DIGITS = new TextEncoder().encode("0123456789abcdef");
+const DIGIT_VALUES = Int8Array.from({ length: 128 }, (_, code) => DIGITS.indexOf(code));
+const ascii = new TextDecoder();
+
+/** Hashing a receipt spends most of its time here, so this makes no array and no text on the way. */
 export function fixed(length: number): Codec<Hex> {
-  const shape = new RegExp(`^[0-9a-f]{${2 * length}}$`);
+  const [digits, malformed] = [new Uint8Array(2 * length), `expected ${2 * length} lower-case hex digits`];
   return {
     write(value, out) {
-      ensure(shape.test(value), "malformed", `expected ${2 * length} lower-case hex digits`);
-      out.push(...hex.decode(value));
+      ensure(typeof value === "string" && value.length === 2 * length, "malformed", malformed);
+      for (let at = 0; at < 2 * length; at += 2) {
+        const byte =
+          ((DIGIT_VALUES[value.charCodeAt(at)] ?? -1) << 4) | (DIGIT_VALUES[value.charCodeAt(at + 1)] ?? -1);
+        if (byte < 0) throw new TallylineError("malformed", malformed);
+        out.push(byte);
+      }
     },
-    read: (input) => hex.encode(input.take(length)),
+    read(input) {
+      for (let at = 0; at < 2 * length; at += 2) {
+        const byte = input.byte();
+        digits[at] = DIGITS[byte >> 4] as number;
+        digits[at + 1] = DIGITS[byte & 15] as number;
+      }
+      return ascii.decode(digits);
+    },
   };
 }
 
@@ -138,8 +161,11 @@ export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
     write(value, out) {
       for (const [name, field] of entries) field.write(value[name], out);
     },
-    read: (input) =>
-      Object.fromEntries(entries.map(([name, field]) => [name, field.read(input)])) as Struct<F>,
+    read(input) {
+      const value: Record<string, unknown> = {};
+      for (const [name, field] of entries) value[name] = field.read(input);
+      return value as Struct<F>;
+    },
   };
 }
 

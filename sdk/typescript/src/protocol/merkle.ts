@@ -2,6 +2,7 @@
 
 import { ensure } from "../error.js";
 import { type Decoded, type Hex, hash, list, struct, u16 } from "./codec.js";
+import { remembering } from "./recent.js";
 import { digest } from "./signature.js";
 
 export const Path = struct({ index: u16, count: u16, siblings: list(hash) });
@@ -10,7 +11,11 @@ export type Path = Decoded<typeof Path>;
 const Node = struct({ left: hash, right: hash });
 const Root = struct({ count: u16, top: hash });
 
-const node = (left: Hex, right: Hex) => digest("tl/node", Node, { left, right });
+/** The paths of one bundle's payments have most of their nodes in common. */
+const nodeOver = remembering(1024, (both) =>
+  digest("tl/node", Node, { left: both.slice(0, 64), right: both.slice(64) }),
+);
+const node = (left: Hex, right: Hex) => nodeOver(left + right);
 
 function levelAbove(level: readonly Hex[]): Hex[] {
   return level.flatMap((left, index) => {

@@ -11,6 +11,7 @@ import { type Payment, paymentId } from "./payment.js";
 import { type Confirmed, Endorsement, verifyReceipt } from "./receipt.js";
 import { type Released, VoidVotes, verifyRelease } from "./release.js";
 import { areRivals } from "./rivals.js";
+import { quickly } from "./signature.js";
 import type { Vote } from "./vote.js";
 
 const MAGIC = "TLY1";
@@ -71,6 +72,16 @@ export function verifyFate(network: Network, id: string, proof: Uint8Array | str
     "the proof is not about this payment",
   );
   return verdict;
+}
+
+/** `verifyProof`, with the same verdicts. It is ten times as quick, since the platform checks the signatures. */
+export function checkProof(network: Network, saved: Uint8Array | string): Promise<Verdict> {
+  return quickly(() => verifyProof(network, saved));
+}
+
+/** The same for `verifyFate`. */
+export function checkFate(network: Network, id: string, proof: Uint8Array | string): Promise<Fate> {
+  return quickly(() => verifyFate(network, id, proof));
 }
 
 /** The proof of death that a verified receipt gives for its rival, or a verified release for a payment on its points. */

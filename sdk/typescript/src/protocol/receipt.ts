@@ -35,14 +35,20 @@ export const roundOf = (parts: Part[]): number => parts[0]?.votes[0]?.ballot.rou
 
 export function verifyReceipt(network: Network, { payment, parts }: Endorsement): Confirmed {
   const id = verifyPayment(network, payment);
-  const votes = verifyParts(network, id, parts, "yes");
+  return { ...confirmationBy(network, parts, verifyParts(network, id, parts, "yes")), id, payment };
+}
+
+/** What yeses that have been checked come to. It throws unless they are a quorum. */
+export function confirmationBy(
+  network: Network,
+  parts: Part[],
+  votes: Votes,
+): Omit<Confirmed, "id" | "payment"> {
   const timestamp = network.quorum.confirmed(votes);
   const few = `${votesIn(parts).length} votes are too few: ${network.quorum.size} are needed`;
   ensure(timestamp !== null, "too_few_votes", few);
   return {
     verdict: "confirmed",
-    id,
-    payment,
     round: roundOf(parts),
     timestamp,
     sway: network.quorum.sway(votes),

@@ -2,22 +2,31 @@
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
-import { type Codec, encode, type Hex, hash } from "./codec.js";
+import { type Codec, decode, encode, type Hex, hash, signature as signatureBytes } from "./codec.js";
 import { parseId } from "./pasted.js";
+import { remembering } from "./recent.js";
 
 export type Label =
   | `tl/${"amendment" | "allowance" | "payment" | "seal" | "vote" | "no" | "expiry"}`
   | `tl/${"network" | "terms" | "signature" | "run" | "nonce" | "leaf/pay" | "leaf/stamp" | "node" | "root"}`;
 
-function labelled(label: Label, data: Uint8Array): Uint8Array {
-  return concatBytes(Uint8Array.of(label.length), utf8ToBytes(label), data);
+function labelled<T>(label: Label, codec: Pick<Codec<T>, "write">, value: T): Uint8Array<ArrayBuffer> {
+  const out = [label.length];
+  for (let at = 0; at < label.length; at++) out.push(label.charCodeAt(at));
+  codec.write(value, out);
+  return new Uint8Array(out);
 }
+
+/** Making a hasher costs more than a short hash does, so one is used again and again. */
+const [FRESH, hasher, hashed] = [sha256.create(), sha256.create(), new Uint8Array(32)];
 
 /** The hash of a value's encoding. */
 export function digest<T>(label: Label, codec: Pick<Codec<T>, "write">, value: T): Hex {
-  return hex.encode(sha256(labelled(label, encode(codec, value))));
+  const message = labelled(label, codec, value);
+  FRESH._cloneInto(hasher).update(message).digestInto(hashed);
+  return decode(hash, hashed);
 }
 
 const SMALL_ORDER = new Set([
@@ -32,19 +41,90 @@ const SMALL_ORDER = new Set([
 
 /** Whether anyone can sign for this key. */
 export function isWeak(key: Hex): boolean {
-  const y = encode(hash, key).map((byte, index) => (index === 31 ? byte & 0x7f : byte));
-  return SMALL_ORDER.has(hex.encode(y));
+  const top = (encode(hash, key)[31] as number) & 0x7f;
+  return SMALL_ORDER.has(key.slice(0, 62) + top.toString(16).padStart(2, "0"));
 }
 
+/** A key, a label, a hash and a signature, with spaces between. */
+type Claim = string;
+
+/** This is the rule, ZIP 215. It takes some milliseconds of this thread. */
+const holdsByRule = remembering(256, (claim: Claim) => {
+  const { key, message, signature } = partsOf(claim);
+  return ed25519.verify(signature, message, encode(hash, key), { zip215: true });
+});
+let holds = holdsByRule;
+
 export function signatureHolds(key: Hex, label: Label, signed: Hex, signature: Hex): boolean {
-  const message = labelled(label, hex.decode(signed));
-  return !isWeak(key) && ed25519.verify(hex.decode(signature), message, hex.decode(key), { zip215: true });
+  return !isWeak(key) && holds(`${key} ${label} ${signed} ${signature}`);
 }
+
+/**
+ * Gives what `verify` gives, or throws what it throws, but has the platform check the signatures, which is ten times as quick.
+ * `verify` may be run twice, at first on trust, so it must change nothing.
+ *
+ * What the platform accepts, ZIP 215 accepts too: its equation is the platform's, times eight. The reverse is not so, and
+ * whatever the platform refuses is therefore judged by the rule itself.
+ */
+export async function quickly<T>(verify: () => T): Promise<T> {
+  const claims = new Set<Claim>();
+  let onTrust: { value: T } | undefined;
+  try {
+    onTrust = { value: judgedBy((claim) => claims.add(claim).size > 0, verify) };
+  } catch {
+    // A false signature may come before this fault, and the second run finds which is first.
+  }
+  const checked = await Promise.all(
+    [...claims].map(async (claim) => ((await holdsOnPlatform(claim)) ? [claim] : [])),
+  );
+  const accepted = new Set(checked.flat());
+  if (onTrust && accepted.size === claims.size) return onTrust.value;
+  return judgedBy((claim) => accepted.has(claim) || holdsByRule(claim), verify);
+}
+
+function judgedBy<T>(judge: (claim: Claim) => boolean, verify: () => T): T {
+  const before = holds;
+  holds = judge;
+  try {
+    return verify();
+  } finally {
+    holds = before;
+  }
+}
+
+function partsOf(claim: Claim) {
+  const [key, label, signed, signature] = claim.split(" ") as [Hex, Label, Hex, Hex];
+  return {
+    key,
+    message: labelled(label, hash, signed),
+    signature: encode(signatureBytes, signature).slice(),
+  };
+}
+
+const platformKey = remembering(1024, async (key: Hex) =>
+  crypto.subtle.importKey("raw", encode(hash, key).slice(), "Ed25519", false, ["verify"]),
+);
+
+/** It is false where there is no such platform: in an old browser, or on a page that is not served securely. */
+async function holdsOnPlatform(claim: Claim): Promise<boolean> {
+  try {
+    const { key, message, signature } = partsOf(claim);
+    // Not every platform refuses a scalar beyond the group's order, so one from 2²⁵² up is left to the rule.
+    const isReduced = (signature[63] as number) < 0x10;
+    return isReduced && (await crypto.subtle.verify("Ed25519", await platformKey(key), signature, message));
+  } catch {
+    return false;
+  }
+}
+
+/** What comes before an Ed25519 seed in PKCS #8. */
+const PKCS8 = "302e020100300506032b657004220420";
 
 /** An Ed25519 key. Logging it or turning it into JSON shows only the public half. */
 export class SecretKey {
   readonly #seed: Uint8Array;
   readonly publicKey: Hex;
+  #onPlatform: Promise<CryptoKey> | undefined;
 
   constructor(seed: Hex) {
     this.#seed = hex.decode(parseId(seed));
@@ -61,6 +141,27 @@ export class SecretKey {
   }
 
   sign(label: Label, signed: Hex): Hex {
-    return hex.encode(ed25519.sign(labelled(label, hex.decode(signed)), this.#seed));
+    return hex.encode(ed25519.sign(labelled(label, hash, signed), this.#seed));
+  }
+
+  /** As `sign`, but the platform does the work if it can. */
+  async signQuickly(label: Label, signed: Hex): Promise<Hex> {
+    try {
+      this.#onPlatform ??= crypto.subtle.importKey(
+        "pkcs8",
+        hex.decode(PKCS8 + this.seed()).slice(),
+        "Ed25519",
+        false,
+        ["sign"],
+      );
+      const signature = await crypto.subtle.sign(
+        "Ed25519",
+        await this.#onPlatform,
+        labelled(label, hash, signed),
+      );
+      return decode(signatureBytes, new Uint8Array(signature));
+    } catch {
+      return this.sign(label, signed);
+    }
   }
 }

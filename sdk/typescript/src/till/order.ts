@@ -4,10 +4,11 @@
 // remembers only chooses which of several right payments it calls the sale. Two tills may choose differently. That loses nothing,
 // since a wallet returns a right payment only while another has not gone back.
 
+import { base64 } from "@scure/base";
 import { type PayBacks, returnedBy } from "../client/search.js";
-import type { Hex } from "../protocol/codec.js";
+import { decode, encode, type Hex } from "../protocol/codec.js";
 import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
-import type { Terms } from "../protocol/payment.js";
+import { Terms } from "../protocol/payment.js";
 import { referenceText } from "../protocol/reference.js";
 import type { Fit, PaymentRequest } from "../protocol/request.js";
 
@@ -34,7 +35,33 @@ export class OrderRecord {
   /** Set if its one request is of format 1. That may have been paid, for good, by the payment whose id starts with `sale`. */
   old: { sale?: Hex } | undefined;
 
-  constructor(private readonly payBacksOf: (id: Hex) => PayBacks) {}
+  /** `row` is what `toRow` gave. */
+  constructor(
+    private readonly payBacksOf: (id: Hex) => PayBacks,
+    row?: string,
+  ) {
+    if (row === undefined) return;
+    const { requests, expired, payments, old } = JSON.parse(row);
+    for (const it of requests)
+      this.requests.push({ ...it, amount: BigInt(it.amount), expiresAt: BigInt(it.expiresAt) });
+    for (const reference of expired) this.expired.add(reference);
+    for (const [id, terms] of payments)
+      this.payments.push({ id, terms: decode(Terms, base64.decode(terms)) });
+    this.old = old;
+  }
+
+  toRow(): string {
+    return JSON.stringify({
+      requests: this.requests.map((it) => ({
+        ...it,
+        amount: String(it.amount),
+        expiresAt: String(it.expiresAt),
+      })),
+      expired: [...this.expired],
+      payments: this.payments.map(({ id, terms }) => [id, base64.encode(encode(Terms, terms))]),
+      old: this.old,
+    });
+  }
 
   /** The right payments of this amount. */
   paymentsOf(amount: bigint): Received[] {

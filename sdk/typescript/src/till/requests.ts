@@ -6,6 +6,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import type { PayBacks } from "../client/search.js";
 import { Scope } from "../client/time.js";
 import { ensure, TallylineError } from "../error.js";
+import type { Rows } from "../journal/rows.js";
 import type { Account } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import { pastedLabel } from "../protocol/pasted.js";
@@ -49,9 +50,14 @@ export type RequestEntry =
 /** Keeps the orders of format 1 apart. No label has this character. */
 const OLD = "\ufffd";
 
+const stemIn = (reference: Uint8Array) =>
+  parseReference(reference)?.stem ?? OLD + (parseOldStem(reference) ?? "");
+
 export interface Surroundings extends Omit<Inquirer, "isWanted"> {
   account: Account;
   secret: Hex | undefined;
+  /** It has each order by its label's stem, and the references of payments that may be for a request which the till has lost. */
+  rows: Rows;
   /** Aborts when the till closes. */
   signal: AbortSignal;
   /** A failure shows when the journal is next waited for. */
@@ -62,32 +68,28 @@ export interface Surroundings extends Omit<Inquirer, "isWanted"> {
 }
 
 export class Requests {
-  /** By the stem of the label. */
-  readonly #orders = new Map<string, OrderRecord>();
-  readonly #inquiries = new Map<PaymentRequest, { inquiry: Inquiry; scope: Scope }>();
-  /** The references of payments that may have the wrong amount for a request that the till does not hold, and may be given again. */
-  readonly #unexplained = new Set<string>();
+  /** By the request's reference. */
+  readonly #inquiries = new Map<string, { inquiry: Inquiry; scope: Scope }>();
 
   constructor(private readonly till: Surroundings) {}
 
   apply(entry: RequestEntry): void {
     const reference = "request" in entry ? entry.request : entry.expired;
-    const [order, expiresAt = 0n] = [
-      this.orderOf(utf8ToBytes(reference), true),
-      parseReference(utf8ToBytes(reference))?.expiresAt,
-    ];
-    if (!("request" in entry)) return void order.expired.add(reference);
-    const request = { payee: this.till.account, amount: BigInt(entry.amount), reference };
-    // Format 1 wrote its one request again at each change.
-    if (entry.old) [order.old, order.requests.length] = [entry.old, 0];
-    order.requests.push({ ...request, expiresAt: BigInt(entry.old?.expiresAt ?? expiresAt) });
+    const expiresAt = parseReference(utf8ToBytes(reference))?.expiresAt ?? 0n;
+    this.#change(utf8ToBytes(reference), (order) => {
+      if (!("request" in entry)) return void order.expired.add(reference);
+      const request = { payee: this.till.account, amount: BigInt(entry.amount), reference };
+      // Format 1 wrote its one request again at each change.
+      if (entry.old) [order.old, order.requests.length] = [entry.old, 0];
+      order.requests.push({ ...request, expiresAt: BigInt(entry.old?.expiresAt ?? expiresAt) });
+    });
   }
 
   /** The request that has this very reference, or else the latest with this label. */
   find(name: string): PaymentRequest | undefined {
     const label = pastedLabel(name);
     const exact = this.orderOf(utf8ToBytes(label)).requests.find(({ reference }) => reference === label);
-    const latest = (key: string) => this.#orders.get(key)?.requests.at(-1);
+    const latest = (key: string) => this.#order(key).requests.at(-1);
     // Format 1 took a label just as it was given.
     return exact ?? latest(stemOf(label)) ?? latest(OLD + oldStemOf(name)) ?? latest(OLD + oldStemOf(label));
   }
@@ -125,7 +127,7 @@ export class Requests {
       requestUri(network, makeRequest(secret, account, amount, name)),
     );
     if (this.find(reference)?.reference !== reference) {
-      if (this.#unexplained.has(reference)) this.till.onReopened();
+      if (this.till.rows.has(`unexplained ${reference}`)) this.till.onReopened();
       this.#record({ request: reference, amount: String(amount) });
     }
     return this.get(reference);
@@ -135,10 +137,9 @@ export class Requests {
   handlePayment(received: Received): void {
     const [{ reference }, fit] = [received.terms, this.#fitOf(received)];
     if (fit === "unrelated" && parseReference(reference))
-      this.#unexplained.add(new TextDecoder().decode(reference));
+      this.till.rows.set(`unexplained ${new TextDecoder().decode(reference)}`);
     if (fit !== "right") return;
-    const order = this.orderOf(reference, true);
-    order.payments.push(received);
+    const order = this.#change(reference, ({ payments }) => void payments.push(received));
     for (const request of order.requests) if (order.sale(request.amount)) this.#endInquiry(request);
   }
 
@@ -146,22 +147,19 @@ export class Requests {
     return this.orderOf(received.terms.reference).disposition(received, this.#fitOf(received));
   }
 
-  /** The order that a reference names. It is empty if the till knows nothing of it, and is then kept only if `isKept`. */
-  orderOf(reference: Uint8Array, isKept = false): OrderRecord {
-    const stem = parseReference(reference)?.stem ?? OLD + (parseOldStem(reference) ?? "");
-    const order = this.#orders.get(stem) ?? new OrderRecord(this.till.payBacksOf);
-    if (isKept) this.#orders.set(stem, order);
-    return order;
+  /** The order that a reference names, as it is now. It is empty if the till knows nothing of it. */
+  orderOf(reference: Uint8Array): OrderRecord {
+    return this.#order(stemIn(reference));
   }
 
   /** Starts asking the archives about a request whose time is up, unless that has begun. */
   inquire(request: PaymentRequest): void {
-    if (this.#inquiries.has(request)) return;
-    const order = this.orderOf(utf8ToBytes(request.reference));
+    if (this.#inquiries.has(request.reference)) return;
+    const order = () => this.orderOf(utf8ToBytes(request.reference));
     const isWanted = (id: Hex, terms: Terms) =>
-      this.#fitOf({ id, terms }) === "right" && !order.payments.some((it) => it.id === id);
+      this.#fitOf({ id, terms }) === "right" && !order().payments.some((it) => it.id === id);
     const [inquiry, scope] = [new Inquiry({ ...this.till, isWanted }, request), new Scope(this.till.signal)];
-    this.#inquiries.set(request, { inquiry, scope });
+    this.#inquiries.set(request.reference, { inquiry, scope });
     let told: Holdup | undefined;
     const tell = () => {
       if (inquiry.holdup?.for === told?.for) return;
@@ -176,19 +174,30 @@ export class Requests {
       );
     };
     void inquiry.proveExpiry(scope.signal, tell).then((isProved) => {
-      if (!isProved || scope.signal.aborted || order.old?.sale) return;
+      if (!isProved || scope.signal.aborted || order().old?.sale) return;
       this.#endInquiry(request);
       this.#record({ expired: request.reference });
     });
   }
 
   holdup(request: PaymentRequest): Holdup | undefined {
-    return this.#inquiries.get(request)?.inquiry.holdup;
+    return this.#inquiries.get(request.reference)?.inquiry.holdup;
+  }
+
+  #order(stem: string): OrderRecord {
+    return new OrderRecord(this.till.payBacksOf, this.till.rows.get(`order ${stem}`));
+  }
+
+  #change(reference: Uint8Array, change: (order: OrderRecord) => void): OrderRecord {
+    const order = this.orderOf(reference);
+    change(order);
+    this.till.rows.set(`order ${stemIn(reference)}`, order.toRow());
+    return order;
   }
 
   #endInquiry(request: PaymentRequest): void {
-    this.#inquiries.get(request)?.scope.end();
-    this.#inquiries.delete(request);
+    this.#inquiries.get(request.reference)?.scope.end();
+    this.#inquiries.delete(request.reference);
   }
 
   #fitOf({ id, terms }: Received): Fit {

@@ -12,13 +12,14 @@ import { type Progress, WorkQueue } from "../client/queue.js";
 import { pause, Scope, until, type Waiting } from "../client/time.js";
 import { ensure } from "../error.js";
 import { fromOldTill } from "../journal/format1.js";
-import { type Journal, JournalWriter, type Recall } from "../journal/journal.js";
+import { type Journal, JournalWriter } from "../journal/journal.js";
+import { RowList } from "../journal/rows.js";
 import { type Account, parseAddress } from "../protocol/account.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { parseId } from "../protocol/pasted.js";
 import { isCancel, Payment } from "../protocol/payment.js";
-import { type Paid, verifyProof } from "../protocol/proof.js";
+import { checkProof, type Paid } from "../protocol/proof.js";
 import { type PaymentRequest, requestUri } from "../protocol/request.js";
 import { requestSecrets, type Wallet } from "../wallet/wallet.js";
 import type { Holdup } from "./findings.js";
@@ -72,8 +73,8 @@ type ReceiptEntry = SavedProof & { id: Hex; payment: string; cursors: Record<str
 
 type Entry = ReceiptEntry | Progress | RequestEntry | { paidBackUntil: number };
 
-/** A receipt that is durable. It stays in the journal, and is verified again when it is needed. */
-type Saved = { id: Hex; mark: string; recall: Recall<SavedProof> };
+/** A receipt. It stays in this line of the journal, and is verified again when it is needed. */
+type Saved = { id: Hex; mark: string; line: number };
 
 const PAY_BACKS = "pay-backs";
 const PAID_BACK: Disposition[] = ["late", "duplicate", "wrong_amount"];
@@ -92,9 +93,15 @@ export class Till {
   readonly #forwarding: WorkQueue<Saved>[];
   readonly #queues: WorkQueue<Saved>[];
   readonly #scope = new Scope();
-  readonly #takings: Saved[] = [];
-  /** Those of the takings, and of the account's own cancels that have been verified. */
-  readonly #ids = new Set<Hex>();
+  readonly #takings: RowList<Saved>;
+  /** How many of them are durable. */
+  #durable = 0;
+  /** The account's own cancels that have been verified. */
+  readonly #cancels = new Set<Hex>();
+  /** Each queue's last note, and the cursors that were saved last. */
+  readonly #notes = new Map<string, Progress>();
+  #cursors: Record<string, string> = {};
+  readonly #secret: Hex | undefined;
   readonly #verified = new Map<Hex, Paid>();
   /** The latest `issuedAt` of a payment that the bank can have paid back, once it has said that the account is open. */
   #paidBackUntil: number | undefined;
@@ -116,18 +123,21 @@ export class Till {
     const { signal } = this.#scope;
     this.#options = options;
     this.#writer = new JournalWriter<Entry>(options.journal, `a till of ${account} on network ${network.id}`);
-    const take = (proof: Uint8Array) => this.#take(this.#verify(proof), false);
-    this.#streams = new Streams({ ...options, archives, has: (id) => this.#ids.has(id), take });
+    this.#takings = new RowList(this.#writer.rows, "takings");
+    this.#secret = wallet
+      ? requestSecrets.get(wallet)
+      : requestSecret === undefined
+        ? undefined
+        : parseId(requestSecret);
+    const take = async (proof: Uint8Array) => this.#take(await this.#verify(proof), false);
+    this.#streams = new Streams({ ...options, archives, has: (id) => this.#has(id), take });
     this.#returns = new Returns(network, archives, signal, wallet);
     this.#requests = new Requests({
       ...options,
       archives,
       signal,
-      secret: wallet
-        ? requestSecrets.get(wallet)
-        : requestSecret === undefined
-          ? undefined
-          : parseId(requestSecret),
+      secret: this.#secret,
+      rows: this.#writer.rows,
       save: (entry) => {
         this.#writer.write(entry).catch(() => {});
         this.#announce();
@@ -141,11 +151,14 @@ export class Till {
         name,
         work,
         items: this.#takings,
-        save: (note) => this.#writer.write(note),
+        save: (note) => {
+          this.#notes.set(name, note);
+          return this.#writer.write(note);
+        },
         onSetback,
       });
     this.#forwarding = archives.map((archive) =>
-      queue(archive, async ({ recall }, signal) => forward(archive, await recall(), signal)),
+      queue(archive, async ({ line }, signal) => forward(archive, await this.#writer.recall(line), signal)),
     );
     const payingBack = wallet
       ? [queue(PAY_BACKS, (saved, signal) => this.#payBack(wallet, saved, signal))]
@@ -191,14 +204,13 @@ export class Till {
   async outcome(reference: string, { signal }: Waiting = {}): Promise<Outcome> {
     const request = this.#requests.get(reference);
     const { amount, expiresAt } = request;
-    const order = this.#requests.orderOf(utf8ToBytes(request.reference));
     for (;;) {
+      const order = this.#requests.orderOf(utf8ToBytes(request.reference));
       const [changed, hasExpired] = [this.#changed, order.expired.has(request.reference)];
       await this.#writer.saved();
       this.#ensureOpen();
       const returned = await until(this.#askReturns(order.paymentsOf(amount)), signal);
       const id = order.sale(amount)?.id;
-      if (id && !returned.has(id)) continue;
       if (id) return printable({ state: "paid", id, returned: returned.get(id) ?? null });
       if (hasExpired) return printable({ state: "expired", expiresAt });
       const leftMs = Number(expiresAt / 1000n) - Date.now();
@@ -217,8 +229,9 @@ export class Till {
   /** The next payment from someone else: first those in the journal, then those it missed, then each as it comes. */
   async next({ signal }: Waiting = {}): Promise<Taking> {
     for (;;) {
-      const [changed, number, saved] = [this.#changed, this.#next, this.#takings[this.#next]];
-      if (saved) {
+      const [changed, number] = [this.#changed, this.#next];
+      if (number < this.#durable) {
+        const saved = this.#takings.at(number);
         const paid = await this.#paid(saved);
         const judged = await until(this.#judge(paid), signal);
         if (number === this.#next) return { ...paid, ...judged, number: this.#next++, mark: saved.mark };
@@ -235,7 +248,7 @@ export class Till {
    * times, so act on `outcome` or `next`.
    */
   async accept(proof: Uint8Array | string): Promise<Paid> {
-    const paid = this.#verify(proof);
+    const paid = await this.#verify(proof);
     ensure(!isCancel(paid.payment.terms), "wrong_payment", "the receipt is for a cancel");
     await this.#take(paid, true);
     return paid;
@@ -258,23 +271,29 @@ export class Till {
 
   async #start(): Promise<void> {
     const { from = 0 } = this.#options;
-    await this.#writer.scan(
-      (entry) => {
-        if ("queue" in entry) for (const queue of this.#queues) queue.apply(entry);
-        else if ("paidBackUntil" in entry) this.#paidBackUntil = entry.paidBackUntil;
-        else if ("proof" in entry) {
-          this.#apply(
-            { id: entry.id, terms: decode(Payment, base64.decode(entry.payment)).terms },
-            this.#writer.recall(entry),
-          );
-          Object.assign(this.#streams.cursors, entry.cursors);
-        } else this.#requests.apply(entry);
-      },
-      (old) => fromOldTill(this.#options.network, old),
-    );
-    this.#next = [START, ...this.#takings.map(({ mark }) => mark)].findIndex((mark) => isAt(mark, from));
+    const visit = (entry: Entry) => {
+      if ("queue" in entry) {
+        this.#notes.set(entry.queue, entry);
+        for (const queue of this.#queues) queue.apply(entry);
+      } else if ("paidBackUntil" in entry) this.#paidBackUntil = entry.paidBackUntil;
+      else if ("proof" in entry) this.#apply(entry, decode(Payment, base64.decode(entry.payment)));
+      else this.#requests.apply(entry);
+    };
+    const snapshot = () => ({
+      notes: [...this.#notes.values()],
+      cursors: this.#cursors,
+      paidBackUntil: this.#paidBackUntil,
+    });
+    // Which payments are right depends on the secret.
+    const saved = await this.#writer.resume(snapshot, this.#secret);
+    if (saved) [this.#cursors, this.#paidBackUntil] = [saved.cursors, saved.paidBackUntil];
+    saved?.notes.forEach(visit);
+    await this.#writer.scan(visit, (old) => fromOldTill(this.#options.network, old));
+    Object.assign(this.#streams.cursors, this.#cursors);
+    [this.#durable, this.#next] = [this.#takings.length, Number.parseInt(String(from), 10)];
     const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
-    ensure(this.#next >= 0, "other_till", `the journal does not lead to ${from}: ${advice}`);
+    const leadsThere = this.#next >= 0 && this.#next <= this.#durable && isAt(this.#markAt(this.#next), from);
+    ensure(leadsThere, "other_till", `the journal does not lead to ${from}: ${advice}`);
     // Asked now, so that the first payment need not wait for the bank.
     this.#askBank().catch(() => {});
     this.#streams.start(this.#scope.signal);
@@ -285,16 +304,17 @@ export class Till {
   async #take(paid: Paid, handed: boolean): Promise<boolean> {
     this.#ensureOpen();
     const { id, payment, proof } = paid;
-    if (this.#ids.has(id)) return this.#writer.saved().then(() => false);
-    this.#ids.add(id);
-    if (isCancel(payment.terms)) return true;
+    if (this.#has(id)) return this.#writer.saved().then(() => false);
+    if (isCancel(payment.terms)) return this.#cancels.add(id).has(id);
     const encoded = { proof: base64.encode(proof), payment: base64.encode(encode(Payment, payment)) };
     const entry = { id, ...encoded, handed, cursors: { ...this.#streams.cursors } };
     try {
-      const [written, recall] = [this.#writer.write(entry), this.#writer.recall(entry)];
-      await written;
+      const written = this.#writer.write(entry);
       this.#returns.handlePayment(this.#remember(paid));
-      this.#apply({ id, terms: payment.terms }, recall);
+      this.#apply(entry, payment);
+      const count = this.#takings.length;
+      await written;
+      this.#durable = count;
       for (const queue of this.#queues) void queue.run();
       return true;
     } finally {
@@ -367,15 +387,30 @@ export class Till {
     return this.#paidBackUntil;
   }
 
-  #apply(received: Received, recall: Recall<SavedProof>): void {
-    const { id } = received;
-    this.#ids.add(id);
-    this.#takings.push({ id, recall, mark: markAfter(this.#takings.at(-1)?.mark ?? START, id) });
-    this.#requests.handlePayment(received);
+  /** Takes in the journal's last entry. */
+  #apply(entry: ReceiptEntry, { terms }: Payment): void {
+    const { id } = entry;
+    this.#writer.rows.set(`taken ${id}`);
+    this.#takings.push({
+      id,
+      line: this.#writer.keep(entry),
+      mark: markAfter(this.#markAt(this.#takings.length), id),
+    });
+    Object.assign(this.#cursors, entry.cursors);
+    this.#requests.handlePayment({ id, terms });
   }
 
-  async #paid({ id, recall }: Saved): Promise<Paid> {
-    return this.#verified.get(id) ?? this.#remember(this.#verify(base64.decode((await recall()).proof)));
+  #has(id: Hex): boolean {
+    return this.#cancels.has(id) || this.#writer.rows.has(`taken ${id}`);
+  }
+
+  #markAt(next: number): string {
+    return next === 0 ? START : this.#takings.at(next - 1).mark;
+  }
+
+  async #paid({ id, line }: Saved): Promise<Paid> {
+    const read = async () => this.#verify(base64.decode((await this.#writer.recall<SavedProof>(line)).proof));
+    return this.#verified.get(id) ?? this.#remember(await read());
   }
 
   #remember(paid: Paid): Paid {
@@ -384,8 +419,8 @@ export class Till {
     return paid;
   }
 
-  #verify(proof: Uint8Array | string): Paid {
-    const verdict = verifyProof(this.#options.network, proof);
+  async #verify(proof: Uint8Array | string): Promise<Paid> {
+    const verdict = await checkProof(this.#options.network, proof);
     const ours = verdict.verdict === "confirmed" && verdict.payment.terms.payee === this.#options.account;
     ensure(ours, "wrong_payment", "the proof is not a receipt for a payment to this account");
     return verdict;

@@ -6,25 +6,34 @@ import { fetchAmendments } from "../client/amendments.js";
 import { fetchTime, PATIENCE_MS } from "../client/archives.js";
 import { fetchTotals } from "../client/bank.js";
 import { Courier, type CourierOptions } from "../client/courier.js";
+import { FIRST_DEADLINE_MS } from "../client/retry.js";
 import { backoffMs, pause, Scope } from "../client/time.js";
-import { ensure } from "../error.js";
+import { ensure, TallylineError } from "../error.js";
 import type { Journal } from "../journal/journal.js";
 import { type Account, parseAccount } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { isCancel } from "../protocol/payment.js";
-import { type Fate, type Settlement, verifyFate } from "../protocol/proof.js";
+import { isCancel, type Payment, paymentId } from "../protocol/payment.js";
+import { checkFate, type Fate, type Settlement } from "../protocol/proof.js";
 import { type Range, total } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { type HistoryReader, readHistory } from "./history.js";
-import { Ledger, type OutgoingPayment } from "./ledger.js";
+import type { Ledger, OutgoingPayment } from "./ledger.js";
 import { heldBack } from "./old-line.js";
-import { type Now, Payer, type Task } from "./payer.js";
+import { MAX_RUN_BILLS, type Now, Payer, type Task, type Unsigned } from "./payer.js";
 import { Store } from "./store.js";
 import { NotSigned, type Wait } from "./wait.js";
 
-/** How many transfers are on their way at once, and how many cancels. Each proof is checked on this thread. */
+/** How many transfers are on their way one by one, and how many cancels. */
 const WINDOW = 16;
+/** More transfers than this are signed by the platform, and sent in one request. */
+const FEW = 8;
+/** So many payments are prepared for signing between two turns of the event loop. */
+const SLICE = 128;
+/** Only so many waiters are looked at, however many there are. */
+const FRONT = 2 * MAX_RUN_BILLS;
+/** How a bank says that this key may spend nothing. */
+const REFUSALS = ["account_frozen", "account_closed", "other_key"];
 /** A payment that is open for this long may be one that validators will not vote on. */
 const OVERDUE_MS = 1000;
 /** A liar may name holes as often as it likes. */
@@ -76,8 +85,11 @@ export class Driver {
   readonly #errands = new Set<Errand>();
   /** How often each errand has been run since the wallet last learned anything. */
   readonly #repeats = new Map<Errand, number>();
-  /** The proof that is being taken in, so that its callers need not verify it again. */
-  #verified: Fate | undefined;
+  /** The transfers that have been sent together. They are not sent one by one too while that `isFresh`. */
+  readonly #together = new Map<Hex, { scope: Scope; left: number; isFresh: boolean }>();
+  /** The proofs that are being taken in, so that their callers need not verify them again. */
+  #verified = new Map<Hex, Fate>();
+  #isSigning = false;
   #nextFillMs = 0;
   #isDue = false;
   #failure: unknown;
@@ -89,9 +101,10 @@ export class Driver {
     const { network, key } = options;
     this.#courier = new Courier(network, options);
     [this.archives, this.patienceMs] = [this.#courier.archives, options.patienceMs ?? 30_000];
-    this.ledger = new Ledger(network, (id) => this.#release(id));
     const onFailure = (error: unknown) => this.stop(error);
-    this.store = new Store({ ...options, account, ledger: this.ledger, archives: this.archives, onFailure });
+    const onEnd = (id: Hex) => this.#release(id);
+    this.store = new Store({ ...options, account, archives: this.archives, onEnd, onFailure });
+    this.ledger = this.store.ledger;
     this.payer = new Payer(network, key, account, this.ledger, (entry) => {
       if (this.#open.signal.aborted) return;
       this.store.save(entry);
@@ -140,7 +153,7 @@ export class Driver {
     await this.store.saved();
     if (fate) return fate;
     const proof = await this.store.proofOf(id);
-    if (proof) return verifyFate(this.options.network, id, proof);
+    if (proof) return checkFate(this.options.network, id, proof);
     ensure(
       !isCancel(outgoing.payment.terms),
       "released",
@@ -166,7 +179,7 @@ export class Driver {
   async readHistory(patienceMs: number): Promise<number> {
     const [{ payer, ledger, account }, { network }, { doubts }] = [this, this.options, this.payer];
     const onSettlement = (settlement: Settlement) => {
-      if (settlement.verdict === "confirmed") this.#verified = settlement;
+      if (settlement.verdict === "confirmed") this.#verified = new Map([[settlement.id, settlement]]);
       payer.handleSettlement(now(), settlement);
     };
     const reader: HistoryReader = {
@@ -185,13 +198,17 @@ export class Driver {
 
   async askBank(signal?: AbortSignal): Promise<void> {
     const tasks = [...this.#waiters].flatMap(({ task }) => task ?? []);
-    const { allowance, released, horizon, opening } = await fetchTotals(
+    const { allowance, released, horizon, opening, dailyLimit } = await fetchTotals(
       this.options.network,
       this.account,
       signal,
     );
+    const isOurs =
+      this.payer.isSignerOf(allowance) || allowance.generation <= (this.ledger.allowance?.generation ?? -1n);
+    const why = "it has replaced this wallet's key, or has yet to install it";
+    ensure(isOurs, "other_key", `the bank lets another key spend from this account: ${why}`);
     if (opening) this.payer.handleOpening(opening);
-    this.payer.handleBank(allowance, released, tasks);
+    this.payer.handleBank(allowance, released, tasks, dailyLimit);
     this.horizon = horizon;
     void this.store.releases.handleWord(released, total(this.ledger.released), this.#open.signal);
     this.wake();
@@ -211,7 +228,7 @@ export class Driver {
     queueMicrotask(() => {
       this.#isDue = false;
       try {
-        if (!this.#open.signal.aborted) this.#advance();
+        if (!this.#open.signal.aborted && !this.#isSigning) this.#advance();
       } catch (error) {
         this.stop(error);
       }
@@ -230,8 +247,13 @@ export class Driver {
         reject: (error) => this.#waiters.delete(waiter) && reject(error),
       };
       patience.signal.addEventListener("abort", () => {
+        if (!this.#waiters.has(waiter)) return;
         const isCalledOff = signal?.aborted && signal.reason?.name !== "TimeoutError";
-        waiter.reject(isCalledOff || !waiter.wait ? signal?.reason : new NotSigned(waiter.wait));
+        waiter.reject(
+          isCalledOff
+            ? signal?.reason
+            : new NotSigned(waiter.wait ?? this.payer.wait(now()) ?? { for: "turn" }),
+        );
       });
       this.#waiters.add(waiter);
       this.#repeats.clear();
@@ -243,33 +265,108 @@ export class Driver {
 
   #advance(): void {
     const [{ payer, ledger }, time] = [this, now()];
-    const steps = payer.advance(
+    const [front, waiting] = [this.#front(), this.#waiters.size];
+    const { steps, run } = payer.plan(
       time,
-      [...this.#waiters].flatMap(({ task }) => task ?? []),
+      front.flatMap(({ task }) => task ?? []),
     );
-    for (const waiter of this.#waiters) {
-      const step = (waiter.task && steps.get(waiter.task)) ?? { wait: waiter.check?.() };
-      if ("refusal" in step) waiter.reject(step.refusal);
+    for (const waiter of front) {
+      const step = waiter.task ? steps.get(waiter.task) : { wait: waiter.check?.() };
+      if (!step) waiter.wait = undefined;
+      else if ("refusal" in step) waiter.reject(step.refusal);
       else if ("follow" in step) waiter.resolve(step.follow);
       else if (step.wait) waiter.wait = step.wait;
       else waiter.resolve("");
     }
-    const wantsTurn = [...this.#waiters].some((waiter) => waiter.wantsTurn);
+    if (run) return void this.#sign(run, front).catch((error) => this.stop(error));
+    if (waiting > FRONT && this.#waiters.size < waiting)
+      void pause(0, this.#open.signal).then(() => this.wake());
+    const wantsTurn = this.#front().some((waiter) => waiter.wantsTurn);
     if (wantsTurn || this.signers > 0) payer.sweep(time, wantsTurn);
     for (const { id } of wantsTurn ? ledger.transfers : [])
       if (!ledger.held.has(id) || ledger.calledOff.has(id)) this.want(id);
     const isBusy = wantsTurn || this.#wanted.size > 0;
     for (const { id } of isBusy ? ledger.cancels : []) if (!ledger.adopted.has(id)) this.want(id);
+    const unsent = [...ledger.transfers].filter(
+      ({ id }) =>
+        this.#wanted.has(id) && !this.#together.has(id) && !this.#deliveries.has(id) && this.#isOwnToSend(id),
+    );
+    while (unsent.length > FEW) void this.#deliverTogether(unsent.splice(0, MAX_RUN_BILLS));
     for (const pending of [ledger.cancels, ledger.transfers]) {
-      const window = [...pending].filter(({ id }) => this.#wanted.has(id)).slice(0, WINDOW);
+      const window = [...pending]
+        .filter(({ id }) => this.#wanted.has(id) && !this.#together.get(id)?.isFresh)
+        .slice(0, WINDOW);
       for (const outgoing of window) if (!this.#deliveries.has(outgoing.id)) void this.#deliver(outgoing);
     }
     for (const errand of this.#needs(time)) if (!this.#errands.has(errand)) void this.#run(errand);
   }
 
+  #front(): Waiter[] {
+    const front: Waiter[] = [];
+    for (const waiter of this.#waiters) if (front.push(waiter) === FRONT) break;
+    return front;
+  }
+
+  #isOwnToSend(id: Hex): boolean {
+    return !this.ledger.held.has(id) && !this.ledger.calledOff.has(id) && !this.ledger.adopted.has(id);
+  }
+
+  /** Nothing else is decided meanwhile. A run that is dropped here has been neither saved nor shown to anyone. */
+  async #sign(run: Unsigned, front: Waiter[]): Promise<void> {
+    const [{ network, key }, byTask] = [this.options, new Map(front.map((waiter) => [waiter.task, waiter]))];
+    const waiters = run.tasks.map((task) => byTask.get(task) as Waiter);
+    let ids: Hex[] | undefined;
+    if (run.terms.length <= FEW) ids = this.payer.sign(run);
+    else {
+      this.#isSigning = true;
+      const payments: Promise<Payment>[] = [];
+      for (const terms of run.terms) {
+        const signing = key.signQuickly("tl/payment", paymentId(network, terms));
+        if (payments.push(signing.then((signature) => ({ terms, signature }))) % SLICE === 1)
+          await pause(0, this.#open.signal);
+      }
+      const signed = await Promise.all(payments);
+      this.#isSigning = false;
+      if (waiters.every((waiter) => this.#waiters.has(waiter))) ids = run.commit(signed);
+    }
+    for (const [at, id] of ids?.entries() ?? []) waiters[at]?.resolve(id);
+    this.wake();
+  }
+
+  /** Whatever gets no receipt in this way is soon sent by itself too, which also brings proofs of death. */
+  async #deliverTogether(all: OutgoingPayment[]): Promise<void> {
+    const together = { scope: new Scope(this.#open.signal), left: all.length, isFresh: true };
+    const { signal } = together.scope;
+    for (const { id } of all) this.#together.set(id, together);
+    const onOverdue = () => {
+      together.isFresh = false;
+      this.wake();
+    };
+    try {
+      await this.store.saved();
+      void pause(FIRST_DEADLINE_MS, signal).then(onOverdue);
+      await this.#courier.deliverAll({
+        signal,
+        onOverdue,
+        unpaid: () =>
+          new Map(
+            all
+              .filter(({ id }) => this.#together.has(id) && this.#isOwnToSend(id))
+              .map(({ id, payment }) => [id, payment]),
+          ),
+        onReceipts: (receipts, batch) => {
+          this.#verified = new Map(receipts.map((paid) => [paid.id, paid]));
+          this.payer.handleReceipts(now(), receipts, batch);
+        },
+      });
+    } catch (error) {
+      this.stop(error);
+    }
+  }
+
   #needs({ steadyMs }: Now): Set<Errand> {
     const [{ ledger }, needs] = [this, new Set<Errand>()];
-    for (const { wait } of this.#waiters) {
+    for (const { wait } of this.#front()) {
       if (wait?.for === "bank" || wait?.for === "release" || wait?.for === "turn") needs.add("bank");
       else if (wait?.for === "sweep") needs.add("history").add("bank");
       else if (wait?.for !== "payment" || ledger.held.has(wait.id) || ledger.isBehind) needs.add("history");
@@ -293,8 +390,9 @@ export class Driver {
       if (errand === "news") await this.#readNews();
     } catch (error) {
       if (!signal.aborted) this.options.onSetback?.(errand, error);
+      const isBarred = error instanceof TallylineError && REFUSALS.includes(error.code);
       for (const waiter of errand === "bank" ? this.#waiters : [])
-        if (waiter.wait?.for === "bank") waiter.reject(error);
+        if (waiter.wait?.for === "bank" || (isBarred && waiter.wait?.for !== "payment")) waiter.reject(error);
     }
     const repeats = this.#repeats.get(errand) ?? 0;
     this.#repeats.set(errand, repeats + 1);
@@ -321,13 +419,14 @@ export class Driver {
     try {
       await this.store.saved();
       const fate = await this.#courier.deliver(payment, {
+        id,
         signal: scope.signal,
         ageMs: sinceMs - (this.#wanted.get(id)?.firstSentMs ?? sinceMs),
         isOld: ledger.adopted.has(id),
         withheld: () => ledger.held.has(id) || ledger.calledOff.has(id),
         fill: (holes, gateway) => this.#fill(holes, gateway, scope.signal),
       });
-      this.#verified = fate;
+      this.#verified = new Map([[id, fate]]);
       if (!scope.signal.aborted) this.payer.handleFate(now(), fate);
     } catch (error) {
       if (!scope.signal.aborted) this.stop(error);
@@ -344,9 +443,11 @@ export class Driver {
 
   /** Stops working on a payment, and tells its callers. */
   #release(id: Hex): void {
-    for (const tell of this.#wanted.get(id)?.callers ?? [])
-      tell(this.#verified?.id === id ? this.#verified : undefined);
+    for (const tell of this.#wanted.get(id)?.callers ?? []) tell(this.#verified.get(id));
     this.#deliveries.get(id)?.scope.end();
+    const together = this.#together.get(id);
+    if (together && --together.left === 0) together.scope.end();
+    this.#together.delete(id);
     this.#wanted.delete(id);
     this.#deliveries.delete(id);
   }

@@ -10,7 +10,7 @@ import { verifyAllowance } from "../protocol/allowance.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { Payment, paymentId, rangeOf, verifyPayment } from "../protocol/payment.js";
-import { type Paid, type Settlement, verifyProof, voidsIn } from "../protocol/proof.js";
+import { checkProof, type Paid, type Settlement, verifyProof, voidsIn } from "../protocol/proof.js";
 import { covers, greatest } from "../protocol/range.js";
 import type { Ledger } from "./ledger.js";
 
@@ -109,7 +109,8 @@ async function readSettled(
       const terms = voidsIn(network, proof).map(({ endorsement }) => endorsement.payment.terms);
       // Each archive gives the same proofs, and one check is enough.
       if (terms.every((it) => covers(ledger.settled, rangeOf(it)))) continue;
-      const verdict = verifyProof(network, proof);
+      const verdict = await checkProof(network, proof);
+      signal.throwIfAborted();
       const isOurs = terms.every(({ payer, format }) => payer === account && format === 2);
       const settles = verdict.verdict === "confirmed" || verdict.verdict === "released";
       ensure(

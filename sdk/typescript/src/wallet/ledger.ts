@@ -2,9 +2,10 @@
 
 import { base64 } from "@scure/base";
 import { ensure } from "../error.js";
+import { RowList, Rows } from "../journal/rows.js";
 import type { Account } from "../protocol/account.js";
 import { Allowance } from "../protocol/allowance.js";
-import { decode, type Hex } from "../protocol/codec.js";
+import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { payBackOf } from "../protocol/payback.js";
 import { isCancel, Payment, paymentId, rangeOf } from "../protocol/payment.js";
@@ -37,10 +38,14 @@ export type LedgerEntry =
   /** Whether a payment with no reference has lost its caller, who may ask for it again. */
   | { abandoned: Hex; is: boolean }
   | { id: Hex; state: "confirmed" | "dead"; atMs: number; proof: string }
+  /** Transfers whose receipts share their votes, as a `ReceiptBatch`. */
+  | { confirmed: Hex[]; atMs: number; receipts: string }
   | { released: [start: string, end: string][]; atMs: number; proof: string }
   | { allowance: string }
   | { top: string }
   | { behind: boolean };
+
+export type LedgerSnapshot = ReturnType<Ledger["snapshot"]>;
 
 export const claimOf = ({ payment }: OutgoingPayment): Range => rangeOf(payment.terms);
 
@@ -66,19 +71,25 @@ export class Ledger {
   readonly cancels = new Set<OutgoingPayment>();
   /** The payments, in any state, that reach beyond `known`. */
   readonly ahead = new Set<OutgoingPayment>();
-  readonly old = new OldLine((id) => this.#payments.get(id));
+  readonly old = new OldLine((id) => this.#find(id));
   readonly held = new Set<Hex>();
-  readonly adopted = new Set<Hex>();
+  readonly adopted = {
+    has: (id: Hex): boolean => this.#live.get(id)?.isAdopted ?? this.rows.has(`adopted ${id}`),
+  };
   readonly abandoned = new Set<Hex>();
   readonly calledOff = new Map<Hex, "owner" | "wallet">();
-  readonly #payments = new Map<Hex, OutgoingPayment>();
-  readonly #bySubject = new Map<string, OutgoingPayment[]>();
+  /** The payments that are in any set above. The others are only rows. */
+  readonly #live = new Map<Hex, { outgoing: OutgoingPayment; encoded: string; isAdopted: boolean }>();
+  readonly #ids: RowList<Hex[]>;
 
   constructor(
     private readonly network: Network,
     /** Told of each payment that stops being pending. */
     private readonly onEnd: (id: Hex) => void = () => {},
-  ) {}
+    private readonly rows = new Rows(),
+  ) {
+    this.#ids = new RowList(rows, "ids");
+  }
 
   /** Every point below this is settled. The next run starts here. */
   get known(): bigint {
@@ -86,33 +97,74 @@ export class Ledger {
   }
 
   get payments(): OutgoingPayment[] {
-    return [...this.#payments.values()];
+    return Array.from({ length: this.#ids.length }, (_, at) => this.#ids.at(at))
+      .flat()
+      .map((id) => this.get(id));
   }
 
   has(id: Hex): boolean {
-    return this.#payments.has(id);
+    return this.#find(id) !== undefined;
   }
 
   get(id: Hex): OutgoingPayment {
-    const outgoing = this.#payments.get(id);
+    const outgoing = this.#find(id);
     ensure(outgoing, "unknown_payment", `the wallet has no payment ${id}`);
     return outgoing;
   }
 
   /** The payments with a subject that are not dead. See `subjectOf`. */
   about(subject: string): OutgoingPayment[] {
-    return this.#bySubject.get(subject)?.filter(({ state }) => state !== "dead") ?? [];
+    const ids = this.rows.get(`subject ${subject}`)?.split(" ") ?? [];
+    return ids.map((id) => this.get(id)).filter(({ state }) => state !== "dead");
+  }
+
+  /** All that it knows beside its rows, as JSON. */
+  snapshot() {
+    const ranges = (all: Range[]) => all.map(({ start, end }) => [String(start), String(end)] as const);
+    const ids = (all: Set<OutgoingPayment>) => [...all].map(({ id }) => id);
+    return {
+      settled: ranges(this.settled),
+      released: ranges(this.released),
+      top: String(this.top),
+      isBehind: this.isBehind,
+      allowance: this.allowance && base64.encode(encode(Allowance, this.allowance)),
+      sets: this.#sets.map(ids),
+      held: [...this.held],
+      abandoned: [...this.abandoned],
+      calledOff: [...this.calledOff],
+      old: { opening: this.old.opening, paid: String(this.old.paid) },
+    };
+  }
+
+  /** Takes the place of the entries that led to a snapshot. */
+  restore(saved: LedgerSnapshot): void {
+    const ranges = (all: LedgerSnapshot["settled"]) =>
+      all.map(([start, end]) => ({ start: BigInt(start), end: BigInt(end) }));
+    [this.settled, this.released] = [ranges(saved.settled), ranges(saved.released)];
+    [this.top, this.isBehind] = [BigInt(saved.top), saved.isBehind];
+    [this.old.opening, this.old.paid] = [saved.old.opening, BigInt(saved.old.paid)];
+    if (saved.allowance) this.apply({ allowance: saved.allowance });
+    for (const id of new Set(saved.sets.flat())) {
+      const [encoded = ""] = this.rows.get(`payment ${id}`)?.split(" ") ?? [];
+      this.#live.set(id, { outgoing: this.get(id), encoded, isAdopted: this.adopted.has(id) });
+    }
+    for (const [at, set] of this.#sets.entries())
+      for (const id of saved.sets[at] ?? []) set.add(this.get(id));
+    for (const id of saved.held) this.held.add(id);
+    for (const id of saved.abandoned) this.abandoned.add(id);
+    for (const [id, by] of saved.calledOff) this.calledOff.set(id, by);
   }
 
   apply(entry: LedgerEntry): void {
     if ("signed" in entry) {
-      for (const { id } of entry.signed.map((payment) => this.#add(payment)))
-        if (entry.held) this.held.add(id);
+      const ids = entry.signed.map((payment) => this.#add(payment).id);
+      this.#ids.push(ids);
+      for (const id of entry.held ? ids : []) this.held.add(id);
     } else if ("adopted" in entry) {
-      const outgoing = this.#add(entry.adopted);
-      this.adopted.add(outgoing.id);
+      const outgoing = this.#add(entry.adopted, true);
+      this.#ids.push([outgoing.id]);
       this.#endIfOvertaken(outgoing);
-    } else if ("inherited" in entry) this.#add(entry.inherited);
+    } else if ("inherited" in entry) this.#ids.push([this.#add(entry.inherited).id]);
     else if ("lapsed" in entry) {
       const outgoing = this.get(entry.lapsed);
       this.#end(outgoing, isCancel(outgoing.payment.terms) ? "released" : "dead");
@@ -125,6 +177,11 @@ export class Ledger {
       this.#end(outgoing, entry.state, entry.atMs);
       if (entry.state === "confirmed" && outgoing.payment.terms.format === 2)
         this.#settle(claimOf(outgoing), isCancel(outgoing.payment.terms), entry.atMs);
+    } else if ("confirmed" in entry) {
+      const confirmed = entry.confirmed.map((id) => this.get(id));
+      for (const outgoing of confirmed) this.#end(outgoing, "confirmed", entry.atMs);
+      for (const range of confirmed.map(claimOf).reduce<Range[]>(joined, []))
+        this.#settle(range, false, entry.atMs);
     } else if ("released" in entry) {
       for (const [start, end] of entry.released)
         this.#settle({ start: BigInt(start), end: BigInt(end) }, true, entry.atMs);
@@ -133,14 +190,33 @@ export class Ledger {
     else this.isBehind = entry.behind;
   }
 
-  #add(encoded: string): OutgoingPayment {
+  get #sets(): Set<OutgoingPayment>[] {
+    return [this.transfers, this.cancels, this.ahead, this.old.pending];
+  }
+
+  #find(id: Hex): OutgoingPayment | undefined {
+    const live = this.#live.get(id);
+    if (live) return live.outgoing;
+    const [encoded, state, atMs] = this.rows.get(`payment ${id}`)?.split(" ") ?? [];
+    if (!encoded) return undefined;
+    const outgoing = { id, payment: decode(Payment, base64.decode(encoded)), state } as OutgoingPayment;
+    return state === "pending" ? outgoing : { ...outgoing, settledAtMs: atMs ? Number(atMs) : undefined };
+  }
+
+  #letGoIfDone(outgoing: OutgoingPayment): void {
+    if (!this.#sets.some((set) => set.has(outgoing))) this.#live.delete(outgoing.id);
+  }
+
+  #add(encoded: string, isAdopted = false): OutgoingPayment {
     const payment = decode(Payment, base64.decode(encoded));
     const outgoing: OutgoingPayment = {
       id: paymentId(this.network, payment.terms),
       payment,
       state: "pending",
     };
-    this.#payments.set(outgoing.id, outgoing);
+    this.#live.set(outgoing.id, { outgoing, encoded, isAdopted });
+    this.rows.set(`payment ${outgoing.id}`, `${encoded} pending`);
+    if (isAdopted) this.rows.set(`adopted ${outgoing.id}`);
     const sets =
       payment.terms.format === 1
         ? [this.old.pending]
@@ -148,7 +224,7 @@ export class Ledger {
     for (const set of sets) set.add(outgoing);
     if (payment.terms.reference.length > 0 && !isCancel(payment.terms)) {
       const subject = subjectOf(payment.terms);
-      this.#bySubject.set(subject, [...this.about(subject), outgoing]);
+      this.rows.set(`subject ${subject}`, [...this.about(subject), outgoing].map(({ id }) => id).join(" "));
     }
     return outgoing;
   }
@@ -160,6 +236,7 @@ export class Ledger {
     for (const outgoing of this.ahead) {
       if (overlap(claimOf(outgoing), range)) this.#endIfOvertaken(outgoing, atMs);
       if (claimOf(outgoing).end <= known) this.ahead.delete(outgoing);
+      this.#letGoIfDone(outgoing);
     }
   }
 
@@ -178,6 +255,9 @@ export class Ledger {
     this.transfers.delete(outgoing);
     this.cancels.delete(outgoing);
     this.held.delete(outgoing.id);
+    const encoded = this.#live.get(outgoing.id)?.encoded ?? base64.encode(encode(Payment, outgoing.payment));
+    this.rows.set(`payment ${outgoing.id}`, `${encoded} ${state} ${settledAtMs ?? ""}`);
+    this.#letGoIfDone(outgoing);
     this.onEnd(outgoing.id);
   }
 }

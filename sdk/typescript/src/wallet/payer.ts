@@ -17,12 +17,11 @@ import {
   MAX_ISSUED_AHEAD,
   MAX_LIFETIME,
   Payment,
-  paymentId,
   rangeOf,
   signPayment,
   type Terms,
 } from "../protocol/payment.js";
-import { deathBy, type Fate, type Settlement } from "../protocol/proof.js";
+import { deathBy, type Fate, type Paid, type Settlement } from "../protocol/proof.js";
 import {
   covers,
   cutAtEdges,
@@ -40,7 +39,8 @@ import { claimOf, type Ledger, type LedgerEntry, type OutgoingPayment, subjectOf
 import { heldBack, type Opening } from "./old-line.js";
 import type { Wait } from "./wait.js";
 
-const MAX_RUN_BILLS = 4096;
+/** The protocol allows 4,096. So many fit in one request, and keep this thread for only a moment. */
+export const MAX_RUN_BILLS = 512;
 const RANDOM_RUN_MS = 3_600_000;
 /** After this many runs in a row with no receipt, the next waits. */
 const QUICK_RUNS = 2;
@@ -75,6 +75,14 @@ export interface Task {
 
 export type Step = { follow: Hex } | { wait: Wait } | { refusal: TallylineError };
 
+/** A run that lacks only its signatures. */
+export interface Unsigned {
+  tasks: Task[];
+  terms: Terms[];
+  /** Records the run, and returns its ids. If the wallet has meanwhile learned what bears on it, it does nothing. */
+  commit(payments: Payment[]): Hex[] | undefined;
+}
+
 /** The drafts that are to be signed together, and where they start and end. */
 interface Plan extends Range {
   drafts: Map<Task, Draft>;
@@ -87,13 +95,15 @@ export class Payer {
   /** Counts the signs of being behind. Only a list that was asked for after the last one clears them. */
   doubts = 0;
   /** The bank's last word. It decides only whether to wait, and what balance to show. */
-  #bank: { limit: bigint; released: bigint } | undefined;
+  #bank: { limit: bigint; released: bigint; dailyLimit?: bigint } | undefined;
   /** The tasks that the bank has answered since they began. */
   readonly #askedBank = new WeakSet<Task>();
   /** When each task was last found to lack nothing but its turn. */
   readonly #queuedAtMs = new WeakMap<Task, number>();
   /** The run that payments with no reference may still join. It is never saved. */
   #randomRun: { run: Hex; end: bigint; sinceMs: number } | undefined;
+  /** Counts whatever a run that is being signed must not overlook. */
+  #upsets = 0;
   #fruitlessRuns = 0;
   #pausedUntilMs = 0;
   /** The network's time at some moment, once the machine's has proved wrong. */
@@ -154,30 +164,39 @@ export class Payer {
   }
 
   /** Signs as one run the tasks whose turn has come, and says what each task is to do. */
-  advance(machine: Now, tasks: Iterable<Task>): Map<Task, Step> {
-    const [now, steps, deferred] = [this.corrected(machine), new Map<Task, Step>(), [] as Task[]];
+  advance(machine: Now, tasks: Task[]): Map<Task, Step> {
+    const { steps, run } = this.plan(machine, tasks);
+    const ids = run ? this.sign(run) : [];
+    for (const [at, task] of run?.tasks.entries() ?? []) steps.set(task, { follow: ids[at] as Hex });
+    for (const task of tasks)
+      if (!steps.has(task)) steps.set(task, { wait: { for: "payment", id: ids[0] as Hex } });
+    return steps;
+  }
+
+  /** Signs and records a run that has just been planned. */
+  sign({ terms, commit }: Unsigned): Hex[] {
+    return commit(terms.map((it) => signPayment(this.network, this.key, it))) ?? [];
+  }
+
+  /** The first half of `advance`. A task has no step if it is in the run, or must wait for it. */
+  plan(machine: Now, tasks: Task[]): { steps: Map<Task, Step>; run?: Unsigned } {
+    const [now, steps] = [this.corrected(machine), new Map<Task, Step>()];
     const obstacle = this.wait(now);
     if (obstacle?.for !== "payment" || now.steadyMs > (this.#randomRun?.sinceMs ?? 0) + RANDOM_RUN_MS)
       this.#randomRun = undefined;
     const [joining, start] = [this.#randomRun, this.#randomRun?.end ?? this.ledger.known];
     const plan: Plan = { start, end: start, drafts: new Map(), bySubject: new Map(), obstacle };
     for (const task of tasks) {
+      if (plan.drafts.size === MAX_RUN_BILLS) break;
       try {
         const step = this.#consider(now, task, plan);
         if (step) steps.set(task, step);
-        else deferred.push(task);
       } catch (refusal) {
         if (!(refusal instanceof TallylineError)) throw refusal;
         steps.set(task, { refusal });
       }
     }
-    const ids = plan.drafts.size > 0 ? this.#signRun(now, plan, joining?.run) : [];
-    for (const task of deferred) steps.set(task, { wait: { for: "payment", id: ids[0] as Hex } });
-    for (const [at, task] of [...plan.drafts.keys()].entries()) {
-      task.onSigned?.(now);
-      steps.set(task, { follow: ids[at] as Hex });
-    }
-    return steps;
+    return { steps, run: plan.drafts.size > 0 ? this.#unsigned(now, plan, joining?.run) : undefined };
   }
 
   /**
@@ -238,6 +257,7 @@ export class Payer {
   /** There is a sign that the account has payments which the wallet does not know. */
   handleDoubt(): void {
     this.doubts++;
+    this.#upsets++;
     this.#randomRun = undefined;
     if (!this.ledger.isBehind) this.record({ behind: true });
   }
@@ -259,6 +279,23 @@ export class Payer {
     if (!isLate) this.handleDoubt();
     if (isCancel(terms)) this.#fruitlessRuns++;
     this.#recordFate(machine, fate);
+  }
+
+  /** Verified receipts for payments that the ledger has, and the encoded batch that they all came in. */
+  handleReceipts(now: Now, receipts: Paid[], batch: Uint8Array): void {
+    const { transfers, adopted } = this.ledger;
+    const run = receipts[0]?.payment.terms.run ?? null;
+    const hasNoRivals =
+      run !== null &&
+      [...transfers].every(({ id, payment }) => payment.terms.run === run && !adopted.has(id));
+    if (hasNoRivals && receipts.every(({ round }) => round === 0)) {
+      const confirmed = [...new Set(receipts.map(({ id }) => id))].filter((id) =>
+        transfers.has(this.ledger.get(id)),
+      );
+      if (confirmed.length === 0) return;
+      this.#fruitlessRuns = 0;
+      this.record({ confirmed, atMs: Number(now.time / 1000n), receipts: base64.encode(batch) });
+    } else for (const paid of receipts) this.handleFate(now, paid);
   }
 
   /** A verified receipt or release of the account's. It proves the death of its rivals, so a cancel needs no archive. */
@@ -299,9 +336,9 @@ export class Payer {
   }
 
   /** The bank's verified answer to a question that was asked for `tasks`. */
-  handleBank(allowance: Allowance, released: bigint, tasks: Task[] = []): void {
+  handleBank(allowance: Allowance, released: bigint, tasks: Task[] = [], dailyLimit?: bigint): void {
     this.allow(allowance);
-    this.#bank = { limit: allowance.limit, released };
+    this.#bank = { limit: allowance.limit, released, dailyLimit };
     for (const task of tasks) this.#askedBank.add(task);
   }
 
@@ -324,8 +361,12 @@ export class Payer {
     const gain = last
       ? allowance.generation - last.generation || allowance.limit - last.limit || allowance.floor - last.floor
       : 1n;
-    const isOurs = allowance.signer === null || allowance.signer === this.key.publicKey;
-    if (isOurs && gain > 0n) this.record({ allowance: base64.encode(encode(Allowance, allowance)) });
+    if (this.isSignerOf(allowance) && gain > 0n)
+      this.record({ allowance: base64.encode(encode(Allowance, allowance)) });
+  }
+
+  isSignerOf({ signer }: Allowance): boolean {
+    return (signer ?? parseAccount(this.account).key) === this.key.publicKey;
   }
 
   /** A time that most archives have not passed. A clock that is well beyond it is given up. */
@@ -344,6 +385,9 @@ export class Payer {
   }
 
   record(entry: LedgerEntry): void {
+    const isReceipt =
+      "state" in entry && entry.state === "confirmed" && this.ledger.transfers.has(this.ledger.get(entry.id));
+    if (!(isReceipt || "confirmed" in entry || "allowance" in entry)) this.#upsets++;
     this.ledger.apply(entry);
     this.save(entry);
   }
@@ -376,7 +420,7 @@ export class Payer {
       return { wait: obstacle };
     }
     const [first] = drafts.keys();
-    const fits = !task.isHeld && !first?.isHeld && drafts.size < MAX_RUN_BILLS && draft.amount <= left;
+    const fits = !task.isHeld && !first?.isHeld && draft.amount <= left;
     if (first && (!fits || (subject && bySubject.has(subject)))) return undefined;
     if (draft.amount > left) return this.#lackMoney(task, draft.amount, left);
     drafts.set(task, draft);
@@ -396,10 +440,15 @@ export class Payer {
     if (!this.#askedBank.has(task)) return { wait: { for: "bank" } };
     if (amount <= left + this.returning) return { wait: { for: "release" } };
     const spendable = this.network.format(greatest(left + this.returning, 0n));
-    return { refusal: new TallylineError("insufficient", `only ${spendable} can be spent`, true) };
+    const dailyLimit = this.#bank?.dailyLimit;
+    const today =
+      dailyLimit === undefined
+        ? ""
+        : ` today; the account's daily limit is ${this.network.format(dailyLimit)}`;
+    return { refusal: new TallylineError("insufficient", `only ${spendable} can be spent${today}`, true) };
   }
 
-  #signRun(now: Now, { start, end, drafts, bySubject }: Plan, joining: Hex | undefined): Hex[] {
+  #unsigned(now: Now, { start, end, drafts, bySubject }: Plan, joining: Hex | undefined): Unsigned {
     let next = start;
     const bills = [...drafts.values()].map((draft) => {
       next += draft.amount;
@@ -408,30 +457,36 @@ export class Payer {
     const isHeld = [...drafts.keys()].some((task) => task.isHeld);
     const isRandom = bySubject.size === 0 && !isHeld;
     const run = joining ?? (isRandom ? hex.encode(randomBytes(16)) : bills.length > 1 ? runOf(bills) : null);
-    if (!joining) {
-      this.#fruitlessRuns++;
-      this.#randomRun = run && isRandom ? { run, end, sinceMs: now.steadyMs } : undefined;
-    }
-    if (this.#randomRun) this.#randomRun.end = end;
-    const payments = bills.map(({ start, end: _, ...draft }) => this.#sign(draft, start, run));
-    this.record({ signed: payments.map(encoded), ...(isHeld && { held: true }) });
-    return payments.map(({ terms }) => paymentId(this.network, terms));
+    const [tasks, upsets] = [[...drafts.keys()], this.#upsets];
+    const commit = (payments: Payment[]) => {
+      if (upsets !== this.#upsets) return undefined;
+      if (!joining) {
+        this.#fruitlessRuns++;
+        this.#randomRun = run && isRandom ? { run, end, sinceMs: now.steadyMs } : undefined;
+      }
+      if (this.#randomRun) this.#randomRun.end = end;
+      this.record({ signed: payments.map(encoded), ...(isHeld && { held: true }) });
+      for (const task of tasks) task.onSigned?.(now);
+      return [...this.ledger.transfers].slice(-payments.length).map(({ id }) => id);
+    };
+    return {
+      tasks,
+      terms: bills.map(({ start, end: _, ...draft }) => this.#terms(draft, start, run)),
+      commit,
+    };
   }
 
   #signCancel({ time }: Now, { start, end }: Range): Payment {
     const dates = { issuedAt: time, deadline: time + MAX_LIFETIME };
-    return this.#sign(
-      { payee: this.account, amount: end - start, reference: new Uint8Array(), ...dates },
-      start,
-      null,
-    );
+    const draft = { payee: this.account, amount: end - start, reference: new Uint8Array(), ...dates };
+    return signPayment(this.network, this.key, this.#terms(draft, start, null));
   }
 
-  #sign(draft: Draft, offset: bigint, run: Hex | null): Payment {
+  #terms(draft: Draft, offset: bigint, run: Hex | null): Terms {
     const { allowance, known } = this.ledger;
     if (!allowance) throw new Error("a wallet signs only with an allowance");
     const [salt, network] = [hex.encode(randomBytes(16)), this.network.tag];
-    return signPayment(this.network, this.key, {
+    return {
       format: 2,
       network,
       payer: this.account,
@@ -441,7 +496,7 @@ export class Payer {
       run,
       salt,
       allowance,
-    });
+    };
   }
 
   /** The part of a range that a cancel under this allowance can have. */

@@ -6,7 +6,7 @@
 import { base64 } from "@scure/base";
 import { handToBank } from "../client/bank.js";
 import { TallylineError } from "../error.js";
-import type { Recall } from "../journal/journal.js";
+import type { RowList } from "../journal/rows.js";
 import type { Network } from "../protocol/network.js";
 import { voidsIn } from "../protocol/proof.js";
 
@@ -14,13 +14,16 @@ import { voidsIn } from "../protocol/proof.js";
 const AT_ONCE = 32;
 
 export class Releases {
-  /** Releases and the receipts of cancels, oldest first. */
-  readonly saved: Recall<{ proof: string }>[] = [];
   /** Those from here up have been handed over since the bank fell short. */
   #handedFrom = 0;
   #isHanding = false;
 
-  constructor(private readonly network: Network) {}
+  constructor(
+    private readonly network: Network,
+    /** The journal's lines that have releases and the receipts of cancels, oldest first. */
+    readonly saved: RowList<number>,
+    private readonly recall: (line: number) => Promise<{ proof: string }>,
+  ) {}
 
   /**
    * The bank has said how much it has released, but not which points. So if that falls short it gets the newest proofs, at its next
@@ -31,9 +34,9 @@ export class Releases {
     if (released >= expected || this.#isHanding) return;
     const end = this.#handedFrom || this.saved.length;
     [this.#handedFrom, this.#isHanding] = [Math.max(0, end - AT_ONCE), true];
-    for (const recall of this.saved.slice(this.#handedFrom, end).reverse()) {
+    for (let [at, from] = [end - 1, this.#handedFrom]; at >= from; at--) {
       try {
-        if ((await this.#hand(recall, signal)) >= expected) break;
+        if ((await this.#hand(this.saved.at(at), signal)) >= expected) break;
       } catch (error) {
         if (!(error instanceof TallylineError) || error.retry) break;
       }
@@ -42,9 +45,9 @@ export class Releases {
   }
 
   /** Returns what the bank then says that it has released. */
-  async #hand(recall: Recall<{ proof: string }>, signal: AbortSignal): Promise<bigint> {
+  async #hand(line: number, signal: AbortSignal): Promise<bigint> {
     let released = 0n;
-    for (const votes of voidsIn(this.network, base64.decode((await recall()).proof)))
+    for (const votes of voidsIn(this.network, base64.decode((await this.recall(line)).proof)))
       released = (await handToBank(this.network, votes, signal)).released;
     return released;
   }

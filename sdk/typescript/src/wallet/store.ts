@@ -2,16 +2,18 @@
 
 import { base64 } from "@scure/base";
 import { type AmendmentEntry, SavedAmendments } from "../client/amendments.js";
-import { forward, type SavedProof } from "../client/archives.js";
+import { forward, hasConfirmed, type SavedProof } from "../client/archives.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
 import { Scope } from "../client/time.js";
 import { fromOldWallet } from "../journal/format1.js";
-import { type Journal, JournalWriter, type Recall } from "../journal/journal.js";
+import { type Journal, JournalWriter } from "../journal/journal.js";
+import { RowList } from "../journal/rows.js";
 import type { Account } from "../protocol/account.js";
-import type { Hex } from "../protocol/codec.js";
+import { ReceiptBatch, receiptIn } from "../protocol/batch.js";
+import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { isCancel } from "../protocol/payment.js";
-import type { Ledger, LedgerEntry } from "./ledger.js";
+import { Ledger, type LedgerEntry } from "./ledger.js";
 import { Releases } from "./releases.js";
 
 /** All that an archive which hangs can add to closing. */
@@ -19,11 +21,15 @@ const HAND_OVER_MS = 500;
 
 type Entry = LedgerEntry | AmendmentEntry | Progress | { identity: string };
 
+/** A line that has a receipt, a release or a batch of receipts. Payments with the same votes are asked about by one `sample`. */
+type Owed = { line: number; sample?: Hex };
+
 export interface StoreOptions {
   network: Network;
   account: Account;
   journal: Journal;
-  ledger: Ledger;
+  /** Told of each payment that stops being pending. */
+  onEnd: (id: Hex) => void;
   archives: readonly string[];
   onSetback?: (server: string, error: unknown) => void;
   /** An entry could not be saved, and so no later one will be. */
@@ -31,26 +37,30 @@ export interface StoreOptions {
 }
 
 export class Store {
+  readonly ledger: Ledger;
   readonly releases: Releases;
   readonly #writer: JournalWriter<Entry>;
   readonly #amendments: SavedAmendments;
-  readonly #fates = new Map<Hex, Recall<SavedProof>>();
-  /** The durable receipts and releases. */
-  readonly #settlements: Recall<SavedProof>[] = [];
-  readonly #forwarding: WorkQueue<Recall<SavedProof>>[];
+  readonly #owed: RowList<Owed>;
+  readonly #forwarding: WorkQueue<Owed>[];
+  /** The latest entry of each kind that is not the ledger's. */
+  readonly #notes = new Map<string, Exclude<Entry, LedgerEntry>>();
 
   constructor(private readonly options: StoreOptions) {
     const { network, account, journal, archives, onSetback } = options;
-    this.releases = new Releases(network);
     this.#writer = new JournalWriter(journal, `the wallet of ${account} on network ${network.id}`);
+    const { rows } = this.#writer;
+    this.ledger = new Ledger(network, options.onEnd, rows);
+    this.releases = new Releases(network, new RowList(rows, "releases"), (line) => this.#writer.recall(line));
+    this.#owed = new RowList(rows, "owed");
     this.#amendments = new SavedAmendments(network);
-    const queue = { items: this.#settlements, save: (note: Progress) => this.#writer.write(note), onSetback };
+    const queue = { items: this.#owed, save: (note: Progress) => this.#write(note), onSetback };
     this.#forwarding = archives.map(
       (name) =>
         new WorkQueue({
           ...queue,
           name,
-          work: async (recall, signal) => forward(name, await recall(), signal),
+          work: (owed, signal) => this.#forward(name, owed, signal),
         }),
     );
   }
@@ -58,28 +68,31 @@ export class Store {
   /** Reads the journal into the ledger. `onCopy` is called if the journal shows that it is a copy of the one that was written. */
   async load(onCopy: () => void): Promise<void> {
     let before: string | undefined;
-    await this.#writer.scan((entry) => {
+    const visit = (entry: Entry) => {
       if ("identity" in entry) before = entry.identity;
       else if ("amendment" in entry) this.#amendments.apply(entry);
       else if ("queue" in entry) for (const queue of this.#forwarding) queue.apply(entry);
-      else {
-        this.options.ledger.apply(entry);
-        this.#settlements.push(...this.#index(entry));
-      }
-    }, fromOldWallet);
+      else this.ledger.apply(entry);
+      this.#index(entry);
+    };
+    const saved = await this.#writer.resume(() => ({
+      ledger: this.ledger.snapshot(),
+      notes: [...this.#notes.values()],
+    }));
+    if (saved) this.ledger.restore(saved.ledger);
+    saved?.notes.forEach(visit);
+    await this.#writer.scan(visit, fromOldWallet);
     const { identity } = this.options.journal;
     if (identity !== undefined && identity !== before) {
       if (before !== undefined) onCopy();
-      this.#writer.write({ identity }).catch(this.options.onFailure);
+      this.#write({ identity }).catch(this.options.onFailure);
     }
     for (const queue of this.#forwarding) void queue.run(0);
   }
 
   /** Writes an entry that the ledger has. */
   save(entry: LedgerEntry): void {
-    const [written, settlements] = [this.#writer.write(entry), this.#index(entry)];
-    written.then(() => {
-      this.#settlements.push(...settlements);
+    this.#write(entry).then(() => {
       for (const queue of this.#forwarding) void queue.run();
     }, this.options.onFailure);
   }
@@ -87,7 +100,7 @@ export class Store {
   /** Writes a bank's newest amendment, unless the journal has it. */
   saveAmendment(bank: number): void {
     const news = this.#amendments.takeUnsaved(bank);
-    if (news) this.#writer.write(news).catch(this.options.onFailure);
+    if (news) this.#write(news).catch(this.options.onFailure);
   }
 
   /** Resolves once all that has been written so far is durable. */
@@ -97,7 +110,8 @@ export class Store {
 
   /** A payment's receipt or proof of death, if the journal has one. */
   async proofOf(id: Hex): Promise<Uint8Array | undefined> {
-    const saved = await this.#fates.get(id)?.();
+    const line = this.#writer.rows.get(`fate ${id}`);
+    const [saved] = line === undefined ? [] : await this.#proofsAt(Number(line), id);
     return saved && base64.decode(saved.proof);
   }
 
@@ -109,14 +123,50 @@ export class Store {
     await this.#writer.close();
   }
 
-  /** Notes where the proof is, if the journal's last entry has one. Returns it if the archives are to get it. */
-  #index(entry: LedgerEntry): Recall<SavedProof>[] {
-    if (!("proof" in entry)) return [];
-    const recall = this.#writer.recall(entry);
-    if ("id" in entry) this.#fates.set(entry.id, recall);
-    if ("id" in entry && entry.state === "dead") return [];
-    const terms = "id" in entry && this.options.ledger.get(entry.id).payment.terms;
-    if (!terms || (isCancel(terms) && terms.format === 2)) this.releases.saved.push(recall);
-    return [recall];
+  #write(entry: Entry): Promise<void> {
+    const written = this.#writer.write(entry);
+    this.#index(entry);
+    return written;
+  }
+
+  /** Notes what is needed later of the journal's last entry. */
+  #index(entry: Entry): void {
+    const { rows } = this.#writer;
+    if ("identity" in entry) this.#notes.set("identity", entry);
+    else if ("amendment" in entry) this.#notes.set(`bank ${entry.amendment.amendment.bank}`, entry);
+    else if ("queue" in entry) this.#notes.set(`queue ${entry.queue}`, entry);
+    else if ("confirmed" in entry) {
+      const [line, { confirmed }] = [this.#writer.keep(entry), entry];
+      for (const id of confirmed) rows.set(`fate ${id}`, String(line));
+      // It is drawn, so that nobody can hide the others from an archive by handing in its receipt.
+      this.#owed.push({ line, sample: confirmed[Math.floor(Math.random() * confirmed.length)] });
+    } else if ("proof" in entry) {
+      const line = this.#writer.keep(entry);
+      if ("id" in entry) rows.set(`fate ${entry.id}`, String(line));
+      if ("id" in entry && entry.state === "dead") return;
+      const terms = "id" in entry && this.ledger.get(entry.id).payment.terms;
+      if (!terms || (isCancel(terms) && terms.format === 2)) this.releases.saved.push(line);
+      this.#owed.push({ line });
+    }
+  }
+
+  async #forward(archive: string, { line, sample }: Owed, signal: AbortSignal): Promise<void> {
+    if (sample && (await hasConfirmed(archive, sample, signal))) return;
+    for (const saved of await this.#proofsAt(line)) await forward(archive, saved, signal);
+  }
+
+  /** The proofs in a line, or `only` one payment's. Those of a batch are put together one by one. */
+  async #proofsAt(line: number, only?: Hex): Promise<Iterable<SavedProof>> {
+    const entry = await this.#writer.recall<SavedProof | { confirmed: Hex[]; receipts: string }>(line);
+    if ("proof" in entry) return [entry];
+    const [{ ledger, options }, batch] = [this, decode(ReceiptBatch, base64.decode(entry.receipts))];
+    const wanted = new Set(only ? [only] : entry.confirmed);
+    return (function* () {
+      for (const it of batch.entries.filter(({ id }) => wanted.has(id)))
+        yield {
+          id: it.id,
+          proof: base64.encode(receiptIn(options.network, batch, it, ledger.get(it.id).payment)),
+        };
+    })();
   }
 }

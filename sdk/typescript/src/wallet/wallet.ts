@@ -6,7 +6,7 @@ import { fetchCredit } from "../client/bank.js";
 import { fetchPayBacks, type PayBacks, returnedBy } from "../client/search.js";
 import { backoffMs, Scope, until, type Waiting } from "../client/time.js";
 import { Died, ensure, TallylineError, TimedOut } from "../error.js";
-import { type Account, accountOf, parseAccount } from "../protocol/account.js";
+import { type Account, accountOf, parseAccount, parseAddress } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { parseId } from "../protocol/pasted.js";
@@ -21,8 +21,10 @@ import { type Refund, RefundTask } from "./refunds.js";
 import type { Wait } from "./wait.js";
 
 export interface WalletOptions extends DriverOptions {
-  /** The index of the account's bank. */
-  bank: number;
+  /** The index of the account's bank, if the account is the key's own. */
+  bank?: number;
+  /** Or else the account, whose bank has made `key` its signer in place of an earlier key. */
+  account?: Account;
 }
 
 /** For a till that has the wallet, and asks the bank itself before it opens a request. */
@@ -35,7 +37,8 @@ export class Wallet {
   #closing: Promise<void> | undefined;
 
   private constructor(options: WalletOptions) {
-    this.account = accountOf(options.bank, options.key.publicKey);
+    const { account, bank = -1, key } = options;
+    this.account = account === undefined ? accountOf(bank, key.publicKey) : parseAddress(account);
     this.#network = options.network;
     this.#driver = new Driver(options, this.account);
     requestSecrets.set(this, requestSecretOf(options.key));
@@ -47,6 +50,10 @@ export class Wallet {
       const wallet = new Wallet(options);
       const { store, payer, ledger } = wallet.#driver;
       await store.load(() => payer.handleDoubt());
+      // The journal may have been written with an earlier key of the account, which has then paid what this one must know.
+      if (ledger.allowance && !payer.isSignerOf(ledger.allowance)) ledger.allowance = undefined;
+      if (!ledger.allowance && parseAccount(wallet.account).key !== options.key.publicKey)
+        payer.handleDoubt();
       for (const { id } of ledger.transfers)
         if (!ledger.held.has(id) && !ledger.adopted.has(id)) payer.setAbandoned(id, true);
       return wallet;
@@ -295,7 +302,7 @@ export class Wallet {
     const wasPending = ledger.get(id).state === "pending";
     try {
       const fate = await this.#signing(() => until(this.#driver.fate(id, firstSentMs), signal));
-      payer.setAbandoned(id, false);
+      if (ledger.abandoned.has(id)) payer.setAbandoned(id, false);
       return fate;
     } catch (error) {
       if (wasPending) payer.setAbandoned(id, true);
