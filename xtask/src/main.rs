@@ -30,6 +30,7 @@ const STEPS: &[Step] = &[
     ("explorer", node::explorer),
     ("api", api::test),
     ("upgrade", python::upgrade),
+    ("iso20022", python::iso20022),
     ("blackbox", python::blackbox),
 ];
 

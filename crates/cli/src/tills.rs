@@ -47,6 +47,17 @@ pub async fn open(
     start: Mark,
     deadline: Option<Instant>,
 ) -> Result<Till> {
+    open_with(location, network, start, deadline, None).await
+}
+
+/// The same for a command that may have the wallet open already.
+pub async fn open_with(
+    location: &WalletLocation,
+    network: &Arc<Network>,
+    start: Mark,
+    deadline: Option<Instant>,
+    wallet: Option<Wallet>,
+) -> Result<Till> {
     let (folder, network) = (location.folder(), network.clone());
     let account = account(location)?;
     let mut till = loop {
@@ -57,9 +68,10 @@ pub async fn open(
             opened => break opened?,
         }
     };
-    match Terminal::load(&folder)? {
-        Some(terminal) => till.requests().use_secret(terminal.request_secret)?,
-        None => till.pay_back_with(move || open_wallet(folder.clone(), network.clone())),
+    match (Terminal::load(&folder)?, wallet) {
+        (Some(terminal), _) => till.requests().use_secret(terminal.request_secret)?,
+        (None, Some(wallet)) => till.pay_back_with(move || std::future::ready(Ok(wallet.clone()))),
+        (None, None) => till.pay_back_with(move || open_wallet(folder.clone(), network.clone())),
     }
     Ok(till)
 }

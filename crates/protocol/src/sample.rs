@@ -255,7 +255,11 @@ impl Sample {
 
     /// The receipts of a whole bundle, as a gateway sends them.
     pub fn batch(&self, bundle: &Bundle) -> crate::ReceiptBatch {
-        let votes = self.receipt(bundle, 0).0.parts.remove(0).votes.into();
+        Self::batch_of(bundle, self.receipt(bundle, 0).0.parts.remove(0).votes)
+    }
+
+    /// The same with these votes.
+    pub fn batch_of(bundle: &Bundle, votes: Vec<Vote>) -> crate::ReceiptBatch {
         let places = |index| vec![crate::BatchPlace { certificate: 0, place: bundle.place(index) }];
         let entries = bundle
             .ids()
@@ -263,7 +267,7 @@ impl Sample {
             .enumerate()
             .map(|(index, &id)| crate::BatchEntry { id, places: places(index) });
         crate::ReceiptBatch {
-            certificates: vec![crate::Certificate { bundle: bundle.root(), votes }],
+            certificates: vec![crate::Certificate { bundle: bundle.root(), votes: votes.into() }],
             entries: entries.collect(),
         }
     }

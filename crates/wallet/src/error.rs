@@ -19,6 +19,10 @@ pub enum Error {
         "it missed its deadline, was cancelled or lost to another payment, so it paid nobody; the bill can be paid again"
     )]
     Dead(Box<DeathProof>),
+    #[error(
+        "only {spendable} more can be spent today, under the account's daily limit of {daily_limit}; ask the bank, or retry tomorrow"
+    )]
+    DailyLimit { spendable: Amount, daily_limit: Amount },
     /// The waiting ended, and the payment did not. It is saved, and [`crate::Wallet::fate`] tells how it ends.
     #[error("payment {id} is {state}")]
     TimedOut { id: PaymentId, state: PaymentState },
@@ -120,7 +124,7 @@ impl Error {
             Self::Declined(declined) => declined.retry(),
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
-            Self::BankUnchecked(_) => Retry::Later,
+            Self::BankUnchecked(_) | Self::DailyLimit { .. } => Retry::Later,
             Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => Retry::Later,
             _ => Retry::No,
         }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::inquiry::PATIENCE;
 use crate::{Error, Fate, Inquirer, POLL};
 
-const PAGE: u32 = 500;
+pub(crate) const PAGE: u32 = 500;
 /// Each so many payments that an archive lists earn it the same patience again. So a list of any length is read to its end,
 /// while a liar cannot go on for ever with pages that are empty.
 const PAYMENTS_PER_PATIENCE: usize = 100;
@@ -53,7 +53,7 @@ fn lie(how: &str) -> CallError {
 }
 
 /// Waits out an archive that asks for a slower pace.
-async fn page<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Result<T, CallError> {
+pub(crate) async fn page<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Result<T, CallError> {
     let (deadline, mut backoff) = (Instant::now() + PATIENCE, Backoff::new());
     loop {
         match call(request(), PATIENCE).await {

@@ -13,6 +13,7 @@ mod error;
 mod history;
 mod identity;
 pub mod import;
+mod incoming;
 mod inquiry;
 mod mark;
 mod queue;
@@ -33,7 +34,7 @@ pub use tallyline_payer::{
     Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Wait,
 };
 pub use till::{
-    Disposition, Events, Holdup, Inbox, OldEnd, Order, RequestState, Requests, Returned, Taking, Terminal,
+    Disposition, Events, Holdup, Inbox, OldEnd, Order, RequestState, Requests, Returned, Taking, Takings, Terminal,
     Till,
 };
 pub use wallet::{Pending, Wallet, WalletOptions};

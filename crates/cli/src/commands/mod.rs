@@ -2,6 +2,7 @@
 
 mod amendment;
 mod audit;
+mod batch;
 mod demo;
 mod devnet;
 mod follow;
@@ -28,13 +29,13 @@ pub enum Command {
     Demo(demo::Args),
     /// Run a funded local network until Ctrl-C
     Devnet(devnet::Args),
-    /// Pay from a wallet, and verify the receipt
+    /// Pay a bill or a whole file of them from a wallet, and verify the receipts
     Pay(pay::Args),
     /// Open a payment request at a till, as a URI and a QR code, and learn how it ends
     Request(request::Args),
     /// Pay back all or part of a payment that was received
     Refund(refund::Args),
-    /// Make a wallet, show its balance and payments, cancel, restore, or watch for payments
+    /// Make a wallet, show its balance and payments, cancel, restore, watch for payments, or serve it over HTTP
     #[command(subcommand, after_help = wallet::EXAMPLES)]
     Wallet(wallet::Args),
     /// Check a receipt, a proof of death or of a release, evidence or a statement, offline
@@ -77,10 +78,10 @@ impl Command {
         match self {
             Self::Demo(args) => block_on(1, demo::run(args)),
             Self::Devnet(args) => block_on(1, devnet::run(args)),
-            Self::Pay(args) => block_on(1, pay::run(args)),
+            Self::Pay(args) => block_on(args.threads(), pay::run(args)),
             Self::Request(args) => block_on(1, request::run(args)),
             Self::Refund(args) => block_on(1, refund::run(args)),
-            Self::Wallet(args) => block_on(1, wallet::run(args)),
+            Self::Wallet(args) => block_on(args.threads(), wallet::run(args)),
             Self::Verify(args) => verify::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Settle(args) => settle::run(args),

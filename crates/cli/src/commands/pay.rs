@@ -13,13 +13,14 @@ use tallyline_protocol::{
 use tallyline_service::write_atomic;
 use tallyline_wallet::{Bill, Declined, Error, Fate, LEAST_LIFETIME, Pending, Wait, Wallet, WalletOptions};
 
+use super::batch::{self, Files};
 use crate::exit::Usage;
 use crate::wallets::{RouteArgs, WalletLocation};
 
 /// Whoever has waited this long may soon press Ctrl-C, and pay again.
 const LONG_WAIT: Duration = Duration::from_secs(2);
 /// All that an archive which hangs can add to a command. The payment has been shown by then.
-const HAND_OVER: Duration = Duration::from_millis(500);
+pub const HAND_OVER: Duration = Duration::from_millis(500);
 /// Once one archive has the receipt, no other keeps a payment that was in time beyond this age. That leaves time to start and to exit.
 const LEAVE_BY: Duration = Duration::from_millis(850);
 
@@ -28,15 +29,17 @@ const LEAVE_BY: Duration = Duration::from_millis(850);
   tallyline pay --dir net --from alice --to bob --amount 100 --receipt paid.receipt
   tallyline pay --dir net --from alice --request 'tallyline:tl1qqqj2q7x…?amount=1250&…'
   tallyline pay --network network.toml --wallet mine --to tl1qqqj2q7x… --amount 250 --reference invoice-17
+  tallyline pay --dir net --from alice --batch wages.csv --report paid.csv
+  tallyline pay --dir net --from alice --batch pain001.xml --directory ibans.csv --report pain002.xml
 
-With --reference or --request, running the same command again shows the same payment and never makes a second.
+With --reference, --request or --batch, running the same command again shows the same payment and never makes a second.
 Without either, it pays anew, unless an equal payment is still on its way: then it finishes that one.
 A time-out is not a failure to pay: the payment is saved, and may go through until its deadline. With --json it prints `\"error\": \"timed_out\"`.
 A bill is signed only once the wallet's earlier payments have ended. If that takes too long, it prints `\"error\": \"not_signed\"`.
 A payment that misses the deadline of --within-s, or of its request, prints `\"error\": \"dead\"`, and is not made again.")]
 pub struct Args {
     /// The payee: an address such as tl1qqqj2q7x…, or the name of a devnet wallet
-    #[arg(long, required_unless_present = "request", requires = "amount")]
+    #[arg(long, required_unless_present_any = ["request", "batch"], requires = "amount")]
     to: Option<String>,
     /// How much, in minor units
     #[arg(long, value_parser = crate::typed::amount)]
@@ -50,8 +53,24 @@ pub struct Args {
     /// The payment's deadline, from 5 to 3600. If it misses that, --receipt gets its proof of death [default: an hour]
     #[arg(long, value_name = "S", value_parser = clap::value_parser!(u64).range(LEAST_LIFETIME.as_secs()..=MAX_LIFETIME.as_secs()))]
     within_s: Option<u64>,
+    /// A CSV file (address,amount,reference) or a pain.001, of at most a million payments and 512 MiB. All of it is checked,
+    /// and then each payment is made once
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount", "reference", "request", "receipt"])]
+    batch: Option<PathBuf>,
+    /// Write what became of each of the batch's payments: as CSV, or as a pain.002 if the name ends in .xml
+    #[arg(long, value_name = "OUT", requires = "batch")]
+    report: Option<PathBuf>,
+    /// A CSV file (iban,address), for a batch that names IBANs
+    #[arg(long, value_name = "FILE", requires = "batch")]
+    directory: Option<PathBuf>,
     #[command(flatten)]
     paying: Paying,
+}
+
+impl Args {
+    pub fn threads(&self) -> usize {
+        if self.batch.is_some() { 4 } else { 1 }
+    }
 }
 
 /// The options of a command that makes one payment.
@@ -66,10 +85,15 @@ pub struct Paying {
     pub sending: RouteArgs,
     /// Print the result as JSON
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
-pub async fn run(Args { to, amount, reference, request, within_s, paying }: Args) -> Result<()> {
+pub async fn run(args: Args) -> Result<()> {
+    let Args { to, amount, reference, request, within_s, batch, report, directory, paying } = args;
+    if let Some(batch) = batch {
+        return batch::run(&paying, Files { batch, directory, report }, within_s.map(Duration::from_secs))
+            .await;
+    }
     let network = paying.location.network()?;
     let read =
         |uri: String| PaymentRequest::from_uri(&network, &uri).map_err(|error| Usage(error.to_string()));
@@ -219,6 +243,11 @@ pub fn explain(network: &Network, error: Error) -> anyhow::Error {
         Error::Declined(Declined::Insufficient { spendable }) => {
             anyhow!("only {} can be spent; retry once the account has more", money(spendable))
         }
+        Error::DailyLimit { spendable, daily_limit } => anyhow!(
+            "only {} more can be spent today, under the account's daily limit of {}; ask the bank, or retry tomorrow",
+            money(spendable),
+            money(daily_limit)
+        ),
         Error::Declined(Declined::TooMuch { left }) => {
             anyhow!("only {} of the payment is left to pay back", money(left))
         }

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use tallyline_protocol::{Amount, PayBack, PaymentId, Reference};
-use tallyline_wallet::{Refund, Requests};
+use tallyline_wallet::{Error, Pending, Refund, Requests, Wallet};
 
 use super::pay::{Paying, explain};
 
@@ -34,21 +34,36 @@ pub async fn run(args: Args) -> Result<()> {
     let network = args.paying.location.network()?;
     let wallet = args.paying.open(&network).await?;
     let began = Instant::now();
-    let original = wallet.fetch_receipt(args.payment).await?;
-    let (terms, amount) = (original.receipt.payment().terms, args.amount.map(Amount));
-    // Returning all of what a request has turned down is the till's own pay-back.
     let (requests, shared) =
         (Requests::new(args.paying.location.till(), network.clone(), wallet.account()), wallet.clone());
     requests.use_wallet(move || std::future::ready(Ok(shared.clone())));
-    let is_all = amount.is_none_or(|amount| amount == terms.amount);
-    // A refund that was made while the request was open keeps its number.
-    let reference = args.number.map(|number| PayBack { original: args.payment, number }.reference());
-    let is_begun = !wallet.payments_for(terms.payer, reference.unwrap_or(Reference::EMPTY))?.is_empty();
-    let owed = requests.pay_back(&original).await.map_err(|error| explain(&network, error))?;
-    let refund = match owed {
-        Some(pay_back) if is_all && !is_begun => Refund { amount, ..pay_back },
-        _ => Refund { amount, number: args.number },
-    };
-    let pending = wallet.start_pay_back(&original, refund, Vec::new()).await;
+    let pending = start(
+        &wallet,
+        &requests,
+        args.payment,
+        Refund { amount: args.amount.map(Amount), number: args.number },
+    )
+    .await;
     args.paying.finish(&wallet, pending.map_err(|error| explain(&network, error))?, None, began, None).await
+}
+
+/// Starts a merchant's refund of the payment `id`.
+pub async fn start(
+    wallet: &Wallet,
+    requests: &Requests,
+    id: PaymentId,
+    refund: Refund,
+) -> Result<Pending, Error> {
+    let original = wallet.fetch_receipt(id).await?;
+    let terms = original.receipt.payment().terms;
+    let is_all = refund.amount.is_none_or(|amount| amount == terms.amount);
+    // A refund that was made while the request was open keeps its number.
+    let reference = refund.number.map(|number| PayBack { original: id, number }.reference());
+    let is_begun = !wallet.payments_for(terms.payer, reference.unwrap_or(Reference::EMPTY))?.is_empty();
+    let refund = match requests.pay_back(&original).await? {
+        // Returning all of what a request has turned down is the till's own pay-back.
+        Some(pay_back) if is_all && !is_begun => Refund { amount: refund.amount, ..pay_back },
+        _ => refund,
+    };
+    wallet.start_pay_back(&original, refund, Vec::new()).await
 }

@@ -116,6 +116,22 @@ impl Rig {
         })
     }
 
+    /// Runs the shell commands of a guide, in a folder where this network is `net`.
+    #[track_caller]
+    pub fn follow_guide(&self, guide: &str) {
+        let script: String =
+            guide.split("```sh\n").skip(1).map(|block| block.split_once("```").unwrap().0).collect();
+        let (folder, programs) =
+            (tempfile::tempdir().unwrap(), std::path::Path::new(TALLYLINE).parent().unwrap());
+        std::os::unix::fs::symlink(self.devnet.dir(), folder.path().join("net")).unwrap();
+        // In this zone it is about noon, so that the guide's day does not end meanwhile.
+        let setup = format!("export PATH={}:$PATH TZ=NOON$((10#$(date -u +%H) - 12))", programs.display());
+        let script = format!("trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n{setup}\n{script}");
+        let mut shell = std::process::Command::new("bash");
+        shell.args(["-euxo", "pipefail", "-c", &script]).current_dir(&folder);
+        crate::program::finish(shell).expect(0);
+    }
+
     /// Waits until `status` says what is expected. It gives each node only so long, which a busy machine can miss.
     #[track_caller]
     pub fn status_once(&self, holds: impl Fn(&Ran) -> bool) -> Ran {

@@ -165,6 +165,19 @@ impl Payer {
         ticket
     }
 
+    /// What a bill comes to as things stand: the payment that it has, if any, or why it would be declined. It starts nothing.
+    pub fn foresee(&self, now: Now, bill: &Bill) -> Result<Option<PaymentId>, Declined> {
+        let topic = Topic::of(bill.payee, &bill.reference);
+        match self.judge(now).bill(bill, topic, |id| self.returned.contains(&id))? {
+            Verdict::Follow(id) => Ok(Some(id)),
+            Verdict::Undecided => Ok(self.line.alive(topic).find(|it| it.state.is_open()).map(|it| it.id)),
+            Verdict::Sign(amount, reference) => {
+                self.network.clears(self.account.bank, bill.payee.bank).map_err(Declined::Barred)?;
+                Draft::new(bill.payee, amount, reference, Default::default()).map(|_| None)
+            }
+        }
+    }
+
     /// Its caller has left, so nothing more is signed for it. A payment that it has goes on.
     pub fn handle_withdrawn(&mut self, ticket: Ticket) {
         self.jobs.remove(ticket);
@@ -238,12 +251,7 @@ impl Payer {
     }
 
     fn step(&self, now: Now, job: &Job) -> Result<Step, Declined> {
-        let judge = Judge {
-            network: &self.network,
-            account: self.account,
-            line: &self.line,
-            date: self.clock.date(now),
-        };
+        let judge = self.judge(now);
         if let Some(wait) = self.await_old_payment(job)? {
             return Ok(Step::Aside(wait));
         }
@@ -299,6 +307,10 @@ impl Payer {
             }
             (dates, None) => Err(dates.expect_err("only a task that has had a payment is cancelled")),
         }
+    }
+
+    fn judge(&self, now: Now) -> Judge<'_> {
+        Judge { network: &self.network, account: self.account, line: &self.line, date: self.clock.date(now) }
     }
 
     /// Whether the archives have had their chance since the task began to wait, and since the last doubt.

@@ -165,6 +165,7 @@ impl Wallet {
         // Last, so that the limit covers every release and payment that the archives have shown.
         let answer = driver::account(&self.shared).await?;
         self.shared.tell(|state, _| state.payer.handle_account(answer));
+        self.refusal_by_bank().map_or(Ok(()), Err)?;
         if self.shared.state.lock().payer.wants_old_receipts() {
             is_checked &= self.look().await?;
         }
@@ -269,6 +270,14 @@ impl Wallet {
     /// One payment of any age, or [`Declined::Unknown`].
     pub fn payment(&self, id: PaymentId) -> Result<OutgoingPayment, Error> {
         Ok(self.shared.payment(id)?.ok_or(Declined::Unknown(id))?)
+    }
+
+    /// The error for a bill of more than `spendable`. It names the daily limit if the bank, when it last answered, had one.
+    pub fn shortfall(&self, spendable: Amount) -> Error {
+        match self.shared.state.lock().daily_limit {
+            Some(daily_limit) => Error::DailyLimit { spendable, daily_limit },
+            None => Declined::Insufficient { spendable }.into(),
+        }
     }
 
     /// Why the bank, when it last answered, let this key spend nothing.

@@ -54,6 +54,20 @@ impl Wallet {
         all
     }
 
+    /// For each of some thousands of bills: the payment that it has so far, if any, or why [`Self::start_all`] would decline it.
+    /// It signs nothing.
+    pub async fn foresee(
+        &self,
+        bills: &[Bill],
+    ) -> Result<Vec<Result<Option<(PaymentId, PaymentState)>, Declined>>, Error> {
+        self.learn_amendments(bills.iter().map(|bill| bill.payee.bank).collect()).await;
+        let topics: Vec<_> = bills.iter().filter_map(|bill| Topic::of(bill.payee, &bill.reference)).collect();
+        self.shared.recalling(Wanted::Topics(&topics), |state, now| {
+            let with_state = |id: Option<_>| state.payer.outgoing(id?).map(|it| (it.id, it.state));
+            bills.iter().map(|bill| state.payer.foresee(now, bill).map(with_state)).collect()
+        })
+    }
+
     /// The payments with just this payee and reference that are not dead. An empty reference has none.
     pub fn payments_for(&self, payee: Account, reference: Reference) -> Result<Vec<OutgoingPayment>, Error> {
         let topic = Topic::of(payee, &reference);

@@ -99,9 +99,11 @@ impl Pending {
 
     /// [`Self::confirmed`], with the errors of [`Self::paid_within`].
     pub async fn confirmed_within(&self, patience: Duration) -> Result<PaymentId, Error> {
-        match timeout(patience, self.confirmed()).await {
-            Ok(id) => id,
-            Err(_) => {
+        // A timer takes a millisecond even for no time at all, and a caller may give up on thousands of bills in turn.
+        let id = if patience.is_zero() { None } else { timeout(patience, self.confirmed()).await.ok() };
+        match id {
+            Some(id) => id,
+            None => {
                 let has_ended = self.give_up(&mut self.wallet.shared.state.lock());
                 self.wallet.save().await.and(has_ended)?;
                 self.confirmed().await
@@ -185,6 +187,7 @@ impl Pending {
                 Ok(Fate::Dead(proof)) => Some(Error::Dead(Box::new(proof))),
                 fate => fate.err(),
             },
+            Declined::Insufficient { spendable } => Some(self.wallet.shortfall(spendable)),
             Declined::NoAllowance => state().bank_failure.take(),
             Declined::NoList => state().list_failure.take(),
             Declined::Barred(reason) => {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_payer::{Now, Payer, Settlement, Ticket};
-use tallyline_protocol::{Account, Network, Offset, Payment, PaymentId, ProofFile, Receipt, Timestamp};
+use tallyline_protocol::{Account, Amount, Network, Offset, Payment, PaymentId, ProofFile, Receipt, Timestamp};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{Notify, watch};
 
@@ -36,7 +36,9 @@ pub(super) struct State {
     pub callers: Option<Callers>,
     /// Why the bank's last answer was of no use. The payer needs to know only that it was.
     pub bank_failure: Option<Error>,
-    /// The same for the archives' last lists.
+    /// The account's daily limit, if by the bank's last answer that holds its allowance down.
+    pub daily_limit: Option<Amount>,
+    /// Why the archives' last lists were of no use.
     pub list_failure: Option<Error>,
     /// Whether a majority of the archives gave them.
     pub is_checked: bool,
@@ -55,6 +57,7 @@ impl State {
             payer,
             callers: Some(Callers::default()),
             bank_failure: None,
+            daily_limit: None,
             list_failure: None,
             is_checked: false,
         }

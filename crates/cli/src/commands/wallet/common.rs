@@ -13,7 +13,7 @@ pub struct CommonArgs {
     pub(super) location: WalletLocation,
     /// Print the result as JSON, one line for each payment
     #[arg(long)]
-    json: bool,
+    pub(super) json: bool,
 }
 
 pub(super) fn describe(id: PaymentId, terms: &Terms) -> Value {

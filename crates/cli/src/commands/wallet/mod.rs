@@ -1,6 +1,8 @@
 //! `tallyline wallet`: all that a wallet does besides paying.
 
 mod common;
+mod list;
+mod serve;
 mod till;
 
 use std::path::PathBuf;
@@ -19,6 +21,8 @@ use crate::wallets::RouteArgs;
 
 pub const EXAMPLES: &str = "Examples:
   tallyline wallet balance --dir net --name bob
+  tallyline wallet list --dir net --name bob --since 2027-01-01
+  tallyline wallet serve --dir net --name bob --listen 127.0.0.1:7480
   tallyline wallet watch --dir net --name bob
   tallyline wallet accept --dir net --name bob paid.receipt
   tallyline wallet terminal --dir net --name bob --out net/wallets/counter-1
@@ -42,8 +46,10 @@ pub enum Args {
     },
     /// Show the account and what it can spend
     Balance(CommonArgs),
-    /// List the payments made, and where each stands
-    List(CommonArgs),
+    /// List the money that has come in and gone out
+    List(list::Args),
+    /// Serve the wallet and its till over HTTP, behind a token, until Ctrl-C
+    Serve(serve::Args),
     /// Write a payment's receipt, or its proof of death, to a file
     Proof {
         #[command(flatten)]
@@ -116,6 +122,12 @@ pub struct SendArgs {
     sending: RouteArgs,
 }
 
+impl Args {
+    pub fn threads(&self) -> usize {
+        if matches!(self, Self::Serve(_) | Self::Watch { .. }) { 4 } else { 1 }
+    }
+}
+
 pub async fn run(args: Args) -> Result<()> {
     match args {
         Args::Create { common, account: Some(account), .. } => create_for(&common, &account),
@@ -123,16 +135,8 @@ pub async fn run(args: Args) -> Result<()> {
             create(&common, BankIndex(bank.expect("clap requires one or the other")))
         }
         Args::Balance(common) => balance(&common, &common.look().await?).await,
-        Args::List(common) => {
-            let wallet = common.look().await?;
-            // Whoever sent them may have been killed before their receipts came.
-            if !wallet.open_payments().is_empty() {
-                wallet.look().await?;
-            }
-            wallet.payments()?.iter().for_each(|outgoing| common.show(&wallet, outgoing));
-            warn_if_behind(&wallet);
-            Ok(())
-        }
+        Args::List(args) => list::run(args).await,
+        Args::Serve(args) => serve::run(args).await,
         Args::Proof { common, id, file, release } => proof(&common, id, &file, release).await,
         Args::Resume(send_args) => {
             let wallet = send_args.open(true).await?;
@@ -214,11 +218,6 @@ async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
     if balance.unchecked {
         eprintln!(
             "This may be too high: too few archives answered, so it may lack what another device has paid, or this one since a backup."
-        );
-    }
-    if wallet.refusal_by_bank().is_some() {
-        bail!(
-            "the bank lets another key spend from {account}: it has replaced this wallet's key, or has yet to install it"
         );
     }
     let mut json = json!(balance);

@@ -1,0 +1,253 @@
+//! `tallyline pay --batch`: checks a whole file of payments, and then makes each of them once.
+//!
+//! Nothing here remembers how far a batch has got. The wallet knows each bill by its payee and reference, so the command can be
+//! killed at any moment and run again.
+
+use std::collections::VecDeque;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use tallyline_paperwork::report::{self, Status};
+use tallyline_paperwork::{Batch, Directory, Faults, MAX_BYTES, Transfer, amounts};
+use tallyline_protocol::{Currency, MAX_RUN_BILLS, Network, Retry};
+use tallyline_service::{Clock, SystemClock, write_atomic};
+use tallyline_wallet::{Bill, Declined, Error, PaymentState, Pending, Wallet};
+
+use super::pay::{HAND_OVER, Paying, explain};
+use crate::exit::Usage;
+
+/// How many runs the wallet is given at once. The next is then ready whenever one ends.
+const RUNS_AHEAD: usize = 3;
+/// How often progress is printed where there is no terminal.
+const PROGRESS_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Files {
+    pub batch: PathBuf,
+    pub directory: Option<PathBuf>,
+    pub report: Option<PathBuf>,
+}
+
+/// A batch, and where each of its payments stands.
+struct Payroll<'a> {
+    wallet: &'a Wallet,
+    batch: &'a Batch,
+    within: Option<Duration>,
+    statuses: Vec<Status>,
+}
+
+pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Result<()> {
+    let (began, network) = (Instant::now(), paying.location.network()?);
+    let currency = network.currency();
+    let directory = match &files.directory {
+        Some(path) => Directory::read(&read(path)?).map_err(|faults| refusal(path, faults))?,
+        None => Directory::default(),
+    };
+    let payer = tallyline_wallet::Identity::load(&paying.location.folder())?.account();
+    let batch = Batch::read(&read(&files.batch)?, currency, &directory, payer, SystemClock.now())
+        .map_err(|faults| refusal(&files.batch, faults))?;
+    files.check_report()?;
+
+    let wallet = paying.open(&network).await?;
+    let mut payroll = Payroll { wallet: &wallet, batch: &batch, within, statuses: Vec::new() };
+    payroll.check(&files.batch).await?;
+    payroll.pay(paying.sending.patience_beyond(within.unwrap_or_default())).await;
+    let statuses = payroll.statuses;
+    let written = files.write_report(&batch, &statuses, currency);
+    let outcome = summarise(paying.json, &batch, &statuses, currency, began);
+    if !wallet.hand_over_receipts(HAND_OVER).await {
+        eprintln!(
+            "Not every archive has the receipts yet. The next payment offers them again, and so does `tallyline wallet resume`."
+        );
+    }
+    wallet.close().await;
+    written.and(outcome)
+}
+
+impl Payroll<'_> {
+    /// Fails unless the wallet can pay every bill that it has not paid.
+    async fn check(&mut self, path: &Path) -> Result<()> {
+        let (wallet, currency) = (self.wallet, self.wallet.network().currency());
+        // A bank that is down stops no batch that the saved allowance covers.
+        let refreshed = wallet.refresh().await;
+        let (balance, mut faults, mut due) = (wallet.balance(), Faults::default(), 0);
+        for transfers in self.batch.transfers.chunks(MAX_RUN_BILLS) {
+            let bills: Vec<_> = transfers.iter().map(|transfer| self.bill(transfer)).collect();
+            for (transfer, foreseen) in transfers.iter().zip(wallet.foresee(&bills).await?) {
+                let known = foreseen
+                    .inspect_err(|why| faults.add(format_args!("{}: {why}", self.batch.place(transfer))));
+                self.statuses.push(match known {
+                    Ok(Some((id, PaymentState::Confirmed))) => Status::PaidBefore(id),
+                    Ok(Some((id, _))) => Status::Pending(id),
+                    _ => {
+                        due += u128::from(transfer.amount.0);
+                        Status::NotSigned(String::new())
+                    }
+                });
+            }
+        }
+        faults.check().map_err(|faults| refusal(path, faults))?;
+        let available = u128::from(balance.spendable.0) + u128::from(balance.returning.0);
+        if let Some(refusal) = wallet.refusal_by_bank().filter(|_| due > 0) {
+            return Err(refusal.into());
+        }
+        if due > available {
+            refreshed?;
+            let short = explain(wallet.network(), wallet.shortfall(balance.spendable));
+            return Err(
+                short.context(format!("nothing was paid, since the batch needs {}", money(currency, due)))
+            );
+        }
+        Ok(())
+    }
+
+    /// Once a run has been waited for in vain, no more are started.
+    async fn pay(&mut self, patience: Duration) {
+        let unpaid: Vec<_> = (0..self.statuses.len())
+            .filter(|&at| !matches!(self.statuses[at], Status::PaidBefore(_)))
+            .collect();
+        let style =
+            ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} payments, {eta} left");
+        let progress =
+            ProgressBar::new(unpaid.len() as u64).with_style(style.expect("the template is valid"));
+        let (mut runs, mut started, mut shown_at) =
+            (unpaid.chunks(MAX_RUN_BILLS), VecDeque::new(), Instant::now());
+        let mut is_stuck = false;
+        loop {
+            while started.len() < RUNS_AHEAD
+                && !is_stuck
+                && let Some(places) = runs.next()
+            {
+                let bills: Vec<_> = places.iter().map(|&at| self.bill(&self.batch.transfers[at])).collect();
+                started.push_back((places, self.wallet.start_all(&bills).await));
+            }
+            let Some((places, run)): Option<(_, Vec<Pending>)> = started.pop_front() else { break };
+            let waited_from = Instant::now();
+            for (&at, pending) in places.iter().zip(run) {
+                let left =
+                    if is_stuck { Duration::ZERO } else { patience.saturating_sub(waited_from.elapsed()) };
+                let outcome = pending.confirmed_within(left).await;
+                self.statuses[at] =
+                    outcome.map_or_else(|error| status(self.wallet.network(), error), Status::Paid);
+                is_stuck |= !matches!(self.statuses[at], Status::Paid(_) | Status::Failed(_));
+            }
+            progress.inc(places.len() as u64);
+            if progress.is_hidden() && shown_at.elapsed() >= PROGRESS_EVERY && !is_stuck {
+                eprintln!("{} of {} payments have ended.", progress.position(), unpaid.len());
+                shown_at = Instant::now();
+            }
+        }
+        progress.finish_and_clear();
+        for &at in runs.flatten() {
+            if let Status::NotSigned(why) = &mut self.statuses[at] {
+                "the batch stopped at an earlier payment".clone_into(why);
+            }
+        }
+    }
+
+    fn bill(&self, transfer: &Transfer) -> Bill {
+        Bill { within: self.within, ..Bill::new(transfer.payee, transfer.amount, transfer.reference) }
+    }
+}
+
+impl Files {
+    fn check_report(&self) -> Result<()> {
+        let Some(path) = &self.report else { return Ok(()) };
+        let is_input =
+            |input: &PathBuf| path.exists() && input.canonicalize().ok() == path.canonicalize().ok();
+        let is_free =
+            !self.directory.iter().chain([&self.batch]).any(is_input) && (path.is_file() || !path.exists());
+        ensure!(
+            is_free,
+            Usage(format!("the report cannot replace {}; give it a file of its own", path.display()))
+        );
+        let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
+        tempfile::tempfile_in(folder)
+            .map_err(|error| Usage(format!("cannot write {}: {error}", path.display())))?;
+        Ok(())
+    }
+
+    fn write_report(&self, batch: &Batch, statuses: &[Status], currency: &Currency) -> Result<()> {
+        let Some(path) = &self.report else { return Ok(()) };
+        let report = match path.extension().is_some_and(|it| it.eq_ignore_ascii_case("xml")) {
+            true => report::pain002(batch, statuses, currency, SystemClock.now()),
+            false => report::csv(batch, statuses),
+        };
+        write_atomic(path, report).with_context(|| {
+            format!("{} was not written; run the batch again, which pays nothing twice", path.display())
+        })
+    }
+}
+
+fn status(network: &Network, error: Error) -> Status {
+    match error {
+        Error::TimedOut { id, .. } | Error::Declined(Declined::HeldBack(id)) => Status::Pending(id),
+        Error::Stopped | Error::History(_) => Status::Unknown(error.to_string()),
+        error if error.retry() == Retry::Later => Status::NotSigned(explain(network, error).to_string()),
+        error => Status::Failed(explain(network, error).to_string()),
+    }
+}
+
+fn summarise(
+    json: bool,
+    batch: &Batch,
+    statuses: &[Status],
+    currency: &Currency,
+    began: Instant,
+) -> Result<()> {
+    let count = |name| statuses.iter().filter(|status| status.name() == name).count();
+    let earlier = statuses.iter().filter(|status| matches!(status, Status::PaidBefore(_))).count();
+    let (paid, unpaid): (Vec<_>, Vec<_>) =
+        batch.transfers.iter().zip(statuses).partition(|(_, status)| status.name() == "confirmed");
+    let amount: u64 = paid.iter().map(|(transfer, _)| transfer.amount.0).fold(0, u64::saturating_add);
+    if json {
+        let summary = json!({
+            "payments": statuses.len(), "confirmed": paid.len(), "paid_before": earlier, "pending": count("pending"),
+            "not_signed": count("not_signed"), "failed": count("failed"), "amount": amount,
+            "elapsed_ms": began.elapsed().as_secs_f64() * 1e3,
+        });
+        println!("{summary}");
+    } else {
+        let (amount, seconds) = (money(currency, amount.into()), began.elapsed().as_secs_f64());
+        let earlier =
+            if earlier > 0 { format!(" {earlier} of them had been paid before.") } else { String::new() };
+        println!(
+            "{} of {} payments are final after {seconds:.1} s, {amount} in all.{earlier}",
+            paid.len(),
+            statuses.len()
+        );
+    }
+    let mut faults = Faults::default();
+    unpaid.iter().for_each(|(transfer, status)| {
+        faults.add(format_args!("{}: {}", batch.place(transfer), status.detail()))
+    });
+    faults.check().map_err(|faults| {
+        anyhow::anyhow!(
+            "not every payment is final. Running the same batch again pays nothing twice.\n{faults}"
+        )
+    })
+}
+
+fn read(path: &Path) -> Result<Vec<u8>> {
+    let too_long = || refusal(path, format!("it is longer than {} MiB; split it", MAX_BYTES >> 20).into());
+    let unreadable = |error| Usage(format!("cannot read {}: {error}", path.display()));
+    let (file, mut bytes) = (std::fs::File::open(path).map_err(unreadable)?, Vec::new());
+    ensure!(file.metadata().map_err(unreadable)?.len() <= MAX_BYTES, too_long());
+    // A pipe has no length.
+    ensure!(
+        file.take(MAX_BYTES + 1).read_to_end(&mut bytes).map_err(unreadable)? as u64 <= MAX_BYTES,
+        too_long()
+    );
+    Ok(bytes)
+}
+
+fn refusal(path: &Path, faults: Faults) -> Usage {
+    Usage(format!("{} cannot be used, so nothing was paid:\n{faults}", path.display()))
+}
+
+fn money(currency: &Currency, minor: u128) -> String {
+    format!("{} {}", amounts::to_plain(currency, minor), currency.code)
+}

@@ -1,0 +1,212 @@
+//! Money in: sales, and the stream of all payments received.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use qrcode::QrCode;
+use qrcode::render::svg;
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{PaymentId, PaymentRequest, Retry, Timestamp};
+use tallyline_service::Problem;
+use tallyline_service::http::{Json, Path, Query};
+use tallyline_wallet::{Disposition, Error, Mark, RequestState};
+use tokio::time::{Instant, timeout, timeout_at};
+use utoipa::{IntoParams, ToSchema};
+
+use super::payments::Payment;
+use super::problems::Minor;
+use super::{Shared, Shop, Waiting};
+
+/// The most events in one answer.
+const PAGE: usize = 1000;
+/// An answer that has an event is not kept for longer to give it more.
+const PAGE_WITHIN: Duration = Duration::from_secs(1);
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewSale {
+    amount: Minor,
+    /// How long it can be paid for. By default, 300 s.
+    expires_in_s: Option<u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Sale {
+    label: String,
+    /// What the customer's wallet pays. Show it as a link or a QR code.
+    uri: String,
+    amount: Minor,
+    /// What the payment's reference will be.
+    reference: String,
+    #[schema(value_type = u64)]
+    expires_at: Timestamp,
+    /// `open`, `paid`, `expired` or `given_up`.
+    state: &'static str,
+    /// The payment that paid it.
+    #[schema(value_type = Option<String>)]
+    payment: Option<PaymentId>,
+    /// How much of that is known to have gone back.
+    returned: Minor,
+    /// Why it is still open after its expiry.
+    holdup: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct After {
+    /// The `mark` of the last event that was acted on. Without it, the events start at the first.
+    after: Option<String>,
+}
+
+/// A payment received, whose receipt the till has verified.
+#[derive(Serialize, ToSchema)]
+pub struct Event {
+    /// Save it together with what the payment bought. Each payment is then acted on exactly once.
+    mark: String,
+    #[serde(flatten)]
+    payment: Payment,
+    /// `paid` if it pays a sale. `unrequested` if it names none, or `doubtful` if the bank may then have paid it back.
+    /// `late`, `duplicate`, `wrong_amount` or `given_up` if the till pays it back.
+    #[schema(value_type = String)]
+    disposition: Disposition,
+    /// How much of it has gone back. It is null if too few archives answered.
+    returned: Option<Minor>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Events {
+    events: Vec<Event>,
+    /// The next request's `after`.
+    next: String,
+}
+
+/// Opens a sale. The same label again gives the same sale, so never use one for a second.
+#[utoipa::path(put, path = "/v1/sales/{label}", operation_id = "open_sale", request_body = NewSale,
+    params(("label" = String, Path, description = "Your name for the sale, such as an order's number")),
+    responses(
+        (status = 200, description = "The sale", body = Sale),
+        (status = "default", description = "`reference_taken` if the label has another amount, or `unknown_account`", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+pub async fn open(
+    State(shop): Shared,
+    Path(label): Path<String>,
+    Json(asked): Json<NewSale>,
+) -> Result<Json<Sale>, Problem> {
+    let open = async {
+        let lifetime = Duration::from_secs(asked.expires_in_s.unwrap_or(300).into());
+        let request = shop.requests.open(asked.amount.0, &label, lifetime).await?;
+        shop.sale(&label, request).await
+    };
+    open.await.map_err(|error| shop.problem(error))
+}
+
+/// A sale. With `wait_s`, it answers as soon as the sale is no longer open.
+#[utoipa::path(get, path = "/v1/sales/{label}", operation_id = "show_sale", params(("label" = String, Path), Waiting), responses(
+    (status = 200, description = "The sale", body = Sale),
+    (status = "default", description = "`unknown_sale`", body = Problem, content_type = "application/problem+json"),
+))]
+pub async fn show(
+    State(shop): Shared,
+    Path(label): Path<String>,
+    Query(waiting): Query<Waiting>,
+) -> Result<Json<Sale>, Problem> {
+    let (requests, patience) = (&shop.requests, waiting.or(Duration::ZERO));
+    let show = async {
+        let request = requests.find(&label).await?;
+        if patience.is_zero() || requests.known_state(request.reference).await? != RequestState::Open {
+            requests.state(request.reference).await?;
+        } else {
+            timeout(patience, requests.outcome(request.reference)).await.ok().transpose()?;
+        }
+        shop.sale(&label, request).await
+    };
+    show.await.map_err(|error| shop.problem(error))
+}
+
+/// Gives a sale up. If the customer pays it all the same, the till pays that back.
+#[utoipa::path(delete, path = "/v1/sales/{label}", params(("label" = String, Path)), responses(
+    (status = 200, description = "The sale is given up", body = Sale),
+    (status = "default", description = "`already_paid`, with the `payment` to refund, or `unknown_sale`", body = Problem, content_type = "application/problem+json"),
+))]
+pub async fn give_up(State(shop): Shared, Path(label): Path<String>) -> Result<Json<Sale>, Problem> {
+    let give_up = async {
+        let request = shop.requests.find(&label).await?;
+        shop.requests.give_up(request.reference).await?;
+        shop.sale(&label, request).await
+    };
+    let sale = give_up.await.map_err(|error| shop.problem(error))?;
+    let Some(payment) = sale.payment else { return Ok(sale) };
+    Err(Problem::new(StatusCode::CONFLICT, "already_paid", Retry::No, "the sale is paid; refund it")
+        .with("payment", payment))
+}
+
+/// A sale's QR code.
+#[utoipa::path(get, path = "/v1/sales/{label}/qr.svg", operation_id = "qr_code", params(("label" = String, Path)), responses(
+    (status = 200, description = "The picture", body = String, content_type = "image/svg+xml"),
+    (status = "default", description = "`unknown_sale`", body = Problem, content_type = "application/problem+json"),
+))]
+pub async fn code(State(shop): Shared, Path(label): Path<String>) -> Result<impl IntoResponse, Problem> {
+    let request = shop.requests.find(&label).await.map_err(|error| shop.problem(error))?;
+    let code = QrCode::new(request.to_uri(&shop.network)).expect("a request is short enough for a QR code");
+    Ok(([(CONTENT_TYPE, "image/svg+xml")], code.render::<svg::Color>().build()))
+}
+
+/// The payments received after a mark, in order. With `wait_s`, it waits for the first.
+#[utoipa::path(get, path = "/v1/events", params(After, Waiting), responses(
+    (status = 200, description = "Up to 1,000 events", body = Events),
+    (status = "default", description = "`other_till` if the till's folder is new or an old copy: read from the first, and match by id", body = Problem, content_type = "application/problem+json"),
+))]
+pub async fn events(
+    State(shop): Shared,
+    Query(After { after }): Query<After>,
+    Query(waiting): Query<Waiting>,
+) -> Result<Json<Events>, Problem> {
+    let after = after
+        .map_or(Ok(Mark::START), |mark| mark.parse())
+        .map_err(|why| Problem::bad_request("malformed", why))?;
+    let mut takings = shop.takings.after(after).map_err(|error| shop.problem(error))?;
+    let (mut events, began) = (Vec::<Event>::new(), Instant::now());
+    while events.is_empty() || (takings.waiting() > 0 && events.len() < PAGE && began.elapsed() < PAGE_WITHIN)
+    {
+        let taking = match takings.waiting() {
+            0 => timeout_at(began + waiting.or(Duration::ZERO), takings.next()).await,
+            _ => Ok(takings.next().await),
+        };
+        let Ok(taking) = taking else { break };
+        let taking = taking.map_err(|error| shop.problem(error))?;
+        events.push(Event {
+            mark: taking.mark.to_string(),
+            payment: Payment::new(taking.paid.confirmation.id(), &taking.paid.receipt.payment().terms),
+            disposition: taking.disposition,
+            returned: taking.returned.map(Minor),
+        });
+    }
+    Ok(Json(Events { next: events.last().map_or(after.to_string(), |last| last.mark.clone()), events }))
+}
+
+impl Shop {
+    async fn sale(&self, label: &str, request: PaymentRequest) -> Result<Json<Sale>, Error> {
+        let PaymentRequest { amount, reference, expires_at, .. } = request;
+        let (state, payment) = match self.requests.known_state(reference).await? {
+            RequestState::Open => ("open", None),
+            RequestState::Paid(id) => ("paid", Some(id)),
+            RequestState::Expired => ("expired", None),
+            RequestState::GivenUp => ("given_up", None),
+        };
+        Ok(Json(Sale {
+            label: label.to_owned(),
+            uri: request.to_uri(&self.network),
+            amount: Minor(amount),
+            reference: reference.to_string(),
+            expires_at,
+            state,
+            payment,
+            returned: Minor(self.requests.returned(reference).await?),
+            holdup: self.requests.holdup(reference).map(|holdup| holdup.to_string()),
+        }))
+    }
+}

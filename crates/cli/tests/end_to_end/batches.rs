@@ -1,0 +1,117 @@
+//! An employer's file of payments.
+
+use std::fs;
+
+use tallyline_devnet::OPENING_DEPOSIT;
+
+use crate::program::{Background, eventually};
+use crate::rig::Rig;
+
+const START: u64 = OPENING_DEPOSIT.0;
+const PAY: &str = "pay --dir . --from alice --json --batch wages.csv --report paid.csv";
+
+impl Rig {
+    fn write_wages(&self, count: u64, more: &str) {
+        let customers = self.devnet.customers().unwrap();
+        let rows: String = (0..count).map(|number| format!("BOB,2,wage-{number}\n")).collect();
+        let file = format!("address,amount,reference\n{rows}{more}");
+        let file = file
+            .replace("ALICE", &customers[0].account.to_string())
+            .replace("BOB", &customers[1].account.to_string());
+        fs::write(self.devnet.dir().join("wages.csv"), file).unwrap();
+    }
+
+    fn reported(&self, state: &str) -> usize {
+        fs::read_to_string(self.devnet.dir().join("paid.csv")).unwrap().matches(&format!(",{state},")).count()
+    }
+}
+
+#[test]
+fn the_employers_guide_works() {
+    let rig = Rig::whole();
+    rig.follow_guide(include_str!("../../../../docs/payroll.md"));
+    rig.assert_spendable("bob", START + 126_250);
+}
+
+#[test]
+fn a_batch_with_any_fault_pays_nobody() {
+    let rig = Rig::whole();
+    rig.run("pay --dir . --from alice --to bob --amount 5 --reference bonus").expect(0);
+    for (last_row, code, complaint) in [
+        ("BOB,1.50,late", 2, "row 5: the amount"),
+        ("ALICE,1,mine", 2, "row 5: a payment to oneself"),
+        ("BOB,6,bonus", 2, "row 5: payment"),
+        ("BOB,5,Bonus", 2, "only looks like"),
+        (&format!("BOB,{START},all"), 1, "the batch needs 10000.06 EUR"),
+    ] {
+        rig.write_wages(3, last_row);
+        let refusal = rig.run(PAY).expect(code).stderr;
+        assert!(refusal.contains(complaint), "{refusal}");
+    }
+    rig.write_wages(3, "");
+    for report in ["wages.csv", "nowhere/paid.csv"] {
+        rig.run(&PAY.replace("paid.csv", report)).expect(2);
+    }
+    fs::File::create(rig.devnet.dir().join("wages.csv")).unwrap().set_len((512 << 20) + 1).unwrap();
+    assert!(rig.run(PAY).expect(2).stderr.contains("longer than 512 MiB"));
+    rig.assert_spendable("alice", START - 5);
+}
+
+#[test]
+fn a_batch_is_paid_once_through_an_outage_kills_and_a_wallet_from_a_backup() {
+    const ROWS: u64 = 9000;
+    let mut rig = Rig::whole();
+    rig.wallet("alice", "balance");
+    rig.write_wages(ROWS, "");
+    rig.with_no_way_to_pay(|rig| rig.run(&format!("{PAY} --timeout-s 2")).expect(1));
+    assert_eq!(rig.reported("pending") + rig.reported("not_signed"), ROWS as usize);
+
+    let (wallet, backup) = (rig.devnet.wallet("alice"), rig.devnet.wallet("backup"));
+    let log_bytes = || {
+        fs::read_dir(wallet.join("log"))
+            .unwrap()
+            .filter_map(|it| Some(it.ok()?.metadata().ok()?.len()))
+            .sum::<u64>()
+    };
+    for kill in 0..3 {
+        let (before, mut paying) = (log_bytes(), Background::start(rig.devnet.dir(), PAY));
+        eventually("it gets further", || {
+            (log_bytes() > before + (1 << 20) || !paying.is_running()).then_some(())
+        });
+        drop(paying);
+        if kill == 1 {
+            assert!(
+                std::process::Command::new("cp")
+                    .arg("-a")
+                    .args([&wallet, &backup])
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+        }
+    }
+    for from in ["alice", "backup"] {
+        let summary = rig.run(&format!("{} --timeout-s 100", PAY.replace("alice", from))).json();
+        assert_eq!((summary["confirmed"].as_u64(), rig.reported("confirmed")), (Some(ROWS), ROWS as usize));
+    }
+    rig.assert_spendable("alice", START - 2 * ROWS);
+    rig.assert_spendable("bob", START + 2 * ROWS);
+}
+
+#[test]
+fn a_wallet_lists_money_in_and_out_with_dates() {
+    let rig = Rig::whole();
+    rig.run("pay --dir . --from alice --to bob --amount 1250 --reference rent").expect(0);
+    rig.run("pay --dir . --from bob --to alice --amount 7 --reference change").expect(0);
+    let list = || Some(rig.run("wallet list --dir . --name bob --last 2").expect(0).stdout);
+    let shown = eventually("the archives have it", || list().filter(|it| it.contains("+12.50 EUR from")));
+    let lines: Vec<_> = shown.lines().step_by(2).collect();
+    assert!(lines[0].contains("\"rent\"") && lines[1].contains("-0.07 EUR to"), "{shown}");
+    assert!(
+        rig.wallet("bob", &format!("list --direction in --since {}", &shown[..10]))
+            .iter()
+            .any(|it| it["amount"] == 1250)
+    );
+    assert!(rig.wallet("bob", "list --direction all --since 2999-01-01").is_empty());
+    assert_eq!(rig.wallet("bob", "list").len(), 1, "programs get only money out, unless they ask");
+}

@@ -1,0 +1,140 @@
+//! A shop's wallet behind HTTP.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use tallyline_devnet::OPENING_DEPOSIT;
+
+use crate::program::{Background, eventually};
+use crate::rig::Rig;
+
+const START: u64 = OPENING_DEPOSIT.0;
+
+struct Shop {
+    url: String,
+    token: String,
+    _server: Background,
+}
+
+impl Shop {
+    fn start(rig: &Rig, name: &str) -> Self {
+        let mut server = Background::start(
+            rig.devnet.dir(),
+            &format!("wallet serve --dir . --name {name} --listen 127.0.0.1:0 --json"),
+        );
+        let url = server.events().next().unwrap()["url"].as_str().unwrap().to_owned();
+        let token = tallyline_service::read_private(rig.devnet.wallet(name).join("api-token")).unwrap();
+        Self { url, token: token.trim().to_owned(), _server: server }
+    }
+
+    fn ask(&self, rig: &Rig, method: Method, path: &str, body: Value) -> (u16, Value) {
+        rig.runtime.block_on(async {
+            let request =
+                tallyline_service::api::client::new().unwrap().request(method, format!("{}{path}", self.url));
+            let answer = request.bearer_auth(&self.token).json(&body).send().await.unwrap();
+            (answer.status().as_u16(), answer.json().await.unwrap())
+        })
+    }
+
+    fn get(&self, rig: &Rig, path: &str) -> Value {
+        self.ask(rig, Method::GET, path, Value::Null).1
+    }
+
+    fn sell(&self, rig: &Rig, label: &str) -> String {
+        let (_, sale) = self.ask(rig, Method::PUT, &format!("/v1/sales/{label}"), json!({"amount": 100}));
+        format!("pay --dir . --from alice --json --request {}", sale["uri"].as_str().unwrap())
+    }
+}
+
+#[test]
+fn the_shops_guide_works() {
+    let rig = Rig::whole();
+    let free = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    rig.follow_guide(&include_str!("../../../../docs/shop.md").replace("127.0.0.1:7480", &free.to_string()));
+    rig.assert_spendable("bob", START + 1250 - 250 - 400);
+}
+
+#[test]
+fn every_route_needs_the_token_and_the_token_stays_on_the_machine() {
+    let rig = Rig::whole();
+    assert!(
+        rig.run("wallet serve --dir . --name bob --listen 0.0.0.0:0")
+            .expect(2)
+            .stderr
+            .contains("not loopback")
+    );
+    let stranger = Shop { token: "0".repeat(64), ..Shop::start(&rig, "bob") };
+    let (document, mut refused) = (stranger.get(&rig, "/openapi.json"), 0);
+    for (path, methods) in document["paths"].as_object().unwrap() {
+        for method in methods.as_object().unwrap().keys() {
+            assert_eq!(
+                stranger.ask(&rig, method.to_uppercase().parse().unwrap(), path, Value::Null).0,
+                401,
+                "{method} {path}"
+            );
+            refused += 1;
+        }
+    }
+    assert_eq!(refused, 10);
+}
+
+#[test]
+fn a_sale_that_was_given_up_is_paid_back_and_events_go_on_after_a_kill() {
+    let rig = Rig::whole();
+    let shop = Shop::start(&rig, "bob");
+    let [kept, left] = ["kept", "left"].map(|label| shop.sell(&rig, label));
+    let paid = rig.run(&kept).json();
+    assert_eq!(shop.get(&rig, "/v1/sales/kept?wait_s=100")["payment"], paid["id"]);
+    let give_up = |label| shop.ask(&rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null).0;
+    assert_eq!(["kept", "left", "other"].map(give_up), [409, 200, 404]);
+    let has_the_sale =
+        |page: &Value| page["events"].as_array().unwrap().iter().any(|it| it["id"] == paid["id"]);
+    let page = eventually("it is an event", || Some(shop.get(&rig, "/v1/events")).filter(has_the_sale));
+    drop(shop);
+
+    let late = rig.run(&left).json();
+    let shop = Shop::start(&rig, "bob");
+    let next = || shop.get(&rig, &format!("/v1/events?wait_s=100&after={}", page["next"].as_str().unwrap()));
+    let event = eventually("it hears", || {
+        next()["events"].as_array().unwrap().iter().find(|it| it["id"] == late["id"]).cloned()
+    });
+    assert!(event["disposition"] == "given_up" && !has_the_sale(&next()));
+    assert_eq!(shop.get(&rig, "/v1/sales/left")["state"], "given_up");
+    assert_eq!(shop.get(&rig, "/v1/events?after=1-ff")["code"], "other_till");
+    eventually("it has gone back", || {
+        (next()["events"].as_array().unwrap().iter().any(|it| it["returned"] == "100")).then_some(())
+    });
+    rig.assert_spendable("alice", START - 100);
+}
+
+#[test]
+fn a_bill_is_paid_once_however_often_it_is_posted_and_a_terminal_pays_none() {
+    let mut rig = Rig::whole();
+    rig.wallet("bob", "terminal --out wallets/counter");
+    rig.wallet("bob", "balance");
+    let (shop, alice) = (Shop::start(&rig, "bob"), rig.devnet.customers().unwrap()[0].account);
+    let bill = |amount: Value, reference| json!({"to": alice, "amount": amount, "reference": reference});
+    let (status, first) = rig.with_no_way_to_pay(|rig| {
+        shop.ask(rig, Method::POST, "/v1/payments?wait_s=0", bill(5.into(), "rent"))
+    });
+    assert_eq!((status, &first["state"]), (202, &json!("pending")));
+    let post = |body| shop.ask(&rig, Method::POST, "/v1/payments?wait_s=100", body);
+    let (status, again) = post(bill("5".into(), "rent"));
+    assert_eq!((status, &again["id"]), (200, &first["id"]));
+    let shown = shop.get(&rig, &format!("/v1/payments/{}", first["id"].as_str().unwrap()));
+    std::fs::write(rig.devnet.dir().join("answer.json"), shown.to_string()).unwrap();
+    rig.run("verify --network network.toml --amount 5 answer.json").expect(0);
+
+    for (body, code) in [
+        (bill(6.into(), "rent"), "reference_taken"),
+        (bill(START.into(), "all"), "insufficient"),
+        (bill(12.5.into(), "half"), "malformed"),
+        (bill(5.into(), ""), "malformed"),
+    ] {
+        assert_eq!(post(body).1["code"], code);
+    }
+    let counter = Shop::start(&rig, "counter");
+    assert_eq!(counter.ask(&rig, Method::POST, "/v1/payments", bill(5.into(), "tip")).0, 403);
+    rig.run(&counter.sell(&rig, "tea")).expect(0);
+    assert_eq!(counter.get(&rig, "/v1/sales/tea?wait_s=100")["state"], "paid");
+    rig.assert_spendable("alice", START + 5 - 100);
+}

@@ -1,0 +1,101 @@
+//! Amounts as people and spreadsheets write them. What could mean two amounts is refused.
+
+use tallyline_protocol::{Amount, Currency, pasted};
+
+use crate::quoted;
+
+/// The signs that spreadsheets put beside amounts, each with the currencies that it may stand for.
+const SYMBOLS: [(&str, &str); 5] =
+    [("€", "EUR"), ("£", "GBP"), ("$", "USD CAD AUD NZD SGD HKD MXN"), ("¥", "JPY CNY"), ("₹", "INR")];
+
+/// A whole number of minor units, such as `1250`.
+pub fn minor(text: &str) -> Result<Amount, String> {
+    let digits = ungrouped(pasted::trim(text), is_gap).ok_or_else(|| {
+        format!("the amount {} is not a whole number of minor units, such as 1250 for 12.50", quoted(text))
+    })?;
+    positive(text, &digits)
+}
+
+/// An amount in the currency's main unit, such as `1234.50`, `1.234,50 €` or `EUR 1 234.5`.
+pub fn decimal(currency: &Currency, text: &str) -> Result<Amount, String> {
+    let symbol =
+        SYMBOLS.iter().filter(|(_, codes)| codes.contains(&currency.code)).map(|&(symbol, _)| symbol);
+    let bare = symbol.chain([&*currency.code]).fold(pasted::trim(text), |text, unit| {
+        text.strip_prefix(unit).or(text.strip_suffix(unit)).unwrap_or(text).trim()
+    });
+    // A mark that comes twice sets thousands apart.
+    let point = bare.rfind(['.', ',']).filter(|&at| !bare[..at].contains(&bare[at..=at]));
+    let (whole, fraction) = point.map_or((bare, ""), |at| (&bare[..at], &bare[at + 1..]));
+    let digits = [is_gap, |it| it == '.', |it| it == ','].into_iter().find_map(|mark| ungrouped(whole, mark));
+    let Some(digits) = digits.filter(|_| is_digits(fraction)) else {
+        return Err(format!(
+            "{} is not a positive amount in {}, such as 1234.50",
+            quoted(text),
+            currency.code
+        ));
+    };
+    if fraction.len() == 3 && whole.len() <= 3 && !whole.starts_with('0') && currency.decimals < 3 {
+        return Err(format!(
+            "the amount {} could be {whole}{fraction} or {whole} and a fraction; write it with no mark between thousands, and at most {} decimals",
+            quoted(text),
+            currency.decimals
+        ));
+    }
+    scaled(currency, text, &digits, fraction)
+}
+
+/// An amount as XML has it: digits, and perhaps a full stop and decimals.
+pub fn plain(currency: &Currency, text: &str) -> Result<Amount, String> {
+    let number = text.trim().strip_prefix('+').unwrap_or(text.trim());
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    if !is_digits(whole) || !is_digits(fraction) {
+        return Err(format!("{} is not a positive amount, such as 1234.50", quoted(text)));
+    }
+    scaled(currency, text, whole, fraction)
+}
+
+/// The reverse of [`plain`], for any sum of minor units.
+pub fn to_plain(currency: &Currency, minor: u128) -> String {
+    let (unit, decimals) = (10u128.pow(currency.decimals.into()), usize::from(currency.decimals));
+    if decimals == 0 { minor.to_string() } else { format!("{}.{:0decimals$}", minor / unit, minor % unit) }
+}
+
+/// The name of a column of [`decimal`] amounts, such as `amount_eur`.
+pub fn column(currency: &Currency) -> String {
+    format!("amount_{}", currency.code.to_lowercase())
+}
+
+fn scaled(currency: &Currency, text: &str, whole: &str, fraction: &str) -> Result<Amount, String> {
+    let (fraction, decimals) = (fraction.trim_end_matches('0'), usize::from(currency.decimals));
+    if fraction.len() > decimals {
+        return Err(format!(
+            "the amount {} has more than the {decimals} decimals of {}",
+            quoted(text),
+            currency.code
+        ));
+    }
+    positive(text, &format!("0{whole}{fraction:0<decimals$}"))
+}
+
+fn positive(text: &str, digits: &str) -> Result<Amount, String> {
+    match digits.parse() {
+        Ok(0) => Err(format!("the amount {} is zero, and a payment must be more", quoted(text))),
+        Ok(minor) => Ok(Amount(minor)),
+        Err(_) => Err(format!("the amount {} is too large", quoted(text))),
+    }
+}
+
+/// The digits of a whole number, whose thousands may be set apart by such a mark.
+fn ungrouped(text: &str, is_mark: fn(char) -> bool) -> Option<String> {
+    let groups: Vec<_> = text.split(is_mark).collect();
+    let is_even = groups.len() == 1 || (groups[0].len() <= 3 && groups[1..].iter().all(|it| it.len() == 3));
+    Some(groups.concat()).filter(|digits| is_even && !groups[0].is_empty() && is_digits(digits))
+}
+
+fn is_gap(character: char) -> bool {
+    character.is_whitespace() || matches!(character, '\'' | '’')
+}
+
+fn is_digits(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_digit())
+}

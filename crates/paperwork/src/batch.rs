@@ -1,0 +1,128 @@
+//! A file of payments to make.
+
+use foldhash::HashMap;
+use tallyline_protocol::{Account, Amount, Currency, Reference, Timestamp, pasted};
+
+use crate::directory::address;
+use crate::pain001::{self, Origin};
+use crate::sheet::{Row, Sheet};
+use crate::{Directory, Faults, amounts, quoted};
+
+/// The most payments in one file.
+pub const MAX_TRANSFERS: usize = 1_000_000;
+/// The longest file.
+pub const MAX_BYTES: u64 = 512 << 20;
+
+/// One payment of a batch. Its payee and reference name it, so it is paid once however often the file is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Transfer {
+    /// Its line in a CSV file, or its place among a pain.001's transactions, from 1.
+    pub row: usize,
+    /// Who is paid.
+    pub payee: Account,
+    /// How much.
+    pub amount: Amount,
+    /// What for. It is never empty.
+    pub reference: Reference,
+}
+
+/// A whole file, in which every payment is well formed and no two name the same bill.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// In the file's order.
+    pub transfers: Vec<Transfer>,
+    pub(crate) origin: Option<Origin>,
+}
+
+impl Batch {
+    /// Reads a CSV file or a pain.001 that `payer` is to pay at `now`.
+    pub fn read(
+        file: &[u8],
+        currency: &Currency,
+        directory: &Directory,
+        payer: Account,
+        now: Timestamp,
+    ) -> Result<Self, Faults> {
+        let text = pasted::file(file);
+        let batch = match text.trim_ascii_start().starts_with(b"<") {
+            true => pain001::read(file, currency, directory, payer, now)?,
+            false => Self { transfers: read_sheet(&text, currency, directory)?, origin: None },
+        };
+        if batch.transfers.is_empty() {
+            return Err("it has no payments".to_owned().into());
+        }
+        let (mut faults, mut bills) = (Faults::default(), HashMap::default());
+        for it in &batch.transfers {
+            if let Some(earlier) = bills.insert((it.payee, it.reference.appearance()), it) {
+                let (place, earlier) = (batch.place(it), batch.place(earlier));
+                faults.add(format_args!("{place}: it has the payee and reference of {earlier}, so only one would be paid; give each its own reference"));
+            }
+        }
+        faults.check().map(|()| batch)
+    }
+
+    /// Where a transfer is in the file, for a message.
+    pub fn place(&self, transfer: &Transfer) -> String {
+        format!("{} {}", if self.origin.is_some() { "transaction" } else { "row" }, transfer.row)
+    }
+}
+
+pub(crate) fn too_many() -> String {
+    format!("it has more than {MAX_TRANSFERS} payments; split it")
+}
+
+pub(crate) fn reference(text: &str) -> Result<Reference, String> {
+    let text = pasted::label(text);
+    if text.is_empty() {
+        return Err("it has no reference, which is what keeps it from being paid twice".to_owned());
+    }
+    if text.contains(char::is_control) {
+        return Err(format!("the reference {} has a line break or another control character", quoted(&text)));
+    }
+    let too_long =
+        || format!("the reference {} is longer than {} bytes", quoted(&text), Reference::MAX_BYTES);
+    Reference::new(text.as_bytes()).ok_or_else(too_long)
+}
+
+fn read_sheet(file: &[u8], currency: &Currency, directory: &Directory) -> Result<Vec<Transfer>, Faults> {
+    let in_decimals = amounts::column(currency);
+    let sheet = Sheet::new(file, &["address", "iban", "amount", &in_decimals, "reference"])?;
+    if sheet.has_more_rows_than(MAX_TRANSFERS) {
+        return Err(too_many().into());
+    }
+    let (addresses, ibans, references) =
+        (sheet.column("address")?, sheet.column("iban")?, sheet.required("reference")?);
+    addresses.or(ibans).ok_or("the header has no column `address` or `iban`".to_owned())?;
+    let (column, is_minor) = match (sheet.column("amount")?, sheet.column(&in_decimals)?) {
+        (Some(column), None) => (column, true),
+        (None, Some(column)) => (column, false),
+        _ => {
+            let found = quoted(&sheet.columns().join(", "));
+            return Err(format!("the header needs either `amount`, in minor units, or `{in_decimals}`, in decimals; it has {found}").into());
+        }
+    };
+    let read = |row: Row| {
+        let cell = |column: Option<usize>| column.map_or(Ok(""), |column| row.text(column));
+        let payee = match (cell(addresses)?, cell(ibans)?) {
+            ("", "") => return Err("it names no payee; if it is a total or a remark, remove it".to_owned()),
+            ("", iban) => directory.find(iban)?,
+            (text, _) => address(text)?,
+        };
+        let amount = match is_minor {
+            true => amounts::minor(row.text(column)?)
+                .map_err(|fault| format!("{fault}; a column `{in_decimals}` takes decimals"))?,
+            false => amounts::decimal(currency, row.text(column)?)?,
+        };
+        let text = row.text(references)?;
+        if text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok() {
+            return Err(format!(
+                "a spreadsheet has rounded the reference to {}; make that column text",
+                quoted(text)
+            ));
+        }
+        Ok(Transfer { row: row.number, payee, amount, reference: reference(text)? })
+    };
+    let mut transfers = Vec::new();
+    sheet.each(|row| read(row).map(|transfer| transfers.push(transfer)))?;
+    Ok(transfers)
+}

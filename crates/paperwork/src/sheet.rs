@@ -1,0 +1,186 @@
+//! CSV files as spreadsheets save them, and text that stays text in one.
+
+use std::borrow::Cow;
+
+use csv::{ByteRecord, Reader, ReaderBuilder};
+use tallyline_protocol::pasted;
+
+use crate::Faults;
+
+/// The header is looked for in so many rows, since a title may come first.
+const HEADER_WITHIN: usize = 50;
+const DELIMITERS: [u8; 4] = *b",;\t|";
+
+/// A table with a header. Only the cells that are asked for need to be UTF-8.
+pub(crate) struct Sheet<'a> {
+    /// All that follows the header.
+    body: &'a [u8],
+    delimiter: u8,
+    /// In lower case, with `_` between words.
+    columns: Vec<String>,
+    /// How many lines end before `body`.
+    lines: usize,
+}
+
+/// A row that is not empty.
+pub(crate) struct Row<'a> {
+    /// Its line in the file, from 1.
+    pub number: usize,
+    cells: &'a ByteRecord,
+}
+
+/// A cell that a spreadsheet shows as this text, and does not take for a formula, a number or a date. It gets an apostrophe
+/// in front if need be, which this crate's readers take off again.
+pub fn cell(text: &str) -> Cow<'_, str> {
+    if needs_apostrophe(text) { format!("'{text}").into() } else { text.into() }
+}
+
+/// A CSV file that spreadsheets and programs both read. It has a byte order mark only if it needs one to be taken for UTF-8.
+pub fn write(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> Vec<u8> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    writer.write_record(header).expect("memory takes any write");
+    rows.for_each(|row| writer.write_record(row).expect("each row is as long as the header"));
+    let file = writer.into_inner().expect("memory takes any write");
+    if file.is_ascii() { file } else { ["\u{feff}".as_bytes(), &file].concat() }
+}
+
+fn needs_apostrophe(text: &str) -> bool {
+    let text = text.trim_start_matches('\'').trim_start();
+    let is_numeric = text.starts_with(|it: char| it.is_ascii_digit() || it == '.')
+        && !text.contains(|it: char| it.is_alphabetic() && !it.eq_ignore_ascii_case(&'e'));
+    let keeps_its_digits =
+        text.len() <= 11 && !text.starts_with('0') && text.bytes().all(|it| it.is_ascii_digit());
+    text.starts_with(['=', '+', '-', '@']) || (is_numeric && !keeps_its_digits)
+}
+
+impl<'a> Sheet<'a> {
+    /// Finds the header, which is the first row that has at least two of these columns. It also shows the delimiter.
+    pub fn new(file: &'a [u8], known: &[&str]) -> Result<Self, String> {
+        if file.starts_with(b"PK\x03\x04") || file.starts_with(b"\xd0\xcf\x11\xe0") {
+            return Err("this is a workbook; save it as CSV UTF-8".to_owned());
+        }
+        let with = |delimiter| {
+            let (mut reader, mut cells) = (reader(file, delimiter), ByteRecord::new());
+            for _ in 0..HEADER_WITHIN {
+                reader.read_byte_record(&mut cells).ok()?;
+                let columns: Vec<_> = cells.iter().take(1024).map(column_name).collect();
+                if columns.iter().filter(|it| known.contains(&it.as_str())).count() >= 2 {
+                    let (head, body) = file.split_at(end_of_row(file, &reader));
+                    return Some(Self { body, delimiter, columns, lines: line_ends(head) });
+                }
+            }
+            None
+        };
+        let missing = || {
+            format!(
+                "it has no header; one of its first rows must name its columns, from: {}",
+                known.join(", ")
+            )
+        };
+        DELIMITERS.into_iter().find_map(with).ok_or_else(missing)
+    }
+
+    /// The names of its columns.
+    pub fn columns(&self) -> &[String] {
+        &self.columns
+    }
+
+    /// Where the column of this name is, if there is one.
+    pub fn column(&self, name: &str) -> Result<Option<usize>, String> {
+        let mut places = (0..self.columns.len()).filter(|&at| self.columns[at] == name);
+        match (places.next(), places.next()) {
+            (place, None) => Ok(place),
+            _ => Err(format!("the header has two columns `{name}`")),
+        }
+    }
+
+    /// The same for a column that there must be.
+    pub fn required(&self, name: &str) -> Result<usize, String> {
+        self.column(name)?.ok_or_else(|| format!("the header has no column `{name}`"))
+    }
+
+    /// Whether it has more rows than this. It is far quicker than reading them.
+    pub fn has_more_rows_than(&self, most: usize) -> bool {
+        let rows = || {
+            reader(self.body, self.delimiter).into_byte_records().flatten().filter(|it| !is_blank(it.iter()))
+        };
+        line_ends(self.body) >= most && rows().nth(most).is_some()
+    }
+
+    /// Gives `take` each row, and fails with all that it finds wrong.
+    pub fn each(&self, mut take: impl FnMut(Row) -> Result<(), String>) -> Result<(), Faults> {
+        let (mut reader, mut cells) = (reader(self.body, self.delimiter), ByteRecord::new());
+        let (mut faults, mut lines, mut start) = (Faults::default(), self.lines, 0);
+        while reader.read_byte_record(&mut cells).map_err(|error| error.to_string())? {
+            let end = end_of_row(self.body, &reader);
+            let text = &self.body[std::mem::replace(&mut start, end)..end];
+            let number = lines + line_ends(&text[..text.len() - text.trim_ascii_start().len()]) + 1;
+            lines += line_ends(text);
+            let outcome = if is_blank(cells.iter()) {
+                Ok(())
+            } else if line_ends(text.trim_ascii()) > 0 && !has_whole_quotes(text, self.delimiter) {
+                Err("a quotation mark is not closed, so the rows after it would be lost in its cell"
+                    .to_owned())
+            } else if !is_blank(cells.iter().skip(self.columns.len())) {
+                let delimiter = char::from(self.delimiter);
+                Err(format!(
+                    "it has more cells than the header; put a cell that holds {delimiter:?} in quotation marks"
+                ))
+            } else {
+                take(Row { number, cells: &cells })
+            };
+            outcome.unwrap_or_else(|fault| faults.add(format_args!("row {number}: {fault}")));
+        }
+        faults.check()
+    }
+}
+
+impl Row<'_> {
+    /// A cell's text, without the blanks around it.
+    pub fn text(&self, column: usize) -> Result<&str, String> {
+        let text = str::from_utf8(self.cells.get(column).unwrap_or_default());
+        let text =
+            text.map_err(|_| format!("cell {} is not UTF-8; save the file as CSV UTF-8", column + 1))?.trim();
+        // After a space, the reader does not see that a cell is quoted.
+        let text = if text.starts_with('"') && self.cells[column].starts_with(b" ") {
+            pasted::trim(text)
+        } else {
+            text
+        };
+        Ok(text.strip_prefix('\'').filter(|rest| needs_apostrophe(rest)).unwrap_or(text))
+    }
+}
+
+fn reader(text: &[u8], delimiter: u8) -> Reader<&[u8]> {
+    ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text)
+}
+
+/// The reader stops between the two bytes that end a line on Windows.
+fn end_of_row(text: &[u8], reader: &Reader<&[u8]>) -> usize {
+    let end = reader.position().byte() as usize;
+    end + usize::from(text[..end].ends_with(b"\r") && text[end..].starts_with(b"\n"))
+}
+
+fn line_ends(text: &[u8]) -> usize {
+    (0..text.len())
+        .filter(|&at| text[at] == b'\n' || (text[at] == b'\r' && text.get(at + 1) != Some(&b'\n')))
+        .count()
+}
+
+/// Whether each quotation mark that opens a cell has one that closes it, at the cell's end.
+fn has_whole_quotes(row: &[u8], delimiter: u8) -> bool {
+    let pieces: Vec<_> = row.split(|&byte| byte == b'"').collect();
+    let mut after_closing = pieces.iter().step_by(2).skip(1).filter_map(|piece| piece.first());
+    pieces.len() % 2 == 1 && after_closing.all(|byte| [delimiter, b'\r', b'\n'].contains(byte))
+}
+
+fn is_blank<'a>(mut cells: impl Iterator<Item = &'a [u8]>) -> bool {
+    cells.all(|cell| cell.trim_ascii().is_empty())
+}
+
+fn column_name(cell: &[u8]) -> String {
+    let text = String::from_utf8_lossy(&cell[..cell.len().min(100)]).to_lowercase();
+    // A sign such as that in `Amount (€)` must not be dropped, or euros would be read as cents.
+    let words = pasted::trim(&text).split(|it: char| it.is_whitespace() || "_-()[]:*".contains(it));
+    words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("_")
+}

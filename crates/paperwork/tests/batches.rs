@@ -1,0 +1,206 @@
+//! Batches as offices really save them, and their reports.
+
+use tallyline_paperwork::report::{self, Status};
+use tallyline_paperwork::{Batch, Directory, MAX_TRANSFERS, amounts};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Account, Amount, Currency, PaymentId, Timestamp};
+
+/// A day in January 2027.
+const NOW: Timestamp = Timestamp(1_800_000_000_000_000);
+
+fn euro() -> Currency {
+    Currency { code: "EUR".to_owned(), decimals: 2 }
+}
+
+fn accounts() -> [Account; 3] {
+    let sample = Sample::new(1, 6);
+    [0, 1, 2].map(|number| sample.account(number))
+}
+
+fn spelled_out(file: &str) -> String {
+    let [_, ann, ben] = accounts().map(|it| it.to_string());
+    file.replace("ANN", &ann).replace("BEN", &ben)
+}
+
+fn read_bytes(file: &[u8]) -> Result<Batch, String> {
+    let directory =
+        Directory::read(spelled_out("IBAN;Address\nde01 2345;ANN\nDE02;BEN\n").as_bytes()).unwrap();
+    Batch::read(file, &euro(), &directory, accounts()[0], NOW).map_err(|faults| faults.to_string())
+}
+
+fn read(file: &str) -> Result<Batch, String> {
+    read_bytes(spelled_out(file).as_bytes())
+}
+
+fn bills(batch: &Batch) -> Vec<(Account, u64, String)> {
+    batch.transfers.iter().map(|it| (it.payee, it.amount.0, it.reference.to_string())).collect()
+}
+
+fn pain001() -> String {
+    let transaction = |id, amount, iban| {
+        format!(
+            "<CdtTrfTxInf><PmtId><EndToEndId>{id}</EndToEndId></PmtId><Amt><InstdAmt Ccy='EUR'>{amount}</InstdAmt></Amt>
+             <Cdtr><Nm>A</Nm></Cdtr><CdtrAcct><Id><IBAN>{iban}</IBAN></Id></CdtrAcct></CdtTrfTxInf>"
+        )
+    };
+    format!(
+        "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pain.001.001.09'><CstmrCdtTrfInitn>
+         <GrpHdr><MsgId>M1</MsgId><NbOfTxs>2</NbOfTxs><CtrlSum>1234.57</CtrlSum></GrpHdr>
+         <PmtInf><PmtInfId>P1</PmtInfId><PmtMtd>TRF</PmtMtd><ReqdExctnDt><Dt>2027-01-01</Dt></ReqdExctnDt>
+         <DbtrAcct><Id><IBAN>DE99</IBAN></Id></DbtrAcct>{}{}</PmtInf></CstmrCdtTrfInitn></Document>",
+        transaction("März", "1234.5", "DE012345"),
+        transaction("a &amp; b", "0.07", "DE02"),
+    )
+}
+
+#[test]
+fn a_batch_is_the_same_however_it_was_saved() {
+    let [_, ann, ben] = accounts();
+    let (clean, xml) = ("address,amount,reference\nANN,123450,März\nBEN,7,a & b\n", pain001());
+    let texts = [
+        clean,
+        "\u{feff}sep=;\r\nWages\r\n\r\nName;Reference;Amount (EUR);Address;\r\nA;März;1.234,50 €;ANN;\r\n;;;;\r\nB; a & b ;0,07;BEN",
+        "iban\tamount_eur\treference\tnote\rDE01 2345\t\"1,234.5\"\tMa\u{308}rz\t\"two\nlines\"\rde02\tEUR 0.070\ta & b\r",
+        &xml,
+        &xml.replace(".09'", ".03'").replace("<Dt>2027-01-01</Dt>", "2027-01-01"),
+        &xml.replace('<', "<p:").replace("<p:/", "</p:").replace("xmlns", "xmlns:p"),
+        &xml.replace("<IBAN>DE02</IBAN></Id>", "<Othr><Id>X</Id></Othr></Id><Prxy><Id>BEN</Id></Prxy>"),
+    ];
+    let utf16 =
+        |text| format!("\u{feff}{}", spelled_out(text)).encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let latin1 =
+        format!("<?xml version='1.0' encoding='ISO-8859-1'?>{xml}").chars().map(|it| it as u8).collect();
+    for file in texts.map(|text| spelled_out(text).into_bytes()).into_iter().chain([
+        utf16(clean),
+        utf16(&xml),
+        latin1,
+    ]) {
+        let batch =
+            read_bytes(&file).unwrap_or_else(|fault| panic!("{fault}: {}", String::from_utf8_lossy(&file)));
+        assert_eq!(bills(&batch), [(ann, 123_450, "März".to_owned()), (ben, 7, "a & b".to_owned())]);
+    }
+}
+
+#[test]
+fn an_amount_has_one_meaning_or_is_refused() {
+    for (text, minor) in [
+        ("12", 1200),
+        ("12,5", 1250),
+        ("1 234,56", 123_456),
+        ("1'234.56", 123_456),
+        ("1.234.567", 123_456_700),
+        ("€1,234.00", 123_400),
+    ] {
+        assert_eq!(amounts::decimal(&euro(), text), Ok(Amount(minor)), "{text}");
+    }
+    for text in [
+        "1,250",
+        "1.000",
+        "12.3456",
+        "-5",
+        "(5)",
+        "0,00",
+        "",
+        "1e3",
+        "$5",
+        "5 USD",
+        "1,23,4",
+        "1.2.3",
+        "1 2",
+        "999999999999999999",
+    ] {
+        assert!(amounts::decimal(&euro(), text).is_err(), "{text}");
+    }
+    for text in ["12.50", "1250.00", "1,250", "0", "", "-1"] {
+        assert!(amounts::minor(text).is_err(), "{text}");
+    }
+}
+
+#[test]
+fn a_fault_names_its_row_and_its_cause() {
+    let xml = pain001();
+    for (file, fault) in [
+        ("", "no header"),
+        ("address,amount,reference\n", "no payments"),
+        ("address,amount\nANN,1", "no column `reference`"),
+        ("address,Amount (€),reference\nANN,1,a", "`amount_eur`"),
+        ("address,amount_usd,reference\nANN,1,a", "`amount_eur`"),
+        (
+            "Title\r\n\r\naddress,amount,reference\r\nANN,1,a\r\n\r\nBEN,12.50,b",
+            "row 6: the amount \"12.50\"",
+        ),
+        ("address,amount,reference\nANN,1,a\nANNq,1,b", "row 3: \"tl1"),
+        ("address,amount,reference\nANN,1,", "row 2: it has no reference"),
+        ("address,amount,reference\nANN,1,1.23E+11", "rounded"),
+        (
+            "address,amount,reference\nANN,1,rent\nBEN,1,rent\nANN,2,RENT",
+            "row 4: it has the payee and reference of row 2",
+        ),
+        ("address,reference,amount_eur\nANN,a,12,50", "row 2: it has more cells"),
+        ("address,amount,reference,name\nANN,1,a,\"Ann\nBEN,1,b,Ben\n", "row 2: a quotation mark"),
+        ("address,amount,reference,name\nANN,1,a,\"Ann\nBEN,1,b,\"Ben\n", "row 2: a quotation mark"),
+        ("iban,amount,reference\nDE03,1,a", "row 2: the IBAN \"DE03\" is not"),
+        (&xml.replace("1234.57", "1234.58"), "CtrlSum"),
+        (&xml.replace(">2<", ">3<"), "NbOfTxs"),
+        (&xml.replace("'EUR'>0.07", "'CHF'>0.07"), "transaction 2 (\"a & b\"): it is in \"CHF\""),
+        (&xml.replace("2027-01-01", "2027-03-01"), "run it on that day"),
+        (&xml.replace("DE99", "DE02"), "not this wallet"),
+        (&xml.replace("pain.001", "pain.008"), "it is a \"pain.008"),
+        (&xml[..xml.len() - 30], "line 6"),
+        (&xml.repeat(2), "a second message"),
+        (&format!("<!DOCTYPE d [<!ENTITY a 'b'>]>{xml}"), "DOCTYPE"),
+        (&format!("address,amount,reference\n{}", "a,b,c\n".repeat(MAX_TRANSFERS + 1)), "more than 1000000"),
+    ] {
+        let found = read(file).map(drop).expect_err(fault);
+        assert!(found.contains(fault), "{found}, and not {fault}");
+    }
+}
+
+#[test]
+fn a_reference_stays_text_in_a_report_and_the_report_is_the_same_batch() {
+    let references =
+        ["=1+1", "+49", "-x", "@a", "007", "2027-01", "123456789012345", "''=a", "12", "<é>", "'quoted'"];
+    let batch = read(
+        &references.iter().fold("address,amount,reference".to_owned(), |file, it| file + "\nANN,5," + it),
+    )
+    .unwrap();
+    let statuses = vec![Status::Paid(PaymentId([7; 32])); references.len()];
+    let report = report::csv(&batch, &statuses);
+    let cells: Vec<_> =
+        csv::Reader::from_reader(&report[..]).records().map(|row| row.unwrap()[3].to_owned()).collect();
+    assert_eq!(
+        cells,
+        [
+            "'=1+1",
+            "'+49",
+            "'-x",
+            "'@a",
+            "'007",
+            "'2027-01",
+            "'123456789012345",
+            "''=a",
+            "12",
+            "<é>",
+            "'quoted'"
+        ]
+    );
+    assert_eq!(bills(&read_bytes(&report).unwrap()), bills(&batch));
+    let xml = String::from_utf8(report::pain002(&batch, &statuses, &euro(), NOW)).unwrap();
+    assert!(xml.contains("<OrgnlEndToEndId>&lt;é&gt;<"), "{xml}");
+}
+
+#[test]
+fn a_status_report_says_how_far_each_group_got() {
+    let (batch, id) = (read(&pain001().replace("März", "NOTPROVIDED")).unwrap(), PaymentId([7; 32]));
+    assert_eq!(batch.transfers[0].reference.to_string(), "M1/1");
+    let failed = || Status::Failed("why ".repeat(50));
+    for (statuses, code) in [
+        ([Status::Paid(id), Status::PaidBefore(id)], "ACSC"),
+        ([Status::Paid(id), failed()], "PART"),
+        ([Status::Pending(id), failed()], "PDNG"),
+        ([failed(), failed()], "RJCT"),
+    ] {
+        let xml = String::from_utf8(report::pain002(&batch, &statuses, &euro(), NOW)).unwrap();
+        assert!(xml.contains(&format!("<GrpSts>{code}<")) && xml.contains("<OrgnlCtrlSum>1234.57<"), "{xml}");
+    }
+}

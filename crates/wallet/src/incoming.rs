@@ -1,0 +1,87 @@
+//! What an account has been paid, from the archives, for a caller that runs no till.
+
+use std::collections::BTreeSet;
+
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{StreamExt, TryStreamExt};
+use tallyline_protocol::{Account, MAX_ISSUED_AHEAD, PROMISED, Payment, PaymentId, Terms, Timestamp, wire};
+use tallyline_service::api::archive::{History, State};
+use tallyline_service::api::client::CallError;
+use tokio::time::timeout;
+
+use crate::history::{PAGE, page};
+use crate::{Error, Inquirer};
+
+/// How many receipts are fetched at once.
+const AT_ONCE: usize = 16;
+/// An archive's list is given up after so many pages that add nothing.
+const MAX_IDLE_PAGES: usize = 100;
+
+impl Inquirer {
+    /// The latest `most` payments to `account` from others that were issued at `since` or later, oldest first. The receipt of
+    /// each has been verified. It also says whether a majority of the archives answered; otherwise some may be missing.
+    pub async fn incoming(
+        &self,
+        account: Account,
+        since: Timestamp,
+        most: usize,
+    ) -> Result<(Vec<(PaymentId, Terms)>, bool), Error> {
+        let mut lists: FuturesUnordered<_> = self
+            .archives()
+            .iter()
+            .map(|archive| self.list_incoming(&archive.http, account, since, most))
+            .collect();
+        let (mut listed, mut heard) = (BTreeSet::new(), 0);
+        while 2 * heard <= self.archives().len() {
+            let next =
+                if heard == 0 { Ok(lists.next().await) } else { timeout(PROMISED, lists.next()).await };
+            let Ok(Some(list)) = next else { break };
+            heard += usize::from(list.is_ok());
+            listed.extend(list.unwrap_or_default());
+        }
+        let verify = async |(_, id)| {
+            Ok::<_, Error>(self.receipt(id).await?.map(|paid| (id, paid.receipt.payment().terms)))
+        };
+        let verified = stream::iter(listed.into_iter().rev()).map(verify).buffered(AT_ONCE);
+        let mut found: Vec<_> = verified.try_filter_map(async |it| Ok(it)).take(most).try_collect().await?;
+        found.reverse();
+        Ok((found, 2 * heard > self.archives().len()))
+    }
+
+    /// An archive lists the payment that it saw last first.
+    async fn list_incoming(
+        &self,
+        archive: &str,
+        account: Account,
+        since: Timestamp,
+        most: usize,
+    ) -> Result<BTreeSet<(Timestamp, PaymentId)>, CallError> {
+        let url = format!(
+            "{archive}/v1/accounts/{account}/payments?direction=incoming&limit={}",
+            most.min(PAGE as usize)
+        );
+        let (http, mut found, mut cursor, mut idle) =
+            (self.http().await?, BTreeSet::new(), None::<String>, 0);
+        while idle < MAX_IDLE_PAGES {
+            let (list, before): (History, _) =
+                (page(|| http.get(&url).query(&[("cursor", &cursor)])).await?, found.len());
+            let confirmed = list.payments.iter().filter(|it| it.state == State::Confirmed);
+            for Payment { terms, .. } in confirmed.filter_map(|it| wire::decode(&it.payment.0).ok()) {
+                if terms.payee == account && !terms.is_self_payment() && terms.issued_at >= since {
+                    found.insert((terms.issued_at, terms.id(self.network())));
+                }
+            }
+            let is_past = list
+                .payments
+                .iter()
+                .filter_map(|it| it.timestamp)
+                .max()
+                .is_some_and(|it| it + MAX_ISSUED_AHEAD < since);
+            (cursor, idle) = (list.next, idle + usize::from(found.len() == before));
+            if cursor.is_none() || is_past || found.len() >= most {
+                return Ok(found);
+            }
+        }
+        Err(CallError::Malformed("its list does not end".to_owned()))
+    }
+}
