@@ -3,7 +3,7 @@
 //! Only receipts and signed statements are believed. A question is put to every archive, and is over once a majority has
 //! answered, so a minority that is down, slow or lying costs nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,19 +13,21 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
 use tallyline_protocol::{
-    Account, Expired, Fit, Network, PayBack, Payment, PaymentId, PaymentRequest, ProofFile, RequestReference,
-    SignedExpiry, Terms, Timestamp, wire,
+    Account, Expired, Fit, MAX_LIFETIME, Network, PROMISED, PayBack, Payment, PaymentId, PaymentRequest,
+    ProofFile, RequestReference, SignedExpiry, Terms, Timestamp, wire,
 };
-use tallyline_service::api::archive::{Awaited, History, Proof, RequestState};
+use tallyline_service::api::archive::{Awaited, History, Proof, RequestState, State};
 use tallyline_service::api::client::{self, CallError, call};
 use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::order::{Order, Returned};
 use crate::{Fate, Paid};
 
 const PAGE: usize = 500;
+/// An account that has paid more pages than this lately is not surveyed.
+const MAX_SURVEYED_PAGES: usize = 8;
 
 /// Why a request whose time is up is still open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -46,6 +48,16 @@ pub(super) struct Archives {
     account: Account,
     /// Made at first use, since that reads the system's certificates.
     http: OnceCell<reqwest::Client>,
+    survey: tokio::sync::Mutex<Option<Survey>>,
+}
+
+/// A look through the account's own latest payments.
+struct Survey {
+    ended_at: Instant,
+    /// It has every pay-back of what was confirmed from this time on.
+    since: Timestamp,
+    /// The payments that those name, if a majority of the archives answered.
+    originals: Option<BTreeSet<PaymentId>>,
 }
 
 /// The confirmed payments that the archives have shown so far. They count even if the question is cut short.
@@ -79,7 +91,7 @@ struct Visit<'a> {
 
 impl Archives {
     pub fn new(network: Arc<Network>, account: Account) -> Self {
-        Self { network, account, http: OnceCell::new() }
+        Self { network, account, http: OnceCell::new(), survey: Default::default() }
     }
 
     /// Asks for what the order lacks.
@@ -116,6 +128,22 @@ impl Archives {
         let is_whole = self.majority(self.visits(&shown, patience).map(&answer), patience).await.is_some();
         let returns = shown.into_inner().into_iter();
         (returns.filter_map(|(id, paid)| Returned::of(id, &paid.receipt.payment().terms)).collect(), is_whole)
+    }
+
+    /// Whether a majority has just said that nothing pays back this payment, which was confirmed at `time`. One question serves
+    /// every payment for a second, so a till that has fallen behind catches up as fast as it takes payments.
+    pub async fn has_no_returns(&self, original: PaymentId, time: Timestamp) -> bool {
+        let mut survey = self.survey.lock().await;
+        if !survey.as_ref().is_some_and(|it| it.ended_at.elapsed() < PROMISED) {
+            let (shown, since) =
+                (Shown::default(), Timestamp(time.0.saturating_sub(MAX_LIFETIME.as_micros() as u64)));
+            let answer = async |visit: Visit<'_>| visit.paid_back_since(since).await;
+            let originals = self.majority(self.visits(&shown, PROMISED).map(&answer), PROMISED).await;
+            let originals = originals.map(|each| each.into_iter().flatten().collect());
+            *survey = Some(Survey { ended_at: Instant::now(), since, originals });
+        }
+        let originals = survey.as_ref().filter(|it| it.since <= time).and_then(|it| it.originals.as_ref());
+        originals.is_some_and(|originals| !originals.contains(&original))
     }
 
     fn visits<'a>(&'a self, shown: &'a Shown, patience: Duration) -> std::vec::IntoIter<Visit<'a>> {
@@ -220,6 +248,28 @@ impl Visit<'_> {
                 && PayBack::from_reference(&it.reference).is_some_and(|it| it.original == original)
         };
         self.find(&format!("pays_back={original}"), order, is_ours).await.map(drop)
+    }
+
+    /// The list starts at the highest range. Whatever lies below a confirmed payment was signed before that was confirmed.
+    async fn paid_back_since(&self, since: Timestamp) -> Result<Option<Vec<PaymentId>>, CallError> {
+        let path = format!("accounts/{}/payments?direction=outgoing&limit={PAGE}", self.archives.account);
+        let (mut cursor, mut originals) = (None, Vec::new());
+        for _ in 0..MAX_SURVEYED_PAGES {
+            let (page, mut is_past): (History, _) = (self.get(&path, cursor).await?, false);
+            for listed in page.payments {
+                let Payment { terms, .. } =
+                    wire::decode(&listed.payment.0).map_err(|_| lie("it lists what is no payment"))?;
+                originals.extend(PayBack::from_reference(&terms.reference).map(|it| it.original));
+                is_past |= listed.state == State::Confirmed
+                    && !terms.is_self_payment()
+                    && listed.timestamp.is_some_and(|it| it < since);
+            }
+            cursor = page.next;
+            if is_past || cursor.is_none() {
+                return Ok(Some(originals));
+            }
+        }
+        Ok(None)
     }
 
     /// Fetches the receipts of the wanted payments of a search, but for those that the order holds, and returns their ids.

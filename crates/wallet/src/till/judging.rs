@@ -27,7 +27,7 @@ pub(super) struct Judgement {
 impl Requests {
     /// What a payment is to the till. This may ask the archives and, if it names no request, the bank.
     pub async fn disposition(&self, paid: &Paid) -> Result<Disposition, Error> {
-        Ok(self.judge_for_delivery(paid).await?.disposition)
+        Ok(self.judge_for_delivery(paid, false).await?.disposition)
     }
 
     /// The pay-back that the till makes of a payment, if any. Whoever makes it by hand answers for the order's other payments.
@@ -37,11 +37,19 @@ impl Requests {
         Ok(is_owed.then_some(Refund { amount: None, number: Some(PayBack::AUTOMATIC) }))
     }
 
-    pub(super) async fn judge_for_delivery(&self, paid: &Paid) -> Result<Judgement, Error> {
+    /// `is_one_of_many` if a backlog is being judged.
+    pub(super) async fn judge_for_delivery(
+        &self,
+        paid: &Paid,
+        is_one_of_many: bool,
+    ) -> Result<Judgement, Error> {
         let confirmed_at = paid.confirmation.timestamp();
         let is_fresh = confirmed_at >= self.started_at
             && SystemClock.now().0.abs_diff(confirmed_at.0) < FRESH.as_micros() as u64;
-        let (returns, is_whole) = if is_fresh || !paid.receipt.payment().terms.can_be_paid_back() {
+        let has_none = is_fresh
+            || !paid.receipt.payment().terms.can_be_paid_back()
+            || (is_one_of_many && self.archives.has_no_returns(paid.confirmation.id(), confirmed_at).await);
+        let (returns, is_whole) = if has_none {
             (Vec::new(), true)
         } else {
             self.archives.returns(paid.confirmation.id(), PROMISED).await

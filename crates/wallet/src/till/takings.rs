@@ -75,7 +75,10 @@ impl Takings {
             let (store, requests) = (self.store.clone(), self.requests.clone());
             self.ahead.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
                 let paid = held(&store)?.taking(later)?.paid(requests.inquirer.network());
-                requests.judge_for_delivery(&paid).await.map(|judgement| (paid, judgement))
+                requests
+                    .judge_for_delivery(&paid, count - number > READ_AHEAD)
+                    .await
+                    .map(|judgement| (paid, judgement))
             })));
         }
         let judged = (&mut self.ahead[0]).await.unwrap_or(Err(Error::TillStopped));

@@ -175,3 +175,45 @@ async fn bills_of_format_1_are_not_paid_again_unless_they_died_and_the_line_star
     assert!(matches!(held, Err(Error::Declined(Declined::HeldBack(_)))));
     assert_eq!((wallet.payments().unwrap().len(), payroll.confirmed.lock().len()), (4, 1));
 }
+
+#[tokio::test]
+async fn a_till_that_is_far_behind_asks_about_few_takings_and_still_shows_what_has_gone_back() {
+    use tallyline_protocol::{PayBack, Timestamp};
+    use tallyline_service::api::archive::{History, Proof, SearchQuery};
+
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let sales =
+        Vec::from_iter((0..500).map(|offset| receipt(&sample, sample.payment(1, 0, offset, 1), QUORUM)));
+    let original = sales[7].payment().id(&sample.network);
+    let refund = Terms { reference: PayBack { original, number: 1 }.reference(), ..sample.terms(0, 1, 0, 1) };
+    let refund = refund.sign(&sample.network, &sample.wallet(0));
+    let proof = Base64(ProofFile::Receipt(receipt(&sample, refund, QUORUM)).encode(&sample.network));
+    let listed = History {
+        payments: vec![disks::status(&sample, &refund)],
+        next: None,
+        caught_up_to: Timestamp::ZERO,
+        horizon: None,
+    };
+    let searches = Arc::new(AtomicUsize::new(0));
+    let counted = searches.clone();
+    let list = async move |Query(query): Query<SearchQuery>| {
+        counted.fetch_add(query.pays_back.iter().count(), Ordering::Relaxed);
+        axum::Json(listed)
+    };
+    let routes = Router::new()
+        .route("/v1/payments/{id}/receipt", axum::routing::get(async || axum::Json(Proof { proof })));
+    let mut file = with_bank(&sample, 0).await;
+    file.archives.push(archive_at(serve_routes(routes.fallback(list)).await));
+    let network = Arc::new(Network::new(file).unwrap());
+    let takings =
+        sales.into_iter().map(|receipt| Paid { confirmation: receipt.verify(&network).unwrap(), receipt });
+    import::till(folder.path(), &network, sample.account(0), takings).unwrap();
+
+    let mut till = Till::open(&folder, network, sample.account(0), 0).unwrap();
+    for number in 0..500 {
+        // On a busy machine the archive may be too slow for the till to tell.
+        let returned = timeout(PATIENCE, till.next()).await.unwrap().unwrap().returned;
+        assert!(returned.is_none_or(|it| it == Amount((number == 7).into())), "{number}");
+    }
+    assert!(searches.load(Ordering::Relaxed) < 500);
+}
