@@ -235,8 +235,8 @@ async fn forward(
             inquirer.hand_in_release(archive, &release).await.map_err(Error::Archive)?
         }
         Stored::Batch(batch) => {
-            // Payments that name the same certificates have the same votes, so the logs confirm all of them or none. The one that
-            // is asked about is drawn, so that nobody can hide the others by handing in its receipt.
+            // Payments that name the same certificates have the same votes, so one is asked about for all. It is drawn, so that
+            // nobody can hide the others by handing in its receipt. If a vote left only some out, the archives end those by themselves.
             let certificates = |at: usize| batch.entries[at].places.iter().map(|placed| placed.certificate);
             let places = Vec::from_iter(0..batch.entries.len());
             for alike in

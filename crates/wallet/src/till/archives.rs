@@ -134,7 +134,7 @@ impl Archives {
     /// every payment for a second, so a till that has fallen behind catches up as fast as it takes payments.
     pub async fn has_no_returns(&self, original: PaymentId, time: Timestamp) -> bool {
         let mut survey = self.survey.lock().await;
-        if !survey.as_ref().is_some_and(|it| it.ended_at.elapsed() < PROMISED) {
+        if survey.as_ref().is_none_or(|it| it.ended_at.elapsed() >= PROMISED) {
             let (shown, since) =
                 (Shown::default(), Timestamp(time.0.saturating_sub(MAX_LIFETIME.as_micros() as u64)));
             let answer = async |visit: Visit<'_>| visit.paid_back_since(since).await;
