@@ -114,9 +114,10 @@ fn read_sheet(file: &[u8], currency: &Currency, directory: &Directory) -> Result
             false => amounts::decimal(currency, row.text(column)?)?,
         };
         let text = row.text(references)?;
-        if text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok() {
+        if looks_rewritten(text) {
+            let advice = "so it may name a payment that was made under its old spelling; make that column text, or add a word";
             return Err(format!(
-                "a spreadsheet has rounded the reference to {}; make that column text",
+                "the reference {} is what a spreadsheet makes of a number or a date, {advice}",
                 quoted(text)
             ));
         }
@@ -125,4 +126,17 @@ fn read_sheet(file: &[u8], currency: &Currency, directory: &Directory) -> Result
     let mut transfers = Vec::new();
     sheet.each(|row| read(row).map(|transfer| transfers.push(transfer)))?;
     Ok(transfers)
+}
+
+/// Such as `1.23E+11`, `31/01/2027` or `Jan-27`.
+fn looks_rewritten(text: &str) -> bool {
+    let is_date = |format, text: &str| {
+        jiff::civil::Date::strptime(format, text).is_ok_and(|it| (1969..2100).contains(&it.year()))
+    };
+    let dates = ["%d/%m/%Y", "%m/%d/%Y", "%d.%m.%Y", "%Y/%m/%d", "%d-%m-%Y", "%d %b %Y", "%d-%b-%y"];
+    let may_be_a_date = text.len() <= 11 && text.ends_with(|it: char| it.is_ascii_digit());
+    (text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok())
+        || (may_be_a_date
+            && (dates.iter().any(|format| is_date(format, text))
+                || is_date(&"%d-%b-%y", &format!("1-{text}"))))
 }

@@ -131,7 +131,9 @@ fn a_fault_names_its_row_and_its_cause() {
         ),
         ("address,amount,reference\nANN,1,a\nANNq,1,b", "row 3: \"tl1"),
         ("address,amount,reference\nANN,1,", "row 2: it has no reference"),
-        ("address,amount,reference\nANN,1,1.23E+11", "rounded"),
+        ("address,amount,reference\nANN,1,1.23E+11", "what a spreadsheet makes"),
+        ("address,amount,reference\nANN,1,2027-01-31\nANN,1,1/31/2027", "row 3: the reference"),
+        ("address,amount,reference\nANN,1,Jan-27", "what a spreadsheet makes"),
         (
             "address,amount,reference\nANN,1,rent\nBEN,1,rent\nANN,2,RENT",
             "row 4: it has the payee and reference of row 2",
