@@ -19,9 +19,7 @@ pub enum Error {
         "it missed its deadline, was cancelled or lost to another payment, so it paid nobody; the bill can be paid again"
     )]
     Dead(Box<DeathProof>),
-    #[error(
-        "only {spendable} more can be spent today, under the account's daily limit of {daily_limit}; ask the bank, or retry tomorrow"
-    )]
+    #[error("only {spendable} more can be spent today; the account's daily limit is {daily_limit}")]
     DailyLimit { spendable: Amount, daily_limit: Amount },
     /// The waiting ended, and the payment did not. It is saved, and [`crate::Wallet::fate`] tells how it ends.
     #[error("payment {id} is {state}")]

@@ -71,6 +71,35 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await other.pay(toWest, { signal: AbortSignal.timeout(PATIENCE_MS) });
   });
 
+  test("says when its account is frozen, at its daily limit or under another key, which pays no bill again", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    const token = readFileSync(`${devnet.dir}/keys/bank-0.token`, "utf8").trim();
+    const order = (method: string, what: string, body?: object) =>
+      eventually("the order is in effect", () =>
+        call(devnet.node("bank", 0).http, `/v1/accounts/${wallet.account}/${what}`, {
+          method: method as "PUT",
+          token,
+          body,
+        }).catch((error) => (error.retry ? null : Promise.reject(error))),
+      );
+    const rent = await wallet.pay(bill(5n, "rent"));
+    await order("PUT", "frozen");
+    await rejects(wallet.pay(bill(7n, "gas")), { code: "account_frozen" });
+    await order("DELETE", "frozen");
+    await wallet.pay(bill(7n, "gas"));
+
+    const key = SecretKey.generate();
+    const heir = await devnet.wallet(key, { account: wallet.account });
+    await rejects(heir.pay(bill(1n, "tea")), { code: "other_key" });
+    await order("PUT", "signer", { key: key.publicKey });
+    await rejects(wallet.pay(bill(1n, "tea")), { code: "other_key" });
+    equal((await heir.pay(bill(5n, "rent"))).id, rent.id);
+    await heir.pay(bill(1n, "tea"));
+    equal(await heir.balance(), 987n);
+    await order("PUT", "daily-limit", { amount: "100" });
+    await rejects(heir.pay(bill(500n, "sofa")), { code: "insufficient", message: /daily limit is 1.00 EUR/ });
+  });
+
   test("pays beyond 2^53, and the Rust program and an archive agree", async () => {
     const wallet = await devnet.wallet(await devnet.customer(2n ** 60n));
     const { id, proof } = await wallet.pay(bill(2n ** 53n + 1n));

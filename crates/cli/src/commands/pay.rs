@@ -244,7 +244,7 @@ pub fn explain(network: &Network, error: Error) -> anyhow::Error {
             anyhow!("only {} can be spent; retry once the account has more", money(spendable))
         }
         Error::DailyLimit { spendable, daily_limit } => anyhow!(
-            "only {} more can be spent today, under the account's daily limit of {}; ask the bank, or retry tomorrow",
+            "only {} more can be spent today; the account's daily limit is {}",
             money(spendable),
             money(daily_limit)
         ),

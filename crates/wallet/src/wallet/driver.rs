@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures_util::FutureExt;
 use tallyline_payer::{Action, BankAnswer, Checkpoint, Inquiry, ListQuestion, Listing, News, Opening, Payer};
-use tallyline_protocol::{PaymentId, Retry, random};
+use tallyline_protocol::{Amount, PaymentId, Retry, random};
 use tallyline_service::api::client::CallError;
 use tallyline_store::Log;
 use tokio::sync::watch;
@@ -215,6 +215,7 @@ pub(super) async fn account(shared: &Shared) -> Result<BankAnswer, Error> {
             state.payer.handle_opening(Opening { paid, unsettled, is_waived: false }, &filed)
         });
     }
+    shared.state.lock().daily_limit = said.daily_limit.map(Amount);
     Ok(BankAnswer::Account { allowance, released: said.released, horizon: said.horizon })
 }
 

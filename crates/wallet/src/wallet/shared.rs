@@ -36,7 +36,7 @@ pub(super) struct State {
     pub callers: Option<Callers>,
     /// Why the bank's last answer was of no use. The payer needs to know only that it was.
     pub bank_failure: Option<Error>,
-    /// The account's daily limit, if by the bank's last answer that holds its allowance down.
+    /// The account's daily limit, if by the bank's last answer it has one.
     pub daily_limit: Option<Amount>,
     /// Why the archives' last lists were of no use.
     pub list_failure: Option<Error>,

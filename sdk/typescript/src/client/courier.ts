@@ -123,7 +123,10 @@ export class Courier {
       } catch (error) {
         if (!signal.aborted) this.options.onSetback?.(gateway, error);
       }
-      for (const [receipts, batch] of verified) if (!signal.aborted) onReceipts(receipts, batch);
+      for (const [receipts, batch] of verified) {
+        await pause(0, signal);
+        if (!signal.aborted) onReceipts(receipts, batch);
+      }
       if (!signal.aborted) onOverdue();
       else if (verified.length > 0)
         this.#gateways = [gateway, ...gateways.filter((other) => other !== gateway)];

@@ -37,6 +37,9 @@ export function backoffMs(failures: number): number {
   return Math.min(100 * 2 ** failures, 2000) * (0.5 + Math.random() / 2);
 }
 
+/** One reason serves every scope, since making one takes a stack trace. */
+const ENDED = new DOMException("This operation was aborted", "AbortError");
+
 /** Aborts when its parent does, when told to, or after a time. Call `end` in every case. */
 export class Scope {
   readonly #controller = new AbortController();
@@ -58,7 +61,7 @@ export class Scope {
   readonly end = () => {
     clearTimeout(this.#timer);
     if (this.parent) listenersOf(this.parent).delete(this.end);
-    this.#controller.abort();
+    this.#controller.abort(ENDED);
   };
 }
 

@@ -6,7 +6,7 @@ import { ensure, TallylineError } from "../error.js";
 export type Hex = string;
 
 export interface Codec<T> {
-  write(value: T, out: number[]): void;
+  write(value: T, out: Output): void;
   read(input: Input): T;
 }
 
@@ -33,10 +33,31 @@ class Input {
   }
 }
 
-export function encode<T>(codec: Pick<Codec<T>, "write">, value: T): Uint8Array {
-  const out: number[] = [];
+export class Output {
+  #bytes = new Uint8Array(512);
+  #length = 0;
+
+  push(byte: number): void {
+    if (this.#length === this.#bytes.length) {
+      const larger = new Uint8Array(2 * this.#length);
+      larger.set(this.#bytes);
+      this.#bytes = larger;
+    }
+    this.#bytes[this.#length++] = byte;
+  }
+
+  /** All that has been pushed. It is good until the next push, which starts anew. */
+  take(): Uint8Array<ArrayBuffer> {
+    const written = this.#bytes.subarray(0, this.#length);
+    this.#length = 0;
+    return written;
+  }
+}
+
+export function encode<T>(codec: Pick<Codec<T>, "write">, value: T): Uint8Array<ArrayBuffer> {
+  const out = new Output();
   codec.write(value, out);
-  return new Uint8Array(out);
+  return out.take().slice();
 }
 
 export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {

@@ -61,7 +61,8 @@ export const Terms: Codec<Terms> = {
       terms.format === 1 ? [0, FORMAT_2_LENGTHS - 1] : [FORMAT_2_LENGTHS, MAX_REFERENCE_BYTES];
     ensure(terms.reference.length <= most, "malformed", `a reference has at most ${most} bytes`);
     BeforeReference.write(terms, out);
-    out.push(base + terms.reference.length, ...terms.reference);
+    out.push(base + terms.reference.length);
+    for (const byte of terms.reference) out.push(byte);
     if (terms.format === 1) PlainAllowance.write(terms.allowance, out);
     else AfterReference.write(terms, out);
   },

@@ -11,6 +11,11 @@ const ESCAPES: Record<string, string> = { "\t": "\\t", "\n": "\\n", "\r": "\\r" 
 const DRAWN_ALIKE = "АВЕКМНОРСТУХЅІЈΑΒΕΖΗΙΚΜΝΟΡΤΥΧ‐‒–—―−‘’“”";
 const DRAWN_AS = `ABEKMHOPCTYXSIJABEZHIKMNOPTYX------''""`;
 
+/** For each printable ASCII character, its capital in hex. */
+const CAPITAL_DIGITS = Array.from({ length: 0x7f }, (_, byte) =>
+  String.fromCharCode(byte).toUpperCase().charCodeAt(0).toString(16),
+);
+
 export function referenceBytes(reference: string | Uint8Array): Uint8Array {
   return typeof reference === "string" ? new TextEncoder().encode(reference) : Uint8Array.from(reference);
 }
@@ -36,10 +41,12 @@ export function showReference(reference: Uint8Array): string {
  * characters, in how an accent is stored, or in characters that are drawn alike. A binary one is only like itself.
  */
 export function appearance(reference: Uint8Array): Hex {
+  if (reference.every((byte) => byte > 0x20 && byte < 0x7f))
+    return reference.reduce((digits, byte) => digits + CAPITAL_DIGITS[byte], "");
   const text = referenceText(reference);
   if (text === undefined) return hex.encode(reference);
   const capitals = text.replace(INVISIBLE, "").normalize("NFKC").toUpperCase();
   const words = capitals.split(/\p{White_Space}/u).filter(Boolean);
-  const plain = Array.from(words.join(" "), (it) => DRAWN_AS[DRAWN_ALIKE.indexOf(it)] ?? it);
-  return hex.encode(referenceBytes(plain.join("")));
+  const plain = words.join(" ").replace(/\P{ASCII}/gu, (it) => DRAWN_AS[DRAWN_ALIKE.indexOf(it)] ?? it);
+  return hex.encode(referenceBytes(plain));
 }

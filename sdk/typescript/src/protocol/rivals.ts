@@ -1,7 +1,7 @@
 // Rivals (protocol §4): two payments of one account, of which at most one can be confirmed.
 
 import { Account } from "./account.js";
-import { bytes, type Hex, struct, u64 } from "./codec.js";
+import { bytes, type Hex, type Output, struct, u64 } from "./codec.js";
 import { isTransfer, rangeOf, type Terms } from "./payment.js";
 import { overlap, type Range } from "./range.js";
 import { digest } from "./signature.js";
@@ -18,7 +18,7 @@ type PlacedBill = Range & { payee: Account; reference: Uint8Array };
 
 /** The name of bills that are signed together. It fixes them and their ranges, so not even a copy of the signer can add one. */
 export function runOf(bills: PlacedBill[]): Hex {
-  const write = (all: PlacedBill[], out: number[]) => {
+  const write = (all: PlacedBill[], out: Output) => {
     for (const bill of all) PlacedBill.write(bill, out);
   };
   return digest("tl/run", { write }, bills).slice(0, 32);

@@ -4,7 +4,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
-import { type Codec, decode, encode, type Hex, hash, signature as signatureBytes } from "./codec.js";
+import { type Codec, decode, encode, type Hex, hash, Output, signature as signatureBytes } from "./codec.js";
 import { parseId } from "./pasted.js";
 import { remembering } from "./recent.js";
 
@@ -12,19 +12,28 @@ export type Label =
   | `tl/${"amendment" | "allowance" | "payment" | "seal" | "vote" | "no" | "expiry"}`
   | `tl/${"network" | "terms" | "signature" | "run" | "nonce" | "leaf/pay" | "leaf/stamp" | "node" | "root"}`;
 
-function labelled<T>(label: Label, codec: Pick<Codec<T>, "write">, value: T): Uint8Array<ArrayBuffer> {
-  const out = [label.length];
-  for (let at = 0; at < label.length; at++) out.push(label.charCodeAt(at));
-  codec.write(value, out);
-  return new Uint8Array(out);
+function labelled<T>(
+  label: Label,
+  codec: Pick<Codec<T>, "write">,
+  value: T,
+  out = new Output(),
+): Uint8Array<ArrayBuffer> {
+  try {
+    for (let at = -1; at < label.length; at++) out.push(at < 0 ? label.length : label.charCodeAt(at));
+    codec.write(value, out);
+    return out.take();
+  } catch (error) {
+    out.take();
+    throw error;
+  }
 }
 
 /** Making a hasher costs more than a short hash does, so one is used again and again. */
-const [FRESH, hasher, hashed] = [sha256.create(), sha256.create(), new Uint8Array(32)];
+const [FRESH, hasher, hashed, toHash] = [sha256.create(), sha256.create(), new Uint8Array(32), new Output()];
 
 /** The hash of a value's encoding. */
 export function digest<T>(label: Label, codec: Pick<Codec<T>, "write">, value: T): Hex {
-  const message = labelled(label, codec, value);
+  const message = labelled(label, codec, value, toHash);
   FRESH._cloneInto(hasher).update(message).digestInto(hashed);
   return decode(hash, hashed);
 }
@@ -97,12 +106,12 @@ function partsOf(claim: Claim) {
   return {
     key,
     message: labelled(label, hash, signed),
-    signature: encode(signatureBytes, signature).slice(),
+    signature: encode(signatureBytes, signature),
   };
 }
 
 const platformKey = remembering(1024, async (key: Hex) =>
-  crypto.subtle.importKey("raw", encode(hash, key).slice(), "Ed25519", false, ["verify"]),
+  crypto.subtle.importKey("raw", encode(hash, key), "Ed25519", false, ["verify"]),
 );
 
 /** It is false where there is no such platform: in an old browser, or on a page that is not served securely. */

@@ -225,7 +225,9 @@ export class Driver {
   wake(): void {
     if (this.#isDue) return;
     this.#isDue = true;
-    queueMicrotask(() => {
+    // With many callers, the event loop gets a turn first.
+    const soon = this.#waiters.size + this.#wanted.size > SLICE ? setTimeout : queueMicrotask;
+    soon(() => {
       this.#isDue = false;
       try {
         if (!this.#open.signal.aborted && !this.#isSigning) this.#advance();
@@ -326,6 +328,7 @@ export class Driver {
           await pause(0, this.#open.signal);
       }
       const signed = await Promise.all(payments);
+      await pause(0, this.#open.signal);
       this.#isSigning = false;
       if (waiters.every((waiter) => this.#waiters.has(waiter))) ids = run.commit(signed);
     }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
 use tallyline_protocol::{Amount, Retry};
 use tallyline_service::Problem;
+use tallyline_service::api::client::CallError;
 use tallyline_wallet::{Declined, Error};
 use utoipa::ToSchema;
 
@@ -50,6 +51,12 @@ impl Shop {
                 _ if declined.retry() == Retry::Later => (StatusCode::SERVICE_UNAVAILABLE, "not_signed"),
                 _ => (StatusCode::BAD_REQUEST, "malformed"),
             },
+            Error::Bank(CallError::Refused(it)) if it.code == "account_frozen" => {
+                (StatusCode::FORBIDDEN, "account_frozen")
+            }
+            Error::Bank(CallError::Refused(it)) if it.code == "account_closed" => {
+                (StatusCode::FORBIDDEN, "account_closed")
+            }
             Error::Dead(_) => (StatusCode::CONFLICT, "dead"),
             Error::DailyLimit { .. } => (StatusCode::CONFLICT, "daily_limit"),
             Error::RequestTaken(_) => (StatusCode::CONFLICT, "reference_taken"),
