@@ -26,4 +26,4 @@ pub use messages::{Action, BankAnswer, Inquiry, ListQuestion, Listed, Listing, N
 pub use payer::{LEAST_LIFETIME, Payer, Stale};
 pub use proofs::{Fate, Paid, Settlement};
 pub use task::{Bill, Declined, Refund, Return, Task, Ticket, Wait};
-pub use topic::Topic;
+pub use topic::{Topic, TopicalTask};

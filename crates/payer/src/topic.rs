@@ -30,16 +30,29 @@ impl Topic {
     }
 }
 
-impl Task {
-    /// The topics whose payments it is judged by. The first is that of its own payment.
-    pub fn topics(&self, network: &Network) -> Vec<Topic> {
-        match self {
-            Self::Pay(bill) => Topic::of(bill.payee, &bill.reference).into_iter().collect(),
-            Self::PayBack(pay_back) => {
+/// A task and its topics.
+#[derive(Clone, Debug)]
+pub struct TopicalTask {
+    pub(crate) task: Task,
+    pub(crate) topics: Vec<Topic>,
+}
+
+impl TopicalTask {
+    /// Works the topics out.
+    pub fn new(network: &Network, task: Task) -> Self {
+        let topics = match &task {
+            Task::Pay(bill) => Topic::of(bill.payee, &bill.reference).into_iter().collect(),
+            Task::PayBack(pay_back) => {
                 let originals = [&pay_back.original].into_iter().chain(&pay_back.while_kept);
                 originals.map(|terms| Topic::pay_backs(terms.payer, terms.id(network))).collect()
             }
-            Self::Look | Self::Reclaim | Self::Restore => Vec::new(),
-        }
+            Task::Look | Task::Reclaim | Task::Restore => Vec::new(),
+        };
+        Self { task, topics }
+    }
+
+    /// The topics whose payments it is judged by. The first is that of its own payment.
+    pub fn topics(&self) -> &[Topic] {
+        &self.topics
     }
 }

@@ -15,6 +15,19 @@ use tallyline_protocol::{
 
 use crate::{Balance, Entry, OutgoingPayment, PaymentState, Topic};
 
+/// The hashes by which a payment is found.
+#[derive(Clone, Copy)]
+pub(crate) struct Names {
+    pub id: PaymentId,
+    topic: Option<Topic>,
+}
+
+impl Names {
+    pub fn of(network: &Network, terms: &Terms) -> Self {
+        Self { id: terms.id(network), topic: Topic::of(terms.payee, &terms.reference) }
+    }
+}
+
 #[derive(Clone, Debug)]
 struct Held {
     outgoing: OutgoingPayment,
@@ -168,8 +181,8 @@ impl Line {
         match entry {
             Entry::Behind(is_behind) => self.is_behind = *is_behind,
             Entry::Allowed(allowance) => self.allowance = Some(**allowance),
-            Entry::Signed(payment) => self.add(payment.id(network), **payment, false),
-            Entry::Adopted(payment) => self.add(payment.id(network), **payment, true),
+            Entry::Signed(payment) => self.add(Names::of(network, &payment.terms), payment, false),
+            Entry::Adopted(payment) => self.add(Names::of(network, &payment.terms), payment, true),
             Entry::Inherited(payment, state) => self.inherit(payment.id(network), **payment, *state),
             Entry::Opened(opening) => self.old.opening = Some((**opening).clone()),
             Entry::CalledOff(id) => _ = self.called_off.insert(*id),
@@ -197,10 +210,17 @@ impl Line {
         ended
     }
 
-    fn add(&mut self, id: PaymentId, payment @ Payment { terms, .. }: Payment, is_adopted: bool) {
-        let state = PaymentState::Pending;
-        self.hold(
-            OutgoingPayment { id, payment, state, entry: self.entries, proof: None, is_adopted },
+    /// [`Self::apply`] for an [`Entry::Signed`] whose hashes have been worked out already.
+    pub fn apply_signed(&mut self, names: Names, payment: &Payment) {
+        self.add(names, payment, false);
+        self.entries += 1;
+    }
+
+    fn add(&mut self, Names { id, topic }: Names, payment: &Payment, is_adopted: bool) {
+        let (terms, state, entry) = (&payment.terms, PaymentState::Pending, self.entries);
+        self.hold_under(
+            topic,
+            OutgoingPayment { id, payment: *payment, state, entry, proof: None, is_adopted },
             false,
         );
         if terms.is_self_payment() {
@@ -224,7 +244,11 @@ impl Line {
 
     fn hold(&mut self, outgoing: OutgoingPayment, is_filed: bool) {
         let Terms { payee, reference, .. } = &outgoing.payment.terms;
-        let topic = Topic::of(*payee, reference)
+        self.hold_under(Topic::of(*payee, reference), outgoing, is_filed);
+    }
+
+    fn hold_under(&mut self, topic: Option<Topic>, outgoing: OutgoingPayment, is_filed: bool) {
+        let topic = topic
             .filter(|_| outgoing.state != PaymentState::Dead && !outgoing.payment.terms.is_self_payment());
         if let Some(topic) = topic {
             let alive = self.topics.entry(topic).or_default();

@@ -43,7 +43,7 @@ impl Payer {
         self.drop_anothers_allowance();
     }
 
-    /// Filed payments that are needed again: for a task, all those of its [topics](crate::Task::topics). `searched` is the
+    /// Filed payments that are needed again: for a task, all those of its [topics](crate::TopicalTask::topics). `searched` is the
     /// number of entries of the last checkpoint that the search covered.
     pub fn handle_recalled(&mut self, searched: u64, payments: Vec<OutgoingPayment>) -> Result<(), Stale> {
         if searched < self.filing.entries {

@@ -9,7 +9,7 @@ use tallyline_protocol::{PaymentId, Terms, Timestamp};
 use super::signing::Draft;
 use super::{PATIENCE, Payer};
 use crate::judging::{Judge, Verdict};
-use crate::{Action, Bill, Declined, Now, Task, Ticket, Topic, Wait};
+use crate::{Action, Bill, Declined, Now, Task, Ticket, Topic, TopicalTask, Wait};
 
 /// How often waiting tasks are looked at for the passing of time alone.
 const REVIEW: Duration = Duration::from_millis(250);
@@ -18,7 +18,7 @@ const REVIEW: Duration = Duration::from_millis(250);
 #[derive(Clone, Debug)]
 pub(super) struct Job {
     pub task: Task,
-    /// See [`Task::topics`].
+    /// See [`TopicalTask::topics`].
     pub topics: Vec<Topic>,
     /// The first question to the bank after it arrived.
     pub bank_serial: u64,
@@ -139,6 +139,11 @@ impl Jobs {
 impl Payer {
     /// A caller wants something done. It gets one [`Action::Answered`], unless it is withdrawn first.
     pub fn handle_task(&mut self, now: Now, task: Task) -> Ticket {
+        self.handle_topical_task(now, TopicalTask::new(&self.network, task))
+    }
+
+    /// The same for a task whose topics have been worked out already.
+    pub fn handle_topical_task(&mut self, now: Now, TopicalTask { task, topics }: TopicalTask) -> Ticket {
         match task {
             Task::Restore => self.handle_doubt(),
             Task::Look => self.pursue_what_has_lapsed(now),
@@ -147,7 +152,7 @@ impl Payer {
         self.jobs.tickets += 1;
         let (ticket, list_serial) = (Ticket(self.jobs.tickets), self.list.next_serial());
         let job = Job {
-            topics: task.topics(&self.network),
+            topics,
             task,
             bank_serial: self.bank.question.next_serial(),
             since: now.steady,

@@ -13,7 +13,8 @@ use tallyline_protocol::{
 
 use super::Payer;
 use super::jobs::Job;
-use crate::{Bill, Declined, Entry, Now, Task, Ticket, Topic};
+use crate::line::Names;
+use crate::{Bill, Declined, Entry, Now, Record, Task, Ticket, Topic};
 
 /// Nothing is signed that has less than this left to live.
 pub const LEAST_LIFETIME: Duration = Duration::from_secs(5);
@@ -231,14 +232,15 @@ impl Payer {
             unsigned.push(terms);
         }
         let (network, key) = (&*self.network, &self.signer.key);
-        let sign = |terms: &Terms| (terms.id(network), Box::new(terms.sign(network, key)));
+        let sign = |terms: &Terms| (Names::of(network, terms), Box::new(terms.sign(network, key)));
         let signed: Vec<_> = match unsigned.len() {
             ..=SIGNED_ALONE => unsigned.iter().map(sign).collect(),
             _ => unsigned.par_iter().map(sign).collect(),
         };
-        for (ticket, (id, payment)) in tickets.into_iter().zip(signed) {
-            self.record(Entry::Signed(payment), None);
-            self.follow(now, ticket, id);
+        for (ticket, (names, payment)) in tickets.into_iter().zip(signed) {
+            self.line.apply_signed(names, &payment);
+            self.unsaved.push(Record { entry: Entry::Signed(payment), proof: None });
+            self.follow(now, ticket, names.id);
         }
     }
 }

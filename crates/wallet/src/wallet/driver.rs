@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures_util::FutureExt;
 use tallyline_payer::{Action, BankAnswer, Checkpoint, Inquiry, ListQuestion, Listing, News, Opening, Payer};
-use tallyline_protocol::{Amount, PaymentId, Retry, random};
+use tallyline_protocol::{Amount, MAX_BUNDLE_PAYMENTS, PaymentId, Retry, random};
 use tallyline_service::api::client::CallError;
 use tallyline_store::Log;
 use tokio::sync::watch;
@@ -104,7 +104,15 @@ impl Driver {
         while let Some(action) = payer.poll_action() {
             let shared = || self.shared.clone();
             match action {
-                Action::Send { payment, age } => sends.push(Submission { age, ..payment.into() }),
+                Action::Send { payment, age } => {
+                    sends.push(Submission { age, ..payment.into() });
+                    // The network works on the first bundle of a run while the rest is handed over.
+                    if sends.len() == MAX_BUNDLE_PAYMENTS {
+                        submit(&mut sends);
+                    }
+                }
+                // The courier has brought its receipt, and so has done with it.
+                Action::Withdraw(id) if receipts.contains_key(&id) => {}
                 Action::Withdraw(id) => {
                     submit(&mut sends);
                     self.courier.withdraw(id);

@@ -4,6 +4,7 @@ mod driver;
 mod paying;
 mod pending;
 mod shared;
+mod sieve;
 pub(crate) mod storage;
 mod turnstile;
 

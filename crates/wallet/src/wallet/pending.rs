@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_payer::{Task, Ticket};
+use tallyline_payer::{Task, Ticket, TopicalTask};
 use tallyline_protocol::PaymentId;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -45,7 +45,8 @@ impl Pending {
 
     /// Gives the payer all these tasks at once, with the filed payments that they are judged by. It reads the disk.
     pub(super) fn each(wallet: &Wallet, tasks: Vec<Task>) -> Vec<Self> {
-        let topics: Vec<_> = tasks.iter().flat_map(|task| task.topics(wallet.network())).collect();
+        let tasks: Vec<_> = tasks.into_iter().map(|task| TopicalTask::new(wallet.network(), task)).collect();
+        let topics: Vec<_> = tasks.iter().flat_map(TopicalTask::topics).copied().collect();
         let unstarted = |_| {
             let (reporter, progress) = watch::channel(Progress::default());
             let wallet = wallet.clone();
@@ -58,7 +59,7 @@ impl Pending {
         let started = wallet.shared.recalling(Wanted::Topics(&topics), |state, now| {
             for ((pending, reporter), task) in all.iter_mut().zip(reporters).zip(tasks) {
                 (pending.ticket, pending.entries) =
-                    (state.payer.handle_task(now, task), state.payer.entries());
+                    (state.payer.handle_topical_task(now, task), state.payer.entries());
                 state.callers.as_mut().map(|callers| callers.tasks.insert(pending.ticket, reporter));
             }
         });

@@ -4,12 +4,15 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use tallyline_payer::{Checkpoint, Entry, Filed, InvalidEntry, Payer, Record, Snapshot, Topic};
 use tallyline_protocol::{Account, Network, NetworkId, Payment, PaymentId, ProofFile, VoidVotes, wire};
-use tallyline_store::{Error as StoreError, Log, LogReader, TablesError, View, copy_check};
+use tallyline_store::{Direction, Error as StoreError, Log, LogReader, TablesError, View, copy_check};
 
+use super::sieve::Sieve;
 use crate::disk::{self, LogIndex, Proofs, Proven, Row, Stored};
 use crate::{Error, Fate, OutgoingPayment};
 
@@ -26,6 +29,10 @@ const TABLES: u8 = 3;
 /// Two ids or topics that start alike only cost a needless read.
 const KEY_BYTES: usize = 8;
 
+/// A sieve is made once the look-ups so far have cost about what that does: one for each so many entries, and never for a few.
+const ENTRIES_PER_LOOK_UP: u64 = 256;
+const FEW_LOOK_UPS: u64 = 1024;
+
 /// A busy wallet files a checkpoint after so many entries. It replays about as many if it is killed.
 pub(super) const MAX_UNFILED: u64 = 32_768;
 
@@ -34,6 +41,9 @@ pub(crate) struct Storage {
     network: Arc<Network>,
     account: Account,
     index: LogIndex,
+    sieve: Mutex<Option<Sieve>>,
+    /// How many topics have been wanted.
+    look_ups: AtomicU64,
     pub(super) proofs: Proofs,
     log: LogReader,
 }
@@ -80,7 +90,8 @@ impl Storage {
     ) -> Result<Self, Error> {
         let index = LogIndex::open(folder.join(INDEX_FOLDER), TABLES, log.clone())?;
         let proofs = Proofs::new(network.clone(), log.clone());
-        let storage = Self { network, account: payer.account(), index, proofs, log };
+        let (sieve, look_ups) = Default::default();
+        let storage = Self { network, account: payer.account(), index, sieve, look_ups, proofs, log };
         let read = |view: &View| view.get(SNAPSHOT, &[0])?.map(|row| decode(&row)).transpose();
         let saved: Option<(NetworkId, Account, Snapshot)> = match storage.index.read(read) {
             Err(error @ Error::DamagedIndex(_)) => {
@@ -141,7 +152,13 @@ impl Storage {
             ended.iter().map(|(id, _, filed)| row(&id.0, filed)).collect(),
             ended.iter().filter_map(|(_, topic, filed)| Some(row(&topic.as_ref()?.0, filed))).collect(),
         ];
-        self.index.add::<{ TABLES as usize }>(snapshot.entries, tables)
+        self.index.add::<{ TABLES as usize }>(snapshot.entries, tables)?;
+        // A sieve that is made after this finds them in the index.
+        if let Some(sieve) = &mut *self.sieve.lock() {
+            ended.iter().filter_map(|(_, topic, _)| *topic).for_each(|topic| sieve.insert(&topic.0));
+            sieve.entries = snapshot.entries;
+        }
+        Ok(())
     }
 
     /// See [`LogIndex::finish_merges`].
@@ -151,13 +168,14 @@ impl Storage {
 
     /// The filed payments that are wanted, and perhaps others, in the form that [`Payer::handle_recalled`] takes.
     pub fn recall(&self, wanted: Wanted) -> Result<(u64, Vec<OutgoingPayment>), Error> {
+        let (sifted, topics) = match wanted {
+            Wanted::Payment(_) => (u64::MAX, Vec::new()),
+            Wanted::Topics(topics) => self.sift(topics)?,
+        };
         let (searched, mut found) = self.index.read(|view| {
             let rows = match wanted {
                 Wanted::Payment(id) => vec![view.endings(BY_ID, &id.0[..KEY_BYTES])?],
-                Wanted::Topics(topics) => {
-                    // Neighbouring keys share the upper pages of the index.
-                    let mut topics = topics.to_vec();
-                    topics.sort_unstable();
+                Wanted::Topics(_) => {
                     disk::search(&topics, |topic| view.endings(BY_TOPIC, &topic.0[..KEY_BYTES]))?
                 }
             };
@@ -169,7 +187,7 @@ impl Storage {
             let payment = self.payment(entry)?.ok_or(Error::DamagedLog(entry))?;
             Ok(OutgoingPayment { id: payment.id(&self.network), payment, state, entry, proof, is_adopted })
         };
-        Ok((searched, found.into_iter().map(complete).collect::<Result<_, Error>>()?))
+        Ok((searched.min(sifted), found.into_iter().map(complete).collect::<Result<_, Error>>()?))
     }
 
     /// The payment that entry `number` added, if it added one.
@@ -199,6 +217,27 @@ impl Storage {
             Stored::File(ProofFile::Release(release)) => Ok(release.voids),
             _ => Err(StoreError::Corrupt { number }),
         }
+    }
+
+    /// Those of these topics that may have been filed by the checkpoints up to so many entries. They are sorted, since
+    /// neighbouring keys share pages of the index.
+    fn sift(&self, topics: &[Topic]) -> Result<(u64, Vec<Topic>), Error> {
+        let (mut sieve, count) = (self.sieve.lock(), topics.len() as u64);
+        let look_ups = count + self.look_ups.fetch_add(count, Ordering::Relaxed);
+        if sieve.is_none() && look_ups > FEW_LOOK_UPS + self.log.next() / ENTRIES_PER_LOOK_UP {
+            let mut new = Sieve::new();
+            let all = &[][..]..=&[u8::MAX; 64][..];
+            let fill = |view: &View| {
+                view.scan(BY_TOPIC, all, Direction::Ascending)
+                    .try_for_each(|row| row.map(|(key, _)| new.insert(&key)))
+            };
+            new.entries = self.index.read(fill)?.0;
+            *sieve = Some(new);
+        }
+        let mut topics = topics.to_vec();
+        topics.retain(|topic| sieve.as_ref().is_none_or(|sieve| sieve.may_have(&topic.0)));
+        topics.sort_unstable();
+        Ok((sieve.as_ref().map_or(u64::MAX, |sieve| sieve.entries), topics))
     }
 
     fn entry(&self, number: u64) -> Result<Entry, StoreError> {
