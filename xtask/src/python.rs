@@ -65,6 +65,8 @@ pub fn blackbox() -> Result<()> {
 pub fn upgrade() -> Result<()> {
     crate::node::build_sdk()?;
     tool(&install(&[CRYPTOGRAPHY])?, "python", "-m unittest upgrade.test_upgrade")
+}
+
 /// Checks the ISO 20022 messages against tools by others.
 pub fn iso20022() -> Result<()> {
     crate::rust::build()?;

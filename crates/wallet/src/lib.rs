@@ -34,8 +34,8 @@ pub use tallyline_payer::{
     Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Wait,
 };
 pub use till::{
-    Disposition, Events, Holdup, Inbox, OldEnd, Order, RequestState, Requests, Returned, Taking, Takings, Terminal,
-    Till,
+    Disposition, Events, Holdup, Inbox, OldEnd, Order, RequestState, Requests, Returned, Taking, Takings,
+    Terminal, Till,
 };
 pub use wallet::{Pending, Wallet, WalletOptions};
 pub use watch::{Cursors, Heard, Listed, Watch, Watcher};

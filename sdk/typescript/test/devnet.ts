@@ -27,6 +27,8 @@ import { bundleRoot, stampLeaf } from "../src/protocol/vote.js";
 const root = fileURLToPath(new URL("../../..", import.meta.url));
 export const TALLYLINE = resolve(root, process.env.CARGO_TARGET_DIR ?? "target", "debug/tallyline");
 
+const MAX_DEPOSIT = 2n ** 48n;
+
 /** Long, because these tests are about answers and the machine may be busy. */
 export const PATIENCE_MS = 120_000;
 
@@ -87,7 +89,13 @@ export class Devnet {
     // On a busy machine an order may outlast the bank's patience, and is then to be repeated.
     const unlessLasting = (error: { retry?: boolean }) => (error.retry ? false : Promise.reject(error));
     await eventually("the account is open", () => bank.openAccount(account).catch(unlessLasting));
-    await eventually("it has money", () => bank.deposit(account, "first", deposit).catch(unlessLasting));
+    for (let left = deposit; left > 0n; left -= MAX_DEPOSIT) {
+      const [name, amount] = [
+        left === deposit ? "first" : `last-${left}`,
+        left < MAX_DEPOSIT ? left : MAX_DEPOSIT,
+      ];
+      await eventually("it has money", () => bank.deposit(account, name, amount).catch(unlessLasting));
+    }
     return key;
   }
 

@@ -101,9 +101,9 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   });
 
   test("pays beyond 2^53, and the Rust program and an archive agree", async () => {
-    const wallet = await devnet.wallet(await devnet.customer(2n ** 60n));
+    const wallet = await devnet.wallet(await devnet.customer(2n ** 54n));
     const { id, proof } = await wallet.pay(bill(2n ** 53n + 1n));
-    equal(await wallet.balance(), 2n ** 60n - 2n ** 53n - 1n);
+    equal(await wallet.balance(), 2n ** 54n - 2n ** 53n - 1n);
     writeFileSync(`${devnet.dir}/paid`, proof);
     execFileSync(TALLYLINE, ["verify", "--network", `${devnet.dir}/network.toml`, `${devnet.dir}/paid`]);
     await eventually("an archive has the receipt", async () => {

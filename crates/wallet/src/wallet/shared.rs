@@ -7,7 +7,9 @@ use std::time::Instant;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_payer::{Now, Payer, Settlement, Ticket};
-use tallyline_protocol::{Account, Amount, Network, Offset, Payment, PaymentId, ProofFile, Receipt, Timestamp};
+use tallyline_protocol::{
+    Account, Amount, Network, Offset, Payment, PaymentId, ProofFile, Receipt, Timestamp,
+};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{Notify, watch};
 

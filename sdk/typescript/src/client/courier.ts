@@ -6,9 +6,10 @@
 import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { ReceiptBatch, verifyBatch } from "../protocol/batch.js";
+import { Body } from "../protocol/body.js";
 import { bytes, decode, encode, type Hex, list } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { Body, Payment, verifyPayment } from "../protocol/payment.js";
+import { Payment, verifyPayment } from "../protocol/payment.js";
 import { checkFate, type Fate, type Paid } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
 import { quickly } from "../protocol/signature.js";

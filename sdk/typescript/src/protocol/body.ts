@@ -20,7 +20,7 @@ const Run = optional(fixed(16));
 export const Body: Codec<Payment[]> = {
   write: Plain.write,
   read(input) {
-    if (input.rest[0] !== 0) return Plain.read(input);
+    if (input.bytes[input.at] !== 0) return Plain.read(input);
     input.take(1);
     const { count, network } = Head.read(input);
     ensure(count > 0, "malformed", "the body has no payments");

@@ -10,7 +10,7 @@ import { decode, encode, type Hex } from "../protocol/codec.js";
 import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
 import { Terms } from "../protocol/payment.js";
 import { referenceText } from "../protocol/reference.js";
-import type { Fit, PaymentRequest } from "../protocol/request.js";
+import { type Fit, type PaymentRequest, parseOldStem, parseReference } from "../protocol/request.js";
 
 /**
  * What a payment is to a till. The last three are paid back. One that names no request is `doubtful` until the bank has ruled out
@@ -90,8 +90,9 @@ export class OrderRecord {
     if (fit === "right")
       return this.sale(terms.amount)?.id === id && !this.#wasTurnedDown(id) ? "paid" : "duplicate";
     const named = this.requests.find(({ reference }) => reference === referenceText(terms.reference));
-    // If this till has lost the request, the pay-back shows that a till once held it.
-    return (named && named.amount !== terms.amount) || this.#wasTurnedDown(id)
+    // If this till has lost the request, the pay-back shows that a till once held it. A bank also pays back what names none.
+    const namesOne = parseReference(terms.reference) || parseOldStem(terms.reference) !== undefined;
+    return (named && named.amount !== terms.amount) || (namesOne && this.#wasTurnedDown(id))
       ? "wrong_amount"
       : "unrequested";
   }
