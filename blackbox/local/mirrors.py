@@ -1,12 +1,18 @@
 """The two copies of a bank's journal: `orders` in its data folder, and its mirror."""
 
 import asyncio
+import base64
 import shutil
 import time
+from functools import partial
 from pathlib import Path
 
 from .. import journal
-from ..protocol.account import Account
+from ..nowhere import nowhere
+from ..protocol.account import TREASURY, Account
+from ..protocol.network import Network
+from ..protocol.payment import Payment
+from ..protocol.wire import decode
 from ..record.http import call
 from . import faults
 from .lying_archive import lying_archive, without_payments
@@ -52,9 +58,27 @@ def put_back(rig: Rig, bank: Node, old: Path) -> None:
         rig.start([bank])
 
 
+def _only_new_orders(rig: Rig, bank: Node):
+    """A feed with no payment but those of the treasury that the bank has yet to see confirmed.
+
+    If it is killed with one on its way, it cannot start until it has heard how that ended.
+    """
+    url = f"{rig.named('archive')[0].http}/v1/accounts/{Account(bank.index, TREASURY)}"
+    newest = asyncio.run(call("GET", f"{url}/payments?direction=outgoing&limit=1")).body["payments"][0]["payment"]
+    known = decode(base64.b64decode(newest), partial(Payment.decode, Network.load(rig.network))).known
+
+    def lie(asked: str, pages: list[dict]) -> dict:
+        proofs = asyncio.run(call("GET", f"{url}/settled?from={known}")).body.get("proofs", [])
+        return without_payments(asked, pages) | {"proofs": proofs}
+
+    return lie
+
+
 def lose(rig: Rig, bank: Node, copy: str) -> None:
-    """The books go too. At first its archives hide every payment, so all that it shows is from the other copy."""
-    hiding = {archive.http: lying_archive(archive.http, without_payments) for archive in rig.named("archive")}
+    """The books go too. At first its archives hide all that it knew, so that can come only from the other copy."""
+    lie = _only_new_orders(rig, bank)
+    hiding = {archive.http: lying_archive(archive.http, lie) for archive in rig.named("archive")}
+    hiding |= {node.http: f"http://{nowhere(node.index)}" for node in rig.named("delivery")}
     with rig.fault(f"lost {copy}", [bank]):
         before = standings(rig, bank)
         rig.kill([bank])

@@ -7,17 +7,19 @@ import asyncio
 import base64
 import itertools
 import shutil
-from typing import Any
 
+from ..journal import OVERTIME_S, SECOND, now
 from .customer import Customer, ask_bank, withdraw
 from .direct import Direct
 from .impostors.splitter import Splitter
 from .purse import FUNDS, Purse
-from .session import RETRY_AFTER_S, Session
+from .session import PATIENCE_S, RETRY_AFTER_S, Session
 
 # Whether each device uses the SDK.
 HOUSEHOLDS = [(False, False), (False, True), (True, True), (False, False, False)]
-PATIENCE_S, WITHIN_S = 50, 6
+# A bill is overdue after `PATIENCE_S`, and stuck only if this has not been enough.
+LONGEST_S = PATIENCE_S + OVERTIME_S
+WITHIN_S = 6
 Bill = tuple[int, str]
 
 
@@ -38,11 +40,13 @@ class Household:
             device.network = network
 
     async def run(self) -> None:
-        steps = [self._pay_at_once, self._hurry, self._pay_one_bill_at_once, self._take_turns]
+        steps = [self._pay_at_once, self._pay_one_bill_at_once, self._take_turns]
         steps += [self._cancel_in_a_race, self._go_back_to_a_backup, self._die_in_a_race, self._withdraw_in_a_race]
         self.session.random.shuffle(steps)
+        steps.insert(0, self._hurry)
         for number, step in enumerate(itertools.cycle(steps)):
-            if number >= len(steps) and not self.session.running():
+            is_overdue = number and now() > self.session.until + PATIENCE_S * SECOND
+            if (number >= len(steps) or is_overdue) and not self.session.running():
                 return
             self.session.random.shuffle(self.devices)
             self.splitter.holds = 0
@@ -53,7 +57,7 @@ class Household:
         for device in self.devices:
             await device.wallet("resume")
         for device in self.devices:
-            for _ in range(int(PATIENCE_S / RETRY_AFTER_S)):
+            for _ in range(int(LONGEST_S / RETRY_AFTER_S)):
                 if any(not line.get("returning") for line in (await device.wallet("balance"))["lines"]):
                     break
                 await asyncio.sleep(RETRY_AFTER_S)
@@ -66,8 +70,10 @@ class Household:
         self.bills.append((self.session.random.randint(1, 99), f"bill-{len(self.bills)}"))
         return self.bills[-1]
 
-    async def _pay(self, device: Purse, bill: Bill, must_pay: bool = True, **notes: Any) -> None:
-        await device.pay(self.payee.account, *bill, PATIENCE_S, must_pay=must_pay, **notes)
+    async def _pay(self, device: Purse, bill: Bill, must_pay: bool = True, life_s: float = 2 * LONGEST_S) -> None:
+        due = now() + PATIENCE_S * SECOND
+        await device.pay(self.payee.account, *bill, LONGEST_S, must_pay=must_pay, timeout_s=life_s)
+        self.session.journal.note_if_overdue(f"{bill[1]} of {device.name}", due)
 
     async def _race(self, bills: list[Bill]) -> None:
         self.splitter.holds = 2
@@ -87,7 +93,7 @@ class Household:
     async def _die_in_a_race(self) -> None:
         first, second, *_ = self.devices
         self.splitter.holds, bill = 1, self._new_bill()
-        killed = self._pay(first, bill, must_pay=False, timeout_s=self.session.random.uniform(0.05, 1.5))
+        killed = self._pay(first, bill, must_pay=False, life_s=self.session.random.uniform(0.05, 1.5))
         await asyncio.gather(killed, self._pay(second, self._new_bill()))
         await self._pay(second, bill)
 
@@ -119,8 +125,8 @@ class Household:
         self.splitter.holds, (amount, reference) = 1, self._new_bill()
         file = self.session.folder / f"{self.name}-{reference}.proof"
         terms = ["--to", self.payee.account, "--amount", amount, "--reference", reference, "--receipt", file]
-        limits = ["--within-s", WITHIN_S, "--timeout-s", PATIENCE_S]
-        result = await self.devices[0].command("pay", *terms, *limits, reference=reference)
+        limits = ["--within-s", WITHIN_S, "--timeout-s", LONGEST_S]
+        result = await self.devices[0].command("pay", *terms, *limits, reference=reference, timeout_s=2 * LONGEST_S)
         proof = base64.b64encode(file.read_bytes()).decode() if file.exists() else None
         bill = {"name": self.devices[0].name, "account": str(self.owner.account), "reference": reference}
         self.session.journal.write("hurried", proof=proof, **bill, **result)

@@ -14,14 +14,13 @@ from typing import Any
 from urllib.parse import parse_qsl, urlsplit
 
 from ...protocol.account import Account
-from ...protocol.log import Seal
 from ...protocol.payment import Payment
+from ...protocol.request import says_expired
 from ...protocol.signatures import SecretKey, digest
-from ...protocol.wire import Decoder, integer, listed, sized
+from ...protocol.wire import integer, listed, sized
 from ..direct import Cast, Direct, bundle, place, root
 from ..http import call
 from ..session import Session
-from .link import Link
 from .server import BINARY, head, listen, raw_request, respond
 
 ROUNDS, ATTEMPTS, PAUSE_S = 4, 5, 0.3
@@ -119,13 +118,17 @@ class Turncoat:
         return hidden | {name: nothing for name, nothing in (("extract", "AAA="), ("named", "AA==")) if true.get(name)}
 
     async def _false_expiry(self, query: dict[str, str]) -> dict[str, Any]:
-        link = await Link.to(tomllib.loads(self.session.network_file.read_text())["archives"][0]["address"])
-        with contextlib.closing(link):
-            link.send(b"\1")
-            heads = Decoder((await link.receive())[1:]).list(lambda d: d.optional(lambda d: d.with_bytes(Seal.decode)))
-        expiry = Account.parse(query["payee"]).encode() + integer(int(query["amount"]))
-        expiry += sized(bytes.fromhex(query["reference"])) + listed([seal[1] for seal in heads if seal])
+        """It takes the heads from a true statement about a request that differs in its amount."""
+        payee, amount, reference = Account.parse(query["payee"]), int(query["amount"]), query["reference"]
+        unpaid = f"payee={payee}&amount=1&reference={reference}&wait_ms=20000"
+        true = (await call("GET", f"{self.session.network.archives[0]}/v1/expiry?{unpaid}", timeout_s=30)).body
+        if not isinstance(true, dict) or not true.get("statement"):
+            return {}
+        heads = base64.b64decode(true["statement"]).partition(bytes.fromhex(reference))[2][:-96]
+        expiry = payee.encode() + integer(amount) + sized(bytes.fromhex(reference)) + heads
         signature = self.key.sign(b"tl/expiry", digest(b"tl/expiry", self.session.network.id + expiry))
-        self.session.journal.write("false expiry", reference=query["reference"])
-        statement = base64.b64encode(expiry + self.key.public + signature).decode()
-        return {"state": "expired", "statement": statement, "proof": None}
+        statement = expiry + self.key.public + signature
+        # This raises unless a till would find the lie well formed.
+        says_expired(self.session.network, payee, amount, bytes.fromhex(reference), statement)
+        self.session.journal.write("false expiry", reference=reference)
+        return {"state": "expired", "statement": base64.b64encode(statement).decode(), "proof": None}
