@@ -42,7 +42,9 @@ def a_bank_ends_with_the_balances_that_the_log_gives(h: History) -> Iterator[str
         balances[str(payment.payee)] += payment.amount
         if not (h.must_converge(id) or payment.is_cancel):
             unsure |= {str(payment.payer), str(payment.payee)}
-    for event in (event for event in h.events["bank"] if event.get("last") and event["account"] not in unsure):
+    # Only the very last answer comes after the bank has had time to hear of everything.
+    last = {event["account"]: event for event in h.events["bank"] if event.get("last")}
+    for event in (event for account, event in last.items() if account not in unsure):
         # It is below zero only where the recorder has signed an allowance with the bank's key.
         if event["body"].get("balance") != str(expected := max(0, balances[event["account"]])):
             yield f"{event['account']} ends with {event['body']}, and the log gives {expected}"

@@ -155,7 +155,7 @@ class Recording:
         for start in range(0, len(session.sent), LOOKUPS_AT_ONCE):
             payments = session.sent[start : start + LOOKUPS_AT_ONCE]
             await asyncio.gather(*(session.look_up(payment, i, last=True) for payment in payments for i in archives))
-        for account in {str(payment.payer) for payment in session.sent}:
+        for account in {str(payment.payer) for payment in session.sent} | session.finished_accounts:
             await ask_bank(session, account, last=True)
         for customer in self.stories.payers[:2] + self.stories.cheats[:2]:
             for direction in ("outgoing", "incoming"):

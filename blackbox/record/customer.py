@@ -22,6 +22,7 @@ async def ask_bank(session: Session, account: str, method="GET", path="", body=N
     token = None if notes.get("stranger") else session.tokens[bank]
     answer = await call(method, url, body, token, timeout_s=ANSWER_S + OVERTIME_S * notes.get("last", 0))
     if notes.get("last"):
+        session.finished_accounts.add(account)
         session.journal.note_if_overdue(f"an answer of bank {bank}", asked + ANSWER_S * SECOND)
     session.journal.write("bank", account=account, asked=asked, **vars(answer), **notes)
     return answer

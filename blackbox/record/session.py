@@ -49,6 +49,7 @@ class Session:
         self.id_prefix = b""
         # Validators that may give a vote which is in no log.
         self.suspects: set[int] = set()
+        self.finished_accounts: set[str] = set()
         # Called with the votes of each split that the recorder makes.
         self.on_split: Callable[[list], None] = lambda _: None
         self.began = self.until = 0
