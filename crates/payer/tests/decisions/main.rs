@@ -4,5 +4,6 @@ mod bills;
 mod cancels;
 mod clocks;
 mod copies;
+mod old_line;
 mod pay_backs;
 mod world;

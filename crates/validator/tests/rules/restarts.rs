@@ -4,7 +4,7 @@ use tallyline_chain::{FromWitness, MAX_UNSIGNED, ToWitness};
 use tallyline_protocol::{SealOrVote, Sequence};
 use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::{
-    Amnesia, Memory, Phase, ReconcileError, Reconciler, RivalWatch, check_shown,
+    Amnesia, Memory, Phase, ReconcileError, Reconciler, RivalWatch, check_shown, loss_notice,
 };
 
 use crate::rig::{PACE, Running, Site, open};
@@ -342,4 +342,27 @@ fn every_body_outlives_each_disk_in_turn() {
         site.restart_witness_on(FaultyDisk::new());
         site.reconnect(&mut running).unwrap();
     }
+}
+
+#[test]
+fn a_log_of_format_1_goes_on_with_empty_lines_through_restarts_and_checkpoints() {
+    let (mut site, mut running) = busy_site();
+    let payment = site.sample.payment(50, 2, 0, 10);
+    let (mut old, id) = (site.entry(&mut running, &[payment]), payment.id(&site.sample.network));
+    // One stamp with one claim, and no slices.
+    old.payload = [&[1, 1][..], &id.0, &[7; 16], &[0, 0, 10, 0]].concat().into();
+    site.save_locally(&mut running, &old);
+    site.tell_witness(&running, ToWitness::Append(vec![old.clone()]));
+    let mut replay_from = old.head.replay_from;
+    for payer in 1..=40 {
+        running = site.start().unwrap();
+        assert!((1..payer).all(|earlier| !site.stamps(&mut running, earlier, 9, 2)), "a vote is forgotten");
+        assert!(site.stamps(&mut running, payer, 0, 10), "an old range is still taken");
+        let newest = running.chain.history().newest().unwrap().unwrap().replay_from;
+        assert!(newest >= std::mem::replace(&mut replay_from, newest));
+    }
+    assert!(replay_from > old.sequence(), "no checkpoint has passed the old entries");
+    let notice =
+        loss_notice(&site.identity, running.chain.history(), old.sequence(), old.head.stamps[0].bundle);
+    assert_eq!(notice.unwrap().unwrap().lost.ids, [id]);
 }
