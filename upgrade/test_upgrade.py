@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import unittest
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from upgrade import sample
@@ -125,17 +126,22 @@ class Devnets(Case):
             names = (name for name in files if is_upgraded(name) and not has_a_random_name(name))
             return {(name, files[name] if name.startswith("config") else len(files[name])) for name in names}
 
-        self.net.run("migrate", "--dir", ".")
-        for step in itertools.count(1):
+        def is_killed_at(step: int) -> bool:
             net = sample.copy()
             shutil.copytree(self.net.folder / "closing", net.folder / "closing")
-            if sample.migrate_until(net, step):
-                break
+            has_ended = sample.migrate_until(net, step)
             net.run("migrate", "--dir", ".")
-            self.assertEqual(outcome(net), outcome(self.net), f"step {step}")
+            self.assertEqual(outcome(net), expected, f"step {step}")
             self.assert_nothing_is_destroyed(net.folder)
             shutil.rmtree(net.folder)
-        self.assertGreater(step, 100)
+            return not has_ended
+
+        self.net.run("migrate", "--dir", ".")
+        expected, steps = outcome(self.net), 0
+        with ThreadPoolExecutor(4) as pool:
+            while all(list(pool.map(is_killed_at, range(steps + 1, steps + 21)))):
+                steps += 20
+        self.assertGreater(steps, 100)
 
     def test_no_wallet_pays_a_bill_or_a_refund_again(self) -> None:
         self.upgrade_and_start()

@@ -58,12 +58,16 @@ pub(crate) struct Scratch(pub PathBuf);
 
 impl Scratch {
     pub fn within(folder: &Path) -> Result<Self> {
+        Self::clear(folder)?;
         let path = folder.join(SCRATCH);
-        if path.exists() {
-            fs::remove_dir_all(&path).context(path.display().to_string())?;
-        }
         fs::create_dir_all(&path).context(path.display().to_string())?;
         Ok(Self(path))
+    }
+
+    /// A run may have been killed after its last step, too.
+    pub fn clear(folder: &Path) -> Result<()> {
+        let path = folder.join(SCRATCH);
+        if path.exists() { fs::remove_dir_all(&path).context(path.display().to_string()) } else { Ok(()) }
     }
 
     /// A copy of an old folder that today's store will open. Opening a log repairs it, so the original is never opened.

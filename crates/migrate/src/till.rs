@@ -51,7 +51,7 @@ pub fn tills(folder: &Path, network: &Arc<Network>) -> Result<bool> {
             was_old = true;
         }
     }
-    Ok(was_old)
+    Scratch::clear(folder).map(|()| was_old)
 }
 
 fn account_of(home: &Path, network: &Network) -> Option<Account> {

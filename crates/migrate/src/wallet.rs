@@ -47,7 +47,7 @@ pub fn wallet(folder: &Path, network: &Arc<Network>) -> Result<bool> {
     let (identity, old) = (Identity::load(folder)?, folder.join("log"));
     DataFolder::Wallet.is_old(folder)?;
     if !DataFolder::Log.is_old(&old)? {
-        return Ok(false);
+        return Scratch::clear(folder).map(|()| false);
     }
     let (_lock, scratch) = (lock(&old)?, Scratch::within(folder)?);
     let log =
