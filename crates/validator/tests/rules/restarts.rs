@@ -1,7 +1,7 @@
 //! Crashes, lost disks and second copies.
 
 use tallyline_chain::{FromWitness, MAX_UNSIGNED, ToWitness};
-use tallyline_protocol::{SealOrVote, Sequence};
+use tallyline_protocol::{PaymentId, SealOrVote, Sequence};
 use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::{
     Amnesia, Memory, Phase, ReconcileError, Reconciler, RivalWatch, check_shown, loss_notice,
@@ -346,13 +346,18 @@ fn every_body_outlives_each_disk_in_turn() {
 
 #[test]
 fn a_log_of_format_1_goes_on_with_empty_lines_through_restarts_and_checkpoints() {
-    let (mut site, mut running) = busy_site();
-    let payment = site.sample.payment(50, 2, 0, 10);
-    let (mut old, id) = (site.entry(&mut running, &[payment]), payment.id(&site.sample.network));
-    // One stamp with one claim, and no slices.
-    old.payload = [&[1, 1][..], &id.0, &[7; 16], &[0, 0, 10, 0]].concat().into();
-    site.save_locally(&mut running, &old);
-    site.tell_witness(&running, ToWitness::Append(vec![old.clone()]));
+    let mut site = Site::new();
+    let (mut running, id) = (site.start().unwrap(), PaymentId([3; 32]));
+    let [.., old] = [1, 2, 3].map(|payer| {
+        let mut old = site.entry(&mut running, &[site.sample.payment(payer, 0, 0, 10)]);
+        // One stamp with one claim, and no slices.
+        old.payload = [&[1, 1][..], &id.0, &[7; 16], &[0, 0, 10, 0]].concat().into();
+        old.head.replay_from = Sequence(1);
+        site.save_locally(&mut running, &old);
+        site.tell_witness(&running, ToWitness::Append(vec![old.clone()]));
+        running = site.start().unwrap();
+        old
+    });
     let mut replay_from = old.head.replay_from;
     for payer in 1..=40 {
         running = site.start().unwrap();
