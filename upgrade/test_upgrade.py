@@ -64,7 +64,8 @@ class Case(unittest.TestCase):
 
     def assert_nothing_is_destroyed(self, folder: Path) -> None:
         kept = {(re.sub(r"/format-1/", "/", name), data) for name, data in sample.files(folder).items()}
-        is_precious = re.compile(r"wallets|mirrors|data/bank|books|keys").match
+        # A wallet's notes of what it has offered the archives are renumbered in place.
+        is_precious = re.compile(r"wallets(?!/[^/]*/forwarded-)|mirrors|data/bank|books|keys").match
         lost = [
             name
             for name, data in sample.files(sample.original()).items()
@@ -120,7 +121,9 @@ class Devnets(Case):
     def test_a_kill_at_any_step_after_the_closing_changes_nothing(self) -> None:
         def outcome(net: Devnet) -> set[tuple[str, bytes | int]]:
             """The banks' orders, and the sizes of other files, since a log has a random salt."""
-            is_upgraded = re.compile(r"wallets|mirrors|data/bank|config/bank.*jsonl|FORMAT").match
+            is_upgraded = re.compile(
+                r"wallets(?!/[^/]*/(forwarded-|\.tmp))|mirrors|data/bank|config/bank.*jsonl|FORMAT"
+            ).match
             has_a_random_name = re.compile(r"\.(fingerprint|run|manifest)$").search
             files = sample.files(net.folder)
             names = (name for name in files if is_upgraded(name) and not has_a_random_name(name))

@@ -18,6 +18,7 @@ use tallyline_store::{DataFolder, Layout, Tables};
 use tallyline_wallet::{Fate, Inbox, OldEnd, Order, Paid, import};
 
 use crate::folders::{Scratch, list, lock, name, replace};
+use crate::wallet::is_forwarding_note;
 
 const LAYOUT: Layout = Layout { names: &["takings", "ids", "positions"], log_bytes: 16 << 20 };
 const TAKINGS: u8 = 0;
@@ -76,8 +77,8 @@ fn till(folder: &Path, home: &Path, network: &Arc<Network>, account: Account) ->
         account,
         orders.collect::<Option<Vec<_>>>().context("a request has a malformed reference")?.into_iter(),
     )?;
-    for note in NOTES.into_iter().filter(|note| home.join(note).exists()) {
-        write_private(new_home.join(note), fs::read(home.join(note))?)?;
+    for note in list(home)?.iter().filter(|path| NOTES.contains(&name(path)) || is_forwarding_note(path)) {
+        write_private(new_home.join(name(note)), fs::read(note)?)?;
     }
     let inbox = Inbox::new(&new, network.clone(), account);
     for path in list(&home.join("inbox"))?.iter().filter(|path| name(path).ends_with(".receipt")) {

@@ -12,10 +12,11 @@ use serde::Deserialize;
 use tallyline_protocol::{
     Network, Offset, Payment, PaymentId, ProofFile, Signature, Timestamp, ValidatorSet, wire,
 };
+use tallyline_service::write_atomic;
 use tallyline_store::{DataFolder, Error as StoreError, Log, LogReader, Options, RealDisk};
 use tallyline_wallet::{Identity, PaymentState, import};
 
-use crate::folders::{Scratch, lock, replace};
+use crate::folders::{Scratch, list, lock, name, replace};
 
 #[derive(Deserialize)]
 #[allow(dead_code, reason = "a field must be decoded to reach the end")]
@@ -56,9 +57,28 @@ pub fn wallet(folder: &Path, network: &Arc<Network>) -> Result<bool> {
     let log = log.with_context(|| format!("cannot read {}; {advice}", old.display()))?.reader();
     let (new, mut failure) = (scratch.0.join("new"), Ok(()));
     identity.save(&new)?;
-    let payments = survey(&log, network)?.into_iter().map(|saved| read(&log, network, saved));
+    let saved = survey(&log, network)?;
+    let payments = saved.iter().map(|&saved| read(&log, network, saved));
     import::wallet(&new, network, payments.map_while(|it| it.map_err(|error| failure = Err(error)).ok()))?;
-    failure.and_then(|()| replace(&old, &new.join("log"), DataFolder::Log)).map(|()| true)
+    failure.and_then(|()| renumber_notes(folder, &saved))?;
+    replace(&old, &new.join("log"), DataFolder::Log).map(|()| true)
+}
+
+/// Whether a file says how many of a wallet's records, or of a till's takings, some archive has been offered.
+pub(crate) fn is_forwarding_note(path: &Path) -> bool {
+    name(path).starts_with("forwarded-")
+}
+
+/// The new log has one record for each payment. Doing this twice can only lower a note, which has some receipts offered again.
+fn renumber_notes(folder: &Path, payments: &[Saved]) -> Result<()> {
+    for note in list(folder)?.iter().filter(|path| is_forwarding_note(path)) {
+        let text = std::fs::read_to_string(note).unwrap_or_default();
+        let old =
+            text.split_once(' ').filter(|(done, seal)| done == seal).and_then(|(done, _)| done.parse().ok());
+        let done = payments.iter().take_while(|saved| Some(saved.ended) < old).count();
+        write_atomic(note, format!("{done} {done}")).context(note.display().to_string())?;
+    }
+    Ok(())
 }
 
 /// Every payment, oldest first.
