@@ -157,6 +157,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [The check after the fifth fixes](testing/check-after-fifth-fixes.md): a shorter one, with the readiness of archives and witnesses, and no new bug.
 - [The check after the sixth fixes](testing/check-after-sixth-fixes.md): every script, a new second judge, the rates that ten cores carry, and no new bug.
 - [The check after the last fixes](testing/check-after-the-last-fixes.md): outcomes, times on quiet cores, seeds and fuzzing.
+- [The black box on format 2](testing/black-box-on-format-2.md): split votes, a lying archive, and devices that share a key.
 - [One black box](testing/one-black-box.md): two checks under one command, what became stricter, and the first runs of the new scenarios.
 - [The black box's changed tests, reviewed](testing/attacks-second-blackbox.md): nine places tightened, and three changes not shown to be as strict.
 - [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
