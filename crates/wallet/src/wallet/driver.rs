@@ -48,44 +48,51 @@ impl Driver {
         Self { shared, courier, deliveries, saved, receipts, errands, filing, filed: 0 }
     }
 
-    pub async fn run(mut self, log: Log) {
+    pub async fn run(self, log: Log) {
         let Err(error) = self.drive(log).await;
         tracing::error!(%error, "the wallet has stopped");
     }
 
-    async fn drive(&mut self, mut log: Log) -> Result<Infallible, Error> {
+    async fn drive(mut self, mut log: Log) -> Result<Infallible, Error> {
         self.filed = *self.shared.filed.borrow();
+        let mut news = Vec::new();
         loop {
-            let (records, checkpoint) = {
-                let payer = &mut self.shared.state.lock().payer;
-                payer.advance(self.shared.now(), random::value());
-                (
-                    payer.poll_unsaved(),
-                    self.is_checkpoint_due(payer).then(|| (payer.checkpoint(), payer.is_idle())),
-                )
+            // A step of a long run takes milliseconds. On one of the runtime's threads, it would keep the courier from checking
+            // receipts meanwhile.
+            let step = move || self.step(&mut log, news).map(|()| (self, log));
+            (self, log) = match spawn_blocking(step).await {
+                Err(error) if error.is_cancelled() => return std::future::pending().await,
+                stepped => stepped.map_err(|_| Error::Stopped)??,
             };
-            let mut receipts = std::mem::take(&mut self.receipts);
-            if !records.is_empty() {
-                let shared = self.shared.clone();
-                // A crash here loses only payments that nobody has seen, and proofs that can be had again.
-                let write = move || {
-                    shared
-                        .storage
-                        .save(&mut log, &shared.folder, &records, &receipts)
-                        .map(|()| (log, receipts))
-                };
-                (log, receipts) = spawn_blocking(write).await.map_err(|_| Error::Stopped)??;
-                self.shared.state.lock().payer.handle_saved(log.next());
-                self.saved.send_replace(log.next());
-            }
-            if let Some((checkpoint, is_idle)) = checkpoint {
-                let shared = self.shared.clone();
-                self.filed = checkpoint.snapshot.entries;
-                self.filing.spawn_blocking(move || file(&shared, &checkpoint, is_idle));
-            }
-            self.act(&receipts);
-            self.wait().await;
+            news = self.wait().await;
         }
+    }
+
+    /// Decides, saves, and then acts. It blocks.
+    fn step(&mut self, log: &mut Log, news: Vec<Delivery>) -> Result<(), Error> {
+        self.take_news(news);
+        let (records, checkpoint) = {
+            let payer = &mut self.shared.state.lock().payer;
+            payer.advance(self.shared.now(), random::value());
+            (
+                payer.poll_unsaved(),
+                self.is_checkpoint_due(payer).then(|| (payer.checkpoint(), payer.is_idle())),
+            )
+        };
+        let receipts = std::mem::take(&mut self.receipts);
+        if !records.is_empty() {
+            // A crash here loses only payments that nobody has seen, and proofs that can be had again.
+            self.shared.storage.save(log, &self.shared.folder, &records, &receipts)?;
+            self.shared.state.lock().payer.handle_saved(log.next());
+            self.saved.send_replace(log.next());
+        }
+        if let Some((checkpoint, is_idle)) = checkpoint {
+            let shared = self.shared.clone();
+            self.filed = checkpoint.snapshot.entries;
+            self.filing.spawn_blocking(move || file(&shared, &checkpoint, is_idle));
+        }
+        self.act(&receipts);
+        Ok(())
     }
 
     fn is_checkpoint_due(&self, payer: &Payer) -> bool {
@@ -139,18 +146,21 @@ impl Driver {
         submit(&mut sends);
     }
 
-    async fn wait(&mut self) {
+    /// Waits until there is something to do, and returns the courier's news.
+    async fn wait(&mut self) -> Vec<Delivery> {
+        let mut all = Vec::new();
         let due = self.shared.state.lock().payer.poll_timeout();
         tokio::select! {
             () = self.shared.changed.notified() => {}
             () = tokio::time::sleep(due.map_or(Duration::MAX, |due| due.since(self.shared.now().steady))) => {}
-            Some(news) = self.deliveries.next() => self.take_news(news),
+            Some(news) = self.deliveries.next() => all = news,
             Some(_) = self.filing.join_next() => {}
         }
         while let Some(Some(news)) = self.deliveries.next().now_or_never() {
-            self.take_news(news);
+            all.extend(news);
         }
         while self.errands.try_join_next().is_some() {}
+        all
     }
 
     fn take_news(&mut self, news: Vec<Delivery>) {
