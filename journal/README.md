@@ -43,6 +43,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 ## Wallets and tills
 
 - [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives.
+- [Wallets and tills that do not age](wallets/quick-clients.md): an index that can be thrown away, shared votes, and files of payments.
 - [A bill's turn](wallets/taken-points.md): why an old copy of a wallet pays no bill twice, whatever the archives say.
 - [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups. *Partly superseded.*
 - [A wallet's saved state](wallets/purse.md): never paying a bill twice, across crashes and lost disks. *Partly superseded.*
