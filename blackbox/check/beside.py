@@ -232,21 +232,29 @@ def no_validator_signs_a_lower_number_or_time(h: Sample):
 
 @check("P5")
 def no_honest_validator_votes_twice_or_for_rivals(h: Sample):
-    """Signed votes, and those that the archive says it has."""
-    voted: dict[str, dict[int, set[int]]] = defaultdict(lambda: defaultdict(set))
+    """It dates a payment once, and gives rivals no yeses in one round. Signed votes count, and so do the archive's.
+
+    The archive lists first yeses without their rounds, so those count against rivals only if there was no later one.
+    """
+    dates: dict[tuple[str, int], set[int]] = defaultdict(set)
+    yeses: dict[str, set[tuple[int, int]]] = defaultdict(set)
     for validator, votes in h.votes.items():
         for vote, id, _ in votes:
-            voted[id][validator].add(vote.timestamp)
-    for event in h.events["votes"]:
-        for vote in event["body"].get("votes", []):
-            if vote["validator"] not in h.liars:
-                voted[event["id"]][vote["validator"]].add(vote["timestamp"])
-    for id, own in voted.items():
-        yield from (f"validator {v} voted for {id} at {sorted(times)}" for v, times in own.items() if len(times) > 1)
+            dates[id, validator].add(vote.first_yes)
+            yeses[id].add((validator, vote.round))
     valid = {sent["payment"] for sent in h.events["sent"] if sent["payment"].is_valid(h.network)}
-    for one, other in rival_pairs(valid):
-        if both := voted[one.id].keys() & voted[other.id].keys():
-            yield f"validators {sorted(both)} voted for the rivals {one.id} and {other.id}"
+    pairs = [{one.id, other.id} for one, other in rival_pairs(valid)]
+    later = {lookup["payment"].id for lookup in h.events["lookup"] if lookup["body"].get("round")}
+    later = later.union(*(pair for pair in pairs if pair & later))
+    for event in h.events["votes"]:
+        for vote in (vote for vote in event["body"].get("votes", []) if vote["validator"] not in h.liars):
+            dates[event["id"], vote["validator"]].add(vote["timestamp"])
+            if event["id"] not in later:
+                yeses[event["id"]].add((vote["validator"], 0))
+    yield from (f"validator {v} dates {id} at {sorted(times)}" for (id, v), times in dates.items() if len(times) > 1)
+    for one, other in map(sorted, pairs):
+        if both := yeses[one] & yeses[other]:
+            yield f"these validators and rounds have yeses for the rivals {one} and {other}: {sorted(both)}"
 
 
 @check("P7")
@@ -286,8 +294,11 @@ def a_cut_has_one_digest_and_every_vote_under_it(h: Sample):
                     known[id].add(validator)
         for id in (id for id, voters in known.items() if len(voters) > counted.get(id, 0)):
             yield f"{name}'s audit has {counted.get(id, 0)} votes for {id}, and its cut at least {len(known[id])}"
-        for row in (row for row in rows if (row["state"] == "confirmed") != (row["votes"] >= h.quorum.alpha)):
-            yield f"{name}'s audit calls {row['id']} {row['state']} with {row['votes']} votes"
+        for row in rows:
+            # Yeses of different rounds can add up to a quorum's number without confirming it.
+            has_enough = row["votes"] >= h.quorum.alpha
+            if not has_enough if row["state"] == "confirmed" else has_enough and not row["round"]:
+                yield f"{name}'s audit calls {row['id']} {row['state']} with {row['votes']} votes"
 
 
 @check("P6")

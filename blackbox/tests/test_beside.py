@@ -79,7 +79,14 @@ def go_back_in_time(h: Sample) -> None:
     h.votes[1].append((vote._replace(sequence=vote.sequence + 1, timestamp=1), id, at))
 
 
+def date_a_payment_twice(h: Sample) -> None:
+    vote, id, at = h.votes[1][0]
+    h.votes[1].append((vote._replace(first_yes=vote.first_yes + 1), id, at))
+
+
 def vote_for_a_rival(h: Sample) -> None:
+    for lookup in h.events["lookup"]:
+        lookup["body"]["round"] = 0
     _a_loser(h)["body"]["votes"] += [{"validator": validator, "timestamp": 1} for validator in h.honest]
 
 
@@ -139,7 +146,7 @@ SPOILERS = {
     "with_at_most_f_down_a_payment_takes_a_second_at_most": [answer_late, hold_up_the_wallet],
     "the_recording_is_whole": [miss_the_fault, let_a_cut_off_validator_vote, break_an_extra],
     "no_validator_signs_a_lower_number_or_time": [go_back_in_number_and_time, go_back_in_time],
-    "no_honest_validator_votes_twice_or_for_rivals": [vote_for_a_rival],
+    "no_honest_validator_votes_twice_or_for_rivals": [vote_for_a_rival, date_a_payment_twice],
     "each_copied_log_is_one_signed_chain_with_every_vote_given_out": [cut_a_log_short, drop_a_seal],
     "every_absence_is_shown_as_a_gap_and_has_no_vote_in_it": [hide_the_gap, vote_in_a_gap],
 }
