@@ -48,8 +48,12 @@ class Payment:
         the salt until the id begins so."""
         terms = {"known": terms["offset"], "deadline": terms["issued_at"] + LONGEST_LIFE_US, "run": None} | terms
         unsigned = Payment(network.id, network.id[:4], **{"salt": os.urandom(16), "signature": b""} | terms)
-        while not unsigned.id.startswith(id_prefix.hex()):
-            unsigned = replace(unsigned, salt=os.urandom(16))
+        # Encoding the terms anew for each salt would hold up the recorder.
+        before, salt, after = (network.id + unsigned._terms()).rpartition(unsigned.salt)
+        date = integer(unsigned.issued_at)
+        while not digest(b"tl/payment", date + digest(b"tl/terms", before + salt + after)).startswith(id_prefix):
+            salt = os.urandom(16)
+        unsigned = replace(unsigned, salt=salt)
         return replace(unsigned, signature=key.sign(b"tl/payment", bytes.fromhex(unsigned.id)))
 
     @staticmethod
