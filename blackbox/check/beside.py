@@ -8,14 +8,14 @@ import itertools
 import json
 import math
 from collections import defaultdict
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 from .. import journal
 from ..journal import LIES, SECOND
 from ..protocol.log import Export, Record, cut_lengths
 from ..protocol.payment import Payment
-from ..protocol.proof import Death, Endorsement, Vote
+from ..protocol.proof import Death, Endorsement, Vote, decode_endorsement
 from ..protocol.wire import decode
 from ..record.beside import PREFIX
 from ..watch import CLOCKS_DIFFER, TIMEOUT_S
@@ -90,6 +90,12 @@ class Sample(History):
         """All the signed votes that were handed out, with the answer that they came in."""
         proofs = [(answer, answer["proof"]) for answer in self.answers if "proof" in answer]
         return [(a, e) for a, proof in proofs for e in (proof.rivals if isinstance(proof, Death) else [proof])]
+
+    @cached_property
+    def archived(self) -> list[Endorsement]:
+        """The signed yeses of round 0 that the archives hold for payments with rivals."""
+        encoded = filter(None, (event["body"].get("endorsement") for event in self.events["endorsement"]))
+        return [decode(base64.b64decode(each), partial(decode_endorsement, self.network)) for each in encoded]
 
     @cached_property
     def votes(self) -> dict[int, list[tuple[Vote, str, int]]]:
@@ -232,10 +238,7 @@ def no_validator_signs_a_lower_number_or_time(h: Sample):
 
 @check("P5")
 def no_honest_validator_votes_twice_or_for_rivals(h: Sample):
-    """It dates a payment once, and gives rivals no yeses in one round. Signed votes count, and so do the archive's.
-
-    The archive lists first yeses without their rounds, so those count against rivals only if there was no later one.
-    """
+    """It dates a payment once, and gives rivals no yeses in one round. The archives' votes count too."""
     dates: dict[tuple[str, int], set[int]] = defaultdict(set)
     yeses: dict[str, set[tuple[int, int]]] = defaultdict(set)
     for validator, votes in h.votes.items():
@@ -243,16 +246,13 @@ def no_honest_validator_votes_twice_or_for_rivals(h: Sample):
             dates[id, validator].add(vote.first_yes)
             yeses[id].add((validator, vote.round))
     valid = {sent["payment"] for sent in h.events["sent"] if sent["payment"].is_valid(h.network)}
-    pairs = [{one.id, other.id} for one, other in rival_pairs(valid)]
-    later = {lookup["payment"].id for lookup in h.events["lookup"] if lookup["body"].get("round")}
-    later = later.union(*(pair for pair in pairs if pair & later))
+    for endorsement in h.archived:
+        yeses[endorsement.payment.id] |= {(v, vote.round) for v, vote in endorsement.votes.items() if v in h.honest}
     for event in h.events["votes"]:
         for vote in (vote for vote in event["body"].get("votes", []) if vote["validator"] not in h.liars):
             dates[event["id"], vote["validator"]].add(vote["timestamp"])
-            if event["id"] not in later:
-                yeses[event["id"]].add((vote["validator"], 0))
     yield from (f"validator {v} dates {id} at {sorted(times)}" for (id, v), times in dates.items() if len(times) > 1)
-    for one, other in map(sorted, pairs):
+    for one, other in ((one.id, other.id) for one, other in rival_pairs(valid)):
         if both := yeses[one] & yeses[other]:
             yield f"these validators and rounds have yeses for the rivals {one} and {other}: {sorted(both)}"
 

@@ -71,14 +71,14 @@ def _proof(network: Network, d: Decoder) -> Endorsement | Death | Release:
     if kind == RELEASE:
         return _release(network, d.list(lambda d: _void(network, d)))
     if kind != DEATH:
-        receipt = _endorsement(network, d) if kind == RECEIPT else _packed(network, d)
+        receipt = decode_endorsement(network, d) if kind == RECEIPT else _packed(network, d)
         require(len(receipt.votes) >= network.quorum.alpha, "too_few_votes")
         return receipt
     return _proved(network, _death(network, _valid_payment(network, d), d))
 
 
 def _death(network: Network, payment: Payment, d: Decoder) -> Death:
-    rivals = d.list(lambda d: _endorsement(network, d))
+    rivals = d.list(lambda d: decode_endorsement(network, d))
     return Death(
         payment, rivals, {} if payment.is_old else _parts(network, payment, d, decode_vote, is_yes=False).votes
     )
@@ -96,7 +96,7 @@ def _proved(network: Network, death: Death) -> Death:
 
 def _void(network: Network, d: Decoder) -> Endorsement:
     """Yeses of round 0 for a cancel, or for a payment that is proved dead."""
-    endorsement = _endorsement(network, d)
+    endorsement = decode_endorsement(network, d)
     death = _death(network, endorsement.payment, d)
     require(not endorsement.payment.is_old, "old_format")
     require(endorsement.round == 0, "wrong_round")
@@ -147,7 +147,7 @@ def _packed(network: Network, d: Decoder) -> Endorsement:
     return receipt
 
 
-def _endorsement(network: Network, d: Decoder) -> Endorsement:
+def decode_endorsement(network: Network, d: Decoder) -> Endorsement:
     return _parts(network, _valid_payment(network, d), d, decode_vote)
 
 

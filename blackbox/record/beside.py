@@ -232,6 +232,8 @@ class Customers:
                 if payment.id in contested:
                     answer = await call("GET", f"{url}/v1/payments/{payment.id}/votes")
                     session.journal.write("votes", id=payment.id, archive=archive, **vars(answer))
+                    answer = await call("GET", f"{url}/v1/payments/{payment.id}/endorsement")
+                    session.journal.write("endorsement", **vars(answer))
 
         archives = list(enumerate(session.network.archives))
         await asyncio.gather(*(ask(payment, *archive) for payment in session.sent for archive in archives))

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from dataclasses import replace
 from pathlib import Path
 
 from ..check.beside import BESIDE, SHARED, SLOW, Sample
@@ -85,9 +86,9 @@ def date_a_payment_twice(h: Sample) -> None:
 
 
 def vote_for_a_rival(h: Sample) -> None:
-    for lookup in h.events["lookup"]:
-        lookup["body"]["round"] = 0
-    _a_loser(h)["body"]["votes"] += [{"validator": validator, "timestamp": 1} for validator in h.honest]
+    loser = {sent["payment"].id: sent["payment"] for sent in h.events["sent"]}[_a_loser(h)["id"]]
+    winner = next(each for each in h.archived if each.votes and each.payment.is_rival(loser))
+    h.archived.append(replace(winner, payment=loser))
 
 
 def cut_a_log_short(h: Sample) -> None:
