@@ -48,6 +48,14 @@ services:
     volumes: ["/etc/tallyline:/etc/tallyline:ro", "archive:/var/lib/tallyline"]
     healthcheck: { test: "curl --fail --silent http://127.0.0.1:7401/ready || curl --fail --silent --insecure https://127.0.0.1:7401/ready" }
 
+  delivery:
+    <<: *node
+    profiles: [services]
+    command: [delivery, --config, /etc/tallyline/delivery.toml]
+    volumes: ["/etc/tallyline:/etc/tallyline:ro"]
+    ulimits: { nofile: 65536 }
+    healthcheck: { test: "curl --fail --silent http://127.0.0.1:7601/ready || curl --fail --silent --insecure https://127.0.0.1:7601/ready" }
+
   bank:
     <<: *node
     profiles: [services]

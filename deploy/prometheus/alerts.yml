@@ -108,6 +108,16 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is not crediting incoming payments" }
+      - alert: DeliveryFromArchives
+        expr: rate(tallyline_delivery_from_archives_total[5m]) > 1 + rate(tallyline_delivery_from_gateways_total[5m]) / 9
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} gets many receipts late, from the archives" }
+      - alert: DeliveryGaps
+        expr: rate(tallyline_delivery_gaps_total[5m]) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} keeps sending its clients to the archives" }
       - alert: BankStalled
         expr: tallyline_bank_feed_lag_seconds > 30
         labels: { severity: page }

@@ -13,6 +13,7 @@ use tallyline_protocol::*;
 use tallyline_service::Problem;
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::bank::AccountState;
+use tallyline_service::api::delivery::Page;
 use tallyline_service::api::text::Base64;
 use tallyline_validator::rules::{Client, Memory, Moment, Stamper};
 
@@ -155,11 +156,12 @@ fn statements() -> Vec<Statement> {
 fn write_wallet() {
     let History { bundle, rejected, sample, .. } = &*HISTORY;
     let proof = |index| Base64(ProofFile::Receipt(Receipt(endorsement(index))).encode(network()));
-    let event = |index: usize| {
-        let data = json!({ "id": bundle.ids()[index], "cursor": "1", "proof": proof(index) });
-        format!("id: 1\ndata: {data}\n\n: still here\n\n")
+    let page = |index: usize| {
+        let batch = ReceiptBatch::of_one(bundle.ids()[index], endorsement(index).parts).unwrap();
+        let parcels = vec![Parcel::new(&batch, [&bundle.payments()[index]])];
+        Page { parcels, ids: bundle.ids().to_vec(), cursor: "1".to_owned(), ..Page::default() }.encode()
     };
-    write("event_stream", [event(0) + &event(1), event(2)]);
+    write("page_stream", [[page(0), page(1)].concat(), page(2).to_vec()]);
 
     let (payment, id) = (bundle.payments()[0], bundle.ids()[0]);
     let Allowance { limit, floor, signer, generation, term, signature } = payment.terms.allowance;

@@ -14,7 +14,7 @@ use crate::wallets::{LOCK_WAIT, WalletLocation};
 /// Long enough for a bank to credit a payment, and for its pay-back to be confirmed.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub const CUT_OFF: &str = "The till can reach no archive. It hears of a payment only if the payer hands over the receipt (`tallyline wallet accept`).";
+pub const CUT_OFF: &str = "The till can reach no archive and no delivery node. It hears of a payment only if the payer hands over the receipt (`tallyline wallet accept`).";
 
 /// The till's requests, which need no till to be running. They open the wallet beside it when they need it.
 pub fn requests(location: &WalletLocation, network: &Arc<Network>) -> Result<Requests> {
@@ -83,14 +83,14 @@ pub async fn close(till: Till) {
     }
 }
 
-/// Says on stderr whenever the till loses its last archive, or finds one again.
+/// Says on stderr whenever the till loses its last source of receipts, or finds one again.
 pub fn report_archives(till: &Till) -> impl Future<Output = Infallible> + use<> {
-    let mut reachable = till.reachable_archives();
+    let mut reachable = till.reachable_sources();
     async move {
         while reachable.wait_for(|&count| count == 0).await.is_ok() {
             eprintln!("{CUT_OFF}");
             if reachable.wait_for(|&count| count > 0).await.is_ok() {
-                eprintln!("The till has reached an archive.");
+                eprintln!("The till has reached an archive or a delivery node.");
             }
         }
         std::future::pending().await

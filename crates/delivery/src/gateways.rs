@@ -2,12 +2,16 @@
 
 use std::convert::Infallible;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tallyline_link::{Error, Receiver, Sender};
 use tallyline_protocol::ServiceInfo;
 use tallyline_service::api::delivery::PATIENCE;
 
 use crate::intake::{Conversation, Intake};
 use crate::metrics::Counted;
+
+/// One gateway may cut more bundles than one core can check.
+const CHECKS_AT_ONCE: usize = 3;
 
 struct Listening<'a>(&'a Intake);
 
@@ -17,11 +21,14 @@ pub(crate) async fn follow(intake: Intake, gateway: ServiceInfo) {
 
 impl Conversation for Listening<'_> {
     async fn hold(&mut self, (mut receiver, _open): (Receiver, Sender)) -> Result<Infallible, Error> {
-        let (Intake { metrics, .. }, mut heard) = (self.0, None);
+        let (Intake { metrics, .. }, mut checks) = (self.0, FuturesUnordered::new());
+        checks.push(self.0.take(receiver.next_unless_silent(PATIENCE).await?));
+        let _heard = Counted::new(&metrics.gateways);
         loop {
-            let parcels = receiver.next_unless_silent(PATIENCE).await?;
-            metrics.from_gateways.inc_by(self.0.take(parcels).await?);
-            heard.get_or_insert_with(|| Counted::new(&metrics.gateways));
+            tokio::select! {
+                parcels = receiver.next_unless_silent(PATIENCE), if checks.len() < CHECKS_AT_ONCE => checks.push(self.0.take(parcels?)),
+                Some(added) = checks.next() => { metrics.from_gateways.inc_by(added?); }
+            }
         }
     }
 }

@@ -89,7 +89,7 @@ pub use network::{
     explain_toml,
 };
 pub use packed::{PackedReceipt, PackedVote};
-pub use parcel::{OpenParcel, Parcel, ParcelError, VerifiedCertificates, VerifiedParcel};
+pub use parcel::{KnownCertificates, OpenParcel, Parcel, ParcelError, VerifiedCertificates, VerifiedParcel};
 pub use payback::PayBack;
 pub use payment::{
     Format, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Salt, SignatureHash, Terms,

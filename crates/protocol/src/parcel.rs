@@ -3,9 +3,10 @@
 //! The votes and each payment are encoded apart. So whoever passes a parcel on can cut it up for many receivers, and encodes
 //! nothing again.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{BatchEntry, BatchPlace, Certificate, ReceiptBatch, VerifiedBatch};
@@ -13,11 +14,16 @@ use crate::bounds::Quorum;
 use crate::bundle::MAX_BUNDLE_PAYMENTS;
 use crate::encoding::{self, DecodeError, at_most};
 use crate::extract::check_copy;
-use crate::hash::PaymentId;
+use crate::hash::{Digest, Domain, PaymentId};
 use crate::network::Network;
 use crate::payment::Payment;
 use crate::proof_error::ProofError;
 use crate::receipt::{Confirmation, Receipt};
+
+/// A validator stamps a bundle again only for payments that it had refused, and no gateway keeps more of its votes than this.
+const MAX_VOTES_OF_ONE_VALIDATOR: usize = 8;
+/// At least so many lists of certificates are remembered as holding, in about 4 MB.
+const KNOWN: usize = 50_000;
 
 /// Payments that are each said to have a quorum among some shared votes. It is encoded, and not yet looked at.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +45,10 @@ pub struct OpenParcel {
 /// Certificates whose signatures all hold.
 #[derive(Clone, Debug)]
 pub struct VerifiedCertificates(Vec<Certificate>);
+
+/// The hashes of the encoded certificates that were last found to hold: the newer, and the older.
+#[derive(Debug, Default)]
+pub struct KnownCertificates(Mutex<[HashSet<Digest>; 2]>);
 
 /// A parcel in which every payment is final. Cloning it is cheap.
 #[derive(Clone, Debug)]
@@ -132,8 +142,33 @@ impl VerifiedCertificates {
     /// Decodes [`Parcel::certificates`], and checks every signature.
     pub fn verify(network: &Network, encoded: &[u8]) -> Result<Self, ParcelError> {
         let certificates: Vec<Certificate> = encoding::decode(encoded)?;
+        // Counting takes a pass over a certificate for each place in it, so these bound what a liar's parcel can cost.
+        let most_votes = MAX_VOTES_OF_ONE_VALIDATOR * network.quorum().validators();
+        if certificates.len() > MAX_BUNDLE_PAYMENTS
+            || certificates.iter().any(|it| it.votes.len() > most_votes)
+        {
+            return Err(DecodeError::Malformed.into());
+        }
         Certificate::verify_all(network, &certificates)?;
         Ok(Self(certificates))
+    }
+}
+
+impl KnownCertificates {
+    /// [`VerifiedCertificates::verify`], which only decodes the bytes if they are known to hold.
+    pub fn verify(&self, network: &Network, encoded: &[u8]) -> Result<VerifiedCertificates, ParcelError> {
+        let digest = Domain::Vote.hash_bytes(&[&network.id().0, encoded]);
+        let known = || self.0.lock().expect("nothing panics under this lock");
+        if known().iter().any(|known| known.contains(&digest)) {
+            return Ok(VerifiedCertificates(encoding::decode(encoded)?));
+        }
+        let verified = VerifiedCertificates::verify(network, encoded)?;
+        let [newer, older] = &mut *known();
+        if newer.len() == KNOWN {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(digest);
+        Ok(verified)
     }
 }
 

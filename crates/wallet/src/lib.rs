@@ -34,11 +34,12 @@ pub use tallyline_payer::{
     Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Wait,
 };
 pub use till::{
-    Disposition, Events, Holdup, Inbox, OldEnd, Order, RequestState, Requests, Returned, Taking, Takings,
+    Disposition, Holdup, Inbox, OldEnd, Order, RequestState, Requests, Returned, Taking, Takings,
     Terminal, Till,
 };
 pub use wallet::{Pending, Wallet, WalletOptions};
-pub use watch::{Cursors, Heard, Listed, Watch, Watcher};
+pub(crate) use watch::Listed;
+pub use watch::{Cursors, Heard, Watch, Watcher};
 
 /// How often to look at what cannot be waited on: another process's files, or a bank's balance. People do not notice it.
 pub const POLL: std::time::Duration = std::time::Duration::from_millis(50);

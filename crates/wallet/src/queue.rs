@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::disk::Stored;
 use crate::retry::PROMISED;
-use crate::{Error, Inquirer};
+use crate::{Error, Inquirer, Listed};
 
 /// How many items are worked on at once.
 const WINDOW: usize = 16;
@@ -96,15 +96,17 @@ impl WorkQueue {
     /// One queue for each archive, that hands it every receipt which it lacks, and every release.
     ///
     /// A receipt is final, but a liar's vote in it may be in no log. Then no archive has the payment as confirmed, and
-    /// the payee's bank never credits it.
+    /// the payee's bank never credits it. An archive is not asked about a payment that it has `listed`.
     pub fn forwarding(
         folder: &Path,
         inquirer: &Arc<Inquirer>,
+        listed: Option<&Listed>,
         count: &watch::Receiver<u64>,
         seal: impl Fn(u64) -> Option<String> + Clone + Send + Sync + 'static,
         read: impl Fn(u64) -> Result<Owed, Error> + Clone + Send + Sync + 'static,
     ) -> Vec<Self> {
-        let start = |archive: &tallyline_protocol::ServiceInfo| {
+        let start = |(index, archive): (usize, &tallyline_protocol::ServiceInfo)| {
+            let listed = listed.cloned();
             let (inquirer, url, read) = (inquirer.clone(), archive.http.clone(), read.clone());
             Self::start(
                 folder.join(format!("forwarded-{:.16}", archive.link_key)),
@@ -112,11 +114,12 @@ impl WorkQueue {
                 seal.clone(),
                 move |number| {
                     let (inquirer, url, owed) = (inquirer.clone(), url.clone(), read(number));
-                    async move { forward(&inquirer, &url, owed?).await }
+                    let listed = listed.clone().map(|listed| (listed, index));
+                    async move { forward(&inquirer, &url, listed, owed?).await }
                 },
             )
         };
-        inquirer.archives().iter().map(start).collect()
+        inquirer.archives().iter().enumerate().map(start).collect()
     }
 
     /// Has each of these queues try all its items so far, at once. Says whether each has done them. Once one has, the others
@@ -218,12 +221,15 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
 async fn forward(
     inquirer: &Inquirer,
     archive: &str,
+    listed: Option<(Listed, usize)>,
     Owed { proof, source, payment }: Owed,
 ) -> Result<(), Error> {
     let lacks = async |id| {
-        Ok::<_, Error>(
-            source == Source::Payer || !inquirer.has_confirmed(archive, id).await.map_err(Error::Archive)?,
-        )
+        Ok::<_, Error>(match &listed {
+            _ if source == Source::Payer => true,
+            Some((listed, index)) if listed.by(*index, id).await => false,
+            _ => !inquirer.has_confirmed(archive, id).await.map_err(Error::Archive)?,
+        })
     };
     match proof {
         Stored::File(ProofFile::Receipt(receipt)) => {

@@ -66,8 +66,7 @@ impl QueryContext<'_> {
         self.raise_horizon(bank);
         let unread @ (_, end) = self.store.unread(cursor);
         let (listed, next) = self.store.announced(unread, |banks| banks.contains(&bank))?;
-        let named =
-            Vec::from_iter(listed.iter().filter(|it| !it.is_scattered).map(|it| (it.issued_at, it.id)));
+        let named = Vec::from_iter(listed.iter().filter(|it| !it.is_scattered).map(|it| it.id));
         let (page, _) = self.finish(Page::default(), next, end)?;
         Ok((FeedPage { named: Some(Base64(wire::encode(&named))), ..page }, !named.is_empty()))
     }

@@ -5,6 +5,7 @@ mod fates;
 mod faults;
 mod process;
 mod recall;
+mod receipts;
 mod refill;
 mod rig;
 mod salvage;

@@ -51,6 +51,10 @@ impl Bookmark {
         }
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
     /// A page has been verified and saved.
     pub fn handle_page(&mut self, page: &FeedPage) -> Progress {
         let progress = self.skip_to(page.cursor.clone(), page.more);

@@ -4,10 +4,13 @@
 //! nothing, and what it leaves out comes from another. An item that proves nothing holds up no other: the saved cursor
 //! stays before it until the archive serves it right, and a second cursor reads on meanwhile.
 //!
+//! While a delivery node brings the proofs, the first feed only names its payments: see [`Delivered`].
+//!
 //! [`Bookmark`] and [`CatchUp`] decide; this file does the I/O.
 
 mod bookmark;
 mod catch_up;
+mod delivered;
 mod health;
 #[cfg(test)]
 mod tests;
@@ -27,6 +30,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use self::bookmark::{Bookmark, Progress};
+use self::delivered::Delivered;
 use self::health::{Health, Kind};
 use crate::Error;
 use crate::bank::Bank;
@@ -47,6 +51,7 @@ pub struct Follower {
 /// One feed of one archive.
 struct Subscription {
     follower: Follower,
+    delivered: Arc<Delivered>,
     archive: ServiceInfo,
     kind: Kind,
     /// Held while a page is checked. That goes on even if its cursor is dropped, which the archive can bring about.
@@ -70,10 +75,13 @@ impl Follower {
 
     /// Each task goes on until the bank's own disk fails.
     pub fn start(&self, tasks: &mut JoinSet<Result<Infallible, Error>>) {
+        let delivered = Delivered::start(self.bank.clone(), self.http.clone(), tasks);
         for archive in &self.bank.network.file().archives {
             for kind in [Kind::Credits, Kind::Exceptions] {
-                let (follower, archive) = (self.clone(), archive.clone());
-                tasks.spawn(Subscription { follower, archive, kind, at_work: Arc::default() }.run());
+                let (follower, delivered, archive) = (self.clone(), delivered.clone(), archive.clone());
+                tasks.spawn(
+                    Subscription { follower, delivered, archive, kind, at_work: Arc::default() }.run(),
+                );
             }
         }
         let health = self.health.clone();
@@ -148,7 +156,7 @@ impl Subscription {
 
     /// Asks for one page, and takes it.
     async fn turn(&self, bookmark: &mut Bookmark, saves_cursor: bool) -> Result<Progress, Error> {
-        let page = match self.fetch(bookmark.query()).await {
+        let page = match self.fetch_what_is_needed(bookmark).await {
             Ok(page) => page,
             Err(error) => {
                 tracing::debug!(archive = self.archive.name, %error, "cannot follow an archive");
@@ -160,6 +168,7 @@ impl Subscription {
         let ((feed, errors), page, _turn) = spawn_blocking(verify).await.map_err(std::io::Error::other)?;
         let resume = (saves_cursor && errors.is_empty()).then(|| (self.name(), page.cursor.clone()));
         self.follower.bank.take_feed(&feed, resume).await?;
+        self.delivered.handle_saved(&feed);
         match (page, errors.first()) {
             (page, None) => Ok(bookmark.handle_page(&page)),
             (FeedPage { cursor, more, .. }, Some(error)) => {
@@ -168,6 +177,19 @@ impl Subscription {
                 Ok(Progress::Flawed { next: cursor, more })
             }
         }
+    }
+
+    /// The next page. It has no payments if the bank has them all on its disks.
+    async fn fetch_what_is_needed(&self, bookmark: &Bookmark) -> Result<FeedPage, CallError> {
+        if self.kind == Kind::Credits && self.delivered.is_live() {
+            let page = self.fetch(FeedQuery { ids: true, ..bookmark.query() }).await?;
+            let ids = page.names().map_err(|error| CallError::Malformed(error.to_string()))?;
+            let are_new = bookmark.has_ended() && !page.more;
+            if self.delivered.secure(&self.archive.http, ids, are_new).await {
+                return Ok(page);
+            }
+        }
+        self.fetch(bookmark.query()).await
     }
 
     async fn fetch(&self, query: FeedQuery) -> Result<FeedPage, CallError> {

@@ -159,7 +159,7 @@ fn time_left(request: &Value) -> Duration {
 /// happened before the expiry, on any machine: if it has not, it starts again with a new network and twice the life.
 fn before_the_expiry<T>(begin: impl Fn(&mut Rig, &str) -> (Value, T)) -> (Rig, Value, T) {
     let attempt = |life_s| {
-        let mut rig = Rig::whole();
+        let mut rig = Rig::without_delivery();
         let (request, rest) = begin(&mut rig, &format!("--expires-in-s {life_s}"));
         (!time_left(&request).is_zero()).then_some((rig, request, rest))
     };
@@ -261,7 +261,7 @@ fn with_no_quorum_a_request_says_so_and_then_ends_as_its_payment_does() {
 
 #[test]
 fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     rig.wallet("alice", "balance");
     rig.kill(Role::Archive, 0..3);
     let cake = rig.request("--reference cake --expires-in-s 0").json();
@@ -292,7 +292,7 @@ fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
 
 #[test]
 fn a_receipt_reaches_an_archive_though_the_process_that_has_the_till_takes_no_more() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     rig.wallet("alice", "balance");
     rig.kill(Role::Archive, 0..3);
     let paid = rig.run("pay --dir . --from alice --to bob --amount 100 --receipt paid --json").json();
@@ -356,7 +356,7 @@ fn refunds_never_exceed_the_payment_even_from_a_backup_and_are_not_refunded() {
 
 #[test]
 fn a_restored_wallet_pays_no_bill_twice_when_one_archive_is_down_and_the_other_lists_nothing() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     rig.wallet("bob", "balance");
     rig.back_up_bob();
     let pay = |rig: &Rig, more: &str| rig.run(&format!("pay --dir . --from bob --to alice --json {more}"));
@@ -380,7 +380,7 @@ fn a_restored_wallet_pays_no_bill_twice_when_one_archive_is_down_and_the_other_l
 /// The payment before the rent was in flight beside it and never reached a validator, so a new one could be confirmed in its place.
 #[test]
 fn a_restored_wallet_with_a_hole_in_its_line_pays_no_bill_twice_whatever_the_archives_list() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     rig.wallet("bob", "balance");
     rig.back_up_bob();
     let (bob, network) = (Identity::load(&rig.devnet.wallet("bob")).unwrap(), rig.devnet.network().clone());
@@ -443,7 +443,7 @@ fn a_till_opens_no_request_for_an_account_that_its_bank_has_not_opened() {
 /// Archives list an account's payments in the order in which they heard of them.
 #[test]
 fn old_receipts_cannot_hide_a_payment_from_a_restored_till() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     let (network, bob) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[1].account);
     rig.kill(Role::Archive, 0..3);
     rig.stamp_at(4..5, rig.with_floor(rig.terms(500, 1)).sign(&network, &payer()));
@@ -712,7 +712,7 @@ fn a_sale_is_not_paid_back_when_a_snapshot_and_the_archives_hide_it() {
 
 #[test]
 fn of_two_right_payments_one_is_kept_though_a_snapshot_hears_them_in_the_other_order() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     let request = rig.request("--reference tea").json();
     rig.snapshot_bob();
     let (till, first) = (rig.till(), rig.pay_bob(0, 100, reference(&request)));
@@ -737,7 +737,7 @@ fn of_two_right_payments_one_is_kept_though_a_snapshot_hears_them_in_the_other_o
 
 #[test]
 fn with_one_archive_down_a_till_goes_on_and_its_requests_end() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     rig.kill(Role::Archive, 1..2);
     rig.pay_bob(0, 100, "tea");
     let [_tea, cake] =
@@ -754,7 +754,7 @@ fn with_one_archive_down_a_till_goes_on_and_its_requests_end() {
 
 #[test]
 fn a_till_whose_takings_are_damaged_and_made_anew_keeps_its_requests_and_skips_no_pay_back() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     rig.wallet("alice", "balance");
     (0..3).for_each(|at| _ = rig.pay_bob(at, 1, "a tip"));
     let (request, till) = (rig.request("--reference tea").json(), rig.till());

@@ -59,7 +59,7 @@ impl Rig {
 
 #[test]
 fn no_number_of_rivals_takes_back_a_death_or_stops_a_banks_credits() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     rig.kill(Role::Bank, 0..1);
     // An archive would send the first payment on to the last validator, if it stayed pending for a second.
     rig.kill(Role::Archive, 0..3);
@@ -101,7 +101,7 @@ fn payments_that_overlap_thousands_of_cancels_have_small_proofs_and_hold_up_no_c
 
 #[test]
 fn a_bank_that_no_archive_feeds_says_so_and_still_serves_its_customers() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     rig.kill(Role::Archive, 0..3);
     let reason = eventually("the bank is not ready", || rig.readiness(rig.node(Role::Bank.node(0))).err());
     assert!(reason.contains("not crediting"), "{reason}");

@@ -142,7 +142,7 @@ fn nothing_that_an_old_key_sends_after_a_freeze_a_new_key_or_a_closing_is_confir
 
 #[test]
 fn a_freeze_beats_a_holder_who_races_it_with_a_liars_help() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     let thief = Thief::new(&rig);
     // One honest validator misses the freeze, which the liar helps to its quorum. The thief pays without a pause meanwhile.
     rig.kill(Validator, 4..5);

@@ -46,7 +46,7 @@ fn bobs_gain(rig: &Rig) -> Option<u64> {
 
 #[test]
 fn pay_offers_the_archives_its_receipt_before_it_exits() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     rig.kill(Role::Archive, 0..1);
     let (sender, offers) = mpsc::channel();
     let note = async move |axum::Json(Proof { proof })| _ = sender.send(proof.0);
@@ -66,7 +66,7 @@ fn pay_offers_the_archives_its_receipt_before_it_exits() {
 
 #[test]
 fn a_merchant_who_accepts_a_receipt_is_credited_though_a_liar_hides_its_vote() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_delivery();
     let _liar = pay_bob_unseen(&mut rig, &["first", "second", "third"]);
     assert_eq!(eventually("the bank answers", || bobs_gain(&rig)), 0);
     rig.run("wallet accept --dir . --name alice first").expect(1);

@@ -26,6 +26,11 @@ impl Rig {
         Self::start(&Plan::default())
     }
 
+    /// The same with no delivery node, so that tills and banks hear only from the archives.
+    pub fn without_delivery() -> Self {
+        Self::start(&Plan { delivery: 0, ..Plan::default() })
+    }
+
     /// With archives, and no bank to put orders in the logs.
     pub fn without_banks() -> Self {
         Self::start(&Plan { banks: 0, key_only_banks: 2, ..Plan::default() })
@@ -33,7 +38,7 @@ impl Rig {
 
     /// With validators and gateways alone, so that no archive can cover for them.
     pub fn bare() -> Self {
-        Self::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, ..Plan::default() })
+        Self::start(&Plan { archives: 0, delivery: 0, banks: 0, key_only_banks: 2, ..Plan::default() })
     }
 
     /// Its banks pay nothing back, since most tests pay accounts that nobody has opened.

@@ -1,1 +1,117 @@
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{BankIndex, BatchEntry, BatchPlace, Bundle, ReceiptBatch};
 
+use super::*;
+
+struct Scene {
+    sample: Sample,
+    shelf: Arc<Shelf>,
+    now: Instant,
+}
+
+impl Scene {
+    fn new(max_bytes: usize) -> Self {
+        Self { sample: Sample::new(1, 11), shelf: Arc::new(Shelf::new(max_bytes)), now: Instant::now() }
+    }
+
+    /// Shelves one bundle in which wallet 0 pays each of these payees from these offsets. Returns the ids, and how many were new.
+    fn add(&self, payments: impl IntoIterator<Item = (u64, u64)>) -> (Vec<PaymentId>, u64) {
+        let payments = payments.into_iter().map(|(payee, offset)| self.sample.payment(0, payee, offset, 1));
+        let bundle = Bundle::new(&self.sample.network, payments.collect());
+        let entry = |(index, &id)| BatchEntry {
+            id,
+            places: vec![BatchPlace { certificate: 0, place: bundle.place(index) }],
+        };
+        let first = ReceiptBatch::of_one(bundle.ids()[0], self.sample.receipt(&bundle, 0).0.parts).unwrap();
+        let batch = ReceiptBatch { entries: bundle.ids().iter().enumerate().map(entry).collect(), ..first };
+        let parcel = Parcel::new(&batch, bundle.payments());
+        let verified = parcel.verify(&self.sample.network).unwrap();
+        (bundle.ids().to_vec(), self.shelf.add(parcel, &verified, self.now))
+    }
+
+    fn till(&self, payee: u64) -> Audience {
+        Audience::Account(self.sample.account(payee))
+    }
+
+    fn read(&self, audience: Audience, cursor: Option<&str>) -> Reading {
+        self.shelf.read(audience, cursor.map(|it| it.parse().unwrap()), false, self.now)
+    }
+
+    fn proved(&self, page: &Page) -> Vec<PaymentId> {
+        let ids = |parcel: &Parcel| {
+            Vec::from_iter(parcel.verify(&self.sample.network).unwrap().iter().map(|(it, _)| it.id()))
+        };
+        page.parcels.iter().flat_map(ids).collect()
+    }
+}
+
+#[test]
+fn each_audience_gets_its_own_payments_once_with_one_certificate_for_a_bundle() {
+    let scene = Scene::new(1 << 20);
+    let audiences = [
+        scene.till(1),
+        scene.till(2),
+        Audience::Bank(BankIndex(0)),
+        Audience::Bank(BankIndex(1)),
+        scene.till(0),
+    ];
+    let mut readings = audiences.map(|audience| scene.read(audience, None));
+    let (ids, _) = scene.add([(1, 0), (2, 1), (1, 2), (3, 3)]);
+    assert_eq!(scene.add([(1, 2), (1, 0)]).1, 0);
+    let pages = readings.each_mut().map(Reading::page);
+    let expected = [vec![ids[0], ids[2]], vec![ids[1]], ids.clone(), vec![ids[0], ids[2]], vec![]];
+    assert_eq!(pages.each_ref().map(|page| scene.proved(page)), expected);
+    assert_eq!(pages.map(|page| page.parcels.len()), [1, 1, 1, 1, 0]);
+    assert!(readings.iter_mut().all(|reading| reading.page().is_empty()));
+    assert_eq!(scene.proved(&scene.shelf.fetch(scene.till(2), &ids.repeat(2))), [ids[1]]);
+}
+
+#[test]
+fn a_slow_stream_gets_everything_in_order_in_pages_of_bounded_size() {
+    let scene = Scene::new(64 << 20);
+    let mut cursor = scene.read(scene.till(1), None).page().cursor;
+    let sent =
+        Vec::from_iter((0..3).flat_map(|bundle| scene.add((0..1000).map(|at| (1, 1000 * bundle + at))).0));
+    let (mut heard, mut more) = (Vec::new(), true);
+    while more {
+        let page = scene.read(scene.till(1), Some(&cursor)).page();
+        assert!(!page.gap && page.encode().len() < FULL_PAGE_BYTES * 11 / 10);
+        heard.extend(scene.proved(&page));
+        (cursor, more) = (page.cursor, page.more);
+    }
+    assert_eq!(heard, sent);
+}
+
+#[test]
+fn a_stream_is_told_of_a_gap_just_when_it_may_have_missed_something() {
+    let scene = Scene::new(8 << 10);
+    let [mut slow, mut prompt, mut unpaid] = [1, 1, 2].map(|payee| scene.read(scene.till(payee), None));
+    let cursor = slow.page().cursor;
+    for offset in 0..20 {
+        let (ids, page) = (scene.add([(1, offset)]).0, prompt.page());
+        assert_eq!((scene.proved(&page), page.gap), (ids, false));
+    }
+    assert!(scene.shelf.holdings(scene.now).bytes <= 8 << 10);
+    assert_eq!([slow.page().gap, slow.page().gap, unpaid.page().gap], [true, false, false]);
+    let ahead = Cursor { run: scene.shelf.run, next: 21 }.to_string();
+    let of_another_run = Cursor { run: !scene.shelf.run, next: 20 }.to_string();
+    for cursor in [cursor, ahead, of_another_run] {
+        assert!(scene.read(scene.till(1), Some(&cursor)).page().gap);
+    }
+}
+
+#[test]
+fn a_new_stream_names_what_is_recent_and_nothing_is_kept_for_ever() {
+    let mut scene = Scene::new(1 << 20);
+    scene.add([(1, 0)]);
+    scene.now += 2 * RECENT;
+    let (recent, mut reading) = (scene.add([(1, 1)]).0, scene.read(scene.till(1), None));
+    let (new, page) = (scene.add([(1, 2)]).0, reading.page());
+    assert_eq!((scene.proved(&page), page.ids), (new, recent));
+
+    drop(reading);
+    scene.shelf.forget_old(scene.now + 2 * MAX_AGE);
+    assert_eq!(scene.shelf.holdings(scene.now).bytes, 0);
+    assert!(scene.shelf.lists.1.iter().all(|it| it.lock().is_empty()));
+    assert!(scene.shelf.by_id.1.iter().all(|it| it.lock().is_empty()));
+}

@@ -1,13 +1,12 @@
 //! A payee's verified record of the payments made to it. Only pay-backs need the spending key.
 //!
-//! A till follows every archive at once, so one that is down or leaves a payment out costs nothing. Anyone
-//! can show an old receipt again at any time, so the till counts each payment once, from permanent state: a
-//! taking, its id and the cursor that moves past it are one atomic write, durable before it is reported.
+//! A till hears of payments through a [`Watch`](crate::Watch). Anyone can show an old receipt again at any time, so the till
+//! counts each payment once, from permanent state. A taking is durable before it is reported, and no later than any cursor
+//! that moves past it.
 //!
 //! A payer may also hand over a receipt. However a receipt came, the till sees it into every archive.
 
 mod archives;
-mod events;
 mod inbox;
 mod judging;
 mod order;
@@ -18,7 +17,6 @@ mod recorder;
 mod requests;
 mod shared_wallet;
 pub(crate) mod store;
-mod stream;
 mod takings;
 mod terminal;
 #[cfg(test)]
@@ -28,24 +26,21 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 pub use archives::Holdup;
-pub use events::Events;
 pub use inbox::Inbox;
 pub use order::{Disposition, OldEnd, Order, RequestState, Returned};
 use pay_backs::{PayBackQueue, PayBacks};
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;
 use store::TillStore;
-use stream::Stream;
 pub use takings::{Taking, Takings};
 use tallyline_protocol::{Account, Network};
-use tallyline_service::api::client;
 pub use terminal::Terminal;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::disk::{Stored, is_in_use};
 use crate::queue::{Owed, Source, WorkQueue};
-use crate::{Error, Inquirer, Mark, Paid, Wallet};
+use crate::{Error, Inquirer, Listed, Mark, Paid, Wallet, Watcher};
 
 /// The note of how many takings owe their payers nothing.
 const PAID_BACK: &str = "paid-back";
@@ -61,8 +56,8 @@ pub struct Till {
     home: PathBuf,
     requests: Requests,
     inquirer: Arc<Inquirer>,
-    /// How many archives' streams have not failed since they were last opened.
     reachable: watch::Receiver<usize>,
+    listed: Listed,
     forwarding: Vec<WorkQueue>,
     paying_back: Option<PayBackQueue>,
     _tasks: JoinSet<()>,
@@ -77,34 +72,16 @@ impl Till {
         account: Account,
         from: impl Into<Mark>,
     ) -> Result<Self, Error> {
-        if network.file().archives.is_empty() {
-            return Err(Error::NoArchive);
-        }
+        let watcher = Watcher::new(network.clone())?;
         let (home, store) = open_store(folder.as_ref(), &network, account)?;
         let (store, requests) = (Arc::new(store), Requests::new(&folder, network.clone(), account));
         let (counted, count) = watch::channel(store.count());
         let takings = Takings::new(Arc::downgrade(&store), requests.clone(), count.clone(), from.into())?;
-        let (reaching, reachable) = watch::channel(network.file().archives.len());
-        let http = client::new().map_err(Error::Archive)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
         let (mut tasks, cursors) = (JoinSet::new(), store.cursors()?);
-        for archive in network.file().archives.iter().map(|archive| archive.http.clone()) {
-            let cursor = cursors.get(&archive).cloned();
-            let (network, http, arrivals) = (network.clone(), http.clone(), arrived.clone());
-            tasks.spawn(
-                Stream {
-                    network,
-                    account,
-                    http,
-                    archive,
-                    cursor,
-                    arrivals,
-                    reachable: reaching.clone(),
-                    is_reachable: true,
-                }
-                .run(),
-            );
-        }
+        let watch = watcher.watch(account, cursors.clone());
+        let (reachable, listed) = (watch.reachable(), watch.listed());
+        tasks.spawn(recorder::pass_on(watch, arrived));
         let inbox = Inbox::new(folder, network.clone(), account);
         let ((failed, failure), (look, looks)) = (oneshot::channel(), mpsc::channel(1));
         let recorder = Recorder {
@@ -129,7 +106,8 @@ impl Till {
             let payment = move |at, _| Ok(held(&saved)?.head(number + at as u64)?.payment);
             Ok(Owed { proof, source, payment: Box::new(payment) })
         };
-        let forwarding = WorkQueue::forwarding(&home, &inquirer, &count, seal(&store), receipt);
+        let forwarding =
+            WorkQueue::forwarding(&home, &inquirer, Some(&listed), &count, seal(&store), receipt);
         Ok(Self {
             store,
             inbox,
@@ -140,6 +118,7 @@ impl Till {
             requests,
             inquirer,
             reachable,
+            listed,
             forwarding,
             paying_back: None,
             _tasks: tasks,
@@ -180,8 +159,8 @@ impl Till {
         &self.requests
     }
 
-    /// How many archives the till can reach. With none, it hears of a payment only if its payer hands over the receipt.
-    pub fn reachable_archives(&self) -> watch::Receiver<usize> {
+    /// How many delivery nodes and archives the till can reach. With none, it hears of a payment only if its payer hands over the receipt.
+    pub fn reachable_sources(&self) -> watch::Receiver<usize> {
         self.reachable.clone()
     }
 
@@ -212,6 +191,7 @@ impl Till {
 
     /// Waits until the archives have the receipt of every taking so far. The till hands them over by itself while it is open.
     pub async fn forwarded(&self) {
+        self.listed.hurry();
         WorkQueue::finish_one(&self.forwarding).await;
     }
 

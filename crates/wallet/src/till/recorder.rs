@@ -1,16 +1,16 @@
-//! The task that saves what a till hears, from the archives and from its inbox.
+//! The task that saves what a till hears, from the network and from its inbox.
 
 use std::convert::Infallible;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
-use super::store::{Cursors, Saved, TillStore};
+use super::store::{Saved, TillStore};
 use super::{Inbox, Requests};
 use crate::disk::Proven;
 use crate::queue::Source;
-use crate::{Error, POLL, Paid};
+use crate::{Confirmed, Cursors, Error, Heard, POLL, Paid, Watch};
 
 /// How many arrivals may wait for the next write.
 pub(super) const MAX_UNSAVED: usize = 1024;
@@ -33,6 +33,25 @@ pub(super) struct Recorder {
     /// Callers who have put a receipt in the inbox, and wait for it to be saved.
     pub looks: mpsc::Receiver<oneshot::Sender<()>>,
     pub counted: watch::Sender<u64>,
+}
+
+/// Passes on what a watch hears, until the recorder stops.
+pub(super) async fn pass_on(mut watch: Watch, arrivals: mpsc::Sender<Arrival>) {
+    while let Ok(place) = arrivals.reserve().await {
+        place.send(match watch.next().await {
+            Heard::Cursor { archive, cursor } => Arrival::Cursor { archive, cursor },
+            Heard::Payments(parcel) => {
+                let share = |(entry, &payment)| Confirmed {
+                    payment: Arc::new(payment),
+                    batch: parcel.batch().clone(),
+                    entry,
+                };
+                Arrival::Payments(
+                    parcel.payments().iter().enumerate().map(share).map(Proven::Shared).collect(),
+                )
+            }
+        });
+    }
 }
 
 impl Recorder {

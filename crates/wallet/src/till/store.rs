@@ -1,6 +1,5 @@
 //! A till's takings on disk: a log with one record for each, and an index of their ids.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -14,11 +13,9 @@ use tokio::sync::watch;
 
 use crate::disk::{self, LogIndex, Proofs, Proven, Stored};
 use crate::queue::Source;
-use crate::{Error, Mark};
+use crate::{Cursors, Error, Mark};
 
 type Result<T> = std::result::Result<T, Error>;
-/// Where each archive's stream resumes, by its URL.
-pub(super) type Cursors = BTreeMap<String, String>;
 
 /// The index's one table, from an id to its taking's number.
 const IDS: u8 = 0;

@@ -145,6 +145,7 @@ impl Wallet {
         let forwarding = WorkQueue::forwarding(
             &shared.folder,
             &shared.inquirer,
+            None,
             &saved,
             |done| Some(done.to_string()),
             owed,

@@ -8,7 +8,6 @@
 //! for the account, and fetches what it lacks. Only an archive's own word moves a saved cursor, so one honest archive is enough
 //! for every payment to arrive. While no delivery node answers, the archives take the nodes' place.
 
-mod checking;
 mod heard;
 mod roles;
 mod sources;
@@ -20,12 +19,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tallyline_protocol::{Account, Network, PaymentId, VerifiedParcel};
 use tallyline_service::api::client;
-use tallyline_service::api::delivery::Audience;
+use tallyline_service::api::delivery::{Audience, Checker};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use self::checking::Checker;
 use self::heard::HeardIds;
 use self::roles::{Roles, Seat};
 use crate::Error;
@@ -69,7 +67,7 @@ pub struct Watch {
 
 /// Tells which payments the archives have listed, and so have no need to be handed.
 #[derive(Clone)]
-pub struct Listed(Arc<Shared>);
+pub(crate) struct Listed(Arc<Shared>);
 
 /// What the streams of one watch have in common.
 struct Shared {
@@ -95,6 +93,11 @@ impl Watcher {
     /// A watcher with the same HTTP client, whose watches share no checks with this one's.
     pub fn checking_alone(&self) -> Self {
         Self { http: self.http.clone(), checker: Arc::new(Checker::new(self.checker.network.clone())) }
+    }
+
+    /// What verifies its watches' parcels.
+    pub fn checker(&self) -> &Arc<Checker> {
+        &self.checker
     }
 
     /// Follows `account` from `cursors`. With none it starts at the account's first payment. Needs a Tokio runtime.
@@ -131,11 +134,6 @@ impl Watch {
         self.heard.recv().await.expect("the watch holds a sender")
     }
 
-    /// The same, if there is no need to wait.
-    pub fn try_next(&mut self) -> Option<Heard> {
-        self.heard.try_recv().ok()
-    }
-
     /// The next payments, for a caller that saves no cursors. Cancel-safe.
     pub async fn next_payments(&mut self) -> VerifiedParcel {
         loop {
@@ -158,7 +156,7 @@ impl Watch {
     }
 
     /// What the archives have listed of its payments.
-    pub fn listed(&self) -> Listed {
+    pub(crate) fn listed(&self) -> Listed {
         Listed(self.shared.clone())
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallyline_protocol::{Parcel, PaymentId};
 use tallyline_service::api::client::CallError;
-use tallyline_service::api::delivery::{GRACE, Page, Source, StreamQuery, verify_all};
+use tallyline_service::api::delivery::{GRACE, Page, Source, StreamQuery};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::roles::{Roles, Seat, State};
@@ -43,6 +43,14 @@ struct Waiting {
     ids: Vec<PaymentId>,
     cursor: String,
     more: bool,
+}
+
+impl Waiting {
+    /// Pages that are due together are fetched together.
+    fn join(mut self, later: Self) -> Self {
+        self.ids.extend(later.ids);
+        Self { ids: self.ids, ..later }
+    }
 }
 
 impl<'a> Stream<'a> {
@@ -85,9 +93,9 @@ impl<'a> Stream<'a> {
         let (mut waiting, mut end) = (VecDeque::<Waiting>::new(), None);
         loop {
             // Pages go on being read while one waits. Otherwise a lead that is a little late with each could be ever later.
-            while let Some(page) =
-                waiting.pop_front_if(|page| page.due <= Instant::now() || self.lacking(&page.ids).is_empty())
-            {
+            let now = Instant::now();
+            let is_ripe = |page: &mut Waiting| page.due <= now || self.lacking(&page.ids).is_empty();
+            if let Some(page) = std::iter::from_fn(|| waiting.pop_front_if(is_ripe)).reduce(Waiting::join) {
                 end = (!page.more || page.ids.is_empty()).then_some(Ending::Read { is_whole: !page.more });
                 self.pass(page).await?;
             }
@@ -170,20 +178,16 @@ impl<'a> Stream<'a> {
 
     /// Verifies and yields the payments that are new. Returns the ids of all.
     async fn take(&mut self, parcels: &[Parcel]) -> Result<Vec<PaymentId>, CallError> {
-        let (checker, mut ids, mut opened) = (self.shared.watcher.checker.clone(), Vec::new(), Vec::new());
+        let (checker, mut ids, mut opened) = (&self.shared.watcher.checker, Vec::new(), Vec::new());
         for parcel in parcels {
             let mut parcel = parcel.open(&checker.network)?;
-            if let Some((id, _)) =
-                parcel.payments().find(|(_, payment)| !self.shared.audience.gets(&payment.terms))
-            {
-                return Err(CallError::Malformed(format!("{id} is not a payment to this account")));
-            }
+            parcel.retain(|_, payment| self.shared.audience.gets(&payment.terms));
             ids.extend(parcel.payments().map(|(id, _)| id));
             let heard = self.shared.ids.lock();
             parcel.retain(|id, _| !heard.contains(&id));
             opened.push(parcel);
         }
-        for mut parcel in verify_all(opened, move |parcel| checker.verify(parcel)).await? {
+        for mut parcel in checker.verify_all(opened).await? {
             // An id is noted and its payment queued in one step, so no other stream's cursor can get ahead of the payment.
             let Ok(place) = self.shared.heard.reserve().await else { return Err(CallError::Silent) };
             let (mut heard, now) = (self.shared.ids.lock(), Instant::now());

@@ -19,12 +19,13 @@ use tallyline_link::Listener;
 use tallyline_protocol::sample::{Sample, archive_at};
 use tallyline_protocol::wire::{self, Failure, FromGateway, MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{
-    Amount, BatchEntry, BatchPlace, Bundle, Certificate, Network, NetworkFile, Payment, ProofFile, Receipt,
-    ReceiptBatch, Reference, SecretKey, ServiceInfo, Terms,
+    Amount, BatchEntry, BatchPlace, Bundle, Certificate, Network, NetworkFile, Parcel, Payment, ProofFile,
+    Receipt, ReceiptBatch, Reference, SecretKey, ServiceInfo, Terms,
 };
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{CursorQuery, Incoming};
+use tallyline_service::api::archive::CursorQuery;
 use tallyline_service::api::bank::AccountState;
+use tallyline_service::api::delivery::Page;
 use tallyline_service::api::text::Base64;
 use tallyline_store::{Log, RealDisk};
 use tallyline_wallet::{
@@ -80,7 +81,8 @@ async fn voting_gateway(sample: Sample, votes: u16) -> Route {
 }
 
 /// The URL of a server with one answer for everything.
-async fn serve(body: String) -> String {
+async fn serve(body: impl Into<Vec<u8>>) -> String {
+    let body = body.into();
     serve_routes(Router::new().fallback(async move || body)).await
 }
 
@@ -137,13 +139,17 @@ async fn archive(sample: &Sample, events: &[(Payment, u16)]) -> ServiceInfo {
     archive_at(serve(stream(sample, events)).await)
 }
 
-fn stream(sample: &Sample, events: &[(Payment, u16)]) -> String {
-    let event = |&(payment, votes): &(Payment, u16)| {
-        let proof = Base64(ProofFile::Receipt(receipt(sample, payment, votes)).encode(&sample.network));
-        let incoming = Incoming { id: payment.id(&sample.network), cursor: "here".to_owned(), proof };
-        format!(": ping\n\nevent: payment\ndata: {}\n\n", serde_json::to_string(&incoming).unwrap())
-    };
-    events.iter().map(event).collect()
+fn stream(sample: &Sample, events: &[(Payment, u16)]) -> Vec<u8> {
+    events.iter().flat_map(|&event| page(sample, event).encode()).collect()
+}
+
+fn page(sample: &Sample, (payment, votes): (Payment, u16)) -> Page {
+    let batch = ReceiptBatch::of_one(payment.id(&sample.network), receipt(sample, payment, votes).0.parts);
+    Page {
+        parcels: vec![Parcel::new(&batch.unwrap(), [&payment])],
+        cursor: "here".to_owned(),
+        ..Page::default()
+    }
 }
 
 #[tokio::test]
@@ -216,7 +222,11 @@ async fn an_archive_cannot_stop_a_till_with_cursors_too_long_to_save() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let events = [(sample.payment(0, 1, 0, 1), QUORUM)];
     let honest = stream(&sample, &events);
-    let lie = honest.replace("here", &"x".repeat(3 << 20)).repeat(24) + &honest;
+    let lie = [
+        Page { cursor: "x".repeat(3 << 20), ..page(&sample, events[0]) }.encode().repeat(24),
+        honest.clone(),
+    ]
+    .concat();
     let (asked, mut requests) = tokio::sync::watch::channel(0);
     let answer = async move || {
         asked.send_modify(|requests| *requests += 1);

@@ -8,18 +8,20 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use tallyline_devnet::{Plan, Probe, Role};
+use tallyline_devnet::{OPENING_DEPOSIT, Plan, Probe, Role};
 use tallyline_protocol::{
-    Account, Allowance, Network, NetworkFile, PROMISED, Payment, PaymentId, Round, Terms, sample,
+    Account, Allowance, Amount, Network, NetworkFile, PROMISED, Payment, PaymentId, Reference, Round, Terms,
+    sample,
 };
+use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::client;
 use tallyline_service::api::delivery::{Audience, Source, StreamQuery};
-use tallyline_wallet::{Cursors, Watcher};
+use tallyline_wallet::{Cursors, Mark, Till, Wallet, Watcher};
 use tokio::runtime::Runtime;
 
 use self::front::{Conduct, Front};
 use crate::client::payer;
-use crate::program::eventually;
+use crate::program::{PATIENCE, eventually};
 use crate::rig::Rig;
 
 /// A network, and one shop that is paid.
@@ -303,6 +305,79 @@ fn a_node_delivers_what_no_gateway_has_sent_and_what_ends_in_a_later_round() {
     assert!(parcel.receipt(network.quorum(), 0).verify(&network).unwrap().round() > Round::FIRST);
     assert_eq!(fetch(Audience::Account(loser.terms.payee)), None);
     assert_eq!(scene.metric(Role::Delivery, 0, "delivery_from_gateways_total"), 0);
+}
+
+#[test]
+fn a_till_and_a_bank_count_each_payment_once_while_nodes_die_and_the_till_restarts() {
+    let mut scene = Scene::of(Plan::default());
+    let [alice, bob] = [0, 1].map(|at| scene.rig.devnet.customers().unwrap()[at].account);
+    let (network, folder) = (scene.rig.devnet.network().clone(), tempfile::tempdir().unwrap());
+    let limit = |scene: &Scene| {
+        let url = format!("{}/v1/accounts/{bob}", scene.rig.node(Role::Bank.node(1)).http);
+        let state =
+            scene.payee.block_on(client::call::<AccountState>(client::new().unwrap().get(url), PATIENCE));
+        state.ok().map(|state| state.limit)
+    };
+    let (mut mark, mut expected, mut taken) = (Mark::START, OPENING_DEPOSIT.0, BTreeSet::new());
+    eventually("bob has his deposit", || limit(&scene).filter(|&limit| limit == expected));
+    let faults: [fn(&mut Rig); 6] = [
+        |rig| (0..3).for_each(|archive| rig.processes.pause(Role::Archive.node(archive)).unwrap()),
+        |rig| rig.kill(Role::Delivery, 0..1),
+        |rig| {
+            (0..3).for_each(|archive| rig.processes.resume(Role::Archive.node(archive)).unwrap());
+            rig.processes.pause(Role::Delivery.node(1)).unwrap();
+        },
+        |rig| rig.restart(Role::Delivery, 0..1),
+        |rig| rig.kill(Role::Delivery, 0..2),
+        |rig| rig.restart(Role::Delivery, 0..2),
+    ];
+    let wallet = scene
+        .payee
+        .block_on(Wallet::open(scene.rig.devnet.wallet("alice"), network.clone(), Default::default()))
+        .unwrap();
+    for (round, fault) in faults.into_iter().enumerate() {
+        let mut till =
+            scene.payee.block_on(async { Till::open(&folder, network.clone(), bob, mark) }).unwrap();
+        fault(&mut scene.rig);
+        let sell = async {
+            let bill = |number| Reference::new(format!("{round}-{number}").as_bytes()).unwrap();
+            let paid = join_all((0..200).map(|number| wallet.pay(bob, Amount(1), bill(number)))).await;
+            let mut paid = BTreeSet::from_iter(paid.into_iter().map(|it| it.unwrap().confirmation.id()));
+            while !paid.is_empty() {
+                let taking = till.next().await.unwrap();
+                let (id, payer) = (taking.paid.confirmation.id(), taking.paid.receipt.payment().terms.payer);
+                assert!(payer == alice && paid.remove(&id) && taken.insert(id));
+                mark = taking.mark;
+            }
+            till.close().await;
+        };
+        scene.payee.block_on(async { tokio::time::timeout(PATIENCE, sell).await }).unwrap();
+        expected += 200;
+        assert_eq!(
+            eventually("the bank has credited them", || limit(&scene).filter(|&limit| limit >= expected)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_bank_credits_what_its_delivery_nodes_hide_or_spoil() {
+    let mut scene = Scene::of(Plan::default());
+    let (mut file, bank) = (scene.file(), scene.rig.node(Role::Bank.node(1)).clone());
+    let fronts = scene.intercept(file.delivery.iter_mut().map(|it| &mut it.http));
+    std::fs::write(scene.rig.devnet.dir().join("misled.toml"), Network::new(file).unwrap().to_toml())
+        .unwrap();
+    let config = std::fs::read_to_string(&bank.config).unwrap().replace("network.toml", "misled.toml");
+    std::fs::write(&bank.config, config).unwrap();
+    scene.rig.kill(Role::Bank, 1..2);
+    scene.rig.restart(Role::Bank, 1..2);
+    scene.rig.wait_ready();
+    for (count, conduct) in (1..).zip([Conduct::Repeats, Conduct::Hides, Conduct::Forges, Conduct::Invents]) {
+        fronts.iter().for_each(|front| front.behave(conduct));
+        scene.rig.run("pay --dir . --from alice --to bob --amount 1").expect(0);
+        scene.rig.assert_spendable("bob", OPENING_DEPOSIT.0 + count);
+    }
+    assert!(fronts.iter().any(|front| front.parcels.load(SeqCst) > 0));
 }
 
 #[test]

@@ -57,7 +57,7 @@ pub struct FeedPage {
     /// Votes for dead payments and unconfirmed cancels, in their wire encoding. One that gains votes comes again.
     #[serde(deserialize_with = "bounded")]
     pub void: Vec<Base64>,
-    /// If only ids were asked for: a list of each payment's time of issue and id, in its wire encoding.
+    /// If only ids were asked for: the list of them, in its wire encoding.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub named: Option<Base64>,
 }
@@ -87,7 +87,7 @@ pub enum FeedError {
 
 impl FeedPage {
     /// The payments that it only names.
-    pub fn names(&self) -> Result<Vec<(Timestamp, PaymentId)>, DecodeError> {
+    pub fn names(&self) -> Result<Vec<PaymentId>, DecodeError> {
         self.named.as_ref().map_or(Ok(Vec::new()), |named| wire::decode(&named.0))
     }
 

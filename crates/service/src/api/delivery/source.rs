@@ -1,0 +1,120 @@
+//! The client's side: opening a stream, and reading pages from a server that may lie or stall.
+
+use std::time::Duration;
+
+use axum::body::Bytes;
+use reqwest::header::{CONNECTION, CONTENT_TYPE};
+use tallyline_protocol::{Parcel, ParcelError, PaymentId, wire};
+use tokio::time::timeout;
+
+use super::{Audience, MAX_PAGE_BYTES, MAX_WANTED, PATIENCE, Page, StreamQuery};
+use crate::api::BINARY;
+use crate::api::archive::{KEEP_ALIVE, MAX_CURSOR_BYTES};
+use crate::api::client::{self, CallError};
+
+/// One server, as a source of one audience's receipts.
+#[derive(Clone, Copy, Debug)]
+pub struct Source<'a> {
+    /// Makes the requests.
+    pub http: &'a reqwest::Client,
+    /// The server's base URL.
+    pub url: &'a str,
+    /// Whose receipts.
+    pub audience: Audience,
+}
+
+/// Cuts bytes into pages, however the network has cut them.
+#[derive(Debug, Default)]
+pub struct PageDecoder {
+    unread: Bytes,
+    /// The start of a page that has not come whole.
+    partial: Vec<u8>,
+}
+
+/// An open stream.
+#[derive(Debug)]
+pub struct Pages {
+    response: reqwest::Response,
+    decoder: PageDecoder,
+    /// How long the server may be silent.
+    patience: Duration,
+}
+
+impl From<ParcelError> for CallError {
+    fn from(error: ParcelError) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
+
+impl Source<'_> {
+    /// Opens the stream. Its first page comes at once.
+    pub async fn open(self, query: &StreamQuery) -> Result<Pages, CallError> {
+        Pages::open(self.http.get(format!("{}{}", self.url, self.audience.path())).query(query)).await
+    }
+
+    /// Asks for the receipts of at most [`MAX_WANTED`] payments. An empty answer means that the server has none of them.
+    pub async fn fetch(self, ids: &[PaymentId]) -> Result<Vec<Parcel>, CallError> {
+        let body = Vec::from_iter(ids.iter().take(MAX_WANTED).flat_map(|id| id.0));
+        let request = self.http.post(format!("{}{}", self.url, self.audience.path()));
+        // This is rare, and tens of thousands of idle connections would fill a server.
+        let request = request.header(CONNECTION, "close").header(CONTENT_TYPE, BINARY).body(body);
+        Ok(Pages::open(request).await?.next().await?.parcels)
+    }
+}
+
+impl PageDecoder {
+    /// Takes the next bytes. Call it only once [`Self::poll_page`] has no more.
+    pub fn handle_bytes(&mut self, bytes: Bytes) {
+        assert!(self.unread.is_empty(), "the last bytes have been read");
+        self.unread = bytes;
+    }
+
+    /// The next whole page. After an error the stream is of no more use.
+    pub fn poll_page(&mut self) -> Result<Option<Page>, CallError> {
+        let length =
+            |start: &[u8]| start.first_chunk().map(|length| 4 + u32::from_be_bytes(*length) as usize);
+        while !self.unread.is_empty() {
+            let start = if self.partial.is_empty() { &self.unread[..] } else { &self.partial };
+            let length = length(start);
+            if length > Some(MAX_PAGE_BYTES) {
+                return Err(CallError::Malformed(format!("a page is longer than {MAX_PAGE_BYTES} bytes")));
+            }
+            let piece = self.unread.split_to(self.unread.len().min(length.unwrap_or(4) - self.partial.len()));
+            if Some(piece.len()) == length {
+                return Self::decode(&piece[4..]).map(Some);
+            }
+            self.partial.extend_from_slice(&piece);
+            if Some(self.partial.len()) == length {
+                return Self::decode(&std::mem::take(&mut self.partial)[4..]).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Page, CallError> {
+        let page: Page =
+            wire::decode(bytes).map_err(|error| CallError::Malformed(format!("a page: {error}")))?;
+        let fits = page.cursor.len() <= MAX_CURSOR_BYTES && page.ids.len() <= MAX_WANTED;
+        fits.then_some(page)
+            .ok_or_else(|| CallError::Malformed("a page's cursor or list of ids is too long".to_owned()))
+    }
+}
+
+impl Pages {
+    async fn open(request: reqwest::RequestBuilder) -> Result<Self, CallError> {
+        let response = timeout(PATIENCE, client::open(request)).await.map_err(|_| CallError::Silent)??;
+        Ok(Self { response, decoder: PageDecoder::default(), patience: PATIENCE })
+    }
+
+    /// The next page. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Page, CallError> {
+        loop {
+            if let Some(page) = self.decoder.poll_page()? {
+                self.patience = KEEP_ALIVE + PATIENCE;
+                return Ok(page);
+            }
+            let chunk = timeout(self.patience, self.response.chunk()).await.unwrap_or(Ok(None))?;
+            self.decoder.handle_bytes(chunk.ok_or(CallError::Silent)?);
+        }
+    }
+}
