@@ -7,11 +7,8 @@ use tallyline_link::{Error, Receiver, Sender};
 use tallyline_protocol::ServiceInfo;
 use tallyline_service::api::delivery::PATIENCE;
 
-use crate::intake::{Conversation, Intake};
+use crate::intake::{CHECKS_AT_ONCE, Conversation, Intake};
 use crate::metrics::Counted;
-
-/// One gateway may cut more bundles than one core can check.
-const CHECKS_AT_ONCE: usize = 3;
 
 struct Listening<'a>(&'a Intake);
 

@@ -13,14 +13,20 @@ use tallyline_protocol::{Account, BankIndex};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::KEEP_ALIVE;
 use tallyline_service::api::delivery::{Audience, Binary, Page, StreamQuery, wanted};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::OpenApi;
 
 use crate::metrics::{Counted, Metrics};
 use crate::shelf::{Reading, Shelf};
 
 /// Ids only check another node's work, so a busy account's are gathered for this long.
-const IDS_PAUSE: Duration = Duration::from_millis(100);
+const IDS_PAUSE: Duration = Duration::from_millis(250);
+/// A node that is short of time holds ids back for so many times its lag. That leaves the time to proofs, and it draws no tills from
+/// another node that is as late as itself.
+const IDS_WAIT_LAGS: u32 = 20;
+const LONGEST_IDS_WAIT: Duration = Duration::from_secs(4);
+/// A lag below this is only the machine's jitter.
+const SLIGHT_LAG: Duration = Duration::from_millis(40);
 /// A bank syncs its disk for each page, so its receipts are gathered too.
 const BANK_PAUSE: Duration = Duration::from_millis(20);
 
@@ -45,6 +51,7 @@ struct Stream {
     metrics: Arc<Metrics>,
     /// The least time between two pages, unless the first was full.
     pause: Duration,
+    only_ids: bool,
     /// When the last page was made, unless the next is due at once.
     level_at: Option<Instant>,
     _open: Counted,
@@ -118,6 +125,7 @@ impl Node {
         let stream = Stream {
             reading: self.shelf.read(audience, cursor, query.ids, Instant::now().into_std()),
             pause: if query.ids { IDS_PAUSE } else { pause },
+            only_ids: query.ids,
             level_at: None,
             _open: Counted::new(&self.metrics.streams),
             metrics: self.metrics,
@@ -139,8 +147,12 @@ impl Stream {
                 self.metrics.monitor.readiness().ok()?;
                 break self.reading.page();
             }
-            if level_at.elapsed() < self.pause {
-                sleep_until(level_at + self.pause).await;
+            let lag =
+                if self.only_ids { self.metrics.lag().saturating_sub(SLIGHT_LAG) } else { Duration::ZERO };
+            let wait =
+                self.pause.saturating_sub(level_at.elapsed()).max(LONGEST_IDS_WAIT.min(IDS_WAIT_LAGS * lag));
+            if !wait.is_zero() {
+                sleep(wait).await;
             }
             let page = self.reading.page();
             if page.gap || !page.is_empty() {

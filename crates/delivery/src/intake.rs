@@ -4,13 +4,17 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tallyline_link::{Backoff, Error, Receiver, Sender, connect};
-use tallyline_protocol::{Network, Parcel, ParcelError, SecretKey, ServiceInfo};
+use tallyline_protocol::{Network, Parcel, SecretKey, ServiceInfo};
 use tallyline_service::api::delivery::MAX_PAGE_BYTES;
 use tokio::task::spawn_blocking;
 
 use crate::metrics::Metrics;
 use crate::shelf::Shelf;
+
+/// One source may bring more bundles than one core can check.
+pub(crate) const CHECKS_AT_ONCE: usize = 3;
 
 #[derive(Clone)]
 pub(crate) struct Intake {
@@ -59,15 +63,17 @@ impl Intake {
     ///
     /// Clients verify too. But a false parcel that was passed on would take the true one's place, and turn them from this node.
     pub async fn take(&self, parcels: Vec<Parcel>) -> Result<u64, Error> {
-        if parcels.is_empty() {
-            return Ok(0);
-        }
-        let (network, shelf) = (self.network.clone(), self.shelf.clone());
-        let shelve = move |parcel: Parcel| {
-            let verified = parcel.verify(&network)?;
-            Ok::<_, ParcelError>(shelf.add(parcel, &verified, Instant::now()))
+        let shelve = |parcel: Parcel| async move {
+            let (network, shelf) = (self.network.clone(), self.shelf.clone());
+            let add =
+                move || parcel.verify(&network).map(|verified| shelf.add(parcel, &verified, Instant::now()));
+            spawn_blocking(add)
+                .await
+                .map_err(|_| Error::Closed)?
+                .map_err(|error| Error::Malformed(error.to_string()))
         };
-        let added = spawn_blocking(move || parcels.into_iter().map(shelve).sum::<Result<u64, _>>());
-        added.await.map_err(|_| Error::Closed)?.map_err(|error| Error::Malformed(error.to_string()))
+        let added: Vec<_> =
+            stream::iter(parcels).map(shelve).buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
+        Ok(added.into_iter().sum())
     }
 }

@@ -21,7 +21,8 @@ use std::time::{Duration, Instant};
 pub use config::Config;
 use tallyline_service::http::Server;
 use tallyline_service::{ConfigError, NodeKeys, Shutdown, load_network};
-use tokio::task::JoinSet;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
 
 use crate::intake::Intake;
 use crate::metrics::Metrics;
@@ -30,7 +31,8 @@ use crate::shelf::Shelf;
 /// The runtime threads that a node should have. Add nodes to serve more.
 pub const THREADS: usize = 4;
 
-const UPKEEP: Duration = Duration::from_millis(100);
+const UPKEEP: Duration = Duration::from_millis(50);
+const LONG_QUEUE: usize = 256;
 
 /// Why a delivery node cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -58,19 +60,30 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let metrics = Arc::new(Metrics::new());
     let intake =
         Intake { network: network.clone(), identity, shelf: shelf.clone(), metrics: metrics.clone() };
-    let mut tasks = JoinSet::new();
+    // Hearing has a thread of its own. Behind thousands of streams it would miss bundles, and fetching those costs far more.
+    let (hearing, serving) = (Builder::new_current_thread().enable_all().build()?, Handle::current());
+    let (_running, stopped) = oneshot::channel::<()>();
     for gateway in &network.file().gateways {
-        tasks.spawn(gateways::follow(intake.clone(), gateway.clone()));
+        hearing.spawn(gateways::follow(intake.clone(), gateway.clone()));
     }
     for (rank, archive) in (0..).zip(&network.file().archives) {
-        tasks.spawn(archives::follow(intake.clone(), archive.clone(), rank));
+        hearing.spawn(archives::follow(intake.clone(), archive.clone(), rank));
     }
-    tasks.spawn(async move {
-        loop {
-            intake.shelf.forget_old(Instant::now());
-            intake.metrics.show(intake.shelf.holdings(Instant::now()));
-            tokio::time::sleep(UPKEEP).await;
-        }
-    });
+    hearing.spawn(keep_up(intake, serving));
+    std::thread::Builder::new().name("hear".into()).spawn(move || _ = hearing.block_on(stopped))?;
     Ok(server.serve(http::routes(shelf, metrics), shutdown).await?)
+}
+
+/// Drops old receipts, and measures how long a stream that is woken now would wait for its turn.
+async fn keep_up(Intake { shelf, metrics, .. }: Intake, serving: Handle) {
+    loop {
+        let began = Instant::now();
+        shelf.forget_old(began);
+        metrics.show(shelf.holdings(began));
+        // With no queue a wait means only that the whole process has stalled, and that is over.
+        let is_queued = serving.metrics().global_queue_depth() >= LONG_QUEUE;
+        let waited = serving.spawn(async move { began.elapsed() }).await;
+        metrics.handle_lag(waited.ok().filter(|_| is_queued).unwrap_or_default());
+        tokio::time::sleep(UPKEEP).await;
+    }
 }

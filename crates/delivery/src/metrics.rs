@@ -1,5 +1,7 @@
 //! What a delivery node counts, and when it is ready.
 
+use std::time::Duration;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_service::Monitor;
@@ -17,6 +19,7 @@ pub(crate) struct Metrics {
     pub receipts_sent: Counter,
     pub ids_sent: Counter,
     pub gaps: Counter,
+    lag_ms: Gauge,
     held_bytes: Gauge,
     held_ms: Gauge,
 }
@@ -44,10 +47,20 @@ impl Metrics {
                 "delivery_gaps",
                 "Times that a client was too far behind, and was sent to the archives",
             ),
+            lag_ms: monitor.gauge("delivery_lag_ms", "How long streams have lately waited for a core"),
             held_bytes: monitor.gauge("delivery_held_bytes", "The memory that receipts take"),
             held_ms: monitor.gauge("delivery_held_ms", "The age of the oldest receipt that is held"),
             monitor,
         }
+    }
+
+    /// The lag rises at once, and falls over about a second.
+    pub fn handle_lag(&self, waited: Duration) {
+        self.lag_ms.set(waited.max(self.lag() * 19 / 20).as_millis() as i64);
+    }
+
+    pub fn lag(&self) -> Duration {
+        Duration::from_millis(self.lag_ms.get().unsigned_abs())
     }
 
     /// A node that hears from nobody would keep its clients waiting in vain, so it is not ready.

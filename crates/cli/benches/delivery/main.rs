@@ -167,7 +167,13 @@ async fn run(options: &Options) {
         }
         if let Some(heard) = gather() {
             let is_exact = (heard.count, heard.sum_of_ids) == (sent.count, sent.sum_of_ids);
-            let verdict = if is_exact { "each once" } else { "NOT EACH ONCE" };
+            let verdict = if is_exact {
+                "each once"
+            } else if heard.count < sent.count {
+                "THE REST NOT YET"
+            } else {
+                "NOT EACH ONCE"
+            };
             println!(
                 "{name}: {} of {} after {:.1?}, {verdict}; {heard}",
                 heard.count,

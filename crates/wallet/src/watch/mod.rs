@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tallyline_protocol::{Account, Network, PaymentId, VerifiedParcel};
 use tallyline_service::api::client;
 use tallyline_service::api::delivery::{Audience, Checker};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -30,6 +30,8 @@ use crate::Error;
 
 /// How many parcels may wait for the caller. Beyond that the streams are not read.
 const MAX_UNTAKEN: usize = 256;
+/// A process with thousands of watches that is short of time finds every node late. If they all fetched, it would never catch up.
+const MAX_FETCHES: usize = 128;
 
 /// Where each archive's list resumes, by the archive's base URL.
 pub type Cursors = BTreeMap<String, String>;
@@ -53,6 +55,7 @@ pub enum Heard {
 pub struct Watcher {
     http: reqwest::Client,
     checker: Arc<Checker>,
+    fetches: Arc<Semaphore>,
 }
 
 /// Follows one account until it is dropped.
@@ -87,12 +90,16 @@ impl Watcher {
         if network.file().archives.is_empty() {
             return Err(Error::NoArchive);
         }
-        Ok(Self { http: client::new().map_err(Error::Archive)?, checker: Arc::new(Checker::new(network)) })
+        Ok(Self {
+            http: client::new().map_err(Error::Archive)?,
+            checker: Arc::new(Checker::new(network)),
+            fetches: Arc::new(Semaphore::new(MAX_FETCHES)),
+        })
     }
 
     /// A watcher with the same HTTP client, whose watches share no checks with this one's.
     pub fn checking_alone(&self) -> Self {
-        Self { http: self.http.clone(), checker: Arc::new(Checker::new(self.checker.network.clone())) }
+        Self { checker: Arc::new(Checker::new(self.checker.network.clone())), ..self.clone() }
     }
 
     /// What verifies its watches' parcels.

@@ -162,6 +162,7 @@ impl<'a> Stream<'a> {
         loop {
             // A source that stalls in its turn holds up the others only this long.
             let _turn = timeout(GRACE, self.shared.fetching.lock()).await;
+            let _room = self.shared.watcher.fetches.acquire().await;
             let lacking = self.lacking(ids);
             if lacking.is_empty() {
                 return Ok(());
