@@ -4,7 +4,7 @@ import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { call, refusesCursor } from "@tallyline/sdk";
 import { fetchTime } from "../src/client/archives.js";
-import { events, post } from "../src/client/http.js";
+import { frames, post } from "../src/client/http.js";
 import { liar, says } from "./liar.js";
 
 /** Each way in which the SDK asks a server. */
@@ -12,7 +12,7 @@ const requests = (server: string): (() => Promise<unknown>)[] => [
   () => call(server, "/v1/status"),
   () => call(server, "/v1/accounts/a", { method: "PUT", token: "secret" }),
   () => post(server, "/v1/payments", Uint8Array.of(1)),
-  () => events(server, "/v1/accounts/a/incoming", new AbortController().signal).next(),
+  () => frames(server, "/v1/accounts/a/receipts", new AbortController().signal).next(),
 ];
 
 test("no redirect is followed", async (t) => {

@@ -3,6 +3,10 @@ import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
+import { decode, encode } from "../src/protocol/codec.js";
+import { Certificates, Page, type Parcel, Placed } from "../src/protocol/parcel.js";
+import { Proof } from "../src/protocol/proof.js";
+import { bundleRoot } from "../src/protocol/vote.js";
 
 /** A server that answers as it is told until the test ends. It is given each body with a character for each byte. Returns its URL. */
 export async function liar(t: TestContext, answer: (response: ServerResponse, body: string) => unknown) {
@@ -22,3 +26,24 @@ export const says = (status: number, body: unknown) => (response: ServerResponse
 
 /** What an archive says that has heard of nothing. */
 export const EMPTY = { payments: [], next: null, proofs: [], to: "0", more: false };
+
+/** The parcel that says what a gateway's receipt does. */
+export function parcelOf({ id, proof }: { id: string; proof: Uint8Array }): Parcel {
+  const content = decode(Proof, proof.subarray(36));
+  if (content.kind !== "receipt") throw new Error("expected a plain receipt");
+  const { payment, parts } = content.receipt;
+  const certificates = parts.map(({ place, votes }) => ({ bundle: bundleRoot(id, place), votes }));
+  const places = parts.map(({ place }, certificate) => ({ certificate, place }));
+  return { certificates: encode(Certificates, certificates), payments: [encode(Placed, { payment, places })] };
+}
+
+/** A page as it travels. */
+export function frame(page: Partial<Page>): Buffer {
+  const encoded = encode(Page, { parcels: [], ids: [], cursor: "x", more: false, gap: false, ...page });
+  const length = Buffer.alloc(4);
+  length.writeUInt32BE(encoded.length);
+  return Buffer.concat([length, encoded]);
+}
+
+/** One page for each parcel. */
+export const pages = (parcels: Parcel[]): Buffer => Buffer.concat(parcels.map((parcel) => frame({ parcels: [parcel] })));

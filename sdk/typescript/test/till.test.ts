@@ -6,7 +6,7 @@ import { promisify } from "node:util";
 import { base64 } from "@scure/base";
 import { Till, type TillOptions, type Waiting, watchIncoming } from "@tallyline/sdk";
 import { Devnet, eventually, PATIENCE_MS, stranger } from "./devnet.js";
-import { liar, says } from "./liar.js";
+import { liar, pages, parcelOf, says } from "./liar.js";
 
 describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   let devnet: Devnet;
@@ -52,9 +52,8 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const [wallet, account] = [await devnet.wallet(await devnet.customer()), stranger()];
     const paid = await Promise.all([1n, 2n, 3n].map((amount) => wallet.pay({ payee: account, amount })));
     const next = async (name: string, order: number[], from: string | number) => {
-      const proofs = order.map((at) => base64.encode(paid[at]?.proof ?? new Uint8Array()));
-      const events = proofs.map((proof) => `data: ${JSON.stringify({ cursor: "x", proof })}\n\n`);
-      const archives = [await liar(t, (response) => response.write(events.join("")))];
+      const parcels = order.flatMap((at) => paid[at] ?? []).map(parcelOf);
+      const archives = [await liar(t, (response) => response.write(pages(parcels)))];
       const journal = await devnet.journal(`${account}-${name}`);
       const options = { network: devnet.network, account, journal, archives, from };
       for await (const taking of watchIncoming(options)) return taking;
@@ -69,20 +68,17 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
 
   test("believes no replayed, damaged or foreign receipt", async (t) => {
     const [wallet, payee] = [await devnet.wallet(await devnet.customer()), stranger()];
-    const pay = async (payee: string, amount: bigint) => (await wallet.pay({ payee, amount })).proof;
+    const pay = async (payee: string, amount: bigint) => parcelOf(await wallet.pay({ payee, amount }));
     const [first, foreign, spoiled, last] = await Promise.all([
       pay(payee, 1n),
       pay(stranger(), 2n),
       pay(payee, 3n),
       pay(payee, 4n),
     ]);
-    spoiled.set([~(spoiled.at(-9) ?? 0)], spoiled.length - 9);
+    spoiled.certificates.set([~(spoiled.certificates.at(-9) ?? 0)], spoiled.certificates.length - 9);
     const connections = [[first, first, foreign], [spoiled], [first, last]];
     const archive = await liar(t, (response) => {
-      if (!response.req.url?.includes("/incoming")) return;
-      const event = (proof: Uint8Array) =>
-        `data: ${JSON.stringify({ cursor: "x", proof: base64.encode(proof) })}\n\n`;
-      response.write((connections.shift() ?? []).map(event).join(""));
+      if (response.req.url?.includes("/receipts?")) response.write(pages(connections.shift() ?? []));
     });
     deepEqual(await takings(payee, 1, { archives: [archive] }), [
       [0, 1n],
@@ -93,11 +89,9 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   test("does not verify a repeat, so one whose proof is spoiled costs it nothing", async (t) => {
     const [wallet, payee] = [await devnet.wallet(await devnet.customer()), stranger()];
     const [first, last] = [await wallet.pay({ payee, amount: 1n }), await wallet.pay({ payee, amount: 2n })];
-    const events = [first, { ...first, proof: first.proof.slice(0, -1) }, last].map(
-      ({ id, proof }) => `data: ${JSON.stringify({ id, cursor: "x", proof: base64.encode(proof) })}\n\n`,
-    );
+    const spoiled = { ...parcelOf(first), certificates: parcelOf(first).certificates.slice(0, -1) };
     const archive = await liar(t, (response) => {
-      if (response.req.url?.includes("/incoming")) response.write(events.join(""));
+      if (response.req.url?.includes("/receipts?")) response.write(pages([parcelOf(first), spoiled, parcelOf(last)]));
     });
     // A proof that fails ends the stream, so the last payment would never be reached.
     deepEqual(await takings(payee, 1, { archives: [archive], signal: AbortSignal.timeout(PATIENCE_MS) }), [
@@ -112,7 +106,7 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const archive = await liar(t, (response) => {
       const paid = response.req.url?.endsWith("cursor=") ? unsent.shift() : undefined;
       if (!paid) return response.writeHead(414).end("<html>");
-      return response.end(`data: ${JSON.stringify({ cursor: "x", proof: base64.encode(paid.proof) })}\n\n`);
+      return response.end(pages([parcelOf(paid)]));
     });
     deepEqual(await takings(payee, 1, { archives: [archive] }), [
       [0, 1n],

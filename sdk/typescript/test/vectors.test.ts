@@ -25,6 +25,7 @@ import {
 import { Ballot, choiceAt, firstYesAt } from "../src/protocol/ballot.js";
 import { SignedExpiry, verifyExpiry } from "../src/protocol/expiry.js";
 import { Path, pathRoot, treeRoot } from "../src/protocol/merkle.js";
+import { openParcel, Parcel, verifyParcel } from "../src/protocol/parcel.js";
 import { fitOf, makeRequest, requestSecretOf, stemOf } from "../src/protocol/request.js";
 import { areRivals, runOf } from "../src/protocol/rivals.js";
 import { quickly, signatureHolds } from "../src/protocol/signature.js";
@@ -251,6 +252,14 @@ test("the platform's help changes no verdict, and nor does its absence", async (
         judge(bytes),
         name,
       );
+  }
+});
+
+test("parcels", () => {
+  for (const { name, bytes, expect } of cases("parcels.jsonl")) {
+    const parcel = decode(Parcel, hex.decode(bytes));
+    const verify = () => verifyParcel(network, parcel, openParcel(network, parcel));
+    deepEqual(outcome(() => verify().map(({ proof }) => judge(hex.encode(proof)))), expect, name);
   }
 });
 

@@ -168,6 +168,8 @@ impl Till {
     pub async fn next(&mut self) -> Result<Taking, Error> {
         match self.takings.next().await {
             Err(Error::TillStopped) => Err(self.why_stopped()),
+            // The recorder has the write's own error, which says why.
+            Err(Error::Till(tallyline_store::Error::Poisoned)) => Err(self.failure().await),
             taking => taking,
         }
     }

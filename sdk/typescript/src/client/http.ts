@@ -1,13 +1,13 @@
 // Talking to servers (protocol §10). Any of them may lie or stall, so time and size are bounded.
 
 import { base64 } from "@scure/base";
-import { createParser } from "eventsource-parser";
 import { ensure, TallylineError } from "../error.js";
 import { Scope } from "./time.js";
 
 /** Longer than a gateway works on a payment. */
 export const ANSWER_WITHIN_MS = 10_000;
-/** An idle stream sends a comment every 15 s. */
+const STREAM_OPENS_WITHIN_MS = 3000;
+/** An idle stream sends an empty page every 15 s. */
 const STREAM_SILENCE_MS = 20_000;
 const MAX_ANSWER_LENGTH = 4 << 20;
 const MAX_CURSOR_BYTES = 256;
@@ -117,33 +117,28 @@ export function cursorFrom(cursor: unknown): string {
   return cursor;
 }
 
-/** The JSON of each server-sent event, until the stream breaks or falls silent. */
-export async function* events<T>(
-  base: string,
-  path: string,
-  signal: AbortSignal,
-  onOpen?: () => void,
-): AsyncGenerator<T> {
-  const scope = new Scope(signal).endAfter(ANSWER_WITHIN_MS);
-  const unread: string[] = [];
-  const parser = createParser({
-    maxBufferSize: MAX_ANSWER_LENGTH,
-    onEvent: ({ data }) => unread.push(data),
-    onError: ({ type }) => ensure(type !== "max-buffer-size-exceeded", "too_large", "an event is too large"),
-  });
+/** Each frame of a stream, without the four bytes of length before it. It throws when the stream ends, breaks or falls silent. */
+export async function* frames(base: string, path: string, signal: AbortSignal): AsyncGenerator<Uint8Array> {
+  const scope = new Scope(signal).endAfter(STREAM_OPENS_WITHIN_MS);
   try {
-    const response = await reach(base, path, {
-      headers: { accept: "text/event-stream" },
-      signal: scope.signal,
-    });
-    scope.endAfter(STREAM_SILENCE_MS);
-    onOpen?.();
-    const decoder = new TextDecoder();
-    for await (const piece of pieces(response)) {
+    // Pieces are joined only once there are enough, so that a large frame is copied once.
+    let [unread, held, needed]: [Uint8Array[], number, number] = [[], 0, 4];
+    for await (const piece of pieces(await reach(base, path, { signal: scope.signal }))) {
+      unread.push(piece);
+      for (held += piece.length; held >= needed; ) {
+        const all = unread.length === 1 ? (unread[0] as Uint8Array) : join(unread, held);
+        [unread, needed] = [[all], 4 + new DataView(all.buffer, all.byteOffset).getUint32(0)];
+        bound(needed);
+        if (held < needed) break;
+        yield all.subarray(4, needed);
+        [unread, held, needed] = [[all.subarray(needed)], held - needed, 4];
+      }
       scope.endAfter(STREAM_SILENCE_MS);
-      parser.feed(decoder.decode(piece, { stream: true }));
-      for (const data of unread.splice(0)) yield JSON.parse(data);
     }
+    throw new Error("the stream has ended");
+  } catch (error) {
+    if (error instanceof TallylineError) throw error;
+    throw new TallylineError("unreachable", `no answer from ${base || "the server"}: ${error}`, true);
   } finally {
     scope.end();
   }
@@ -177,6 +172,10 @@ async function whole(response: Response): Promise<Uint8Array> {
     bound(length);
     read.push(piece);
   }
+  return join(read, length);
+}
+
+function join(read: Uint8Array[], length: number): Uint8Array {
   const answer = new Uint8Array(length);
   let at = 0;
   for (const piece of read) {

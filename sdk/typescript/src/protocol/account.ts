@@ -49,6 +49,11 @@ export function parseAddress(address: string): Account {
   return accountOf(bank, key);
 }
 
+/** The account from which this account's bank pays deposits. */
+export function treasuryOf(account: Account): Account {
+  return accountOf(parseAccount(account).bank, hex.encode(new TextEncoder().encode("tallyline treasury")).padEnd(64, "0"));
+}
+
 export const Account = mapped(
   struct({ bank: u16, key: hash }),
   ({ bank, key }) => accountOf(bank, key),

@@ -9,11 +9,13 @@ import { type Paid, proofFile } from "./proof.js";
 import { confirmationBy, type Part } from "./receipt.js";
 import { bundleRoot, Place, Vote, verifyVote } from "./vote.js";
 
-const BatchEntry = struct({ id: hash, places: list(struct({ certificate: u16, place: Place })) });
+export const Certificate = struct({ bundle: hash, votes: list(Vote) });
+export const BatchPlace = struct({ certificate: u16, place: Place });
+const BatchEntry = struct({ id: hash, places: list(BatchPlace) });
 type BatchEntry = Decoded<typeof BatchEntry>;
 
 export const ReceiptBatch = struct({
-  certificates: list(struct({ bundle: hash, votes: list(Vote) })),
+  certificates: list(Certificate),
   entries: list(BatchEntry),
 });
 /** Payments, by their ids, that are each said to have a quorum of yeses of one round among some shared votes. */
@@ -27,7 +29,7 @@ export function verifyBatch(
 ): Paid[] {
   for (const { bundle, votes } of batch.certificates) {
     ensure(
-      votes.length <= 2 * network.validators.length,
+      votes.length <= 8 * network.validators.length,
       "too_many_votes",
       "a bundle has more votes than it needs",
     );

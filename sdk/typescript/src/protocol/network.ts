@@ -37,6 +37,7 @@ export interface NetworkFile {
   banks: Member[];
   gateways?: Service[];
   archives?: Service[];
+  delivery?: Service[];
   amendments?: SignedAmendment[];
 }
 
@@ -58,6 +59,8 @@ export class Network {
   readonly banks: readonly Member[];
   readonly gateways: readonly Service[];
   readonly archives: readonly Service[];
+  /** The nodes that bring receipts to tills. */
+  readonly delivery: readonly Service[];
   readonly #amendments = new Map<number, SignedAmendment>();
 
   constructor(file: NetworkFile) {
@@ -69,10 +72,11 @@ export class Network {
       banks,
       gateways = [],
       archives = [],
+      delivery = [],
       amendments = [],
     } = file;
     const shaped =
-      typeof name === "string" && [validators, banks, gateways, archives, amendments].every(Array.isArray);
+      typeof name === "string" && [validators, banks, gateways, archives, delivery, amendments].every(Array.isArray);
     ensure(shaped, "malformed", "a network file has a name, validators and banks");
     const sized = validators.length <= 1024 && banks.length >= 1 && banks.length <= MAX_BANKS;
     ensure(sized, "size", "a network has at most 1,024 validators, and 1 to 16,384 banks");
@@ -86,12 +90,13 @@ export class Network {
     this.banks = banks.map((member) => ({ ...member, key: keyOf(member?.key) }));
     this.gateways = gateways;
     this.archives = archives;
+    this.delivery = delivery;
 
     const keys = {
       validators: this.validators.map(({ key }) => key),
       banks: this.banks.map(({ key }) => key),
     };
-    const linkKeys = [...validators, ...gateways, ...archives].map((node) => keyOf(node?.link_key));
+    const linkKeys = [...validators, ...gateways, ...archives, ...delivery].map((node) => keyOf(node?.link_key));
     const seen = new Set<Hex>();
     for (const key of [...keys.validators, ...keys.banks, ...linkKeys]) {
       ensure(!isWeak(key), "weak_key", `anyone can sign for the key ${key}`);

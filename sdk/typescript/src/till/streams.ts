@@ -1,63 +1,169 @@
-// Following an account's incoming payments at every archive at once, so that one which is down or leaves a payment out costs nothing.
+// Hearing of an account's payments (protocol §10). This file decides when each stream is opened, and `stream.ts` reads one.
+//
+// A till takes proofs from one delivery node and ids from another, so one that dies or hides a payment costs a fraction of a second.
+// No node is believed about what is missing. At the start, and then every minute, the till reads the ids that each archive has, and
+// only an archive's own word moves a saved cursor. While no delivery node answers, the archives take the nodes' place.
 
-import { cursorFrom, events, fromBase64, refusesCursor } from "../client/http.js";
-import { backoffMs, pause } from "../client/time.js";
-import type { Account } from "../protocol/account.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { refusesCursor } from "../client/http.js";
+import { backoffMs, pause, Scope, until } from "../client/time.js";
+import { TallylineError } from "../error.js";
 import type { Hex } from "../protocol/codec.js";
+import { Roles, type Source } from "./roles.js";
+import { type Ending, type Listener, receiptsPath, Stream, type Watch } from "./stream.js";
 
-export interface Listener {
-  account: Account;
+/** How often each archive is read. For 60,000 tills that is 1,000 requests a second. */
+const VISIT_EVERY_MS = 60_000;
+/** A delivery node can give any number of reasons to read the archives. */
+const LEAST_VISIT_MS = 500;
+/** A lane that has moved tries its own node again after one to five times this, so that restarts leave the load even. */
+const AWAY_MS = 120_000;
+/** A stream that has lasted this long had served well. */
+const STEADY_MS = 1000;
+
+export interface StreamOptions extends Listener {
   archives: readonly string[];
-  has: (id: Hex) => boolean;
-  /** Verifies a proof and saves it. Says whether it was news. */
-  take: (proof: Uint8Array) => Promise<boolean>;
+  delivery: readonly string[];
   onCutOff?: (isCutOff: boolean) => void;
   onSetback?: (server: string, error: unknown) => void;
 }
 
-type Incoming = { id: Hex; cursor: string; proof: string };
+/** What one archive has said of the payments that the streams have brought, until the till asks. */
+interface Listing {
+  /** When each was heard, or `listed`. */
+  payments: Map<Hex, number | "listed">;
+  /** When the last stream was opened that has ended. */
+  readAt: number;
+}
 
-export class Streams {
-  /** Where each archive's stream has got to. They are saved with the next payment that is news, so an archive that repeats itself costs no writes. */
+export class Streams implements Watch {
+  /** Where each archive's list has got to. They are saved with the next payment that is news, so an archive that repeats itself costs no writes. */
   readonly cursors: Record<string, string> = {};
-  readonly #unreachable = new Set<string>();
+  readonly roles: Roles;
+  fetching: Promise<unknown> = Promise.resolve();
+  readonly #listings: Map<string, Listing>;
+  readonly #waiters = new Set<() => void>();
+  #wasCutOff = false;
 
-  constructor(private readonly listener: Listener) {}
+  constructor(readonly listener: StreamOptions) {
+    const { account, archives, delivery } = listener;
+    const rank = (url: string) => hex.encode(sha256(utf8ToBytes(url.replace(/\/+$/, "") + receiptsPath(account))));
+    this.roles = new Roles([...delivery].sort((a, b) => (rank(a) < rank(b) ? -1 : 1)), archives);
+    this.#listings = new Map(archives.map((url) => [url, { payments: new Map(), readAt: -Infinity }]));
+  }
 
   get isCutOff(): boolean {
-    return this.listener.archives.every((archive) => this.#unreachable.has(archive));
+    return this.roles.isCutOff;
   }
 
   start(signal: AbortSignal): void {
-    for (const archive of this.listener.archives) void this.#follow(archive, signal);
+    for (const lane of this.roles.lanes) void this.#followNodes(lane, signal);
+    for (const archive of this.roles.archives) void this.#followArchive(archive, signal);
   }
 
-  async #follow(archive: string, signal: AbortSignal): Promise<void> {
-    const { account, has, take, onSetback } = this.listener;
-    for (let failures = 0; !signal.aborted; await pause(backoffMs(failures++), signal)) {
-      try {
-        const path = `/v1/accounts/${account}/incoming?${new URLSearchParams({ cursor: this.cursors[archive] ?? "" })}`;
-        for await (const event of events<Incoming>(archive, path, signal, () => this.#reach(archive, true))) {
-          const cursor = cursorFrom(event.cursor);
-          // A repeat is not verified again, or else is waited out, so an archive cannot keep the till busy with one.
-          if (has(event.id) || (await take(fromBase64(event.proof)))) failures = 0;
-          else await pause(backoffMs(failures++), signal);
-          this.cursors[archive] = cursor;
-        }
-      } catch (error) {
-        if (signal.aborted) return;
-        // A cursor that cannot be read would stop the stream for ever.
-        if (refusesCursor(error)) delete this.cursors[archive];
-        this.#reach(archive, false);
-        onSetback?.(archive, error);
-      }
+  /**
+   * Whether an archive has listed a payment, and so need not be handed it. If the payment has just been heard, this waits until
+   * that archive has next been read, or until `hurry`. It can be asked once for each archive and payment.
+   */
+  async isListed(archive: string, id: Hex, signal: AbortSignal): Promise<boolean> {
+    const listing = this.#listings.get(archive);
+    const heardAt = listing?.payments.get(id);
+    if (!listing) return false;
+    if (typeof heardAt === "number") await this.when(() => this.roles.holdsArchives || listing.readAt >= heardAt, signal);
+    const isListed = listing.payments.get(id) === "listed";
+    listing.payments.delete(id);
+    return isListed;
+  }
+
+  /** Ends the waits of `isListed` for every payment so far. */
+  hurry(): void {
+    for (const listing of this.#listings.values()) listing.readAt = performance.now();
+    this.handleChange();
+  }
+
+  /** Resolves once `holds` does, or the signal aborts. */
+  async when(holds: () => boolean, signal: AbortSignal): Promise<void> {
+    let look = () => {};
+    const held = new Promise<void>((resolve) => {
+      look = () => void (holds() && resolve());
+    });
+    this.#waiters.add(look);
+    look();
+    await until(held, signal).catch(() => {});
+    this.#waiters.delete(look);
+  }
+
+  handleChange(): void {
+    for (const look of this.#waiters) look();
+    if (this.isCutOff === this.#wasCutOff) return;
+    this.#wasCutOff = this.isCutOff;
+    this.listener.onCutOff?.(this.isCutOff);
+  }
+
+  handleHeard(id: Hex): void {
+    for (const { payments } of this.#listings.values()) payments.set(id, performance.now());
+  }
+
+  handleListed({ url, cursor }: Source, ids: readonly Hex[]): void {
+    const payments = this.#listings.get(url)?.payments;
+    for (const id of ids) if (payments?.has(id)) payments.set(id, "listed");
+    this.cursors[url] = cursor;
+  }
+
+  /** Keeps one lane on a delivery node that answers. */
+  async #followNodes(lane: Source, signal: AbortSignal): Promise<void> {
+    for (let failures = 0; !signal.aborted; ) {
+      const stay = new Scope(signal);
+      if (this.roles.isAway(lane)) stay.endAfter(AWAY_MS * (1 + 4 * Math.random()));
+      const ending = await this.#follow(lane, stay.signal).finally(stay.end);
+      if (ending === "newRole") continue;
+      // A stream that had served well is resumed, since only its node can tell whether this device has missed anything.
+      if (ending === "broken") failures = 0;
+      else this.roles.move(lane, ending === "stopped" ? "first" : "next");
+      await pause(backoffMs(failures++), signal);
     }
   }
 
-  #reach(archive: string, isReached: boolean): void {
-    const wasCutOff = this.isCutOff;
-    if (isReached) this.#unreachable.delete(archive);
-    else this.#unreachable.add(archive);
-    if (this.isCutOff !== wasCutOff) this.listener.onCutOff?.(this.isCutOff);
+  /** Reads one archive to its end now and then, and without a break while the delivery nodes are not enough. */
+  async #followArchive(archive: Source, signal: AbortSignal): Promise<void> {
+    archive.cursor = this.cursors[archive.url] ?? "";
+    // Tills that start together must not come back together.
+    for (let failures = 0, restMs = VISIT_EVERY_MS * Math.random(); !signal.aborted; ) {
+      const [{ summons }, began, listing] = [this.roles, performance.now(), this.#listings.get(archive.url)];
+      const ending = await this.#follow(archive, signal);
+      if (ending === "newRole") continue;
+      if (listing) listing.readAt = Math.max(listing.readAt, began);
+      this.handleChange();
+      if (ending === "read" || ending === "broken") failures = 0;
+      if (ending !== "read") await pause(backoffMs(failures++), signal);
+      const retryMs = Math.random() * Math.min(VISIT_EVERY_MS, LEAST_VISIT_MS * 2 ** failures);
+      const rest = new Scope(signal).endAfter(ending === "read" ? restMs : retryMs);
+      await this.when(() => this.roles.holdsArchives || this.roles.summons !== summons, rest.signal).finally(rest.end);
+      if (ending === "read") restMs = VISIT_EVERY_MS;
+      if (!this.roles.holdsArchives) await pause(Math.max(0, began + LEAST_VISIT_MS - performance.now()), signal);
+    }
+  }
+
+  /** A stream is `broken` if it had served well, and has `failed` otherwise. */
+  async #follow(source: Source, signal: AbortSignal): Promise<Ending | "broken" | "failed" | "stopped"> {
+    const began = performance.now();
+    const hasAnswered = () => source.state === "open" || source.state === "level";
+    try {
+      return await new Stream(this, source, signal).read();
+    } catch (error) {
+      if (signal.aborted) return "stopped";
+      const isOutage = error instanceof TallylineError && error.code === "unreachable";
+      const hadServed = isOutage && hasAnswered() && performance.now() > began + STEADY_MS;
+      // A cursor that cannot be read would stop the stream for ever.
+      if (refusesCursor(error)) source.cursor = "";
+      source.state = "down";
+      this.listener.onSetback?.(source.url, error);
+      return hadServed ? "broken" : "failed";
+    } finally {
+      if (hasAnswered()) source.state = "closed";
+      if (!signal.aborted) this.handleChange();
+    }
   }
 }

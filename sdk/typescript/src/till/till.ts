@@ -42,10 +42,12 @@ export interface TillOptions {
   wallet?: Wallet;
   /** For a terminal that has no wallet: what `wallet.requestSecret()` gives. It opens requests and tells how they end, and can spend nothing. */
   requestSecret?: Hex;
-  /** Told when the till can no longer reach any archive, and so hears of no payment, and when it can again. */
+  /** Told when the till can no longer reach any delivery node or archive, and so hears of no payment, and when it can again. */
   onCutOff?: (isCutOff: boolean) => void;
   /** Base URLs. By default, the network file's archives. */
   archives?: readonly string[];
+  /** Base URLs. By default, the network file's delivery nodes, or none if `archives` is given. */
+  delivery?: readonly string[];
   /** Told of whatever fails and will be tried again, for logs. */
   onSetback?: (server: string, error: unknown) => void;
 }
@@ -117,6 +119,7 @@ export class Till {
       requestSecret,
       onSetback,
       archives = network.archives.map(({ http }) => http),
+      delivery = options.archives ? [] : network.delivery.map(({ http }) => http),
     } = options;
     ensure(!wallet || wallet.account === account, "wrong_account", "the wallet is another account's");
     ensure(archives.length > 0, "no_archive", "there is no archive to watch");
@@ -129,8 +132,8 @@ export class Till {
       : requestSecret === undefined
         ? undefined
         : parseId(requestSecret);
-    const take = async (proof: Uint8Array) => this.#take(await this.#verify(proof), false);
-    this.#streams = new Streams({ ...options, archives, has: (id) => this.#has(id), take });
+    const take = (paid: Paid) => this.#take(paid, false);
+    this.#streams = new Streams({ ...options, archives, delivery, has: (id) => this.#has(id), take });
     this.#returns = new Returns(network, archives, signal, wallet);
     this.#requests = new Requests({
       ...options,
@@ -158,7 +161,7 @@ export class Till {
         onSetback,
       });
     this.#forwarding = archives.map((archive) =>
-      queue(archive, async ({ line }, signal) => forward(archive, await this.#writer.recall(line), signal)),
+      queue(archive, async ({ id, line }, signal) => { if (!(await this.#streams.isListed(archive, id, signal))) await forward(archive, await this.#writer.recall(line), signal); }),
     );
     const payingBack = wallet
       ? [queue(PAY_BACKS, (saved, signal) => this.#payBack(wallet, saved, signal))]
@@ -167,7 +170,7 @@ export class Till {
     this.#announce();
   }
 
-  /** Reads the journal, and starts following the archives. */
+  /** Reads the journal, and starts listening for payments. */
   static async open(options: TillOptions): Promise<Till> {
     try {
       const till = new Till({ ...options, account: parseAddress(options.account) });
@@ -179,7 +182,7 @@ export class Till {
     }
   }
 
-  /** Whether the till can reach no archive, and so hears of a payment only if its payer hands over the receipt. */
+  /** Whether the till can reach no delivery node and no archive, and so hears of a payment only if its payer hands over the receipt. */
   get isCutOff(): boolean {
     return this.#streams.isCutOff;
   }
@@ -256,6 +259,7 @@ export class Till {
 
   /** Resolves once an archive has the receipt of every taking. The till hands them over by itself while it is open. */
   async forwarded({ signal }: Waiting = {}): Promise<void> {
+    this.#streams.hurry();
     await until(Promise.race(this.#forwarding.map((queue) => queue.run(0))), signal);
     await this.#writer.saved();
     this.#ensureOpen();

@@ -1,0 +1,78 @@
+// Which of a till's sources sends proofs, and which are read at all. Nothing here does I/O.
+
+/** Changing places takes new connections. Overloaded nodes, which are each late in turn, must not get a storm of those. */
+const LEAST_TURN_MS = 2000;
+
+/** An archive, or one of the two lanes to delivery nodes. A lane moves on when its node fails. */
+export interface Source {
+  readonly isArchive: boolean;
+  url: string;
+  /** Every payment before it has been taken. */
+  cursor: string;
+  /** A stream is `level` once it has been read to its end, and `down` from a failure until the next answer. */
+  state: "closed" | "open" | "level" | "down";
+}
+
+export class Roles {
+  readonly lanes: Source[];
+  readonly archives: Source[];
+  /** Counts the reasons to read the archives out of turn. */
+  summons = 0;
+  #leadNode: Source | undefined;
+  #leadArchive: Source | undefined;
+  #changedAt = -Infinity;
+
+  /** `nodes` are in the order in which this account tries them. */
+  constructor(
+    private readonly nodes: readonly string[],
+    archives: readonly string[],
+  ) {
+    const source = (isArchive: boolean) => (url: string): Source => ({ isArchive, url, cursor: "", state: "closed" });
+    this.lanes = nodes.slice(0, 2).map(source(false));
+    this.archives = archives.map(source(true));
+    this.#leadNode = this.lanes[0];
+    this.#leadArchive = this.archives[Math.floor(Math.random() * archives.length)];
+  }
+
+  /** The source that is asked for proofs. */
+  get lead(): Source | undefined {
+    return this.#hasNode ? this.#leadNode : this.#leadArchive;
+  }
+
+  /** Whether the archives' streams stay open. They do unless two delivery nodes can check each other. */
+  get holdsArchives(): boolean {
+    return this.lanes.length < 2 || !this.#hasNode;
+  }
+
+  get isCutOff(): boolean {
+    return !this.#hasNode && this.archives.every(({ state }) => state === "down");
+  }
+
+  /** Whether a payment that this source names may be about to come from another. */
+  anotherProves(source: Source): boolean {
+    return this.lead !== source && (this.lead?.state === "open" || this.lead?.state === "level");
+  }
+
+  /** This source has proved a payment that the lead had not brought in time. */
+  handleOvertaking(source: Source, nowMs: number): void {
+    if (source === this.#leadNode || source === this.#leadArchive || nowMs < this.#changedAt + LEAST_TURN_MS) return;
+    this.#changedAt = nowMs;
+    if (source.isArchive) this.#leadArchive = source;
+    else this.#leadNode = source;
+  }
+
+  isAway(lane: Source): boolean {
+    return this.nodes.indexOf(lane.url) > 1;
+  }
+
+  /** Puts a lane on the next node, or the first, that the other lane does not have. */
+  move(lane: Source, to: "next" | "first"): void {
+    const from = to === "next" ? this.nodes.indexOf(lane.url) + 1 : 0;
+    const isFree = (url: string) => this.lanes.every((other) => other === lane || other.url !== url);
+    [lane.url, lane.cursor] = [[...this.nodes.slice(from), ...this.nodes].find(isFree) ?? lane.url, ""];
+  }
+
+  get #hasNode(): boolean {
+    return this.lanes.some(({ state }) => state !== "down");
+  }
+}

@@ -1,0 +1,153 @@
+// One open stream, from a delivery node or an archive: verifying its proofs, and fetching what it names and nobody has proved.
+
+import { hex } from "@scure/base";
+import { frames, post } from "../client/http.js";
+import { pause, Scope, until } from "../client/time.js";
+import { ensure } from "../error.js";
+import { type Account, treasuryOf } from "../protocol/account.js";
+import { decode, type Hex } from "../protocol/codec.js";
+import type { Network } from "../protocol/network.js";
+import { openParcel, Page, type Parcel, verifyParcel } from "../protocol/parcel.js";
+import type { Paid } from "../protocol/proof.js";
+import { quickly } from "../protocol/signature.js";
+import type { Roles, Source } from "./roles.js";
+
+/** How long the source of proofs has to bring a payment that another source has named. */
+const GRACE_MS = 200;
+/** A stream is read no further while so many of its pages wait. */
+const MAX_WAITING_PAGES = 256;
+
+export const receiptsPath = (account: Account): string => `/v1/accounts/${account}/receipts`;
+
+export interface Listener {
+  network: Network;
+  account: Account;
+  /** It is true from the moment that `take` is called. */
+  has: (id: Hex) => boolean;
+  /** Saves a verified payment. Whatever is saved later comes after it in the journal. */
+  take: (paid: Paid) => Promise<unknown>;
+}
+
+/** What the streams of one till have in common. */
+export interface Watch {
+  readonly listener: Listener;
+  readonly roles: Roles;
+  /** The last fetch. Several sources that name the same payments must not all send them. */
+  fetching: Promise<unknown>;
+  when(holds: () => boolean, signal: AbortSignal): Promise<void>;
+  handleChange(): void;
+  handleHeard(id: Hex): void;
+  handleListed(archive: Source, ids: readonly Hex[]): void;
+}
+
+/** The stream must send proofs in place of ids, or the reverse; or an archive has been read to its end; or it is busy or catching up. */
+export type Ending = "newRole" | "read" | "behind";
+
+export class Stream {
+  readonly #scope: Scope;
+
+  constructor(
+    private readonly watch: Watch,
+    private readonly source: Source,
+    private readonly signal: AbortSignal,
+  ) {
+    this.#scope = new Scope(signal);
+  }
+
+  /** It throws if the source fails or lies. */
+  async read(): Promise<Ending> {
+    const { watch, source } = this;
+    const proves = watch.roles.lead === source;
+    const ending = new Promise<Ending>((end, fail) => {
+      void watch.when(() => (watch.roles.lead === source) !== proves, this.#scope.signal).then(() => end("newRole"));
+      this.#receive(proves, end, fail).catch(fail);
+    });
+    return until(ending, this.signal).finally(this.#scope.end);
+  }
+
+  /** Pages go on being read while one waits. Otherwise a lead that is a little late with each could be ever later. */
+  async #receive(proves: boolean, end: (ending: Ending) => void, fail: (error: unknown) => void): Promise<void> {
+    const [{ watch, source }, { signal }, waiting] = [this, this.#scope, [] as Promise<void>[]];
+    const query = new URLSearchParams({ ids: String(!proves), cursor: source.cursor });
+    for await (const frame of frames(source.url, `${receiptsPath(watch.listener.account)}?${query}`, signal)) {
+      const [page, dueAt] = [decode(Page, frame), performance.now() + (watch.roles.anotherProves(source) ? GRACE_MS : 0)];
+      if (source.state !== "level") source.state = "open";
+      watch.roles.summons += Number(page.gap);
+      watch.handleChange();
+      const ids = [...page.ids, ...(await this.#take(page.parcels))];
+      const passed = Promise.resolve(waiting.at(-1)).then(async () => {
+        await this.#pass({ ...page, ids }, dueAt);
+        if (!source.isArchive || watch.roles.holdsArchives) return;
+        if (!page.more || ids.length === 0) end(page.more ? "behind" : "read");
+      });
+      passed.catch(fail);
+      if (waiting.push(passed) > MAX_WAITING_PAGES) await waiting.shift();
+      signal.throwIfAborted();
+    }
+  }
+
+  /** Fetches what is still missing of a page, and moves the cursor past it. */
+  async #pass({ ids, cursor, more }: Page, dueAt: number): Promise<void> {
+    const [{ watch, source }, { signal }] = [this, this.#scope];
+    if (this.#lacking(ids).length > 0 && dueAt > performance.now()) await pause(dueAt - performance.now(), signal);
+    const wasFirst = await this.#fetch(ids);
+    signal.throwIfAborted();
+    if (wasFirst && source.state === "level") watch.roles.handleOvertaking(source, performance.now());
+    source.cursor = cursor;
+    if (source.isArchive) watch.handleListed(source, ids);
+    if (!more) source.state = "level";
+    watch.handleChange();
+  }
+
+  /** Says whether that brought any payment. */
+  async #fetch(ids: Hex[]): Promise<boolean> {
+    const [{ watch, source }, { signal }] = [this, this.#scope];
+    const fetchSome = async (turn: Promise<unknown>) => {
+      // A source that stalls in its turn holds up the others only this long.
+      const patience = new Scope(signal).endAfter(GRACE_MS);
+      await until(turn, patience.signal).then(patience.end, patience.end);
+      const lacking = this.#lacking(ids);
+      if (lacking.length === 0) return false;
+      const answer = await post(source.url, receiptsPath(watch.listener.account), hex.decode(lacking.join("")), signal);
+      const before = this.#lacking(lacking).length;
+      await this.#take(decode(Page, answer.subarray(4)).parcels);
+      return this.#lacking(lacking).length < before;
+    };
+    let [asked, left, wasFirst] = [Infinity, this.#lacking(ids).length, false];
+    for (; left > 0 && left < asked; [asked, left] = [left, this.#lacking(ids).length]) {
+      const fetched = fetchSome(watch.fetching);
+      watch.fetching = fetched;
+      wasFirst = (await fetched) || wasFirst;
+    }
+    // An archive has then taken its word back, and will name them again if they are the account's. A delivery node has dropped
+    // them, or made them up.
+    if (left > 0 && !source.isArchive) watch.roles.summons++;
+    return wasFirst;
+  }
+
+  /** Verifies and saves the payments that are new. Returns the ids of all. */
+  async #take(parcels: Parcel[]): Promise<Hex[]> {
+    const { network, account, has, take } = this.watch.listener;
+    const [ids, saves, treasury] = [[] as Hex[], [] as Promise<unknown>[], treasuryOf(account)];
+    for (const parcel of parcels) {
+      const payments = openParcel(network, parcel).filter(({ id, payment: { terms } }) => {
+        ensure(terms.payee === account, "wrong_payment", `${id} is not a payment to this account`);
+        return terms.payer !== account && terms.payer !== treasury;
+      });
+      ids.push(...payments.map(({ id }) => id));
+      const news = payments.filter(({ id }) => !has(id));
+      for (const paid of news.length > 0 ? await quickly(() => verifyParcel(network, parcel, news)) : []) {
+        if (has(paid.id)) continue;
+        this.watch.handleHeard(paid.id);
+        saves.push(take(paid));
+        saves.at(-1)?.catch(() => {});
+      }
+    }
+    await Promise.all(saves);
+    return ids;
+  }
+
+  #lacking(ids: Hex[]): Hex[] {
+    return ids.filter((id) => !this.watch.listener.has(id));
+  }
+}
