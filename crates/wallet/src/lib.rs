@@ -34,8 +34,8 @@ pub use tallyline_payer::{
     Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Wait,
 };
 pub use till::{
-    Disposition, Holdup, Inbox, OldEnd, Order, RequestState, Requests, Returned, Taking, Takings,
-    Terminal, Till,
+    Disposition, Holdup, Inbox, OldEnd, Order, RequestState, Requests, Returned, Taking, Takings, Terminal,
+    Till,
 };
 pub use wallet::{Pending, Wallet, WalletOptions};
 pub(crate) use watch::Listed;

@@ -16,10 +16,17 @@ const LIES: Record<string, Change> = {
   hides: hide,
   forges: (page) => ({
     ...page,
-    parcels: page.parcels.map((it) => ({ ...it, certificates: it.certificates.map((byte, at, all) => (at === all.length - 9 ? ~byte : byte)) })),
+    parcels: page.parcels.map((it) => ({
+      ...it,
+      certificates: it.certificates.map((byte, at, all) => (at === all.length - 9 ? ~byte : byte)),
+    })),
   }),
   invents: ({ cursor }) => ({ cursor, ids: ["7".repeat(64)] }),
-  repeats: ({ parcels, ids }) => ({ parcels: [...parcels, ...parcels], ids: [...ids, ...ids], cursor: "1-ffffffff" }),
+  repeats: ({ parcels, ids }) => ({
+    parcels: [...parcels, ...parcels],
+    ids: [...ids, ...ids],
+    cursor: "1-ffffffff",
+  }),
 };
 
 describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
@@ -44,7 +51,8 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
       const closed = new AbortController();
       response.on("close", () => closed.abort());
       try {
-        for await (const page of frames(behind, url, closed.signal)) response.write(frame(seen.change(decode(Page, page))), () => seen.pages++);
+        for await (const page of frames(behind, url, closed.signal))
+          response.write(frame(seen.change(decode(Page, page))), () => seen.pages++);
       } catch {
         response.end();
       }
@@ -52,12 +60,17 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
     return seen;
   }
 
-  const fronts = (t: TestContext, servers: readonly { http: string }[]) => Promise.all(servers.map(({ http }) => front(t, http)));
+  const fronts = (t: TestContext, servers: readonly { http: string }[]) =>
+    Promise.all(servers.map(({ http }) => front(t, http)));
 
   /** A till whose every source has answered. With `isBlind` its archives show nothing, so only a node can bring a payment. */
   async function open(t: TestContext, isBlind: boolean, options: Partial<TillOptions> = {}) {
     const { network } = devnet;
-    const [nodes, archives, account] = [await fronts(t, network.delivery), await fronts(t, network.archives), stranger()];
+    const [nodes, archives, account] = [
+      await fronts(t, network.delivery),
+      await fronts(t, network.archives),
+      stranger(),
+    ];
     if (isBlind) for (const archive of archives) archive.change = hide;
     const urls = { delivery: nodes.map(({ url }) => url), archives: archives.map(({ url }) => url) };
     const till = await Till.open({ network, account, journal: inMemory(), ...urls, ...options });
@@ -96,7 +109,9 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
   test("loses under a second to a node that is paused", async (t) => {
     for (const role of ["ids=false", "ids=true"]) {
       const { nodes, sell } = await open(t, true);
-      await devnet.pausing("delivery", [nodes.findIndex(({ paths }) => paths[0]?.includes(role))], () => sell(1000));
+      await devnet.pausing("delivery", [nodes.findIndex(({ paths }) => paths[0]?.includes(role))], () =>
+        sell(1000),
+      );
     }
   });
 

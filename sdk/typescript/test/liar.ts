@@ -34,7 +34,10 @@ export function parcelOf({ id, proof }: { id: string; proof: Uint8Array }): Parc
   const { payment, parts } = content.receipt;
   const certificates = parts.map(({ place, votes }) => ({ bundle: bundleRoot(id, place), votes }));
   const places = parts.map(({ place }, certificate) => ({ certificate, place }));
-  return { certificates: encode(Certificates, certificates), payments: [encode(Placed, { payment, places })] };
+  return {
+    certificates: encode(Certificates, certificates),
+    payments: [encode(Placed, { payment, places })],
+  };
 }
 
 /** A page as it travels. */
@@ -46,4 +49,5 @@ export function frame(page: Partial<Page>): Buffer {
 }
 
 /** One page for each parcel. */
-export const pages = (parcels: Parcel[]): Buffer => Buffer.concat(parcels.map((parcel) => frame({ parcels: [parcel] })));
+export const pages = (parcels: Parcel[]): Buffer =>
+  Buffer.concat(parcels.map((parcel) => frame({ parcels: [parcel] })));

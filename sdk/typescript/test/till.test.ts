@@ -91,7 +91,8 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const [first, last] = [await wallet.pay({ payee, amount: 1n }), await wallet.pay({ payee, amount: 2n })];
     const spoiled = { ...parcelOf(first), certificates: parcelOf(first).certificates.slice(0, -1) };
     const archive = await liar(t, (response) => {
-      if (response.req.url?.includes("/receipts?")) response.write(pages([parcelOf(first), spoiled, parcelOf(last)]));
+      if (response.req.url?.includes("/receipts?"))
+        response.write(pages([parcelOf(first), spoiled, parcelOf(last)]));
     });
     // A proof that fails ends the stream, so the last payment would never be reached.
     deepEqual(await takings(payee, 1, { archives: [archive], signal: AbortSignal.timeout(PATIENCE_MS) }), [

@@ -259,7 +259,11 @@ test("parcels", () => {
   for (const { name, bytes, expect } of cases("parcels.jsonl")) {
     const parcel = decode(Parcel, hex.decode(bytes));
     const verify = () => verifyParcel(network, parcel, openParcel(network, parcel));
-    deepEqual(outcome(() => verify().map(({ proof }) => judge(hex.encode(proof)))), expect, name);
+    deepEqual(
+      outcome(() => verify().map(({ proof }) => judge(hex.encode(proof)))),
+      expect,
+      name,
+    );
   }
 });
 

@@ -51,7 +51,10 @@ export function parseAddress(address: string): Account {
 
 /** The account from which this account's bank pays deposits. */
 export function treasuryOf(account: Account): Account {
-  return accountOf(parseAccount(account).bank, hex.encode(new TextEncoder().encode("tallyline treasury")).padEnd(64, "0"));
+  return accountOf(
+    parseAccount(account).bank,
+    hex.encode(new TextEncoder().encode("tallyline treasury")).padEnd(64, "0"),
+  );
 }
 
 export const Account = mapped(

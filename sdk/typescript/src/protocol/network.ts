@@ -76,7 +76,8 @@ export class Network {
       amendments = [],
     } = file;
     const shaped =
-      typeof name === "string" && [validators, banks, gateways, archives, delivery, amendments].every(Array.isArray);
+      typeof name === "string" &&
+      [validators, banks, gateways, archives, delivery, amendments].every(Array.isArray);
     ensure(shaped, "malformed", "a network file has a name, validators and banks");
     const sized = validators.length <= 1024 && banks.length >= 1 && banks.length <= MAX_BANKS;
     ensure(sized, "size", "a network has at most 1,024 validators, and 1 to 16,384 banks");
@@ -96,7 +97,9 @@ export class Network {
       validators: this.validators.map(({ key }) => key),
       banks: this.banks.map(({ key }) => key),
     };
-    const linkKeys = [...validators, ...gateways, ...archives, ...delivery].map((node) => keyOf(node?.link_key));
+    const linkKeys = [...validators, ...gateways, ...archives, ...delivery].map((node) =>
+      keyOf(node?.link_key),
+    );
     const seen = new Set<Hex>();
     for (const key of [...keys.validators, ...keys.banks, ...linkKeys]) {
       ensure(!isWeak(key), "weak_key", `anyone can sign for the key ${key}`);

@@ -16,7 +16,10 @@ export const Placed = struct({ payment: Payment, places: list(BatchPlace) });
 /** A payment of a parcel, and where it sits in the parcel's bundles. */
 export type Placed = Decoded<typeof Placed> & { id: Hex };
 
-export const Parcel = struct({ certificates: bytes, payments: limited(list(bytes), fits, "a parcel is too large") });
+export const Parcel = struct({
+  certificates: bytes,
+  payments: limited(list(bytes), fits, "a parcel is too large"),
+});
 /** Encoded `Certificates`, and encoded `Placed` payments that are said to have a quorum in them. */
 export type Parcel = Decoded<typeof Parcel>;
 
@@ -37,7 +40,9 @@ export type Page = Decoded<typeof Page>;
 
 /** A parcel's payments, unverified. */
 export function openParcel(network: Network, { payments }: Parcel): Placed[] {
-  return payments.map((encoded) => decode(Placed, encoded)).map((it) => ({ ...it, id: paymentId(network, it.payment.terms) }));
+  return payments
+    .map((encoded) => decode(Placed, encoded))
+    .map((it) => ({ ...it, id: paymentId(network, it.payment.terms) }));
 }
 
 /** Verifies some of a parcel's payments. */

@@ -27,7 +27,9 @@ export class Roles {
     private readonly nodes: readonly string[],
     archives: readonly string[],
   ) {
-    const source = (isArchive: boolean) => (url: string): Source => ({ isArchive, url, cursor: "", state: "closed" });
+    const source =
+      (isArchive: boolean) =>
+      (url: string): Source => ({ isArchive, url, cursor: "", state: "closed" });
     this.lanes = nodes.slice(0, 2).map(source(false));
     this.archives = archives.map(source(true));
     this.#leadNode = this.lanes[0];
@@ -55,7 +57,8 @@ export class Roles {
 
   /** This source has proved a payment that the lead had not brought in time. */
   handleOvertaking(source: Source, nowMs: number): void {
-    if (source === this.#leadNode || source === this.#leadArchive || nowMs < this.#changedAt + LEAST_TURN_MS) return;
+    if (source === this.#leadNode || source === this.#leadArchive || nowMs < this.#changedAt + LEAST_TURN_MS)
+      return;
     this.#changedAt = nowMs;
     if (source.isArchive) this.#leadArchive = source;
     else this.#leadNode = source;

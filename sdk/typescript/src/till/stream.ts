@@ -59,18 +59,31 @@ export class Stream {
     const { watch, source } = this;
     const proves = watch.roles.lead === source;
     const ending = new Promise<Ending>((end, fail) => {
-      void watch.when(() => (watch.roles.lead === source) !== proves, this.#scope.signal).then(() => end("newRole"));
+      void watch
+        .when(() => (watch.roles.lead === source) !== proves, this.#scope.signal)
+        .then(() => end("newRole"));
       this.#receive(proves, end, fail).catch(fail);
     });
     return until(ending, this.signal).finally(this.#scope.end);
   }
 
   /** Pages go on being read while one waits. Otherwise a lead that is a little late with each could be ever later. */
-  async #receive(proves: boolean, end: (ending: Ending) => void, fail: (error: unknown) => void): Promise<void> {
+  async #receive(
+    proves: boolean,
+    end: (ending: Ending) => void,
+    fail: (error: unknown) => void,
+  ): Promise<void> {
     const [{ watch, source }, { signal }, waiting] = [this, this.#scope, [] as Promise<void>[]];
     const query = new URLSearchParams({ ids: String(!proves), cursor: source.cursor });
-    for await (const frame of frames(source.url, `${receiptsPath(watch.listener.account)}?${query}`, signal)) {
-      const [page, dueAt] = [decode(Page, frame), performance.now() + (watch.roles.anotherProves(source) ? GRACE_MS : 0)];
+    for await (const frame of frames(
+      source.url,
+      `${receiptsPath(watch.listener.account)}?${query}`,
+      signal,
+    )) {
+      const [page, dueAt] = [
+        decode(Page, frame),
+        performance.now() + (watch.roles.anotherProves(source) ? GRACE_MS : 0),
+      ];
       if (source.state !== "level") source.state = "open";
       watch.roles.summons += Number(page.gap);
       watch.handleChange();
@@ -89,7 +102,8 @@ export class Stream {
   /** Fetches what is still missing of a page, and moves the cursor past it. */
   async #pass({ ids, cursor, more }: Page, dueAt: number): Promise<void> {
     const [{ watch, source }, { signal }] = [this, this.#scope];
-    if (this.#lacking(ids).length > 0 && dueAt > performance.now()) await pause(dueAt - performance.now(), signal);
+    if (this.#lacking(ids).length > 0 && dueAt > performance.now())
+      await pause(dueAt - performance.now(), signal);
     const wasFirst = await this.#fetch(ids);
     signal.throwIfAborted();
     if (wasFirst && source.state === "level") watch.roles.handleOvertaking(source, performance.now());
@@ -108,7 +122,12 @@ export class Stream {
       await until(turn, patience.signal).then(patience.end, patience.end);
       const lacking = this.#lacking(ids);
       if (lacking.length === 0) return false;
-      const answer = await post(source.url, receiptsPath(watch.listener.account), hex.decode(lacking.join("")), signal);
+      const answer = await post(
+        source.url,
+        receiptsPath(watch.listener.account),
+        hex.decode(lacking.join("")),
+        signal,
+      );
       const before = this.#lacking(lacking).length;
       await this.#take(decode(Page, answer.subarray(4)).parcels);
       return this.#lacking(lacking).length < before;

@@ -49,8 +49,12 @@ export class Streams implements Watch {
 
   constructor(readonly listener: StreamOptions) {
     const { account, archives, delivery } = listener;
-    const rank = (url: string) => hex.encode(sha256(utf8ToBytes(url.replace(/\/+$/, "") + receiptsPath(account))));
-    this.roles = new Roles([...delivery].sort((a, b) => (rank(a) < rank(b) ? -1 : 1)), archives);
+    const rank = (url: string) =>
+      hex.encode(sha256(utf8ToBytes(url.replace(/\/+$/, "") + receiptsPath(account))));
+    this.roles = new Roles(
+      [...delivery].sort((a, b) => (rank(a) < rank(b) ? -1 : 1)),
+      archives,
+    );
     this.#listings = new Map(archives.map((url) => [url, { payments: new Map(), readAt: -Infinity }]));
   }
 
@@ -71,7 +75,8 @@ export class Streams implements Watch {
     const listing = this.#listings.get(archive);
     const heardAt = listing?.payments.get(id);
     if (!listing) return false;
-    if (typeof heardAt === "number") await this.when(() => this.roles.holdsArchives || listing.readAt >= heardAt, signal);
+    if (typeof heardAt === "number")
+      await this.when(() => this.roles.holdsArchives || listing.readAt >= heardAt, signal);
     const isListed = listing.payments.get(id) === "listed";
     listing.payments.delete(id);
     return isListed;
@@ -140,9 +145,12 @@ export class Streams implements Watch {
       if (ending !== "read") await pause(backoffMs(failures++), signal);
       const retryMs = Math.random() * Math.min(VISIT_EVERY_MS, LEAST_VISIT_MS * 2 ** failures);
       const rest = new Scope(signal).endAfter(ending === "read" ? restMs : retryMs);
-      await this.when(() => this.roles.holdsArchives || this.roles.summons !== summons, rest.signal).finally(rest.end);
+      await this.when(() => this.roles.holdsArchives || this.roles.summons !== summons, rest.signal).finally(
+        rest.end,
+      );
       if (ending === "read") restMs = VISIT_EVERY_MS;
-      if (!this.roles.holdsArchives) await pause(Math.max(0, began + LEAST_VISIT_MS - performance.now()), signal);
+      if (!this.roles.holdsArchives)
+        await pause(Math.max(0, began + LEAST_VISIT_MS - performance.now()), signal);
     }
   }
 

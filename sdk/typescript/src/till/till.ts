@@ -161,7 +161,10 @@ export class Till {
         onSetback,
       });
     this.#forwarding = archives.map((archive) =>
-      queue(archive, async ({ id, line }, signal) => { if (!(await this.#streams.isListed(archive, id, signal))) await forward(archive, await this.#writer.recall(line), signal); }),
+      queue(archive, async ({ id, line }, signal) => {
+        if (!(await this.#streams.isListed(archive, id, signal)))
+          await forward(archive, await this.#writer.recall(line), signal);
+      }),
     );
     const payingBack = wallet
       ? [queue(PAY_BACKS, (saved, signal) => this.#payBack(wallet, saved, signal))]
