@@ -113,6 +113,7 @@ fn parcels() {
             Ok(all) => (0..all.payments().len())
                 .map(|at| verdict(&ProofFile::Receipt(all.receipt(network().quorum(), at))))
                 .collect(),
+            Err(ParcelError::Proof(ProofError::Invalid(why))) => json!({"error": code(why)}),
             Err(ParcelError::Proof(error)) => json!({"error": code(error)}),
             Err(error) => panic!("{name}: {error}"),
         };
