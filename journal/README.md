@@ -11,7 +11,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 1. [Money as ranges](protocol/spending-ranges.md): how validators that never talk refuse a double spend, and why not balances.
 2. [One design for overload](overload/overload.md): why the network did not recover from an outage, and the four rules that replaced some 35.
 3. [The witness](validators/witness.md): restarting on an old or empty disk without ever signing twice.
-4. [Markers](banks/markers.md): how a bank on an old disk learns from the validators what it has decided.
+4. [The treasury](banks/treasury.md): how a bank on an old disk, or on none, learns from the log what it has decided.
 5. [A reader misses nothing](readers/reader-misses-nothing.md): why readers passed late payments and lost confirmed ones, and what they get from archives.
 6. [Receipts](protocol/receipts.md): a signature on each stamp, against Merkle paths and BLS.
 7. [Bounded disputes](archives/bounded-disputes.md): how one customer stopped its bank's credits, and why none now can.
@@ -129,7 +129,8 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [The bank's ledger](banks/bank-ledger.md): crediting exactly once from archives that may lie. *Partly superseded.*
 - [A bounded ledger](banks/bounded-ledger.md): void points beyond a limit, payments that would fill a line, and stuck payments in a settlement.
 - [Paying back](banks/paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember. *Partly superseded.*
-- [Markers](banks/markers.md): how a bank on an old disk learns from the validators what it has decided.
+- [The treasury](banks/treasury.md): deposits and orders as payments, so that the books follow from the log.
+- [Markers](banks/markers.md): how a bank on an old disk learned what it had decided. *Superseded.*
 - [A bank's mirror](banks/bank-mirror.md): why it holds credits too, and how each copy mends the other.
 - [The audit](banks/audit.md): copy first, then compute, so that every source gives one digest.
 - [Statements](banks/statements.md): they keep their own copy of the log, and an index of what is settled.

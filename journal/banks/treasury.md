@@ -1,0 +1,55 @@
+# A treasury in place of markers
+
+## The problem
+
+A bank opened 39 accounts a second at a 60 ms round trip, since a [marker](markers.md) named three. It took 150 to 285 deposits a second, each with five syncs under one lock.
+It could not freeze, recover or close an account. Deposits were only in its journal, so a bank that had lost both disks needed its operator to repeat every one.
+
+Now everything that a bank decides is a payment, and the books are a function of the confirmed payments to and from its accounts. The rules are in [the protocol](../../docs/protocol.md#a-bank).
+
+## Decisions
+
+**The bank spends with a small `Spender`, and not with the wallet's `Payer`.** Driving a `Payer` was the first plan, and was given up on paper. It signs a dead bill again without asking, where an order must be judged afresh against the generation that it replaces.
+It also learns a line by one receipt for each payment, which is 72 GB for the openings and first deposits of 3.6 million accounts at 150 validators. The books hear of every receipt and release anyway, so a run is over once they show its points settled.
+That leaves no list to read, no inquiry and nothing to save before sending. The bank shares the wallet's `Courier`. The cost: after a crash in the middle of a run it needs an archive before it starts.
+
+**A run's name is random, and not a hash of its bills.** With a hash, two processes that sign the same orders share a run, and each can get receipts for a part of it.
+
+**Answers that can go stale wait for a fresh receipt.** The design let a started process answer from its books. But a superseded process that thinks an account frozen would then acknowledge a freeze after its successor had unfrozen it.
+So a repeated change, and any refusal that a later order could overturn, cost one treasury payment. A repeated deposit or opening is final, and is answered at once.
+
+**An order carries the whole new state.** Feeds bring payments in any order, so the highest offset wins, and nothing waits for gaps. The longest order has 89 of a reference's 90 bytes.
+
+**An opening has generation 1, and not its offset,** which would add up to eight bytes to every customer's payment.
+
+**Closing is final.** If an opening could undo it, sending an old file of orders again would reopen closed accounts.
+
+**The treasury's key is a text that nobody can sign for.** Anyone can tell a deposit with no lookup, and the address survives a new key for the bank.
+
+**A check names the latest date that may be paid back.** An opening repeats it as `paid_back_until`. Using the opening's own time would have made every new shop's first 30 s doubtful.
+
+**Holds are gone.** A limit stops at the end of the line, whatever the order of the credits. One deposit is at most 2⁴⁸ and one run about 2⁵⁴, since a dead run uses up that much of the treasury's line.
+
+**The journal is the only log.** The books had a second one. Now one thread gathers work for up to 20 ms and writes it once to each copy, and another adds the rows to the index every 10 s or 524,288 rows.
+Opened accounts are also kept in memory, encoded, in 16,384 ordered shards, so an allowance takes no turn and no read. Accounts that were never opened stay on disk, or strangers could fill the memory.
+
+## The simulator
+
+`--bank` runs the real `Teller` on two machines with old, lost and cloned disks. Both get every order. Its feed is shuffled, partial, and partly from the liars.
+
+Seeds 0 to 99 passed at once. Nine seeds between 100 and 500 failed because the simulated till, unlike the real one, began a pay-back without a fresh allowance. They pass since that was mended. No seed has found a fault in the bank.
+
+Of twelve planted bugs it caught ten, each by seed 113, and those are in `bugs.txt`. It missed two in 400 s each: no second revoking cancel before a withdrawal, and answering without a fresh receipt.
+The likely reasons are that its holders stop cheating once the network heals, and that its operator never repeats an earlier state to a stale process. The tests in `bank/tests/decisions/orders.rs` state both rules.
+
+## Measured
+
+The figures are in [the performance page](../../docs/performance.md#one-bank). No change was timed by itself.
+
+Credits from a backlog reached only 37,000 to 41,000 a second beside the allowances. In a profile the books were under a tenth of the bank's time. Each feed fetches, verifies and saves one page after another, and it shared four saturated threads with the API.
+The feeds and the courier now have a runtime of their own. Its gain has not been measured, and fetching the next page early has not been tried.
+
+Rebuilding the books from a journal of openings took 4 s for 500,000 accounts, and 97 s for 3.6 million, on a busy machine. By reading, each new account is first looked for in every run of the index.
+
+The procedures of the operations guide were followed on a devnet, while eight wallets paid without a pause. The bank was killed three times during 60,000 orders, a key was replaced, both disks were deleted (it was back in 4 s), and the same orders were sent again.
+5,000 freezes took 1.3 s and 5,000 withdrawals 1.4 s. The 30,009 balances came to the deposits less the withdrawals, to the cent.
