@@ -10,14 +10,14 @@ use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, BundleRoot, Offset, Payment, PaymentId, Reference, Stamp, Terms,
-    Timestamp,
+    Account, Allowance, Amount, BankIndex, BundleRoot, Offset, Payment, PaymentId, PublicKey, Reference,
+    Stamp, Terms, Timestamp,
 };
 
 use crate::committee::Committee;
 
 pub const VALIDATORS: u16 = 150;
-pub const BUNDLE_PAYMENTS: u64 = 50;
+pub static BUNDLE_PAYMENTS: LazyLock<u64> = LazyLock::new(|| crate::setting("BUNDLE_PAYMENTS", 50));
 /// The merchants whose tills listen. Each is paid about once a second at peak.
 pub const TILLS: Range<u64> = 30_000..30_050;
 const WALLETS: u64 = 14_000_000;
@@ -101,11 +101,11 @@ impl Load {
                 let sample = &load.committee.sample;
                 let (template, tills) =
                     (sample.terms(0, 1, 0, 1), &merchants[TILLS.start as usize..TILLS.end as usize]);
-                for first in std::iter::repeat_with(|| made.fetch_add(BUNDLE_PAYMENTS, Relaxed))
+                for first in std::iter::repeat_with(|| made.fetch_add(*BUNDLE_PAYMENTS, Relaxed))
                     .take_while(|&it| it < total)
                 {
                     let pay = |number| payment(sample, template, &merchants, number);
-                    let payments: Vec<_> = (first..first + BUNDLE_PAYMENTS).map(pay).collect();
+                    let payments: Vec<_> = (first..first + *BUNDLE_PAYMENTS).map(pay).collect();
                     let half = (first < stranded).then(|| load.stranded.lock().extend(&payments)).map(|()| 0);
                     let offer = load.offer(payments, tills, half);
                     let due = began + Duration::from_secs_f64(first as f64 / rate as f64);
@@ -127,8 +127,8 @@ impl Load {
         }
         let (mut payments, began) = (std::mem::take(&mut *self.stranded.lock()), Instant::now());
         payments.shuffle(&mut tallyline_protocol::random::generator());
-        for (number, payments) in (0..).zip(payments.chunks(BUNDLE_PAYMENTS as usize)) {
-            let due = began + Duration::from_secs_f64((number * BUNDLE_PAYMENTS) as f64 / rate as f64);
+        for (number, payments) in (0..).zip(payments.chunks(*BUNDLE_PAYMENTS as usize)) {
+            let due = began + Duration::from_secs_f64((number * *BUNDLE_PAYMENTS) as f64 / rate as f64);
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
             let offer = self.offer(payments.to_vec(), &[], Some(1));
             self.offers.write().push(offer);
@@ -142,7 +142,7 @@ impl Load {
             (self.committee.bundle(heard.iter().map(|&at| payments[at]).collect()).root(), heard.clone())
         });
         let (payment, bundle) = (
-            payments[tallyline_protocol::random::within(0..payments.len())],
+            payments[if *SIGNS_ALL { tallyline_protocol::random::within(0..payments.len()) } else { 0 }],
             self.committee.bundle(payments),
         );
         let (stamps, last_stamp, final_at) = Default::default();
@@ -177,23 +177,20 @@ impl Load {
     }
 }
 
+static SIGNS_ALL: LazyLock<bool> = LazyLock::new(|| crate::setting("SIGN_ALL", 1) == 1);
 static HAS_REFERENCES: LazyLock<bool> = LazyLock::new(|| crate::setting("REFERENCES", 0) == 1);
 
 /// Wallets pay in turn, and a few merchants are far busier than the rest.
 fn payment(sample: &Sample, template: Terms, merchants: &[Account], number: u64) -> Payment {
-    let key = sample.wallet(MERCHANTS + number % WALLETS);
-    let payer = Account { bank: BankIndex((number % 3) as u16), key: key.public() };
-    let terms = Terms {
-        payer,
-        payee: merchants[(tallyline_protocol::random::value::<f64>().powi(3) * MERCHANTS as f64) as usize],
+    let merchant = (tallyline_protocol::random::value::<f64>().powi(3) * MERCHANTS as f64) as u64;
+    let mut terms = Terms {
+        payer: Account {
+            bank: BankIndex((number % 3) as u16),
+            key: PublicKey(tallyline_protocol::random::value()),
+        },
+        payee: merchants[merchant as usize],
         offset: Offset(20_000 * (1 + number / WALLETS)),
         amount: Amount(tallyline_protocol::random::within(100..20_000)),
-        allowance: Allowance::issue(
-            &sample.network,
-            &sample.banks[payer.bank.as_usize()],
-            &payer,
-            Sample::LIMIT,
-        ),
         reference: if *HAS_REFERENCES {
             Reference::new(&number.to_be_bytes()).unwrap()
         } else {
@@ -201,5 +198,12 @@ fn payment(sample: &Sample, template: Terms, merchants: &[Account], number: u64)
         },
         ..template
     };
+    if !(*SIGNS_ALL || number.is_multiple_of(*BUNDLE_PAYMENTS) || TILLS.contains(&merchant)) {
+        return Payment { terms, signature: template.allowance.signature };
+    }
+    let key = sample.wallet(MERCHANTS + number % WALLETS);
+    terms.payer.key = key.public();
+    let bank = &sample.banks[terms.payer.bank.as_usize()];
+    terms.allowance = Allowance::issue(&sample.network, bank, &terms.payer, Sample::LIMIT);
     terms.sign(&sample.network, &key)
 }

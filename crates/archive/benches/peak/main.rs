@@ -8,6 +8,8 @@
 //! | Variable | Default | |
 //! |---|---|---|
 //! | `RATE`, `SECONDS_TO_RUN` | 120000, 60 | The load. |
+//! | `BUNDLE_PAYMENTS` | 50 | Use 250 at 500,000 a second. |
+//! | `SIGN_ALL` | 1 | 0 signs only the payments whose receipts are checked, since signing 500,000 a second takes 30 cores. It does not go with `OUTAGE_S`. |
 //! | `CORES` | `0-2` | The archive's cores, for `taskset`. |
 //! | `FEED` | 1 | 0 leaves out the bank, which is paid a third of all payments. |
 //! | `SEAL_MS` | 10 | How often each validator seals. |
@@ -68,7 +70,7 @@ async fn run() {
     let client = Client::new(load.clone());
     client.wait_until(|status| status.ready).await;
 
-    let (pid, total) = (archive.0.id(), rate * seconds / BUNDLE_PAYMENTS * BUNDLE_PAYMENTS);
+    let (pid, total) = (archive.0.id(), rate * seconds / *BUNDLE_PAYMENTS * *BUNDLE_PAYMENTS);
     let (began, cpu_before) = (Instant::now(), cpu_seconds(pid));
     let mut clients = tokio::task::JoinSet::new();
     TILLS.for_each(|merchant| _ = clients.spawn(client.clone().listen(merchant)));

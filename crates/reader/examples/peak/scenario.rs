@@ -11,11 +11,17 @@ use self::Trouble::{
 /// When a [`Trouble::Paused`] reader does nothing, from the start of the load.
 pub const PAUSE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(34);
 
-pub const SCENARIOS: [Scenario; 22] = [
+pub const SCENARIOS: [Scenario; 24] = [
     Scenario::new("ordinary", &[]),
     // 800 payments a second each, in 20 bundles. A relay cuts about 14, so this errs on the dear side.
     Scenario { bundle_payments: 40, ..Scenario::new("150-gateways", &[]) },
     Scenario { payments_per_s: 240_000, bundle_payments: 128, ..Scenario::new("twice-the-peak", &[]) },
+    Scenario { payments_per_s: 500_000, bundle_payments: 250, ..Scenario::new("half-a-million", &[]) },
+    Scenario {
+        payments_per_s: 500_000,
+        bundle_payments: 250,
+        ..Scenario::new("half-frozen", &[NearestFrozen])
+    },
     Scenario::new("29-excluding", &[Excluding]),
     Scenario::new("29-withholding", &[Withholding]),
     Scenario::new("cheats", &[Cheats]),
