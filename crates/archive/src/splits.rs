@@ -5,6 +5,8 @@
 //! which need no lookup. Whatever is forgotten here, the review queue still gets to, and only a review announces.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::{PaymentId, Quorum, ValidatorSet};
@@ -12,8 +14,9 @@ use tallyline_protocol::{PaymentId, Quorum, ValidatorSet};
 use crate::address::{Address, Bitmap, Location};
 use crate::tally::{HeldBallot, confirms};
 
-/// Two of these are one to two seconds at peak, which outlasts a hedge's delay.
-const GENERATION_PAYMENTS: usize = 110_000;
+/// A generation of ids lasts this long, which outlasts a hedge's delay, within these bounds on its size.
+const GENERATION: Duration = Duration::from_secs(1);
+const GENERATION_PAYMENTS: RangeInclusive<usize> = 110_000..=450_000;
 /// Five seconds, with a tenth of the peak hedged.
 const MAX_COPIES: usize = 1 << 17;
 /// Later copies of one payment are counted, but not listed.
@@ -23,6 +26,8 @@ const MAX_LISTED: usize = 8;
 pub(crate) struct Splits {
     /// Where each id was last seen. The newer generation is first.
     seen: [HashMap<PaymentId, Location>; 2],
+    generation_ends: Duration,
+    now: Duration,
     copies: BTreeMap<Location, Share>,
     /// By their oldest copy, with which they are forgotten.
     splits: HashMap<Location, Split>,
@@ -48,9 +53,20 @@ pub(crate) struct Split {
 }
 
 impl Splits {
+    /// Takes the time on any steady clock.
+    pub fn handle_time(&mut self, now: Duration) {
+        self.now = self.now.max(now);
+    }
+
     /// Returns the earlier bundles that share a payment with this one. Their ballots are now to be counted.
     pub fn handle_bundle(&mut self, bundle: Address, ids: &[PaymentId]) -> Vec<Address> {
-        if self.seen[0].len() >= GENERATION_PAYMENTS {
+        let most = if self.now < self.generation_ends {
+            GENERATION_PAYMENTS.end()
+        } else {
+            GENERATION_PAYMENTS.start()
+        };
+        if self.seen[0].len() >= *most {
+            self.generation_ends = self.now + GENERATION;
             self.seen.swap(0, 1);
             self.seen[0].clear();
         }

@@ -228,6 +228,7 @@ impl Indexer {
                     self.store.index.await_logs(outcome.bundle, &outcome.confirmed)?;
                 }
                 self.store.summary.write().add_outcome(outcome, contents.payments());
+                self.store.recent.write().handle_outcome(outcome.bundle);
                 let copies =
                     outcome.copies.iter().chain(outcome.repeats.iter().flat_map(|(_, copies)| copies));
                 self.touched.extend(copies.map(|copy| copy.address()).chain([outcome.bundle]));
@@ -387,6 +388,7 @@ impl Indexer {
     }
 
     fn update_review_queue(&mut self, now: Duration) -> Result<()> {
+        self.splits.handle_time(now);
         let forkers = self.store.summary.read().forkers();
         for bundle in std::mem::take(&mut self.touched) {
             if !forkers.is_empty() {
