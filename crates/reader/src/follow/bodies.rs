@@ -26,13 +26,15 @@ pub(super) struct Bodies {
     held: Held,
     losses: Losses,
     charges: Charges,
+    /// When a wanted body last came.
+    gained_at: Timestamp,
 }
 
 impl Bodies {
     pub(super) fn new(quorum: Quorum, archives: usize, lone_bytes_per_s: u64) -> Self {
-        let (sources, (wanted, losses, charges)) =
+        let (sources, (wanted, losses, charges, gained_at)) =
             (Sources::new(quorum, archives, lone_bytes_per_s), Default::default());
-        Self { sources, byzantine: quorum.byzantine(), wanted, held: Held::new(), losses, charges }
+        Self { sources, byzantine: quorum.byzantine(), wanted, held: Held::new(), losses, charges, gained_at }
     }
 
     pub(super) fn holds(&self, root: &BundleRoot) -> bool {
@@ -196,6 +198,7 @@ impl Bodies {
             self.sources.get(Peer::Validator(source)).lone_budget.spend(bytes);
             self.charges.insert(root, Charge { source, bytes, stampers });
         }
+        self.gained_at = now;
         self.hold(root);
         Some(bundle)
     }
@@ -214,6 +217,14 @@ impl Bodies {
             }
             match self.sources.next_offer(&root, wanted, &self.losses, now) {
                 Some(offer) => self.ask(root, offer, now),
+                // Bodies that wait only for room in a window all fall due together, so that the oldest get it.
+                None if wanted.tries == 0
+                    && !self.sources.is_lone(wanted)
+                    && now.since(self.gained_at) < SLOW_ANSWER =>
+                {
+                    let next_tick = Timestamp((now.0 + 1).next_multiple_of(TICK.as_micros() as u64));
+                    self.wanted.wait(root, None, next_tick, now);
+                }
                 None => self.back_off(root, now),
             }
         }
