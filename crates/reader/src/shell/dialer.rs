@@ -1,4 +1,4 @@
-//! The connections to one validator, and the thread on which all of them are read.
+//! The connections to one validator, and the threads on which they are read.
 //!
 //! Each validator gets two connections that live and die together. The log has one to itself, so that the
 //! reader can stop reading it while records wait for their bodies, and the bodies still get through.

@@ -1,7 +1,7 @@
 //! A follower's links to the validators and the archives.
 //!
-//! All that needs none of the follower's state is done before it gets its input. One thread reads the sockets,
-//! decodes frames and hashes bodies (`dialer`), and two check records (`checking`).
+//! All that needs none of the follower's state is done before it gets its input. A few threads read the sockets,
+//! decode frames and hash bodies (`dialer`), and two check records (`checking`).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -18,6 +18,9 @@ use super::dialer::{self, Arrivals, Dialer, QUEUED_RECORDS, QUEUED_REPLIES, Repl
 use crate::follow::{self, Follower};
 use crate::timing::BATCH_INTERVAL;
 
+/// The validators' links are dealt out to this many threads. One can hash about 400,000 payments a second.
+const LINK_THREADS: usize = 3;
+
 /// Links to every validator and archive, which reconnect by themselves until this is dropped.
 #[derive(Debug)]
 pub struct Links {
@@ -27,7 +30,7 @@ pub struct Links {
     started: (Instant, Timestamp),
     last_turn: Instant,
     checkers: Checkers,
-    _dialing: oneshot::Sender<()>,
+    _dialing: Vec<oneshot::Sender<()>>,
 }
 
 #[derive(Debug)]
@@ -39,15 +42,17 @@ struct Peer {
 impl Links {
     /// Starts connecting, on threads of its own. An archive whose link key is `identity` is left out.
     pub fn start(network: &Arc<Network>, identity: Option<&SecretKey>) -> Self {
-        let (arrivals, mut dialers) = (Arc::<Arrivals>::default(), Vec::new());
-        let peer = |(validator, _)| {
+        let (arrivals, mut dialers) = (Arc::<Arrivals>::default(), <[Vec<_>; LINK_THREADS]>::default());
+        let peer = |(validator, _): (ValidatorIndex, _)| {
             let (opened, sessions) = mpsc::channel(1);
             let (network, identity, arrivals) = (network.clone(), identity.cloned(), arrivals.clone());
-            dialers.push(Arc::new(Dialer { network, validator, identity, opened, arrivals }).run());
+            let dialer = Arc::new(Dialer { network, validator, identity, opened, arrivals });
+            dialers[validator.as_usize() % LINK_THREADS].push(dialer.run());
             Peer { sessions, session: None }
         };
         let peers = network.validators().map(peer).collect();
         let (now, checkers) = (Instant::now(), Checkers::start(network, &arrivals));
+        let spawn = |dialers| dialer::spawn("reader-links", dialer::gather, dialers);
         Self {
             peers,
             archives: ArchiveLinks::start(network, identity, &arrivals),
@@ -55,7 +60,7 @@ impl Links {
             started: (now, SystemClock.now()),
             last_turn: now,
             checkers,
-            _dialing: dialer::spawn("reader-links", dialer::gather, dialers),
+            _dialing: dialers.into_iter().filter(|some| !some.is_empty()).map(spawn).collect(),
         }
     }
 
