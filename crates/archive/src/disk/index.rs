@@ -19,7 +19,7 @@ use tallyline_service::api::delivery::Audience;
 use tallyline_store::{Disk, RealDisk};
 
 use super::losses::Losses;
-use super::table::{Layered, Table};
+use super::table::{Layered, Table, Value};
 use super::{Checkpoint, Direction, Outcome, Search, VoidReport};
 use crate::address::{Address, Bitmap, Location, without};
 use crate::error::{Error, Result};
@@ -102,6 +102,12 @@ impl Listed {
 /// A bundle that has got stamps, with what [`BundleTally::add_all`] said.
 pub(crate) type Stamped = (Address, News);
 
+/// A bundle's payments, for any thread to read.
+pub(crate) trait Payments: Send + Sync + 'static {
+    /// The terms and the id at a position that exists.
+    fn at(&self, index: usize) -> (&Terms, PaymentId);
+}
+
 /// What another archive can be asked for.
 #[derive(Clone, Copy)]
 pub(crate) enum Name {
@@ -139,6 +145,24 @@ fn outgoing_key(terms: &Terms, id: &PaymentId) -> [u64; 3] {
 fn reference_keys(terms: &Terms, id: &PaymentId) -> impl Iterator<Item = [u64; 3]> + use<> {
     let (issued_at, id) = (terms.issued_at.0, id_tag(id));
     Search::of(terms).map(move |search| [search_tag(&search), issued_at, id])
+}
+
+/// Leaves it to another thread to make the `rows` of the payments at these positions.
+fn defer<const N: usize, V: Value, R: IntoIterator<Item = ([u64; N], V)>>(
+    table: &Table<N, V>,
+    payments: &Arc<impl Payments>,
+    positions: &Bitmap,
+    rows: impl Fn(usize, &Terms, &PaymentId) -> R + Send + 'static,
+) {
+    if positions.is_empty() {
+        return;
+    }
+    let (payments, positions) = (payments.clone(), positions.clone());
+    let rows_at = move |index| {
+        let (terms, id) = payments.at(index);
+        rows(index, terms, &id)
+    };
+    table.defer(move || positions.iter().flat_map(rows_at).collect());
 }
 
 fn locations(table: &Table<2, ()>, tag: u64) -> impl Iterator<Item = Result<Location>> {
@@ -367,31 +391,31 @@ impl Index {
     }
 
     /// Lets payments be found by id, and then by payer, so that whoever finds one by its payer finds its votes.
-    pub fn add_payments(
-        &self,
-        (bundle, news): &Stamped,
-        payments: &[Payment],
-        id: impl Fn(usize) -> PaymentId,
-    ) {
-        // The hashing is done before a table is locked.
+    pub fn add_payments(&self, &(bundle, ref news): &Stamped, payments: impl Payments) {
+        let payments = Arc::new(payments);
         for (table, positions) in [(&self.voted, &news.voted), (&self.unvoted, &news.unvoted)] {
-            let row = |index| ([id_tag(&id(index)), bundle.location(index).0], ());
-            table.scatter(positions.iter().map(row).collect::<Vec<_>>());
+            defer(table, &payments, positions, move |index, _, id| {
+                [([id_tag(id), bundle.location(index).0], ())]
+            });
         }
-        let row = |index: usize| {
-            let terms = &payments[index].terms;
+        defer(&self.outgoing, &payments, &news.listed, move |index, terms, id| {
             let (unknown, location) =
                 (Amount(terms.offset.0.saturating_sub(terms.known.0)), bundle.location(index));
             let listed =
                 Listed { amount: terms.amount, unknown, run: terms.run, kind: terms.kind(), location };
-            (outgoing_key(terms, &id(index)), listed)
-        };
-        self.outgoing.scatter(news.listed.iter().map(row).collect::<Vec<_>>());
-        let rows = |index: usize| {
-            reference_keys(&payments[index].terms, &id(index)).map(move |key| (key, bundle.location(index)))
-        };
-        self.references.scatter(news.searchable.iter().flat_map(rows).collect::<Vec<_>>());
+            [(outgoing_key(terms, id), listed)]
+        });
+        defer(&self.references, &payments, &news.searchable, move |index, terms, id| {
+            reference_keys(terms, id).map(move |key| (key, bundle.location(index)))
+        });
     }
+
+    /// The work of making deferred rows, in like shares for as many threads. Each says whether it found any.
+    pub const SETTLERS: [fn(&Self) -> bool; 3] = [
+        |index| index.voted.settle() | index.unvoted.settle() | index.incoming.settle(),
+        |index| index.outgoing.settle(),
+        |index| index.references.settle(),
+    ];
 
     pub fn mark_checked(&self, bundle: Address, forged: &Bitmap) -> Result<Stamped> {
         Ok((bundle, self.tallies.update([bundle.0], |tally| tally.mark_checked(forged))?))
@@ -577,7 +601,8 @@ impl Index {
             let terms = &payments[index].terms;
             ([tag, address.location(index).0], Audience::Account(terms.payee).gets(terms).then(|| id(index)))
         };
-        self.incoming.scatter(outcome.confirmed.iter().zip(&tags).map(row).collect::<Vec<_>>());
+        let rows: Vec<_> = outcome.confirmed.iter().zip(&tags).map(row).collect();
+        self.incoming.defer(|| rows);
         let banks_of = |index: usize| [payments[index].terms.payer.bank, payments[index].terms.payee.bank];
         let exceptions = |index| banks_of(index).map(|bank| ([bank.0.into(), address.location(index).0], ()));
         self.exceptions.insert(outcome.scattered.iter().flat_map(exceptions));

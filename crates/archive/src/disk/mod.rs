@@ -24,7 +24,7 @@ pub(crate) use entry::{Entry, Outcome, VoidReport};
 pub(crate) use index::COPIES_WALKED;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use index::TABLES;
-pub(crate) use index::{Index, Name, Stamped, account_tag, id_tag, line_tag, search_tag};
+pub(crate) use index::{Index, Name, Payments, Stamped, account_tag, id_tag, line_tag, search_tag};
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use journal::header_of;
 pub(crate) use journal::{Appender, Journal};

@@ -2,13 +2,16 @@
 //!
 //! A checkpoint moves a row from `open` to `frozen`, and drops it from there only once the disk has it. A reader looks
 //! in that order, so it never misses one. Nobody holds the lock while waiting for the disk.
+//!
+//! The writer may also leave rows to be made later, by another thread. Whoever looks for such rows first makes any that are
+//! left, so nobody can tell the difference.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_protocol::wire;
@@ -19,6 +22,11 @@ use crate::error::{Error, Result};
 
 const FIRST_PAGE_ROWS: usize = 16;
 const MAX_PAGE_ROWS: usize = 4096;
+/// The writer makes deferred rows itself once this many lots of them wait.
+const MAX_DEFERRED: usize = 256;
+
+/// Makes some rows.
+type Deferred<const N: usize, V> = Box<dyn FnOnce() -> Vec<([u64; N], V)> + Send>;
 
 /// What a table can hold.
 pub(crate) trait Value: Clone + Serialize + DeserializeOwned {}
@@ -27,6 +35,9 @@ impl<T: Clone + Serialize + DeserializeOwned> Value for T {}
 /// Keys are `N` numbers, compared in order.
 pub(crate) struct Table<const N: usize, V> {
     layers: RwLock<Layers<N, V>>,
+    deferred: Mutex<Vec<Deferred<N, V>>>,
+    /// Held from taking deferred rows until they are in the open layer.
+    settling: Mutex<()>,
     disk: Arc<tallyline_store::Index>,
     number: u8,
 }
@@ -50,7 +61,7 @@ impl<const N: usize, V: Value> Table<N, V> {
     /// The table that has this number on disk.
     pub fn new(disk: &Arc<tallyline_store::Index>, number: u8) -> Self {
         let layers = RwLock::new(Layers { open: Layer::new(), frozen: Arc::new(Layer::new()) });
-        Self { layers, disk: disk.clone(), number }
+        Self { layers, deferred: Mutex::default(), settling: Mutex::default(), disk: disk.clone(), number }
     }
 
     /// How many rows have changed since the last freeze.
@@ -69,8 +80,28 @@ impl<const N: usize, V: Value> Table<N, V> {
         rows.into_iter().for_each(|(key, value)| layers.open.pile(key, value));
     }
 
+    /// [`Self::scatter`], with the work left to [`Self::settle`].
+    pub fn defer(&self, rows: impl FnOnce() -> Vec<([u64; N], V)> + Send + 'static) {
+        let mut deferred = self.deferred.lock();
+        deferred.push(Box::new(rows));
+        if deferred.len() >= MAX_DEFERRED {
+            drop(deferred);
+            self.settle();
+        }
+    }
+
+    /// Returns once every row that has been deferred so far is in the table. Says whether this call made any.
+    pub fn settle(&self) -> bool {
+        let _turn = self.settling.lock();
+        let deferred = std::mem::take(&mut *self.deferred.lock());
+        let is_any = !deferred.is_empty();
+        deferred.into_iter().for_each(|rows| self.scatter(rows()));
+        is_any
+    }
+
     /// Removes a row that only [`Self::scan`] looks for. Only the one writer may call it.
     pub fn remove(&self, key: [u64; N]) -> Result<()> {
+        self.settle();
         self.layers.write().open.remove(&key);
         // Most rows are removed before a checkpoint has seen them, and leave nothing behind.
         if !self.scan(key..=key, Direction::Ascending, 1)?.is_empty() {
@@ -131,6 +162,7 @@ impl<const N: usize, V: Value> Table<N, V> {
         if range.is_empty() {
             return Ok(Vec::new());
         }
+        self.settle();
         let mut found = BTreeMap::new();
         let layers = self.layers.read();
         let mut hidden = BTreeSet::from_iter(layers.open.hidden(&range));
@@ -155,6 +187,7 @@ impl<const N: usize, V: Value> Table<N, V> {
 
 impl<const N: usize, V: Value> Layered for Table<N, V> {
     fn freeze(&self) {
+        self.settle();
         let mut layers = self.layers.write();
         assert!(layers.frozen.len() == 0, "one checkpoint at a time");
         layers.frozen = Arc::new(std::mem::replace(&mut layers.open, Layer::new()));

@@ -202,3 +202,29 @@ fn a_power_cut_at_any_step_is_never_taken_for_damage() {
         extend(&disk);
     }
 }
+
+#[test]
+fn deferred_rows_are_found_removed_and_saved_like_any_other() {
+    let disk = Arc::new(Index::create(Arc::new(FaultyDisk::new()), 1).unwrap());
+    let table: Table<2, ()> = Table::new(&disk, 0);
+    let count = |table: &Table<2, ()>| table.walk([0; 2]..=[u64::MAX; 2]).count() as u64;
+    std::thread::scope(|scope| {
+        let writing = scope.spawn(|| {
+            for row in 0..300 {
+                table.defer(move || vec![([row << 50, 0], ()), ([row << 50, 1], ())]);
+                if row % 2 == 0 {
+                    assert_eq!(count(&table), row + 2);
+                }
+                table.remove([row << 50, 1]).unwrap();
+                assert_eq!(count(&table), row + 1);
+            }
+        });
+        while !writing.is_finished() {
+            table.settle();
+        }
+    });
+    table.defer(|| vec![([1, 1], ())]);
+    table.freeze();
+    save(&table, &disk);
+    assert_eq!(count(&Table::new(&disk, 0)), 301);
+}

@@ -29,7 +29,9 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 pub(crate) use salvage::Stall;
-use tallyline_protocol::{Ballot, Bundle, BundleRoot, Evidence, Part, Receipt, Record, Round};
+use tallyline_protocol::{
+    Ballot, Bundle, BundleRoot, Evidence, Network, Part, PaymentId, Receipt, Record, Round, Terms,
+};
 use tallyline_reader::Followed;
 pub(crate) use thread::Input;
 
@@ -38,7 +40,7 @@ pub(crate) use self::searches::Found;
 use self::searches::Searches;
 use crate::address::{Address, Bitmap};
 use crate::background;
-use crate::disk::{Appender, Checkpoint, Entry, Outcome, Stamped};
+use crate::disk::{Appender, Checkpoint, Entry, Outcome, Payments, Stamped};
 use crate::endings::Proposer;
 use crate::error::{Error, Result};
 use crate::query::Contents;
@@ -73,6 +75,12 @@ struct Indexer {
     checkpoint_bytes: u64,
     checkpointed: Address,
     checkpointing: Option<JoinHandle<Result<()>>>,
+}
+
+impl Payments for (Arc<Contents>, Arc<Network>) {
+    fn at(&self, index: usize) -> (&Terms, PaymentId) {
+        (&self.0.payments()[index].terms, self.0.id(index, &self.1))
+    }
 }
 
 impl Writer {
@@ -307,10 +315,10 @@ impl Indexer {
             .flat_map(Bitmap::iter)
             .max()
         {
-            let contents = self.store.contents(*bundle)?;
+            let contents = Arc::new(self.store.contents(*bundle)?);
             contents.payments().get(last).ok_or(Error::DamagedIndex)?;
             let id = |index| contents.id(index, &self.store.network);
-            self.store.index.add_payments(stamped, contents.payments(), id);
+            self.store.index.add_payments(stamped, (contents.clone(), self.store.network.clone()));
             let summary = self.store.summary.read();
             for index in news.voted.iter().take_while(|_| !summary.later_receipts.is_empty()) {
                 if let Some(&receipt) = summary.later_receipts.get(&id(index)) {
@@ -381,7 +389,8 @@ impl Indexer {
         self.store.index.add_tally(source, tally);
         let only: Bitmap = [0].into_iter().collect();
         let news = News { voted: only.clone(), listed: only.clone(), searchable: only, ..News::default() };
-        self.store.index.add_payments(&(source, news), &[*receipt.payment()], |_| id);
+        let contents = Arc::new(Contents::Read(vec![*receipt.payment()]));
+        self.store.index.add_payments(&(source, news), (contents, self.store.network.clone()));
         let place = |part: &Part| Some((part.place.bundle(&id).ok()?, part.place.index()));
         self.store.index.add_imported(source, receipt.0.parts.iter().filter_map(place));
         self.review_queue.handle_stamp(source, receipt.payment().terms.issued_at, Duration::ZERO);

@@ -13,13 +13,15 @@ use super::reviewing::Due;
 use super::searches::Found;
 use crate::address::{Address, Location};
 use crate::background;
-use crate::disk::Entry;
+use crate::disk::{Entry, Index};
 use crate::endings::Transmit;
 use crate::error::Result;
 use crate::metrics::Metrics;
 use crate::tally::BundleTally;
 
 const IDLE_TICK: Duration = Duration::from_millis(20);
+/// How long index rows gather under load. A question that comes meanwhile makes them itself.
+const BUSY_TICK: Duration = Duration::from_millis(3);
 /// How long reviewing goes on before new records are looked at again.
 const SLICE: Duration = Duration::from_millis(5);
 
@@ -69,6 +71,16 @@ impl Writer {
         };
         std::thread::scope(|scope| {
             std::thread::Builder::new().name("search".into()).spawn_scoped(scope, search)?;
+            for settle in Index::SETTLERS {
+                let (index, stop) = (&store.index, &stop);
+                let keep_settling = move || {
+                    while !stop.is_triggered() {
+                        std::thread::sleep(if settle(index) { BUSY_TICK } else { IDLE_TICK });
+                    }
+                };
+                let thread = std::thread::Builder::new().name("index".into());
+                thread.spawn_scoped(scope, keep_settling).inspect_err(|_| stop.trigger())?;
+            }
             let worked = self.work(inputs, found, transmits, metrics, shutdown);
             stop.trigger();
             worked
