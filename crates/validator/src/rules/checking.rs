@@ -3,7 +3,8 @@
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
-use tallyline_protocol::wire::FromValidator;
+use bytes::Bytes;
+use tallyline_protocol::wire::{self, FromValidator};
 use tallyline_protocol::{
     Body, Bundle, BundleRoot, Choice, KnownValid, MAX_PAYMENT_BYTES, Network, OwnYes, Positions, Proposal,
     ProposalError, Round, Timestamp, ValidBundle, ValidatorIndex,
@@ -47,6 +48,7 @@ pub struct Checked {
     pub(super) bundle: ValidBundle,
     pub(super) purpose: Purpose,
     facts: OnceLock<Vec<Facts>>,
+    all_yeses: OnceLock<Bytes>,
 }
 
 #[derive(Clone, Debug)]
@@ -125,12 +127,18 @@ impl Submission {
 
 impl Checked {
     fn new(bundle: ValidBundle, purpose: Purpose) -> Self {
-        Self { bundle, purpose, facts: OnceLock::new() }
+        Self { bundle, purpose, facts: OnceLock::new(), all_yeses: OnceLock::new() }
     }
 
     /// Does on this thread the part of voting that needs no state, which the stamper would otherwise do.
     pub(crate) fn prepare(&self, salt: &Salt) {
-        self.facts(salt);
+        self.all_yeses(salt);
+    }
+
+    /// What the log gets if every payment has a yes in round 0, as nearly always.
+    pub(super) fn all_yeses(&self, salt: &Salt) -> &Bytes {
+        let casts = self.facts(salt).iter().zip(self.bundle.ids()).map(|(facts, &id)| facts.cast(id));
+        self.all_yeses.get_or_init(|| wire::encode(&casts.collect::<Vec<_>>()))
     }
 
     pub(super) fn facts(&self, salt: &Salt) -> &[Facts] {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tallyline_chain::{Error, Head, History};
-use tallyline_protocol::wire::Refusal;
+use tallyline_protocol::wire::{self, Refusal};
 use tallyline_protocol::{Ballot, Choice, Positions, Round, SealHeader, Sequence, Stamp, Timestamp};
 
 use super::ahead::in_order;
@@ -251,8 +251,19 @@ impl Memory {
         outcome.casts.push(cast);
     }
 
+    /// The votes that a bundle has just been given, as the log holds them.
+    pub(super) fn encode(&self, checked: &Checked, casts: &[Cast]) -> Bytes {
+        if matches!(checked.purpose, Purpose::FirstRound { .. }) && casts.len() == checked.bundle.ids().len()
+        {
+            let prepared = checked.all_yeses(&self.salt);
+            debug_assert_eq!(*prepared, wire::encode(casts));
+            return prepared.clone();
+        }
+        wire::encode(casts)
+    }
+
     /// The payload of the entry `sequence`, with the checkpoint's share, and where a replay would then start.
-    pub(super) fn payload(&mut self, sequence: Sequence, casts: &[Vec<Cast>]) -> (Bytes, Sequence) {
+    pub(super) fn payload(&mut self, sequence: Sequence, casts: &[Bytes]) -> (Bytes, Sequence) {
         let payload =
             Payload::encode(casts, |bytes| self.checkpoint.slices_due(&self.ranges, sequence, bytes));
         (payload, self.checkpoint.replay_from())

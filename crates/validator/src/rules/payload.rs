@@ -1,5 +1,6 @@
 //! What the log says of each vote that must be remembered, apart from the body. A start reads only this, which is a fifth of the bytes.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyline_chain::{Entry, Error, History};
 use tallyline_protocol::{BundleRoot, LossNotice, LostBody, PaymentId, SealHeader, wire};
@@ -34,11 +35,13 @@ impl Cast {
 }
 
 impl<'a> Payload<'a> {
-    /// `slices` is told how many bytes the rest took.
-    pub fn encode(casts: &[Vec<Cast>], slices: impl FnOnce(usize) -> Vec<u8>) -> bytes::Bytes {
-        let casts = wire::encode(&casts);
-        let slices = slices(casts.len());
-        [&MARK[..], &casts, &wire::encode(&slices.len()), &slices[..]].concat().into()
+    /// `casts` has each stamp's, encoded. `slices` is told how many bytes those took.
+    pub fn encode(casts: &[Bytes], slices: impl FnOnce(usize) -> Vec<u8>) -> Bytes {
+        let count = wire::encode(&casts.len());
+        let slices = slices(count.len() + casts.iter().map(Bytes::len).sum::<usize>());
+        let length = wire::encode(&slices.len());
+        let parts = [&MARK[..], &count].into_iter().chain(casts.iter().map(|casts| &casts[..]));
+        parts.chain([&length[..], &slices]).collect::<Vec<_>>().concat().into()
     }
 
     /// The lines of format 1 are closed, so its entries add nothing to the table.

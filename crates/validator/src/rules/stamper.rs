@@ -180,12 +180,15 @@ impl Stamper {
         let (sequence, timestamp) = (tip.sequence.next(), self.timekeeper.read(now).max(tip.timestamp));
         let (mut stamps, mut casts, mut bodies, mut outcomes) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let mut payments = 0;
         self.budget.handle_uptime(now.uptime);
         for (client, checked) in self.take_bundles() {
             let mut outcome = self.memory.vote(&checked, &mut self.budget, sequence, timestamp);
             if let Some(logged) = &outcome.stamp {
                 stamps.push(logged.stamp.clone());
-                casts.push(std::mem::take(&mut outcome.casts));
+                let votes = std::mem::take(&mut outcome.casts);
+                payments += votes.iter().filter(|cast| matches!(cast.vote, Kept::Yes(_))).count() as u32;
+                casts.push(self.memory.encode(&checked, &votes));
                 bodies.push(checked.bundle.body().clone());
             }
             let round =
@@ -205,7 +208,6 @@ impl Stamper {
             self.quiet_from = timestamp;
         }
         let (payload, replay_from) = self.memory.payload(sequence, &casts);
-        let payments = casts.iter().flatten().filter(|cast| matches!(cast.vote, Kept::Yes(_))).count() as u32;
         let entry = Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies };
         self.memory.tip = header;
         self.last_entry_at = Some(now.uptime);

@@ -14,7 +14,8 @@ use tallyline_protocol::{
 };
 
 use super::checking::Asked;
-use super::ranges::{AccountKey, LaterVote, Line, Ranges, Salt, Search, Taken, Yes};
+use super::payload::Cast;
+use super::ranges::{AccountKey, Kept, LaterVote, Line, Ranges, Salt, Search, Taken, Yes};
 
 /// What a vote depends on in a valid payment's terms. It is a fifth of their size, and a worker thread can extract it.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +40,11 @@ impl Facts {
         let Terms { payer, allowance, issued_at, deadline, .. } = terms;
         let yes = Yes { claim: terms.claim(), floor: allowance.floor, generation: allowance.generation };
         Self { key: salt.key(payer), yes, issued_at: *issued_at, deadline: *deadline }
+    }
+
+    /// Its yes in round 0, if it gets one.
+    pub fn cast(&self, id: PaymentId) -> Cast {
+        Cast { id, account: self.key, vote: Kept::Yes(self.yes) }
     }
 }
 
