@@ -52,6 +52,10 @@ const FORGERY_COST: usize = 4;
 /// The most payments in an express batch, and so in a bundle that may go in one.
 const EXPRESS_BATCH: usize = 128;
 
+/// This many payments take strangers 0.4 s of their default budget. It is not a time, since under a small budget express batches would
+/// then never stop, and small bundles waste much of what they are charged.
+const LONG_QUEUE: usize = 8192;
+
 /// How much of their budget strangers may save up: enough for a wallet that fills its holes with a few full bundles.
 const BURST: Duration = Duration::from_millis(250);
 
@@ -294,9 +298,7 @@ impl Intake {
     /// make a long queue. So in each case small bundles also have an express batch that does not wait. That is charged to the
     /// same budgets, and takes half of them at most, even if it is all forged.
     fn express_due(&self) -> Option<Duration> {
-        let is_needed = !self.forgers.is_empty()
-            || self.is_log_short()
-            || self.strangers_time(self.strangers.cost()) > BURST;
+        let is_needed = !self.forgers.is_empty() || self.is_log_short() || self.strangers.cost() > LONG_QUEUE;
         (is_needed && self.next_for_express(EXPRESS_BATCH).is_some()).then_some(self.express_spent_until)
     }
 
