@@ -170,7 +170,7 @@ async fn a_liar_counts_once_and_is_accused() {
 #[tokio::test]
 async fn a_hidden_vote_is_made_up_for_by_a_resend_or_a_receipt() {
     let rig = Rig::new().await;
-    let (payment, archive) = (rig.payment(0, 1, 0, 70), rig.start(0).await);
+    let (payment, archive) = (rig.fresh_payment(0, 1, 0, 70), rig.start(0).await);
     let bundle = rig.committee.bundle(vec![payment]);
     let Endorsement { payment, parts } = rig.committee.sample.endorsement(&bundle, 0, [0, 1, 2, 3, 5]);
     let receipt = Proof {

@@ -42,7 +42,8 @@ async fn has_horizon(rig: &Rig, account: u64, direction: &str) -> bool {
 #[tokio::test]
 async fn a_verdict_that_needs_a_missing_log_is_not_taken_back() {
     let rig = Rig::new().await;
-    let [payment, hopeless, later] = [0, 2, 4].map(|payer| rig.payment(payer, payer + 1, 0, 70));
+    let payment = rig.fresh_payment(0, 1, 0, 70);
+    let [hopeless, later] = [2, 4].map(|payer| rig.payment(payer, payer + 1, 0, 70));
     let archive = rig.start(0).await;
     rig.stamp(&[payment], 1..6, &[]);
     rig.stamp(&[hopeless], 2..4, &[]);

@@ -92,6 +92,15 @@ impl Rig {
         self.committee.sample.payment(payer, payee, offset, amount)
     }
 
+    /// One that is dated now. Archives send validators nothing that is dated far ahead.
+    pub fn fresh_payment(&self, payer: u64, payee: u64, offset: u64, amount: u64) -> Payment {
+        let sample = &self.committee.sample;
+        sample
+            .terms(payer, payee, offset, amount)
+            .dated(SystemClock.now())
+            .sign(self.network(), &sample.wallet(payer))
+    }
+
     pub fn account(&self, number: u64) -> Account {
         self.committee.sample.account(number)
     }
