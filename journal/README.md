@@ -85,6 +85,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Restart time](validators/restart-time.md): loading shards as they lie in memory, and not replaying what they already hold. *Partly superseded.*
 - [The log on disk](validators/log-on-disk.md): its format, and making syncs cheap.
 - [A validator's CPU](validators/validator-cpu.md): larger batches when behind, and checking no copy twice. *Partly superseded.*
+- [Towards a million a second](validators/a-million-a-second.md): links off the stamping thread, both disks at once, and what still limits it.
 - [Room for holes](validators/holes.md): why a validator that misses payments refused busy payers and ran out of memory, and why floors still wait an hour. *Partly superseded.*
 - [Seals in flight](validators/seals-in-flight.md): pacing them over a distant witness's round trip. *Superseded.*
 
@@ -115,6 +116,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Storage](archives/archive-storage.md): one journal, and an index that is a function of it. *Partly superseded.*
 - [Latency](archives/archive-latency.md): why statuses and tills waited, and what is still missed. *Partly superseded.*
 - [Backlog](archives/archive-backlog.md): why heavy hedging left an archive 37 payments short. *Partly superseded.*
+- [Falling behind](archives/half-a-million.md): why an archive that was a little late got slower, and the end of its one-thread limit.
 - [An archive's horizon](archives/archive-horizon.md): what it says after skipping history, when validators may lie about theirs.
 - [Finding payments by reference](archives/search-by-reference.md): why only confirmed payments are indexed, and what that costs.
 - [Packed receipts](archives/packed-receipts.md): half the bytes, from the same seals.

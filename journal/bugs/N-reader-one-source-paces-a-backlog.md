@@ -31,4 +31,4 @@ The margin is smaller at the peak, where 2,048 stamps are about a second of log,
 Pages of records are still asked of the archives in turn, and a late one is waited for up to 3 s. None of those four was measured then.
 
 One liar breaks no promise, since B14 asks only that a reader catches up. At the peak's 2,000 bundles a second, in virtual time, one or two liars of 11 made 20 s of log take up to 10 s in place of 4.5.
-Many liars in turn [do break it](N-reader-liars-in-turn-pace-a-backlog.md).
+Many liars in turn [did break it](N-reader-liars-in-turn-pace-a-backlog.md).

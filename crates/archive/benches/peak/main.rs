@@ -9,7 +9,7 @@
 //! |---|---|---|
 //! | `RATE`, `SECONDS_TO_RUN` | 120000, 60 | The load. |
 //! | `BUNDLE_PAYMENTS` | 50 | Use 250 at 500,000 a second. |
-//! | `SIGN_ALL` | 1 | 0 signs only the payments whose receipts are checked, since signing 500,000 a second takes 30 cores. It does not go with `OUTAGE_S`. |
+//! | `SIGN_ALL` | 1 | 0 signs only the payments whose receipts are checked, since signing 500,000 a second takes 30 cores. An archive that falls behind finds the false ones, which slows it further. It does not go with `OUTAGE_S`. |
 //! | `CORES` | `0-2` | The archive's cores, for `taskset`. |
 //! | `FEED` | 1 | 0 leaves out the bank, which is paid a third of all payments. |
 //! | `SEAL_MS` | 10 | How often each validator seals. |
