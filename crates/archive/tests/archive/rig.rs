@@ -14,6 +14,7 @@ use tallyline_protocol::{Account, Bundle, Network, Payment, PaymentId, ProofFile
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
 use tallyline_service::api::text::Base64;
+use tallyline_service::{Clock, SystemClock};
 use tallyline_store::{Disk, RealDisk, Watermark};
 use tempfile::TempDir;
 
