@@ -202,7 +202,7 @@ async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
         ("/v1/payments?reference=order", "malformed", false),
         ("/v1/payments?reference=3137&amount=5", "malformed", false),
         (&format!("/v1/payments?reference={zeros}{zeros}{zeros}"), "malformed", false),
-        ("/v1/payments?label=3137", "malformed", false),
+        ("/v1/payments?label=3137&amount=5", "malformed", false),
         (&format!("/v1/expiry?payee={}&amount=5&reference=3137", rig.account(0)), "malformed", false),
         (&format!("/v1/accounts/{}/settled?from=-1", rig.account(0)), "malformed", false),
         ("/v1/accounts/alice/payments", "malformed", false),
