@@ -210,6 +210,9 @@ pub async fn many(api: Shared, _: Query<NoFields>, body: Bytes) -> Result<impl I
         )
     };
     let parsed = spawn_blocking(parse).await.or(Err(Error::Stopping))?;
+    if parsed.is_empty() {
+        return Err(lines::malformed("the request holds no order"));
+    }
     if parsed.len() > MAX_LINES {
         let detail = format!("a request may hold {MAX_LINES} orders; none of these was carried out");
         return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", Retry::No, detail));
