@@ -88,9 +88,19 @@ async fn floors(voters: u16, had_a_dispute: bool) -> (Vec<u64>, Option<u64>) {
         async || bank.with(move |writer| writer.teller.books.standing(&account.key)).await.unwrap().floor.0;
     let (http, mut floors) = (client::new().unwrap(), vec![floor().await]);
     for _ in 0..2 {
-        let step = bank.with(|writer| Ok(writer.floors.poll(writer.began.elapsed() + FLOOR_AGE)));
+        // The treasury has paid too, and so has steps of its own.
+        let step = bank.with(move |writer| {
+            let later = writer.age() + FLOOR_AGE;
+            Ok(std::iter::from_fn(|| writer.floors.poll(later)).find(|step| step.account == account.key))
+        });
         take_step(&bank, &http, step.await.unwrap().unwrap()).await.unwrap();
         floors.push(floor().await);
+        // An account whose survey allowed nothing is watched again only once it is active.
+        let be_active = bank.tell(move |writer| {
+            writer.floors.handle_activity(Duration::ZERO, account.key, false);
+            Ok(())
+        });
+        be_active.unwrap();
     }
     let carried = payments(actions.try_iter()).find(|it| it.sign(network, &bank.key).verify(network).is_ok());
     (floors, carried.map(|cancel| cancel.allowance.floor.0))
