@@ -42,6 +42,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 
 ## Wallets and tills
 
+- [Delivery nodes](wallets/delivery.md): how receipts reach 60,000 tills and 150 banks, and two collapses under overload.
 - [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives.
 - [Wallets and tills that do not age](wallets/quick-clients.md): an index that can be thrown away, shared votes, and files of payments.
 - [A bill's turn](wallets/taken-points.md): why an old copy of a wallet pays no bill twice, whatever the archives say.
