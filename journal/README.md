@@ -95,6 +95,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Links](network/links.md): TLS 1.3 with raw keys, and what the fan-out costs.
 - [The slow first second](network/cold-start.md): it was the kernel's receive window.
 - [Floods](network/floods.md): each kind of attack on each port, before and after. *Partly superseded.*
+- [Closed networks](network/closed-networks.md): veils, passes, and a table of doors.
 - [Joining](network/joining.md): two commands and no edits, and what `status` asks.
 - [Rate limiters](network/rate-limiters.md): a library for HTTP requests, and why links keep their own.
 

@@ -12,7 +12,7 @@ PROMISES = re.findall(r"^\| ([BDE]\d+) \|", (ROOT / "docs" / "promise-list.md").
 OTHER = "other"
 BEYOND = {
     "B12": "it needs many machines: see bench/",
-    "E5": "not kept yet: the log is public",
+    "E5": "`cargo xtask test` tries every route and link of a closed network",
     "E6": "`cargo xtask test` migrates what format 1 stored",
     "D49": "`cargo xtask test` runs the README's commands",
 }

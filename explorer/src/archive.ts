@@ -2,6 +2,7 @@
 
 import { call, type NetworkFile, type TallylineError } from "@tallyline/sdk";
 import { useEffect, useState } from "preact/hooks";
+import { pass } from "./pass.js";
 
 export interface Validator {
   index: number;
@@ -38,7 +39,8 @@ export interface Position {
 export interface Votes {
   status: {
     state: string;
-    payment: string;
+    /** A closed network shows it only to its parties and to members. */
+    payment?: string;
     round: number;
     noes: number;
     timestamp: number | null;
@@ -63,11 +65,12 @@ interface Accusation {
 
 const PAGE_SIZE = "10";
 
-const get = <T>(path: string) => call<T>("", `/v1/${path}`);
+const get = <T>(path: string) => call<T>("", `/v1/${path}`, { token: pass?.text });
 
 export const archive = {
   network: () => get<{ file: NetworkFile }>("network"),
   status: () => get<Status>("status"),
+  pass: () => get<object>("pass"),
   positions: () => get<{ banks: Position[]; horizon: number | null }>("positions"),
   /** An archive that may lack some gives the rest with its refusal. Each piece proves itself. */
   evidence: () =>

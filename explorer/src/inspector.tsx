@@ -141,6 +141,10 @@ async function lookUp(network: Network, id: string, last?: Finding): Promise<Fin
   const { status, votes } = await archive.votes(id);
   const timing = { ...status, votes };
   if (last?.proof) return { ...last, timing };
+  if (status.payment === undefined) {
+    const detail = "Its terms and its proof are shown only with the pass of its payer or its payee.";
+    return { tone: "warn", headline: `The archive says: ${status.state}`, detail, id, timing };
+  }
   if (status.state === "confirmed" || status.state === "dead") {
     const { proof } = await archive.proof(id, status.state === "dead" ? "death" : "receipt");
     return { ...proved(network, verifyFate(network, id, fromBase64(proof))), timing };

@@ -8,6 +8,7 @@ import {
   LogRecord,
   type Network,
   paymentId,
+  readVeils,
   type Terms,
 } from "@tallyline/sdk";
 import { useCallback, useRef } from "preact/hooks";
@@ -19,7 +20,7 @@ const SHOWN = 5;
 /** Half a minute of an idle validator's heartbeats. */
 const RECORDS = 300;
 
-type Seen = Map<string, Terms>;
+type Seen = Map<string, { issuedAt: bigint; terms?: Terms }>;
 
 async function newest(network: Network, status: Status, last: Seen = new Map()): Promise<Seen> {
   const validator = status.validators.find((validator) => !isAway(validator));
@@ -31,9 +32,13 @@ async function newest(network: Network, status: Status, last: Seen = new Map()):
   const seen: Seen = new Map();
   for (const { bundle, ballot } of stamps.slice(-SHOWN).reverse()) {
     if (seen.size >= SHOWN) break;
-    const payments = decode(Body, fromBase64((await archive.bundle(bundle)).body));
+    const body = fromBase64((await archive.bundle(bundle)).body);
+    const payments = [...(readVeils(body) ?? decode(Body, body))];
     const voted = payments.filter((_, index) => choiceAt(ballot, index) === "yes");
-    for (const { terms } of voted.slice(0, SHOWN)) seen.set(paymentId(network, terms), terms);
+    for (const it of voted.slice(0, SHOWN)) {
+      if ("id" in it) seen.set(it.id, it);
+      else seen.set(paymentId(network, it.terms), { issuedAt: it.terms.issuedAt, terms: it.terms });
+    }
   }
   return new Map([...new Map([...seen, ...last])].slice(0, SHOWN));
 }
@@ -52,15 +57,16 @@ export function Latest({ network, status }: { network: Network; status: Status }
         {!value?.size && <span class="muted">nothing yet</span>}
       </div>
       <ul class="rows">
-        {[...(value ?? [])].map(([id, terms]) => (
+        {[...(value ?? [])].map(([id, { issuedAt, terms }]) => (
           <li key={id}>
             <a href={`#${id}`}>
               <code>{short(id)}</code>
             </a>
             <span class="muted">
-              {clock(Number(terms.issuedAt)).split(".")[0]} · {summary(network, terms)[0]}
+              {clock(Number(issuedAt)).split(".")[0]}
+              {terms && ` · ${summary(network, terms)[0]}`}
             </span>
-            <span>{summary(network, terms)[1]}</span>
+            <span>{terms && summary(network, terms)[1]}</span>
           </li>
         ))}
       </ul>

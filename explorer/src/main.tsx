@@ -2,9 +2,11 @@ import { Network } from "@tallyline/sdk";
 import { render } from "preact";
 import { useState } from "preact/hooks";
 import { archive, type Status, usePolled } from "./archive.js";
+import { Door } from "./door.js";
 import { short } from "./format.js";
 import { Inspector, type Subject, subjectOf, useSubject } from "./inspector.js";
 import { Latest } from "./latest.js";
+import { changePass, ownAccount, pass } from "./pass.js";
 import { Turnover } from "./turnover.js";
 import { isAway, isSlow, Validators } from "./validators.js";
 import { type Sample, sampled, Vitals } from "./vitals.js";
@@ -55,11 +57,12 @@ function Explorer() {
       </header>
       {live && (
         <main class={error ? "stale" : ""}>
+          {live.network.isClosed && <Door />}
           <Vitals {...live} />
           <Validators status={live.status} inspect={inspect} />
           <Inspector network={live.network} subject={subject} inspect={inspect} />
           <div class="side">
-            <Turnover network={live.network} />
+            {(!live.network.isClosed || (pass && !ownAccount)) && <Turnover network={live.network} />}
             <Latest network={live.network} status={live.status} />
           </div>
         </main>
@@ -76,7 +79,9 @@ function Search({ inspect }: { inspect: (subject: Subject) => void }) {
   const [text, setText] = useState("");
   const submit = (event: Event) => {
     event.preventDefault();
-    if (text.trim()) inspect(subjectOf(text.trim()));
+    // A search goes into the URL, and a pass must not.
+    if (text.trim().startsWith("tlpass.")) changePass(text);
+    else if (text.trim()) inspect(subjectOf(text.trim()));
   };
   return (
     <form onSubmit={submit}>

@@ -25,6 +25,7 @@ const STEPS: &[Step] = &[
     ("fuzz", rust::fuzz_targets),
     ("build", rust::build),
     ("rust", rust::test),
+    ("closed", rust::closed),
     ("sdk", node::sdk),
     ("python-wallet", python::example),
     ("explorer", node::explorer),

@@ -31,3 +31,14 @@ pub fn test() -> Result<()> {
     build()?;
     run(&mut command("cargo test --workspace --no-fail-fast"))
 }
+
+/// Those end-to-end tests whose stories involve passes, once more on a closed network.
+pub fn closed() -> Result<()> {
+    const TESTS: &str =
+        "auditing:: bills:: checkout:: disputes:: orders:: paying:: serving:: settling:: splits::";
+    // It asks a gateway for a proof that shows a rival, which a closed network withholds.
+    const SKIP: &str = "--skip an_evenly_split_vote_ends_both_rivals";
+    build()?;
+    run(command(&format!("cargo test --workspace --test end_to_end -- {TESTS} {SKIP}"))
+        .env("TALLYLINE_TEST_CLOSED", "1"))
+}

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use axum::body::Bytes;
 use tallyline_link::{Link, Listener, Receiver, Sender};
 use tallyline_protocol::wire::{self, FromArchive, MAX_BODY_REQUESTS, ToArchive};
-use tallyline_protocol::{BundleRoot, Record, Sequence, ValidatorIndex};
+use tallyline_protocol::{BundleRoot, Network, Record, Sequence, Sight, ValidatorIndex};
 use tallyline_service::Problem;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -35,6 +36,28 @@ enum Hangup {
     Stalled(#[from] tokio::time::error::Elapsed),
 }
 
+/// The only way to a client, so that no answer can skip the veil.
+struct Answers<'a> {
+    sender: &'a mut Sender,
+    network: &'a Network,
+    sight: Sight,
+}
+
+/// An encoded answer that the client may see.
+struct Frame(Bytes);
+
+impl Answers<'_> {
+    fn frame(&self, answer: FromArchive) -> Result<Frame, tallyline_link::Error> {
+        let shown = if self.sight.is_whole() { Some(answer) } else { answer.veiled(self.network) };
+        let reason = "this network is closed, and only a link key that its file lists may ask that";
+        Ok(Frame(wire::encode(&shown.ok_or_else(|| tallyline_link::Error::Malformed(reason.to_owned()))?)))
+    }
+
+    async fn feed(&mut self, Frame(bytes): Frame) -> Result<(), Hangup> {
+        Ok(self.sender.feed(&bytes).await?)
+    }
+}
+
 pub(crate) async fn serve(listener: &Listener, frontend: Frontend) {
     let mut clients = JoinSet::new();
     loop {
@@ -47,21 +70,23 @@ pub(crate) async fn serve(listener: &Listener, frontend: Frontend) {
 async fn serve_one(link: Link, frontend: Frontend) {
     let evicted = link.evicted();
     let delivers = link.peer().is_some_and(|key| frontend.store.network.is_delivery_node(&key));
-    let (mut requests, mut answers) = link.split();
+    let (network, peer) = (&frontend.store.network, link.peer());
+    let (mut requests, mut sender) = link.split();
+    let mut answers = Answers { sender: &mut sender, network, sight: network.sight_of(peer) };
     let error = tokio::select! {
         Err(error) = converse(&mut requests, &frontend, &mut answers, delivers) => error,
         error = evicted => error.into(),
     };
     tracing::debug!(%error, "a client's link ended");
     if let Hangup::Link(error) = error {
-        answers.hang_up(&error).await;
+        sender.hang_up(&error).await;
     }
 }
 
 async fn converse(
     requests: &mut Receiver,
     frontend: &Frontend,
-    answers: &mut Sender,
+    answers: &mut Answers<'_>,
     delivers: bool,
 ) -> Result<(), Hangup> {
     loop {
@@ -73,7 +98,7 @@ async fn converse(
     }
 }
 
-async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -> Result<(), Hangup> {
+async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Answers<'_>) -> Result<(), Hangup> {
     let answer = match request {
         ToArchive::NewestSeal(validator) => {
             FromArchive::NewestSeal(frontend.store.summary.read().head(validator).map(Box::new))
@@ -127,7 +152,8 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -
         ),
         ToArchive::Bodies(roots) => return send_bodies(&roots, frontend, answers).await,
     };
-    Ok(answers.send(&answer).await?)
+    answers.feed(answers.frame(answer)?).await?;
+    Ok(answers.sender.flush().await?)
 }
 
 /// Whoever asks may have the bundle for which a salvage keeps a record waiting.
@@ -160,9 +186,13 @@ fn first_held(
     Ok(waiting.chain(incomplete).chain(store.first_whole(validator, from)?).min())
 }
 
-async fn send_bodies(roots: &[BundleRoot], frontend: &Frontend, answers: &mut Sender) -> Result<(), Hangup> {
+async fn send_bodies(
+    roots: &[BundleRoot],
+    frontend: &Frontend,
+    answers: &mut Answers<'_>,
+) -> Result<(), Hangup> {
     for roots in roots.chunks(BODIES_PER_READ).map(<[_]>::to_vec) {
-        let read = frontend.read(Pool::Bulk, move |held| {
+        let read = frontend.read(Pool::Bulk, |held| {
             let mut frames = Vec::new();
             for root in roots {
                 let body = match held.body(&root) {
@@ -172,16 +202,16 @@ async fn send_bodies(roots: &[BundleRoot], frontend: &Frontend, answers: &mut Se
                 };
                 let notices = if body.is_none() { held.losses(&root)? } else { Vec::new() };
                 frames.extend(
-                    notices.into_iter().map(|notice| wire::encode(&FromArchive::Lost(Box::new(notice)))),
+                    notices.into_iter().map(|notice| answers.frame(FromArchive::Lost(Box::new(notice)))),
                 );
-                frames.push(wire::encode(&FromArchive::Body(root, body)));
+                frames.push(answers.frame(FromArchive::Body(root, body)));
             }
             Ok(frames)
         });
         let frames: Vec<_> = read.await?;
         for frame in frames {
-            answers.feed(&frame).await?;
+            answers.feed(frame?).await?;
         }
     }
-    Ok(answers.flush().await?)
+    Ok(answers.sender.flush().await?)
 }

@@ -42,6 +42,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let network = Arc::new(load_network(&config.network)?);
     config.check_gone(&network)?;
     let identity = NodeKeys::load(&config.keys)?.link;
+    if !network.sight_of(Some(identity.public())).is_whole() {
+        let reason = "the network is closed, and no `[[archives]]` or `[[auditors]]` entry has this archive's link key";
+        return Err(tallyline_service::ConfigError::new(&config.network, reason).into());
+    }
     tallyline_store::DataFolder::Archive.claim(&config.data)?;
     let server = Server::bind(config.http.clone()).await?;
     // A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.

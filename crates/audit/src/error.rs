@@ -72,6 +72,8 @@ pub enum Error {
     CutGoesBack(ValidatorIndex),
     #[error("only {read} validators' logs could be read to their end, and a quorum is {needed}; {first}")]
     TooFewLogs { read: usize, needed: usize, first: Flaw },
+    #[error("{}: one export cannot hold both whole bundles and a stranger's veiled ones; use the key that made it, or another folder", .0.display())]
+    OtherSight(PathBuf),
     #[error("payment {0} is not in the log at this cut")]
     UnknownPayment(PaymentId),
     #[error("payment {0} is not confirmed at this cut, so it has no place in the order")]

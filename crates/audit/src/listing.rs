@@ -12,11 +12,14 @@ use serde_json::json;
 use tallyline_protocol::Fate;
 
 use crate::error::Error;
-use crate::log::{Entry, Log};
+use crate::log::{Entry, Log, PublicEntry, PublicLog};
 use crate::scratch::{Item, Sorted, Sorter};
 
 #[derive(Serialize, Deserialize)]
 struct InTime(Entry);
+
+#[derive(Serialize, Deserialize)]
+struct PublicInTime(PublicEntry);
 
 /// Writes one JSON object for each payment, one to a line, with the same names as the columns of [`csv`].
 pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
@@ -51,6 +54,46 @@ pub fn csv(log: &Log, out: &mut impl Write) -> io::Result<()> {
     }
     log.lost().iter().try_for_each(|id| writeln!(out, "{id},lost,,,,,,,,,"))?;
     out.flush()
+}
+
+/// [`json_lines`] for a stranger: the confirmed payments alone, without their parties and amounts.
+pub fn public_json_lines(log: &PublicLog, out: &mut impl Write) -> io::Result<()> {
+    each_public(log, |PublicEntry { id, round, votes, timestamp, sway }| {
+        let (state, min, max) = (Fate::Confirmed, sway.min, sway.max);
+        let row = json!({
+            "id": id, "state": state, "votes": votes, "timestamp": timestamp, "min": min, "max": max, "round": round,
+        });
+        writeln!(out, "{row}")
+    })?;
+    out.flush()
+}
+
+/// [`csv`] for a stranger, with the columns that [`public_json_lines`] has.
+pub fn public_csv(log: &PublicLog, out: &mut impl Write) -> io::Result<()> {
+    writeln!(out, "id,state,votes,timestamp,min,max,round")?;
+    each_public(log, |PublicEntry { id, round, votes, timestamp, sway }| {
+        let max = sway.max.map_or(String::new(), |max| max.to_string());
+        writeln!(out, "{id},confirmed,{votes},{timestamp},{},{max},{}", sway.min, round.0)
+    })?;
+    out.flush()
+}
+
+fn each_public(log: &PublicLog, mut write: impl FnMut(PublicEntry) -> io::Result<()>) -> io::Result<()> {
+    let sorter = Sorter::new();
+    let sorted =
+        log.entries.map_shards(|mut shard| shard.try_for_each(|entry| sorter.push(PublicInTime(entry?))));
+    let sorted = sorted.and_then(|_| sorter.finish()).map_err(io::Error::other)?;
+    sorted.iter().try_for_each(|entry| write(entry.map_err(io::Error::other)?.0))
+}
+
+impl Item for PublicInTime {
+    fn shard(&self) -> u8 {
+        0
+    }
+
+    fn key(&self) -> impl Ord {
+        (self.0.timestamp, self.0.id)
+    }
 }
 
 fn in_order(log: &Log) -> Result<Sorted<InTime>, Error> {

@@ -1,7 +1,9 @@
 //! Where signed output comes from. A source may lie, so an audit's result never depends on which one it was.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Body, Bundle, BundleRoot, LossNotice, Network, Record, Sequence, ValidatorIndex};
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, LossNotice, Network, Record, Sequence, Sight, ValidatorIndex,
+};
 
 use crate::error::{Fault, Flaw};
 
@@ -42,9 +44,9 @@ pub trait Source: Sync {
 
 impl Wanted {
     /// Checks that `body` is the one wanted.
-    pub(crate) fn check(&self, network: &Network, body: Option<Body>) -> Result<Bundle, Flaw> {
+    pub(crate) fn check(&self, network: &Network, sight: Sight, body: Option<Body>) -> Result<Bundle, Flaw> {
         let body = body.ok_or_else(|| self.flaw(Fault::MissingBody(self.bundle)))?;
-        Bundle::decode_as(network, self.bundle, body).map_err(|_| self.flaw(Fault::ChangedBody(self.bundle)))
+        sight.decode_as(network, self.bundle, body).map_err(|_| self.flaw(Fault::ChangedBody(self.bundle)))
     }
 
     /// Whether `notice` says that it is about this stamp.
@@ -53,9 +55,9 @@ impl Wanted {
     }
 
     /// Asks `source` for this bundle alone.
-    pub(crate) fn read(&self, network: &Network, source: &dyn Source) -> Result<Bundle, Flaw> {
+    pub(crate) fn read(&self, network: &Network, sight: Sight, source: &dyn Source) -> Result<Bundle, Flaw> {
         let mut bodies = source.bodies(&[*self]).map_err(|fault| self.flaw(fault))?;
-        self.check(network, bodies.pop().flatten())
+        self.check(network, sight, bodies.pop().flatten())
     }
 
     pub(crate) fn flaw(&self, fault: Fault) -> Flaw {

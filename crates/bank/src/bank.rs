@@ -7,7 +7,7 @@ use std::time::Instant;
 use tallyline_protocol::{Account, BankIndex, Network, PublicKey, SecretKey, Term, Timestamp};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, Unsettled};
-use tallyline_service::{Monitor, NodeKeys, Shutdown, load_network};
+use tallyline_service::{Monitor, NodeKeys, Passes, Shutdown, load_network};
 use tallyline_store::DataFolder;
 use tokio::sync::{oneshot, watch};
 
@@ -22,6 +22,8 @@ pub struct Bank {
     pub network: Arc<Network>,
     pub index: BankIndex,
     pub key: SecretKey,
+    /// What the bank shows to archives and delivery nodes.
+    pub passes: Passes,
     pub directory: Arc<Directory>,
     pub status: watch::Sender<Status>,
     /// How many copies of the journal had to be repaired before they could be opened.
@@ -54,7 +56,9 @@ impl Bank {
         let (writer, (sender, inbox)) =
             (Writer::new(teller, journal, directory.clone(), monitor), mpsc::channel());
         let (status, began) = (writer.status.clone(), writer.began);
-        let bank = Self { network, index, key, directory, status, repaired_at_start, began, writer: sender };
+        let passes = Passes::of_bank(network.clone(), index, key.clone());
+        let bank =
+            Self { network, index, key, passes, directory, status, repaired_at_start, began, writer: sender };
         Ok(Some((bank, writer, inbox)))
     }
 

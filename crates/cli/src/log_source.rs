@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
-use tallyline_audit::{Archive, Cut, Error, Export, Fault, Flaw, Goal, Progress, Source, Validators};
-use tallyline_protocol::{Network, ServiceInfo, Timestamp};
+use tallyline_audit::{Archive, Caller, Cut, Error, Export, Fault, Flaw, Goal, Progress, Source, Validators};
+use tallyline_protocol::{Network, SecretKey, ServiceInfo, Sight, Timestamp};
 use tallyline_service::{Clock, SystemClock};
 use tempfile::TempDir;
 
 use crate::exit::Usage;
+use crate::membership::{self, Membership};
 
 /// A live source that is further behind than this is worth a warning.
 const STALE_AFTER: Duration = Duration::from_secs(30);
@@ -46,6 +47,11 @@ pub struct LogSources {
     // run, when no backup or export has the records. See journal/bugs/L8-hole-ends-settlement.md.
     #[arg(long)]
     pub skip_lost_history: bool,
+    #[command(flatten)]
+    pub membership: Membership,
+    /// Whether veiled bodies will do.
+    #[arg(skip)]
+    takes_veils: bool,
     #[arg(skip = Export::LEAST_GROWTH_BYTES)]
     least_growth_bytes: u64,
 }
@@ -72,7 +78,7 @@ impl FromStr for LogSource {
 
 impl LogSources {
     pub fn or(&self, otherwise: LogSource) -> Self {
-        Self { from: if self.from.is_empty() { vec![otherwise] } else { self.from.clone() }, ..*self }
+        Self { from: if self.from.is_empty() { vec![otherwise] } else { self.from.clone() }, ..self.clone() }
     }
 
     /// For an audit, which leaves nothing in anyone's books and may have no next run. Only memory limits it: all the
@@ -86,6 +92,25 @@ impl LogSources {
         }
     }
 
+    /// For a caller that can do without payments' terms.
+    pub fn veiled_if_need_be(self) -> Self {
+        Self { takes_veils: true, ..self }
+    }
+
+    /// Bodies are whole unless some source has only veiled ones to give.
+    fn sight(&self, network: &Network, identity: Option<&SecretKey>) -> Result<Sight> {
+        for source in self.from.iter().filter(|_| network.is_closed()) {
+            let sight = match source {
+                LogSource::Folder(folder) => open(network, folder)?.sight(),
+                _ => network.sight_of(identity.map(SecretKey::public)),
+            };
+            if sight == Sight::Veiled {
+                return if self.takes_veils { Ok(sight) } else { Err(membership::needed_for("this")) };
+            }
+        }
+        Ok(Sight::Whole)
+    }
+
     /// Gets all that lies under `cut`, or else the newest there is, into `folder` or else a temporary one.
     pub fn fetch(
         &self,
@@ -94,6 +119,8 @@ impl LogSources {
         folder: Option<&Path>,
         progress: &Progress,
     ) -> Result<Fetched> {
+        let identity = self.membership.identity(network)?;
+        let sight = self.sight(network, identity.as_ref())?;
         let (folder, scratch) = match (&self.from[..], folder) {
             ([LogSource::Folder(own)], None) => {
                 return Ok(Fetched { export: open(network, own)?, flaws: Vec::new(), _scratch: None });
@@ -105,10 +132,12 @@ impl LogSources {
             }
         };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let sources = self.from.iter().map(|source| source.sources(network, runtime.handle()));
+        let caller = Caller { runtime: runtime.handle().clone(), identity };
+        let sources = self.from.iter().map(|source| source.sources(network, &caller));
         let sources = sources.collect::<Result<Vec<_>>>()?;
         let sources: Vec<_> = sources.iter().flatten().map(Box::as_ref).collect();
         let mut export = Export::open_or_create(network, &folder)?;
+        export.set_sight(sight)?;
         export.max_lost_payments = self.max_lost_payments.unwrap_or(Export::MAX_LOST_PAYMENTS);
         export.least_growth_bytes = self.least_growth_bytes;
         export.skip_lost_history = self.skip_lost_history;
@@ -146,15 +175,11 @@ impl LogSource {
         }
     }
 
-    fn sources<'a>(
-        &self,
-        network: &'a Network,
-        runtime: &tokio::runtime::Handle,
-    ) -> Result<Vec<Box<dyn Source + 'a>>> {
-        let validators: Box<dyn Source> = Box::new(Validators::new(network, runtime.clone()));
+    fn sources<'a>(&self, network: &'a Network, caller: &Caller) -> Result<Vec<Box<dyn Source + 'a>>> {
+        let validators: Box<dyn Source> = Box::new(Validators::new(network, caller.clone()));
         let archives = network.file().archives.iter();
         let mut archives =
-            archives.map(|info| Box::new(Archive::new(info, runtime.clone())) as Box<dyn Source>);
+            archives.map(|info| Box::new(Archive::new(info, caller.clone())) as Box<dyn Source>);
         Ok(match self {
             Self::Network => [validators].into_iter().chain(archives).collect(),
             Self::Validators => vec![validators],

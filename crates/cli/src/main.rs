@@ -10,6 +10,7 @@ mod commands;
 mod evidence;
 mod exit;
 mod log_source;
+mod membership;
 mod overdue;
 mod runtime;
 mod statements;

@@ -6,8 +6,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tallyline_protocol::{Account, Network};
-use tallyline_wallet::{Error, Mark, POLL, Requests, Terminal, Till, Wallet, WalletOptions};
+use tallyline_protocol::{Account, Applicant, Network};
+use tallyline_service::Passes;
+use tallyline_wallet::{
+    Error, Identity, Mark, PASS_FILE, POLL, Requests, Terminal, Till, Wallet, WalletOptions,
+};
 
 use crate::wallets::{LOCK_WAIT, WalletLocation};
 
@@ -19,9 +22,10 @@ pub const CUT_OFF: &str = "The till can reach no archive and no delivery node. I
 /// The till's requests, which need no till to be running. They open the wallet beside it when they need it.
 pub fn requests(location: &WalletLocation, network: &Arc<Network>) -> Result<Requests> {
     let requests = Requests::new(location.till(), network.clone(), account(location)?);
+    requests.use_applicant(applicant(location)?);
     let (folder, network) = (location.folder(), network.clone());
     match Terminal::load(&folder)? {
-        Some(terminal) => requests.use_secret(terminal.request_secret)?,
+        Some(terminal) => requests.use_terminal(&terminal)?,
         None => requests.use_wallet(move || open_wallet(folder.clone(), network.clone())),
     }
     Ok(requests)
@@ -29,10 +33,20 @@ pub fn requests(location: &WalletLocation, network: &Arc<Network>) -> Result<Req
 
 /// The account of a wallet's folder, or of a terminal's.
 pub fn account(location: &WalletLocation) -> Result<Account> {
-    match Terminal::load(&location.folder())? {
-        Some(terminal) => Ok(terminal.account),
-        None => Ok(Wallet::account_in(location.folder())?),
+    Ok(applicant(location)?.account())
+}
+
+/// The passes of that account, for a command that opens neither its wallet nor its till.
+pub fn passes(location: &WalletLocation, network: &Arc<Network>) -> Result<Passes> {
+    Ok(Passes::of_account(network.clone(), applicant(location)?, Some(location.folder().join(PASS_FILE))))
+}
+
+fn applicant(location: &WalletLocation) -> Result<Applicant> {
+    if let Some(terminal) = Terminal::load(&location.folder())? {
+        return Ok(terminal.applicant());
     }
+    let identity = Identity::load(&location.folder()).map_err(Error::from)?;
+    Ok(Applicant::of_signer(identity.account(), &identity.key))
 }
 
 /// What must wait is tried again later, and meanwhile other commands can use the wallet.
@@ -68,8 +82,9 @@ pub async fn open_with(
             opened => break opened?,
         }
     };
+    till.requests().use_applicant(applicant(location)?);
     match (Terminal::load(&folder)?, wallet) {
-        (Some(terminal), _) => till.requests().use_secret(terminal.request_secret)?,
+        (Some(terminal), _) => till.requests().use_terminal(&terminal)?,
         (None, Some(wallet)) => till.pay_back_with(move || std::future::ready(Ok(wallet.clone()))),
         (None, None) => till.pay_back_with(move || open_wallet(folder.clone(), network.clone())),
     }

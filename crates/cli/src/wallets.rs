@@ -54,6 +54,10 @@ impl WalletLocation {
         Ok(Arc::new(load_network(path.expect("clap requires one or the other"))?))
     }
 
+    pub fn names_a_wallet(&self) -> bool {
+        self.from.is_some() || self.wallet.is_some()
+    }
+
     pub fn folder(&self) -> PathBuf {
         let named = self.from.as_ref().and_then(|name| self.devnet_wallet(name));
         named.or(self.wallet.clone()).expect("clap requires one or the other")

@@ -12,6 +12,7 @@ mod config;
 mod gateways;
 mod http;
 mod intake;
+mod keeper;
 mod metrics;
 mod shelf;
 
@@ -19,12 +20,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use config::Config;
+use tallyline_service::amendments::Amendments;
 use tallyline_service::http::Server;
-use tallyline_service::{ConfigError, NodeKeys, Shutdown, load_network};
+use tallyline_service::{ConfigError, NodeKeys, Shutdown, doors, load_network};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::intake::Intake;
+use crate::keeper::AskingArchives;
 use crate::metrics::Metrics;
 use crate::shelf::Shelf;
 
@@ -70,8 +73,14 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         hearing.spawn(archives::follow(intake.clone(), archive.clone(), rank));
     }
     hearing.spawn(keep_up(intake, serving));
+    let amendments = Amendments::new(network.clone());
+    let keeper = AskingArchives { amendments: amendments.clone(), http: Default::default() };
+    if network.is_closed() {
+        // They hold the keys with which added banks sign passes.
+        hearing.spawn(async move { amendments.follow().await });
+    }
     std::thread::Builder::new().name("hear".into()).spawn(move || _ = hearing.block_on(stopped))?;
-    Ok(server.serve(http::routes(shelf, metrics), shutdown).await?)
+    Ok(server.serve(doors::guard(http::routes(shelf, metrics), doors::DELIVERY, keeper), shutdown).await?)
 }
 
 /// Drops old receipts, and measures how long a stream that is woken now would wait for its turn.

@@ -9,7 +9,7 @@ use tallyline_wallet::Wallet;
 
 use crate::error::at;
 use crate::folder::{NETWORK_FILE, PLAN_FILE};
-use crate::layout::{assemble, key_file, make_keys, place, port_count};
+use crate::layout::{AUDITOR, assemble, key_file, make_keys, place, port_count};
 use crate::{Devnet, Error, NodeId, Plan, Result, Role, configs, ports};
 
 impl Devnet {
@@ -28,13 +28,14 @@ impl Devnet {
         let nodes = place(&dir, &plan)?;
         let key_only = (plan.banks..plan.banks + plan.key_only_banks).map(|index| Role::Bank.node(index));
         let keys = plan.nodes().chain(key_only).map(|id| (id, make_keys(&plan, &id.to_string()))).collect();
-        let network = Arc::new(assemble(&plan, &nodes, &keys)?);
+        let auditor = plan.closed.then(|| make_keys(&plan, AUDITOR));
+        let network = Arc::new(assemble(&plan, &nodes, &keys, auditor.as_ref())?);
         let devnet = Self::new(dir, plan, network, nodes, reservation);
-        devnet.write(&keys)?;
+        devnet.write(&keys, auditor.as_ref())?;
         Ok(devnet)
     }
 
-    fn write(&self, keys: &BTreeMap<NodeId, NodeKeys>) -> Result<()> {
+    fn write(&self, keys: &BTreeMap<NodeId, NodeKeys>, auditor: Option<&NodeKeys>) -> Result<()> {
         tallyline_store::DataFolder::Devnet.claim(self.dir()).map_err(at(self.dir()))?;
         let folders = ["keys", "config", "logs", "wallets"].map(|name| self.dir().join(name));
         for folder in folders.iter().chain(self.nodes().iter().map(|node| &node.data)) {
@@ -43,6 +44,7 @@ impl Devnet {
         for (id, keys) in keys {
             keys.save(key_file(self.dir(), id))?;
         }
+        auditor.map(|keys| keys.save(key_file(self.dir(), AUDITOR))).transpose()?;
         for (name, bank) in self.plan().customers() {
             let (keys, wallet) = (make_keys(self.plan(), name), self.wallet(name));
             keys.save(key_file(self.dir(), name))?;

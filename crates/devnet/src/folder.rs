@@ -8,7 +8,7 @@ use tallyline_protocol::{Account, Network};
 use tallyline_service::{NodeKeys, load_network, read_private};
 
 use crate::error::at;
-use crate::layout::{key_file, place, port_count};
+use crate::layout::{AUDITOR, key_file, place, port_count};
 use crate::{Customer, Node, NodeId, Plan, Result, Role, ports};
 
 pub(crate) const NETWORK_FILE: &str = "network.toml";
@@ -90,6 +90,11 @@ impl Devnet {
     /// The secret keys of a node, or of a bank that has only keys. Banks sign allowances with `signing`.
     pub fn keys(&self, id: NodeId) -> Result<NodeKeys> {
         Ok(NodeKeys::load(key_file(&self.dir, id))?)
+    }
+
+    /// The key file of the auditor of the closed devnet in `dir`.
+    pub fn auditor_file(dir: &Path) -> PathBuf {
+        key_file(dir, AUDITOR)
     }
 
     /// The file that holds the bearer token of a bank's operator.

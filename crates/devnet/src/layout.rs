@@ -5,10 +5,13 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use tallyline_protocol::{
-    BankInfo, Currency, DeliveryInfo, Network, NetworkError, NetworkFile, Quorum, SecretKey, ServiceInfo,
-    ValidatorInfo,
+    AuditorInfo, BankInfo, Currency, DeliveryInfo, Network, NetworkError, NetworkFile, Quorum, SecretKey,
+    ServiceInfo, ValidatorInfo,
 };
 use tallyline_service::NodeKeys;
+
+/// The name of a closed devnet's auditor.
+pub(crate) const AUDITOR: &str = "auditor";
 
 /// The published link port, the HTTP port, and the spare one behind a proxy.
 const PORTS_PER_NODE: usize = 3;
@@ -57,6 +60,7 @@ pub(crate) fn assemble(
     plan: &Plan,
     nodes: &[Node],
     keys: &BTreeMap<NodeId, NodeKeys>,
+    auditor: Option<&NodeKeys>,
 ) -> Result<Network, NetworkError> {
     let of = |role| nodes.iter().filter(move |node| node.id.role == role);
     let validator = |node: &Node| ValidatorInfo {
@@ -81,6 +85,10 @@ pub(crate) fn assemble(
     let quorum = Quorum::most_tolerant(plan.validators)?;
     Network::new(NetworkFile {
         amendments: Vec::new(),
+        closed: plan.closed,
+        auditors: Vec::from_iter(
+            auditor.map(|keys| AuditorInfo { name: AUDITOR.to_owned(), link_key: keys.link.public() }),
+        ),
         name: "devnet".to_owned(),
         byzantine: quorum.byzantine(),
         omission: quorum.omission(),

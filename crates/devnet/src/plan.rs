@@ -30,6 +30,9 @@ pub struct Plan {
     pub banks: usize,
     /// How many further banks have only a key.
     pub key_only_banks: usize,
+    /// Whether it is closed to strangers. It then lists one auditor.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub closed: bool,
     /// The first of the ports used, three to a node. If `None`, a free stretch on this machine is found.
     pub base_port: Option<u16>,
     /// Derives every key, which makes them all guessable. If `None`, keys are random.
@@ -62,6 +65,7 @@ impl Default for Plan {
             delivery: 2,
             banks: 2,
             key_only_banks: 0,
+            closed: false,
             base_port: None,
             seed: None,
             hosts: BTreeMap::new(),

@@ -21,7 +21,7 @@ use tallyline_relay::Relay;
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::client::CallError;
 use tallyline_service::http::Server;
-use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, load_network};
+use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, doors, load_network};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
@@ -67,8 +67,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         Relay::start_measured(amendments.watch(), Some(identity), move |it| metrics.take(it))
     })?;
     let routes = http::routes(network.clone(), relay.clone(), Archives::new(network.clone())?);
+    let routes = doors::guard(routes.merge(monitor.router()), doors::GATEWAY, network.clone());
     tokio::select! {
-        served = server.serve(routes.merge(monitor.router()), shutdown) => Ok(served?),
+        served = server.serve(routes, shutdown) => Ok(served?),
         () = metrics::report_readiness(&monitor, network.quorum(), &relay) => Ok(()),
         never = amendments.follow() => match never {},
         () = links::serve(listener, &network, &relay, &monitor) => Ok(()),

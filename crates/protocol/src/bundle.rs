@@ -15,6 +15,8 @@ use crate::network::Network;
 use crate::payment::{Invalid, MAX_PAYMENT_BYTES, Payment, SignatureHash};
 use crate::proof_error::ProofError;
 use crate::signature::SignatureCheck;
+use crate::units::Timestamp;
+use crate::veil::{Sight, Veil};
 
 /// No bundle has more payments than this.
 pub const MAX_BUNDLE_PAYMENTS: usize = 1024;
@@ -38,10 +40,16 @@ pub struct Body(pub Bytes);
 #[derive(Clone, Debug)]
 pub struct Bundle {
     body: Body,
-    payments: Vec<Payment>,
+    contents: Contents,
     ids: Vec<PaymentId>,
     tree: Tree,
     root: BundleRoot,
+}
+
+#[derive(Clone, Debug)]
+enum Contents {
+    Whole(Vec<Payment>),
+    Veiled(Vec<Veil>),
 }
 
 /// A bundle whose payments are all valid and all different.
@@ -134,8 +142,15 @@ impl Bundle {
 
     /// Decodes a body that is said to have `root`.
     pub fn decode_as(network: &Network, root: BundleRoot, body: Body) -> Result<Self, BundleError> {
-        Self::decode(network, body)
-            .and_then(|bundle| (bundle.root == root).then_some(bundle).ok_or(BundleError::WrongRoot))
+        Sight::Whole.decode_as(network, root, body)
+    }
+
+    /// A bundle as a stranger to a closed network has it.
+    pub fn veiled(veils: Vec<Veil>) -> Self {
+        let (ids, body) = (Vec::from_iter(veils.iter().map(Veil::id)), Body::of_veils(&veils));
+        let tree =
+            Tree::new(ids.iter().zip(&veils).map(|(id, veil)| payment_leaf(id, &veil.signature_hash())));
+        Self { root: BundleRoot(tree.root().0), body, contents: Contents::Veiled(veils), ids, tree }
     }
 
     fn hashed(network: &Network, body: Body, payments: Vec<Payment>) -> Self {
@@ -143,7 +158,7 @@ impl Bundle {
         let tree = Tree::new(
             ids.iter().zip(&payments).map(|(id, payment)| payment_leaf(id, &payment.signature_hash())),
         );
-        Self { root: BundleRoot(tree.root().0), body, payments, ids, tree }
+        Self { root: BundleRoot(tree.root().0), body, contents: Contents::Whole(payments), ids, tree }
     }
 
     /// The Merkle root, which names the bundle.
@@ -156,9 +171,25 @@ impl Bundle {
         &self.body
     }
 
-    /// The payments.
+    /// The payments. It panics if the bundle is [veiled](Self::veiled), which no decoding but [`Sight::Veiled`]'s makes it.
+    #[inline]
     pub fn payments(&self) -> &[Payment] {
-        &self.payments
+        self.shown().expect("only a stranger's bundles are veiled")
+    }
+
+    /// The payments, unless they are veiled.
+    #[inline]
+    pub fn shown(&self) -> Option<&[Payment]> {
+        if let Contents::Whole(payments) = &self.contents { Some(payments) } else { None }
+    }
+
+    /// The date of the payment at `index`.
+    #[inline]
+    pub fn issued_at(&self, index: usize) -> Timestamp {
+        match &self.contents {
+            Contents::Whole(payments) => payments[index].terms.issued_at,
+            Contents::Veiled(veils) => veils[index].issued_at,
+        }
     }
 
     /// The payments' ids, in the same order.
@@ -168,7 +199,11 @@ impl Bundle {
 
     /// The proof that the payment at `index` is in this bundle.
     pub fn place(&self, index: usize) -> Place {
-        Place { signature_hash: self.payments[index].signature_hash(), path: self.tree.path(index) }
+        let signature_hash = match &self.contents {
+            Contents::Whole(payments) => payments[index].signature_hash(),
+            Contents::Veiled(veils) => veils[index].signature_hash(),
+        };
+        Place { signature_hash, path: self.tree.path(index) }
     }
 
     /// Checks every payment.
@@ -205,7 +240,7 @@ impl Bundle {
             let checks = &checks[span];
             match (!all_hold).then(|| first_failure(checks)).flatten() {
                 None => Ok(ValidBundle {
-                    bank_refusals: Payment::bank_refusals(network, &bundle.payments),
+                    bank_refusals: Payment::bank_refusals(network, bundle.payments()),
                     bundle,
                 }),
                 Some(failed) => Err(BundleError::Invalid {
@@ -226,7 +261,7 @@ impl Bundle {
     ) -> Result<Vec<u16>, BundleError> {
         let (start, mut owners) = (checks.len(), Vec::with_capacity(2 * self.ids.len()));
         let mut seen = HashSet::with_capacity_and_hasher(self.ids.len(), Default::default());
-        for (index, (payment, id)) in (0..).zip(self.payments.iter().zip(&self.ids)) {
+        for (index, (payment, id)) in (0..).zip(self.payments().iter().zip(&self.ids)) {
             if !is_known(usize::from(index)) {
                 checks.extend(
                     payment

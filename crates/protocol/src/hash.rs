@@ -56,6 +56,9 @@ pub enum Domain {
     No,
     Nonce,
     Expiry,
+    Pass,
+    Warrant,
+    Application,
 }
 
 impl Domain {
@@ -82,6 +85,9 @@ impl Domain {
             Self::No => b"tl/no",
             Self::Nonce => b"tl/nonce",
             Self::Expiry => b"tl/expiry",
+            Self::Pass => b"tl/pass",
+            Self::Warrant => b"tl/warrant",
+            Self::Application => b"tl/apply",
         }
     }
 

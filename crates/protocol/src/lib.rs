@@ -41,6 +41,7 @@ pub mod merkle;
 mod network;
 mod packed;
 mod parcel;
+mod pass;
 pub mod pasted;
 mod payback;
 mod payment;
@@ -61,6 +62,7 @@ mod stamp;
 mod timing;
 mod units;
 mod validator_set;
+mod veil;
 mod vote;
 pub mod wire;
 
@@ -85,11 +87,12 @@ pub use hash::{BundleRoot, Digest, Domain, Hasher, NetworkId, PaymentId, SealHas
 pub use known::KnownValid;
 pub use lost::{LossNotice, LostBody};
 pub use network::{
-    BankInfo, DeliveryInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo,
-    explain_toml,
+    AuditorInfo, BankInfo, DeliveryInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo,
+    ValidatorInfo, explain_toml,
 };
 pub use packed::{PackedReceipt, PackedVote};
 pub use parcel::{KnownCertificates, OpenParcel, Parcel, ParcelError, VerifiedCertificates, VerifiedParcel};
+pub use pass::{Applicant, Application, Holder, Pass, PassError, Viewer};
 pub use payback::PayBack;
 pub use payment::{
     Format, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Salt, SignatureHash, Terms,
@@ -109,6 +112,7 @@ pub use stamp::{Ballot, Choice, MAX_BALLOT_DATES, Stamp};
 pub use timing::{FLOOR_AGE, HEARTBEAT, MAX_LIFETIME, PROMISED, PROPOSE_AFTER, STILL_HERE, TURN};
 pub use units::{Amount, BankIndex, Generation, Offset, Round, Sequence, Term, Timestamp, ValidatorIndex};
 pub use validator_set::ValidatorSet;
+pub use veil::{Sight, Veil, VeiledReceipt};
 pub use vote::{MAX_PROOF_BYTES_PER_VOTE, Vote, VoteProof};
 
 /// Whether sending the same bytes again can ever give another answer.

@@ -15,6 +15,7 @@ use crate::hash::{Domain, NetworkId};
 use crate::proof_error::ProofError;
 use crate::signature::{PublicKey, SignatureCheck};
 use crate::units::{BankIndex, Term, ValidatorIndex};
+use crate::veil::Sight;
 
 pub(crate) const MAX_VALIDATORS: usize = 1024;
 /// Every bank's index is below this.
@@ -33,6 +34,9 @@ pub struct NetworkFile {
     /// What amounts count.
     #[serde(default)]
     pub currency: Currency,
+    /// Whether payments are shown only to their parties and to members. Strangers still get ids, dates and votes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub closed: bool,
     /// The validators, in index order.
     pub validators: Vec<ValidatorInfo>,
     /// The founding banks, in index order.
@@ -46,6 +50,9 @@ pub struct NetworkFile {
     /// The nodes that bring receipts to tills and banks. They are not trusted. With none, the archives do that work.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub delivery: Vec<DeliveryInfo>,
+    /// Those who see every payment of a closed network, and run none of its nodes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub auditors: Vec<AuditorInfo>,
     /// The newest amendment that is known for each bank that has any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub amendments: Vec<SignedAmendment>,
@@ -105,6 +112,16 @@ pub struct DeliveryInfo {
     pub link_key: PublicKey,
     /// The base URL of its API.
     pub http: String,
+}
+
+/// An auditor's public part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AuditorInfo {
+    /// For people.
+    pub name: String,
+    /// The key by which validators and archives know it.
+    pub link_key: PublicKey,
 }
 
 /// Why a network file was refused. It has to be corrected; retrying cannot help.
@@ -180,7 +197,8 @@ impl Network {
         let bank_keys: Vec<_> = file.banks.iter().map(|bank| bank.key).collect();
         let link_keys = (file.validators.iter().map(|validator| &validator.link_key))
             .chain(file.gateways.iter().chain(&file.archives).map(|service| &service.link_key))
-            .chain(file.delivery.iter().map(|node| &node.link_key));
+            .chain(file.delivery.iter().map(|node| &node.link_key))
+            .chain(file.auditors.iter().map(|auditor| &auditor.link_key));
 
         let mut seen = BTreeSet::new();
         for key in validator_keys.iter().chain(&bank_keys).chain(link_keys) {
@@ -263,6 +281,29 @@ impl Network {
         self.file.delivery.iter().any(|node| node.link_key == *link_key)
     }
 
+    /// Whether payments are shown only to their parties and to members.
+    pub fn is_closed(&self) -> bool {
+        self.file.closed
+    }
+
+    /// Whether this is the link key of a listed node or auditor.
+    pub fn is_member(&self, link_key: &PublicKey) -> bool {
+        let NetworkFile { validators, gateways, archives, auditors, .. } = &self.file;
+        self.is_delivery_node(link_key)
+            || gateways.iter().chain(archives).any(|it| it.link_key == *link_key)
+            || validators.iter().any(|it| it.link_key == *link_key)
+            || auditors.iter().any(|it| it.link_key == *link_key)
+    }
+
+    /// What validators and archives show to a client with this link key.
+    pub fn sight_of(&self, link_key: Option<PublicKey>) -> Sight {
+        if !self.is_closed() || link_key.is_some_and(|key| self.is_member(&key)) {
+            Sight::Whole
+        } else {
+            Sight::Veiled
+        }
+    }
+
     /// Every validator, with its index.
     pub fn validators(&self) -> impl Iterator<Item = (ValidatorIndex, &ValidatorInfo)> {
         (0..).map(ValidatorIndex).zip(&self.file.validators)
@@ -289,7 +330,12 @@ impl Network {
         let validators = self.file.validators.iter().flat_map(|it| [it.key, it.link_key]);
         let services = self.file.gateways.iter().chain(&self.file.archives).map(|it| it.link_key);
         let delivery = self.file.delivery.iter().map(|it| it.link_key);
-        validators.chain(services).chain(delivery).chain(self.banks().map(|(_, bank)| bank.key))
+        let auditors = self.file.auditors.iter().map(|it| it.link_key);
+        validators
+            .chain(services)
+            .chain(delivery)
+            .chain(auditors)
+            .chain(self.banks().map(|(_, bank)| bank.key))
     }
 }
 

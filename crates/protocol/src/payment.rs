@@ -151,6 +151,15 @@ impl Salt {
     }
 }
 
+impl From<Digest> for SignatureHash {
+    #[inline]
+    fn from(hash: Digest) -> Self {
+        let mut bytes = [0; 64];
+        bytes[..32].copy_from_slice(&hash.0);
+        Self(bytes)
+    }
+}
+
 impl PaymentId {
     /// The id of the payment with this date and [hash of its terms](Terms::hash). So its date can be shown with nothing else.
     #[inline]
@@ -288,9 +297,7 @@ impl Payment {
         if self.terms.format == Format::One {
             return SignatureHash(self.signature.0);
         }
-        let mut bytes = [0; 64];
-        bytes[..32].copy_from_slice(&Domain::Signature.hash_bytes(&[&self.signature.0]).0);
-        SignatureHash(bytes)
+        Domain::Signature.hash_bytes(&[&self.signature.0]).into()
     }
 
     /// Checks the terms, and returns the payer's signature and then a founding bank's, for checking in a batch.

@@ -68,6 +68,8 @@ impl Sample {
             gateways: Vec::new(),
             archives: Vec::new(),
             delivery: Vec::new(),
+            closed: false,
+            auditors: Vec::new(),
             amendments: Vec::new(),
         };
         Self { network: Network::new(file).expect("sample keys differ"), validators, banks, seed }
@@ -83,6 +85,12 @@ impl Sample {
     pub fn with_archives(self, count: u64) -> Self {
         let file = NetworkFile { archives: self.services("archive", count), ..self.network.file().clone() };
         Self { network: Network::new(file).expect("archives do not make a network invalid"), ..self }
+    }
+
+    /// The same network, closed to strangers.
+    pub fn closed(self) -> Self {
+        let file = NetworkFile { closed: true, ..self.network.file().clone() };
+        Self { network: Network::new(file).expect("any network can be closed"), ..self }
     }
 
     fn services(&self, role: &str, count: u64) -> Vec<ServiceInfo> {

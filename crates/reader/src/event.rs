@@ -70,7 +70,7 @@ pub struct Timing {
 }
 
 impl Death {
-    /// The payment, and a no or a yes for a rival from each of a quorum.
+    /// The payment, and a no or a yes for a rival from each of a quorum. It panics unless the payment is [shown](Seen::shown).
     pub fn proof(&self) -> DeathProof {
         self.0()
     }
@@ -88,7 +88,17 @@ impl Seen {
         self.bundle.ids()[self.index]
     }
 
-    /// The payment.
+    /// The payment's date.
+    pub fn issued_at(&self) -> Timestamp {
+        self.bundle.issued_at(self.index)
+    }
+
+    /// The payment, unless the reader is a stranger to a closed network.
+    pub fn shown(&self) -> Option<&Payment> {
+        self.bundle.shown().map(|payments| &payments[self.index])
+    }
+
+    /// The payment, for a caller whose [sight](crate::Options::sight) is whole. It panics otherwise.
     pub fn payment(&self) -> &Payment {
         &self.bundle.payments()[self.index]
     }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tallyline_protocol::{LONE_BYTES_PER_S, MAX_ISSUED_AHEAD, Seal, SecretKey, Timestamp};
+use tallyline_protocol::{LONE_BYTES_PER_S, MAX_ISSUED_AHEAD, Network, Seal, SecretKey, Sight, Timestamp};
 
 /// Where in the logs a reader starts. What validators have pruned comes from an archive, and until then that log waits.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,7 +36,9 @@ impl Begin {
 pub struct Options {
     /// Where to start.
     pub begin: Begin,
-    /// The link key to show to validators, who serve known archives before strangers.
+    /// The link key to show to validators, who serve known archives before strangers. On a closed network, a reader
+    /// whose key is not listed is shown no terms. It reports the same confirmations, ranges and past-perfect times, but it
+    /// sends nothing again, finds no rivals, and cannot tell whether a pending payment is valid.
     pub identity: Option<SecretKey>,
     /// Whether to jump over a part of a log that is pruned or whose bodies cannot be had, and lose its votes. This is for
     /// the operator of an archive whose history is gone everywhere. A [`crate::View`] makes no more use of such a log's head.
@@ -57,6 +59,13 @@ pub struct Options {
     pub scratch: PathBuf,
     /// Whether to send stuck payments to the validators again.
     pub resend: bool,
+}
+
+impl Options {
+    /// How much of each payment this reader is shown.
+    pub fn sight(&self, network: &Network) -> Sight {
+        network.sight_of(self.identity.as_ref().map(SecretKey::public))
+    }
 }
 
 impl Default for Options {

@@ -103,7 +103,9 @@ impl Job {
                 Outcome::Checked { id, root, good, liars }
             }
             Work::Decode { from, root, body } => {
-                Outcome::Decoded { from, bundle: Bundle::decode_as(network, root, body).ok().map(Arc::new) }
+                // Only ids and places are needed, and a closed network gives no more than those to a wallet that is its own gateway.
+                let bundle = network.sight_of(None).decode_as(network, root, body);
+                Outcome::Decoded { from, bundle: bundle.ok().map(Arc::new) }
             }
         };
         Done { kind: self.kind, outcome }

@@ -32,6 +32,9 @@ struct Arguments {
     /// Let one reader jump over what validators have pruned.
     #[arg(long)]
     holes: bool,
+    /// Show one reader only what a closed network shows a stranger.
+    #[arg(long)]
+    stranger: bool,
     /// The same, and give it loss notices in place of some bodies.
     #[arg(long)]
     rot: bool,
@@ -64,6 +67,7 @@ fn main() -> ExitCode {
         max_failures,
         amendments,
         holes,
+        stranger,
         rot,
         disks,
         wallets,
@@ -87,6 +91,7 @@ fn main() -> ExitCode {
                 Scenario::new
             }(seed, validators);
             let scenario = if holes { scenario.with_holes() } else { scenario };
+            let scenario = if stranger { scenario.with_stranger() } else { scenario };
             let scenario = if rot { scenario.with_rot() } else { scenario };
             let scenario = if no_faults { scenario.without_faults() } else { scenario };
             match tallyline_sim::run(if amendments { scenario.with_amendments() } else { scenario }, trace) {

@@ -41,6 +41,8 @@ pub struct Scenario {
     pub(crate) skips_holes: bool,
     /// Whether honest validators tell that reader that they have lost some bodies.
     pub(crate) has_rot: bool,
+    /// Whether that reader is shown only what a closed network shows a stranger.
+    pub(crate) has_stranger: bool,
     pub(crate) dice: Dice,
     /// If set, fleets make the payments, and machines are finite.
     pub(crate) load: Option<Load>,
@@ -116,6 +118,7 @@ impl Scenario {
             banking: None,
             skips_holes: false,
             has_rot: false,
+            has_stranger: false,
             load: None,
         }
     }
@@ -197,6 +200,15 @@ impl Scenario {
         Self { has_rot: true, ..self.with_holes() }
     }
 
+    /// The same, with a reader that gets only veiled bodies and receipts. It must keep every promise all the same.
+    pub fn with_stranger(self) -> Self {
+        Self { has_stranger: true, ..self }
+    }
+
+    pub(crate) fn is_stranger(&self, reader: Address) -> bool {
+        self.has_stranger && matches!(reader, Address::Reader(_)) && reader != Address::ARCHIVE
+    }
+
     pub(crate) fn is_rotten(&self, validator: ValidatorIndex, bundle: BundleRoot, asker: Address) -> bool {
         self.has_rot
             && self.skips_holes(asker)
@@ -223,6 +235,7 @@ impl Scenario {
             banking: None,
             skips_holes: false,
             has_rot: false,
+            has_stranger: false,
             load: Some(load),
         }
     }

@@ -72,6 +72,22 @@ fn a_reader_that_jumps_over_holes_says_nothing_false() {
     }
 }
 
+#[test]
+fn a_stranger_with_no_bodies_keeps_every_promise_and_gets_the_auditors_digest() {
+    let veiled = |(seed, scenario): (u64, Scenario)| {
+        run(scenario.with_stranger(), false)
+            .unwrap_or_else(|violation| panic!("seed {seed}, with a stranger, breaks {violation}"))
+    };
+    let scenarios = (0..100).map(|seed| (seed, Scenario::new(seed, None)));
+    let scenarios = scenarios.chain((100..130).map(|seed| (seed, Scenario::with_wallets(seed, None))));
+    let scenarios = scenarios.chain([(130, Scenario::new(130, Some(150)))]);
+    let met: BTreeSet<_> = scenarios.flat_map(|it| veiled(it).counts.into_keys()).collect();
+    for what in ["veiled confirmations", "veiled deaths", "receipts from the archive", "invalid_vote", "fork"]
+    {
+        assert!(met.contains(what), "no seed had {what}");
+    }
+}
+
 /// The last seed caught a planted bug when it was chosen.
 #[test]
 fn a_reader_that_honest_validators_give_loss_notices_says_nothing_false() {

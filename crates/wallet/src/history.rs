@@ -14,8 +14,9 @@ use tallyline_payer::{Inquiry, Listed, Settlement};
 use tallyline_protocol::{
     Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Receipt, Terms, wire,
 };
+use tallyline_service::Passes;
 use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Settled};
-use tallyline_service::api::client::{CallError, call};
+use tallyline_service::api::client::CallError;
 use tallyline_service::api::text::Base64;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -53,10 +54,13 @@ fn lie(how: &str) -> CallError {
 }
 
 /// Waits out an archive that asks for a slower pace.
-pub(crate) async fn page<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Result<T, CallError> {
+pub(crate) async fn page<T: DeserializeOwned>(
+    passes: &Passes,
+    request: impl Fn() -> RequestBuilder,
+) -> Result<T, CallError> {
     let (deadline, mut backoff) = (Instant::now() + PATIENCE, Backoff::new());
     loop {
-        match call(request(), PATIENCE).await {
+        match passes.call(request(), PATIENCE).await {
             Err(CallError::Refused(problem))
                 if matches!(&*problem.code, "busy" | "rate_limited") && Instant::now() < deadline =>
             {
@@ -78,11 +82,12 @@ impl Inquirer {
                     .json(&Lookup { payment: Base64(wire::encode(&payment)) }),
                 None => http.get(format!("{archive}/v1/payments/{id}?proof=true")),
             };
-            call::<PaymentStatus>(
-                request.query(&[("wait_ms", PROMISED.as_millis() as u64)]),
-                PROMISED + PATIENCE,
-            )
-            .await
+            self.passes
+                .call::<PaymentStatus>(
+                    request.query(&[("wait_ms", PROMISED.as_millis() as u64)]),
+                    PROMISED + PATIENCE,
+                )
+                .await
         };
         let ask_after = async |pause: Duration, archive: usize| {
             sleep(pause).await;
@@ -143,7 +148,7 @@ impl Inquirer {
         let id = original.id(self.network());
         let shows = async |archive: &str| {
             let url = format!("{archive}/v1/payments?pays_back={id}&limit={PAGE}");
-            let found: History = call(self.http().await.ok()?.get(url), PATIENCE).await.ok()?;
+            let found: History = self.passes.call(self.http().await.ok()?.get(url), PATIENCE).await.ok()?;
             let mut amounts = HashMap::new();
             for status in
                 found.payments.iter().filter(|it| (it.payer, it.payee) == (original.payee, original.payer))
@@ -177,7 +182,7 @@ impl Inquirer {
             (reader.wants_old(), Offset(0), Instant::now() + PATIENCE);
         while more && Instant::now() < patient_until {
             let url = format!("{archive}/v1/accounts/{account}/old-receipts?from={from}");
-            let receipts: Settled = page(|| http.get(&url)).await?;
+            let receipts: Settled = page(&self.passes, || http.get(&url)).await?;
             for proof in &receipts.proofs {
                 let receipt = decode(proof).filter(|it| it.payment().terms.range().end > from);
                 let receipt = receipt.ok_or_else(|| lie("its old receipts do not go on"))?;
@@ -189,7 +194,7 @@ impl Inquirer {
         }
         for id in held_back {
             let status: PaymentStatus =
-                page(|| http.get(format!("{archive}/v1/payments/{id}?proof=true"))).await?;
+                page(&self.passes, || http.get(format!("{archive}/v1/payments/{id}?proof=true"))).await?;
             match status.proof.as_ref().and_then(decode) {
                 Some(receipt) => take(*receipt.payment(), Some(receipt))?,
                 None => take(
@@ -211,7 +216,7 @@ impl Inquirer {
         loop {
             let from = reader.known();
             let url = format!("{archive}/v1/accounts/{account}/settled?from={from}");
-            let settled: Settled = match page(|| http.get(&url)).await {
+            let settled: Settled = match page(&self.passes, || http.get(&url)).await {
                 // It has no more for now, and its list says whether it may lack anything.
                 Err(CallError::Refused(problem)) if problem.code == "catching_up" => return Ok(()),
                 settled => settled?,
@@ -245,7 +250,7 @@ impl Inquirer {
         let (http, started) = (self.http().await?, Instant::now());
         let (mut found, mut cursor) = (HashMap::<PaymentId, Listed>::new(), None::<String>);
         while started.elapsed() < PATIENCE * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32 {
-            let list: History = page(|| http.get(&url).query(&[("cursor", &cursor)])).await?;
+            let list: History = page(&self.passes, || http.get(&url).query(&[("cursor", &cursor)])).await?;
             let payments: Result<Vec<Payment>, _> =
                 list.payments.iter().map(|it| wire::decode(&it.payment.0)).collect();
             let payments = payments.map_err(|_| lie("it lists something that is not a payment"))?;

@@ -64,7 +64,7 @@ impl Inquirer {
             (self.http().await?, BTreeSet::new(), None::<String>, 0);
         while idle < MAX_IDLE_PAGES {
             let (list, before): (History, _) =
-                (page(|| http.get(&url).query(&[("cursor", &cursor)])).await?, found.len());
+                (page(&self.passes, || http.get(&url).query(&[("cursor", &cursor)])).await?, found.len());
             let confirmed = list.payments.iter().filter(|it| it.state == State::Confirmed);
             for Payment { terms, .. } in confirmed.filter_map(|it| wire::decode(&it.payment.0).ok()) {
                 if terms.payee == account && !terms.is_self_payment() && terms.issued_at >= since {

@@ -12,8 +12,9 @@ use tallyline_protocol::{
     Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile, Receipt, ServiceInfo,
     Timestamp, VoidVotes, wire,
 };
+use tallyline_service::Passes;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{Filed, PaymentStatus, Proof, State, Status};
+use tallyline_service::api::archive::{Filed, PaymentStatus, Proof, State, Status, VeiledStatus};
 use tallyline_service::api::bank::{AccountState, Release};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
@@ -65,6 +66,7 @@ impl From<Barred> for Error {
 pub struct Inquirer {
     network: Arc<Network>,
     amendments: Amendments,
+    pub(crate) passes: Passes,
     /// Made at first use: it reads the system's certificates, and most payments need no inquiry.
     http: OnceCell<reqwest::Client>,
 }
@@ -72,12 +74,28 @@ pub struct Inquirer {
 impl Inquirer {
     /// Connects to nothing until it is asked something.
     pub fn new(network: Arc<Network>) -> Self {
-        Self { amendments: Amendments::new(network.clone()), network, http: OnceCell::new() }
+        Self {
+            amendments: Amendments::new(network.clone()),
+            network,
+            http: OnceCell::new(),
+            passes: Passes::default(),
+        }
     }
 
     /// The same, but it keeps in `folder` the amendments that it verifies, and starts from those.
     pub(crate) fn remembering(network: Arc<Network>, folder: &Path) -> Self {
-        Self { amendments: Amendments::open(&network, folder), network, http: OnceCell::new() }
+        Self {
+            amendments: Amendments::open(&network, folder),
+            network,
+            http: OnceCell::new(),
+            passes: Passes::default(),
+        }
+    }
+
+    /// The same, with the passes without which a closed network shows it no account and no proof by id.
+    #[must_use]
+    pub fn showing(self, passes: Passes) -> Self {
+        Self { passes, ..self }
     }
 
     /// Whether validators stamp payments from one bank to another. The archives are asked only before saying no.
@@ -129,7 +147,8 @@ impl Inquirer {
     pub async fn receipt(&self, id: PaymentId) -> Result<Option<Paid>, Error> {
         let http = self.http().await.map_err(Error::Archive)?;
         let ask = |archive: &ServiceInfo| {
-            call::<Proof>(http.get(format!("{}/v1/payments/{id}/receipt", archive.http)), PATIENCE)
+            self.passes
+                .call::<Proof>(http.get(format!("{}/v1/payments/{id}/receipt", archive.http)), PATIENCE)
         };
         let mut answers: FuturesUnordered<_> = self.archives().iter().map(ask).collect();
         let mut lacking = if self.archives().is_empty() { Err(Error::NoArchive) } else { Ok(None) };
@@ -176,7 +195,7 @@ impl Inquirer {
 
     /// Whether an archive says that a payment is confirmed. That costs it far less than checking a receipt.
     pub(crate) async fn has_confirmed(&self, archive: &str, id: PaymentId) -> Result<bool, CallError> {
-        match call::<PaymentStatus>(self.http().await?.get(format!("{archive}/v1/payments/{id}")), PATIENCE)
+        match call::<VeiledStatus>(self.http().await?.get(format!("{archive}/v1/payments/{id}")), PATIENCE)
             .await
         {
             Err(error @ CallError::Unreachable(_)) => Err(error),
@@ -232,7 +251,7 @@ impl Inquirer {
         path: &str,
     ) -> Result<(Allowance, AccountState), Error> {
         let request = self.http().await.map_err(Error::Bank)?.get(self.at_bank(account, path)?);
-        let state: AccountState = call(request, PATIENCE).await.map_err(Error::Bank)?;
+        let state: AccountState = self.passes.call(request, PATIENCE).await.map_err(Error::Bank)?;
         let forged =
             |error: tallyline_protocol::Invalid| Error::Bank(CallError::Malformed(error.to_string()));
         Ok((state.allowance(&self.network, account).map_err(forged)?, state))
@@ -243,7 +262,7 @@ impl Inquirer {
         let url = self.at_bank(&votes.endorsement.payment.terms.payer, "/releases")?;
         let release = Release { votes: Base64(wire::encode(votes)) };
         let request = self.http().await.map_err(Error::Bank)?.post(url).json(&release);
-        Ok(call::<AccountState>(request, PATIENCE).await.map_err(Error::Bank)?.released)
+        Ok(self.passes.call::<AccountState>(request, PATIENCE).await.map_err(Error::Bank)?.released)
     }
 
     fn at_bank(&self, account: &Account, path: &str) -> Result<String, Error> {

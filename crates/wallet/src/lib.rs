@@ -43,3 +43,6 @@ pub use watch::{Cursors, Heard, Watch, Watcher};
 
 /// How often to look at what cannot be waited on: another process's files, or a bank's balance. People do not notice it.
 pub const POLL: std::time::Duration = std::time::Duration::from_millis(50);
+
+/// Where a wallet or a till keeps its pass to a closed network, within its own folder.
+pub const PASS_FILE: &str = "pass";

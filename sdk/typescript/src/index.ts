@@ -17,6 +17,7 @@ export { order, Quorum, type Sway, type Votes } from "./protocol/bounds.js";
 export { decode, encode, type Hex } from "./protocol/codec.js";
 export { diedOfDeadline } from "./protocol/death.js";
 export { type Currency, Network, type NetworkFile } from "./protocol/network.js";
+export { type Pass, parsePass } from "./protocol/pass.js";
 export { parseId } from "./protocol/pasted.js";
 export { type PayBack, payBackOf } from "./protocol/payback.js";
 export { Payment, paymentId, signPayment, type Terms, verifyPayment } from "./protocol/payment.js";
@@ -39,6 +40,7 @@ export {
   stemOf,
 } from "./protocol/request.js";
 export { SecretKey } from "./protocol/signature.js";
+export { readVeils } from "./protocol/veil.js";
 export { LogRecord } from "./protocol/vote.js";
 export type { Holdup } from "./till/findings.js";
 export type { Disposition } from "./till/order.js";

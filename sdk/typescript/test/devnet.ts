@@ -49,10 +49,10 @@ export class Devnet {
     this.network = Network.fromToml(readFileSync(join(dir, "network.toml"), "utf8"));
   }
 
-  static async start(): Promise<Devnet> {
+  static async start(...options: string[]): Promise<Devnet> {
     if (!existsSync(TALLYLINE)) throw new Error("run `cargo build` first");
     const dir = mkdtempSync(join(tmpdir(), "tallyline-sdk-"));
-    const child = spawn(TALLYLINE, ["devnet", "--dir", dir], { stdio: "ignore" });
+    const child = spawn(TALLYLINE, ["devnet", "--dir", dir, ...options], { stdio: "ignore" });
     process.once("exit", () => child.kill());
     await eventually(
       "the devnet is ready",

@@ -6,10 +6,11 @@ use axum::extract::{ConnectInfo, Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::{Extension, Json};
-use tallyline_protocol::{Retry, Sequence, ValidatorIndex, wire};
+use tallyline_protocol::{Retry, Sequence, ValidatorIndex, Viewer, wire};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{Accusation, BundleBody, LogPage, LogQuery};
 use tallyline_service::api::text::Base64;
+use tallyline_service::doors::Visitor;
 
 use super::turns::{Kind, Turns};
 use super::{Answer, parse, whole_list};
@@ -18,13 +19,14 @@ use crate::store::Store;
 
 const DEFAULT_PAGE: u32 = 100;
 
-/// A bundle's body.
+/// A bundle's body. A closed network veils it for anyone but a member.
 #[utoipa::path(get, path = "/v1/bundles/{root}", params(("root" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, body = BundleBody), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn bundle(
     State(frontend): State<Frontend>,
     Extension(turns): Extension<Turns>,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
+    visitor: Visitor,
     Path(root): Path<String>,
 ) -> Answer<Response> {
     let turn = turns.take(client, Kind::Bundle).await?;
@@ -34,6 +36,9 @@ pub(super) async fn bundle(
         let detail = "this archive has seen no stamp for that bundle so far";
         return Err(Problem::new(StatusCode::NOT_FOUND, "unknown_bundle", Retry::Later, detail));
     };
+    let is_member = visitor.0 == Viewer::Member;
+    let body = if is_member { Some(body) } else { body.veiled(&frontend.store.network) };
+    let body = body.ok_or_else(|| visitor.refusal())?;
     Ok(turn.answer(&BundleBody { body: Base64(body.0) }))
 }
 

@@ -8,6 +8,7 @@ mod amendments;
 mod banks;
 mod lines;
 mod logs;
+mod passes;
 mod payments;
 mod receipts;
 mod requests;
@@ -28,7 +29,7 @@ use tallyline_protocol::{Retry, SecretKey};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::Status;
 use tallyline_service::api::gateway::NetworkDescription;
-use tallyline_service::{Clock, Problem, SystemClock};
+use tallyline_service::{Clock, Problem, SystemClock, doors};
 use utoipa::OpenApi;
 
 use crate::frontend::Frontend;
@@ -48,11 +49,13 @@ type Answer<T> = Result<T, Problem>;
 #[openapi(
     info(
         title = "Tallyline archive",
-        description = "An archive is untrusted. Check the proofs that it serves."
+        description = "An archive is untrusted. Check the proofs that it serves. On a closed network, terms are \
+                       shown only with a pass, sent as `Authorization: Bearer` or as `?pass=`."
     ),
     paths(
         status,
         network,
+        passes::check,
         payments::search,
         payments::status,
         payments::receipt,
@@ -85,10 +88,16 @@ struct Api;
 
 pub(crate) fn routes(frontend: Frontend, amendments: Amendments, identity: SecretKey) -> Router {
     let monitor = frontend.metrics.monitor.router();
-    Router::new()
+    let keeper = passes::Revocations {
+        frontend: frontend.clone(),
+        amendments: amendments.clone(),
+        known: Default::default(),
+    };
+    let routes = Router::new()
         .route("/", get(async || Html(EXPLORER)))
         .route("/v1/status", get(status))
         .route("/v1/network", get(network))
+        .route("/v1/pass", get(passes::check))
         .route("/v1/payments", get(payments::search))
         .route("/v1/payments/lookup", post(payments::lookup))
         .route("/v1/payments/{id}", get(payments::status))
@@ -117,7 +126,8 @@ pub(crate) fn routes(frontend: Frontend, amendments: Amendments, identity: Secre
         .layer(Extension(amendments))
         .layer(Extension(turns::Turns::default()))
         .merge(monitor)
-        .merge(tallyline_service::http::openapi(Api::openapi()))
+        .merge(tallyline_service::http::openapi(Api::openapi()));
+    doors::guard(routes, doors::ARCHIVE, keeper)
 }
 
 /// How far the archive has caught up, and how each validator is doing.

@@ -7,12 +7,15 @@ use axum::extract::{Path, Query, State as Shared};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tallyline_protocol::{Fate, Payment, ProofFile, Reference, Retry, wire};
+use serde::Serialize;
+use tallyline_protocol::{Fate, Payment, ProofFile, Reference, Retry, Viewer, wire};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{
-    Endorsed, History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, StatusQuery, Votes, WaitQuery,
+    Endorsed, History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, StatusQuery, VeiledStatus,
+    VoteEntry, Votes, WaitQuery,
 };
 use tallyline_service::api::text::Base64;
+use tallyline_service::doors::Visitor;
 
 use super::{Answer, Wait, page_size, parse, parse_cursor, unprocessable};
 use crate::disk::Search;
@@ -24,18 +27,48 @@ use crate::writer::Input;
 
 const OCTET_STREAM: &str = "application/octet-stream";
 
+/// An answer about one payment, in the form that the visitor may see.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(super) enum Shown {
+    Whole(PaymentStatus),
+    Veiled(VeiledStatus),
+}
+
+#[derive(Serialize)]
+pub(super) struct ShownVotes {
+    status: Shown,
+    votes: Vec<VoteEntry>,
+}
+
+impl Shown {
+    fn to(visitor: Visitor, status: PaymentStatus) -> Self {
+        if status.is_seen_by(visitor.0) { Self::Whole(status) } else { Self::Veiled(status.veiled()) }
+    }
+}
+
+/// Whether a visitor who knows a payment's terms may have its proof. Rivals are other payments of the payer's.
+fn may_have_proof(visitor: Visitor, known: &KnownPayment, judged: &Judgement) -> bool {
+    let shows_rivals =
+        !judged.rivals.is_empty() || judged.handed_in.as_ref().is_some_and(|it| !it.rivals.is_empty());
+    judged.fate != Fate::Dead || !shows_rivals || visitor.0.sees_account(&known.payment.terms.payer)
+}
+
 /// A page of the confirmed payments with a reference, the last issued first.
 ///
-/// Anyone may use any reference, so a till names itself: with `payee` and `amount`, or with `cancels_of`.
+/// Anyone may use any reference, so a till names itself: with `payee` and `amount`, or with `cancels_of`. On a closed
+/// network only a member may leave that out, and `pays_back` is for the parties of the payment that it names.
 ///
 /// A pending payment that fits the search holds back the `caught_up_to` of its page. The least of all pages holds for the list.
 #[utoipa::path(get, path = "/v1/payments", operation_id = "search_payments", params(SearchQuery),
     responses((status = 200, body = History), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn search(
     Shared(frontend): Shared<Frontend>,
+    visitor: Visitor,
     Query(query): Query<SearchQuery>,
 ) -> Answer<Json<History>> {
-    let (from, limit) = (parse_cursor(query.cursor.as_deref())?, page_size(query.limit));
+    visitor.require_a_pass()?;
+    let (from, mut limit) = (parse_cursor(query.cursor.as_deref())?, page_size(query.limit));
     if query.reference == Some(Reference::EMPTY) {
         return Err(Problem::bad_request("malformed", "the reference is empty"));
     }
@@ -58,30 +91,57 @@ pub(super) async fn search(
             return Err(Problem::bad_request("malformed", detail));
         }
     };
+    let viewer = visitor.0;
+    visitor.require(match search {
+        _ if viewer == Viewer::Member => true,
+        Search::Paying(_, account, _) | Search::Cancels(_, account) | Search::Order(_, account, _) => {
+            viewer.sees_account(&account)
+        }
+        Search::PayingBack(original) => {
+            // A short page's cursor would give away a payment that is left out below.
+            limit = page_size(Some(u32::MAX));
+            let original = frontend.query(Pool::Proofs, |context| context.find(original)).await?;
+            original.is_none_or(|known| viewer.sees(&known.payment.terms))
+        }
+        Search::All(_) | Search::Labelled(_) => false,
+    })?;
     frontend.require_ready()?;
-    frontend.query(Pool::Proofs, |context| context.with_reference(search, from, limit)).await.map(Json)
+    let mut page =
+        frontend.query(Pool::Proofs, |context| context.with_reference(search, from, limit)).await?;
+    page.payments.retain(|status| status.is_seen_by(viewer));
+    Ok(Json(page))
 }
 
-/// Where a payment stands.
+/// Where a payment stands. A closed network leaves out `payment`, `payer`, `payee`, `offset` and `amount` for anyone but its
+/// parties and the members, and gives only them the proof.
 #[utoipa::path(get, path = "/v1/payments/{id}", operation_id = "payment_status",
     params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$"), StatusQuery),
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn status(
     Shared(frontend): Shared<Frontend>,
     Path(id): Path<String>,
+    visitor: Visitor,
     Query(query): Query<StatusQuery>,
-) -> Answer<Json<PaymentStatus>> {
+) -> Answer<Json<Shown>> {
     let wait = Wait::new(query.wait_ms);
     loop {
         let began = Instant::now();
         let found = find(&frontend, Pool::Status, &id, |context, known, judged| {
-            let proof = if query.proof == Some(true) { context.proof(known, judged)? } else { None };
-            Ok(PaymentStatus { proof, ..context.status(known, judged) })
+            let proof = match query.proof {
+                Some(true)
+                    if !visitor.0.sees(&known.payment.terms) || !may_have_proof(visitor, known, judged) =>
+                {
+                    return Ok(Err(visitor.refusal()));
+                }
+                Some(true) => context.proof(known, judged)?,
+                _ => None,
+            };
+            Ok(Ok(PaymentStatus { proof, ..context.status(known, judged) }))
         });
-        let found = found.await;
+        let found = found.await.flatten();
         frontend.metrics.query_seconds.observe(began.elapsed().as_secs_f64());
         if is_final(&found) || !wait.pause().await {
-            return found.map(Json);
+            return found.map(|status| Json(Shown::to(visitor, status)));
         }
     }
 }
@@ -94,9 +154,16 @@ fn is_final(answer: &Answer<PaymentStatus>) -> bool {
 #[utoipa::path(get, path = "/v1/payments/{id}/votes",
     params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, body = Votes), (status = "default", body = Problem, content_type = "application/problem+json")))]
-pub(super) async fn votes(Shared(frontend): Shared<Frontend>, Path(id): Path<String>) -> Answer<Json<Votes>> {
+pub(super) async fn votes(
+    Shared(frontend): Shared<Frontend>,
+    visitor: Visitor,
+    Path(id): Path<String>,
+) -> Answer<Json<ShownVotes>> {
     let found = find(&frontend, Pool::Proofs, &id, |context, known, judged| {
-        Ok(Votes { status: context.status(known, judged), votes: context.votes(known)? })
+        Ok(ShownVotes {
+            status: Shown::to(visitor, context.status(known, judged)),
+            votes: context.votes(known)?,
+        })
     });
     found.await.map(Json)
 }
@@ -108,11 +175,14 @@ pub(super) async fn votes(Shared(frontend): Shared<Frontend>, Path(id): Path<Str
 pub(super) async fn endorsement(
     Shared(frontend): Shared<Frontend>,
     Path(id): Path<String>,
+    visitor: Visitor,
 ) -> Answer<Json<Endorsed>> {
+    visitor.require_a_pass()?;
     let id = parse("id", &id)?;
     // Votes prove themselves, so they are given however far behind the archive is.
     let readiness = frontend.require_ready();
     let votes = frontend.query(Pool::Proofs, |context| match context.find(id)? {
+        Some(known) if !visitor.0.sees(&known.payment.terms) => Ok(Err(visitor.refusal())),
         Some(known) => context.first_round(&known).map(Ok),
         None => Ok(readiness.clone().and(Err(unseen(context)))),
     });
@@ -128,12 +198,13 @@ pub(super) async fn receipt(
     Shared(frontend): Shared<Frontend>,
     Path(id): Path<String>,
     Query(query): Query<ReceiptQuery>,
+    visitor: Visitor,
     headers: HeaderMap,
 ) -> Answer<Response> {
     let build = |context: &mut QueryContext, known: &KnownPayment, _: &Judgement| {
         context.receipt_as(known, query.packed)
     };
-    proof(&frontend, &id, &headers, (Fate::Confirmed, "not_confirmed"), build).await
+    proof(&frontend, &id, (visitor, &headers), (Fate::Confirmed, "not_confirmed"), build).await
 }
 
 /// A dead payment's proof of death.
@@ -144,9 +215,10 @@ pub(super) async fn receipt(
 pub(super) async fn death(
     Shared(frontend): Shared<Frontend>,
     Path(id): Path<String>,
+    visitor: Visitor,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    proof(&frontend, &id, &headers, (Fate::Dead, "not_dead"), |context, known, judged| {
+    proof(&frontend, &id, (visitor, &headers), (Fate::Dead, "not_dead"), |context, known, judged| {
         context.death(known, judged)
     })
     .await
@@ -158,6 +230,7 @@ pub(super) async fn death(
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn lookup(
     Shared(frontend): Shared<Frontend>,
+    visitor: Visitor,
     Query(query): Query<WaitQuery>,
     Json(lookup): Json<Lookup>,
 ) -> Answer<Json<PaymentStatus>> {
@@ -167,7 +240,7 @@ pub(super) async fn lookup(
     let verdict = frontend.read(Pool::Proofs, |store| Ok(payment.verify(&store.network))).await?;
     verdict.map_err(|invalid| unprocessable("invalid_payment", invalid).with("reason", invalid))?;
     loop {
-        let found = look_up(&frontend, payment).await;
+        let found = look_up(&frontend, visitor, payment).await;
         if is_final(&found) || !wait.pause().await {
             return found.map(Json);
         }
@@ -180,6 +253,7 @@ pub(super) async fn lookup(
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn import(
     Shared(frontend): Shared<Frontend>,
+    visitor: Visitor,
     Json(offered): Json<Proof>,
 ) -> Answer<Json<PaymentStatus>> {
     let verified = frontend.read(Pool::Proofs, move |store| {
@@ -198,11 +272,11 @@ pub(super) async fn import(
         frontend.write(|reply| Input::Receipt(Box::new(receipt), reply)).await?;
     }
     frontend.sync_up_to(frontend.store.journal.written()).await?;
-    look_up(&frontend, payment).await.map(Json)
+    look_up(&frontend, visitor, payment).await.map(Json)
 }
 
 /// For a valid payment.
-async fn look_up(frontend: &Frontend, payment: Payment) -> Answer<PaymentStatus> {
+async fn look_up(frontend: &Frontend, visitor: Visitor, payment: Payment) -> Answer<PaymentStatus> {
     let readiness = frontend.require_ready();
     let status = frontend.query(Pool::Proofs, |context| {
         let known = context.with_votes(payment)?;
@@ -214,6 +288,9 @@ async fn look_up(frontend: &Frontend, payment: Payment) -> Answer<PaymentStatus>
         }
         if let Err(behind) = check_known(context, &known, &judged, &readiness) {
             return Ok(Err(behind));
+        }
+        if !may_have_proof(visitor, &known, &judged) {
+            return Ok(Err(visitor.refusal()));
         }
         Ok(Ok(PaymentStatus { proof: context.proof(&known, &judged)?, ..context.status(&known, &judged) }))
     });
@@ -238,14 +315,19 @@ fn check_known(
 async fn proof(
     frontend: &Frontend,
     id: &str,
-    headers: &HeaderMap,
+    (visitor, headers): (Visitor, &HeaderMap),
     (wanted, otherwise): (Fate, &'static str),
     build: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<Base64>,
 ) -> Answer<Response> {
+    visitor.require_a_pass()?;
     let found = find(frontend, Pool::Proofs, id, |context, known, judged| {
-        Ok((judged.fate, (judged.fate == wanted).then(|| build(context, known, judged)).transpose()?))
+        let is_wanted = judged.fate == wanted;
+        if !visitor.0.sees(&known.payment.terms) || (is_wanted && !may_have_proof(visitor, known, judged)) {
+            return Ok(Err(visitor.refusal()));
+        }
+        Ok(Ok((judged.fate, is_wanted.then(|| build(context, known, judged)).transpose()?)))
     });
-    match found.await? {
+    match found.await?? {
         (_, Some(Base64(file))) if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) => {
             Ok(([(CONTENT_TYPE, OCTET_STREAM)], file).into_response())
         }

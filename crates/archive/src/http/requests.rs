@@ -7,6 +7,7 @@ use axum::{Extension, Json};
 use tallyline_protocol::{PaymentRequest, SecretKey};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{Awaited, ExpiryQuery, RequestState};
+use tallyline_service::doors::Visitor;
 
 use super::{Answer, Wait};
 use crate::frontend::{Frontend, Pool};
@@ -17,8 +18,10 @@ use crate::frontend::{Frontend, Pool};
 pub(super) async fn expiry(
     State(frontend): State<Frontend>,
     Extension(identity): Extension<Arc<SecretKey>>,
+    visitor: Visitor,
     Query(query): Query<ExpiryQuery>,
 ) -> Answer<Json<RequestState>> {
+    visitor.require(visitor.0.sees_account(&query.payee))?;
     let request = PaymentRequest::named(query.payee, query.amount, query.reference)
         .ok_or_else(|| Problem::bad_request("malformed", "the reference is not that of a payment request"))?;
     let wait = Wait::new(query.wait_ms);

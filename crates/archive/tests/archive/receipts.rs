@@ -10,7 +10,12 @@ use crate::rig::Rig;
 
 impl Rig {
     fn source(&self, audience: Audience) -> Source<'_> {
-        Source { http: &self.http, url: self.committee.url(0), audience }
+        Source {
+            http: &self.http,
+            passes: &tallyline_service::Passes::NONE,
+            url: self.committee.url(0),
+            audience,
+        }
     }
 
     /// The pages of account 1, up to the first that has no more behind it.

@@ -169,8 +169,13 @@ async fn a_historys_cursor_outlasts_a_restart_and_is_refused_after_a_refill() {
 #[tokio::test]
 async fn an_archive_that_is_not_ready_says_so_on_every_route() {
     // None of these says that anything is missing, or has ended.
-    const EXEMPT: [&str; 4] =
-        ["/v1/status", "/v1/network", "/v1/accounts/{account}/incoming", "/v1/accounts/{account}/receipts"];
+    const EXEMPT: [&str; 5] = [
+        "/v1/status",
+        "/v1/network",
+        "/v1/pass",
+        "/v1/accounts/{account}/incoming",
+        "/v1/accounts/{account}/receipts",
+    ];
     let rig = Rig::silent().await;
     let (_archive, payment) = (rig.spawn(0), rig.payment(0, 1, 0, 1));
     let (_, api) = answer(&rig, "/openapi.json").await;

@@ -289,7 +289,11 @@ impl<'a> Extension<'a> {
             for asked in std::mem::take(wanted) {
                 let cut_short =
                     || asked.flaw(Fault::Unavailable("the source's answer was cut short".to_owned()));
-                match bodies.next().ok_or_else(cut_short).and_then(|body| asked.check(self.network, body)) {
+                match bodies
+                    .next()
+                    .ok_or_else(cut_short)
+                    .and_then(|body| asked.check(self.network, self.export.sight(), body))
+                {
                     Ok(bundle) => {
                         self.export.bodies.write().add(&bundle)?;
                         *copied_bytes += bundle.body().0.len() as u64;

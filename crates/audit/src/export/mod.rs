@@ -24,7 +24,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Body, LossNotice, Network, Sequence, ValidatorIndex};
+use tallyline_protocol::{Body, LossNotice, Network, Sequence, Sight, ValidatorIndex};
 use tallyline_store::{DataFolder, FolderLock};
 
 use self::bodies::Bodies;
@@ -62,6 +62,8 @@ pub struct Export {
 #[serde(deny_unknown_fields)]
 struct Manifest {
     bodies_bytes: u64,
+    #[serde(default, skip_serializing_if = "Sight::is_whole")]
+    sight: Sight,
     cut: Cut,
 }
 
@@ -96,7 +98,10 @@ impl Export {
         std::fs::create_dir_all(folder.join("logs")).map_err(Error::file(folder))?;
         let manifest = folder.join(MANIFEST);
         if !manifest.try_exists().map_err(Error::file(&manifest))? {
-            json::write(&manifest, &Manifest { bodies_bytes: 0, cut: Cut::empty(network) })?;
+            json::write(
+                &manifest,
+                &Manifest { bodies_bytes: 0, sight: Sight::Whole, cut: Cut::empty(network) },
+            )?;
         }
         let export =
             Self::open_with(network, folder, Index::kept(&folder.join("index/bodies"), 1), Some(lock))?;
@@ -131,6 +136,20 @@ impl Export {
         &self.manifest.cut
     }
 
+    /// Whether its bodies are whole or veiled.
+    pub fn sight(&self) -> Sight {
+        self.manifest.sight
+    }
+
+    /// Says which bodies its sources will give, once it is [open for extending](Self::open_or_create). It never holds both kinds.
+    pub fn set_sight(&mut self, sight: Sight) -> Result<(), Error> {
+        if self.manifest.bodies_bytes > 0 && self.manifest.sight != sight {
+            return Err(Error::OtherSight(self.folder.clone()));
+        }
+        self.manifest.sight = sight;
+        Ok(())
+    }
+
     /// Adds records and their bodies, taking each log from the first of `sources` that can give it.
     /// Returns a flaw for each log that stops short, which only [`Goal::Newest`] allows. If those are too many, it fails, but
     /// keeps what it got, so that the next attempt has less to do.
@@ -162,7 +181,7 @@ impl Export {
         let (bodies, logs) = (self.bodies.get_mut(), self.folder.join("logs"));
         bodies.sync().map_err(Error::file(&path))?;
         File::open(&logs).and_then(|logs| logs.sync_all()).map_err(Error::file(&logs))?;
-        let extended = Manifest { bodies_bytes: bodies.end(), cut };
+        let extended = Manifest { bodies_bytes: bodies.end(), sight: self.manifest.sight, cut };
         json::write(&self.folder.join(MANIFEST), &extended)?;
         self.manifest = extended;
         self.logs.remember(&self.manifest.cut);

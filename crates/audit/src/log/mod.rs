@@ -12,6 +12,7 @@ mod frontier;
 mod heads;
 mod line;
 mod offence;
+mod public;
 mod sightings;
 mod summary;
 mod votes;
@@ -30,6 +31,7 @@ use tallyline_protocol::{
 use self::heads::Heads;
 use self::line::Sweep;
 use self::offence::Offences;
+pub use self::public::{PublicEntry, PublicLog};
 use self::sightings::Sighting;
 use crate::cut::Cut;
 use crate::error::Error;

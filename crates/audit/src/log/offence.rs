@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tallyline_protocol::{
-    BankIndex, CastVote, Choice, Evidence, Network, PaymentVote, Round, Sequence, Timestamp, ValidatorIndex,
+    BankIndex, CastVote, Choice, Evidence, Network, PaymentVote, Round, Sequence, Sight, Timestamp,
+    ValidatorIndex,
 };
 
 use crate::error::{Fault, Flaw};
@@ -57,6 +58,13 @@ impl CastVote for PlacedVote {
 }
 
 impl PlacedVote {
+    /// The votes on the payment at `index` of a bundle.
+    pub fn all(stamped: Stamped, index: u16) -> impl Iterator<Item = Self> {
+        let stamped = Arc::new(stamped);
+        let all = (0..stamped.casts.len()).map(move |cast| Self { stamped: stamped.clone(), cast, index });
+        all.filter(|vote| vote.choice().is_some())
+    }
+
     pub fn cast(&self) -> &Cast {
         &self.stamped.casts[self.cast]
     }
@@ -80,7 +88,7 @@ impl PlacedVote {
 
     fn prove(&self, network: &Network, source: &dyn Source) -> Result<PaymentVote, Flaw> {
         let (wanted, index) = (self.wanted(), usize::from(self.index));
-        let bundle = wanted.read(network, source)?;
+        let bundle = wanted.read(network, Sight::Whole, source)?;
         let record = (source.records(wanted.validator, wanted.sequence))
             .and_then(|mut records| records.next().unwrap_or(Err(Fault::Missing)))
             .and_then(|record| record.verify(network).map_err(Fault::Changed))

@@ -1,7 +1,5 @@
 //! Every copy of a payment that has a vote or is valid, sorted along its payer's line.
 
-use std::sync::Arc;
-
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
@@ -62,10 +60,7 @@ impl Voters {
 impl Sighting {
     /// The votes on the payment at this place.
     pub fn votes(&self, shelf: &Spool) -> Result<impl Iterator<Item = PlacedVote> + use<>, Error> {
-        let (stamped, index) = (Arc::new(shelf.get::<Stamped>(self.stamped)?), self.index);
-        let all =
-            (0..stamped.casts.len()).map(move |cast| PlacedVote { stamped: stamped.clone(), cast, index });
-        Ok(all.filter(|vote| vote.choice().is_some()))
+        Ok(PlacedVote::all(shelf.get(self.stamped)?, self.index))
     }
 
     pub fn entry(&self, VoteSummary { votes, timestamp, sway }: VoteSummary, standing: Standing) -> Entry {

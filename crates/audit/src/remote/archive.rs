@@ -6,9 +6,8 @@ use std::sync::OnceLock;
 use parking_lot::Mutex;
 use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{Body, BundleRoot, LossNotice, Record, Seal, Sequence, ServiceInfo, ValidatorIndex};
-use tokio::runtime::Handle;
 
-use super::call::{Call, reuse};
+use super::call::{Call, Caller, reuse};
 use crate::cut::after;
 use crate::error::Fault;
 use crate::source::{Records, Source, Wanted};
@@ -22,7 +21,7 @@ const MOST_NEWER_ENDS: usize = 16;
 /// One archive. A log ends where it did when the archive was first asked, until more than that is wanted.
 pub struct Archive<'a> {
     info: &'a ServiceInfo,
-    runtime: Handle,
+    caller: Caller,
     heads: OnceLock<Result<Vec<Option<Seal>>, Fault>>,
     /// For each log whose end has been asked for again: the last answer, and how many there have been.
     newer_ends: Mutex<BTreeMap<ValidatorIndex, (Sequence, usize)>>,
@@ -30,11 +29,11 @@ pub struct Archive<'a> {
 }
 
 impl<'a> Archive<'a> {
-    /// Connects only when it is needed. `runtime` must have worker threads.
-    pub fn new(info: &'a ServiceInfo, runtime: Handle) -> Self {
+    /// Connects only when it is needed.
+    pub fn new(info: &'a ServiceInfo, caller: impl Into<Caller>) -> Self {
         Self {
             info,
-            runtime,
+            caller: caller.into(),
             heads: OnceLock::new(),
             newer_ends: Mutex::default(),
             calls: Default::default(),
@@ -81,7 +80,7 @@ impl<'a> Archive<'a> {
         exchange: impl Fn(&mut Call) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
         let ServiceInfo { name, address, link_key, .. } = self.info;
-        let open = || Call::open(&self.runtime, name, address, link_key);
+        let open = || Call::open(&self.caller, name, address, link_key);
         reuse(&mut self.calls[about.as_usize() % LINKS].lock(), open, exchange)
     }
 }

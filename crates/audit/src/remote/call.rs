@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_link::{Receiver, Sender};
-use tallyline_protocol::{Body, BundleRoot, PublicKey, wire};
+use tallyline_protocol::{Body, BundleRoot, PublicKey, SecretKey, wire};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 
@@ -17,6 +17,21 @@ use crate::source::Wanted;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How long it may take over the bodies of one request, however they trickle in. Those that have come by then are kept.
 const BODIES_PATIENCE: Duration = Duration::from_secs(30);
+
+/// Who makes the calls. A bare runtime is a stranger.
+#[derive(Clone, Debug)]
+pub struct Caller {
+    /// It must have worker threads.
+    pub runtime: Handle,
+    /// The link key for which a closed network gives whole bodies.
+    pub identity: Option<SecretKey>,
+}
+
+impl From<Handle> for Caller {
+    fn from(runtime: Handle) -> Self {
+        Self { runtime, identity: None }
+    }
+}
 
 pub(super) struct Call {
     runtime: Handle,
@@ -29,10 +44,15 @@ pub(super) struct Call {
 }
 
 impl Call {
-    /// Connects as a stranger. An auditor needs no key.
-    pub fn open(runtime: &Handle, name: &str, address: &str, key: &PublicKey) -> Result<Self, Fault> {
+    pub fn open(
+        Caller { runtime, identity }: &Caller,
+        name: &str,
+        address: &str,
+        key: &PublicKey,
+    ) -> Result<Self, Fault> {
         let peer = format!("{name} at {address}");
-        let link = runtime.block_on(tallyline_link::connect(address, key, None, wire::MAX_FRAME_BYTES));
+        let link =
+            runtime.block_on(tallyline_link::connect(address, key, identity.as_ref(), wire::MAX_FRAME_BYTES));
         let (receiver, sender) = link.map_err(|error| blame(&peer, error))?.split();
         Ok(Self { runtime: runtime.clone(), peer, receiver, sender, bodies_due: None, has_hung_up: false })
     }

@@ -5,4 +5,5 @@ mod call;
 mod validators;
 
 pub use archive::Archive;
+pub use call::Caller;
 pub use validators::Validators;

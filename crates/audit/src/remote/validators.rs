@@ -3,24 +3,27 @@
 use parking_lot::Mutex;
 use tallyline_protocol::wire::{FromValidator, Greeting, Start, ToValidator};
 use tallyline_protocol::{Body, LossNotice, Network, Sequence, ValidatorIndex};
-use tokio::runtime::Handle;
 
-use super::call::{Call, reuse};
+use super::call::{Call, Caller, reuse};
 use crate::error::Fault;
 use crate::source::{Records, Source, Wanted};
 
 /// The validators of a network, at the addresses in its file.
 pub struct Validators<'a> {
     network: &'a Network,
-    runtime: Handle,
+    caller: Caller,
     /// By validator, for bodies. A log has a link of its own, because following never ends.
     calls: Vec<Mutex<Option<Call>>>,
 }
 
 impl<'a> Validators<'a> {
-    /// Connects to each only when it is needed. `runtime` must have worker threads.
-    pub fn new(network: &'a Network, runtime: Handle) -> Self {
-        Self { network, runtime, calls: network.validators().map(|_| Mutex::default()).collect() }
+    /// Connects to each only when it is needed.
+    pub fn new(network: &'a Network, caller: impl Into<Caller>) -> Self {
+        Self {
+            network,
+            caller: caller.into(),
+            calls: network.validators().map(|_| Mutex::default()).collect(),
+        }
     }
 
     /// The sequence number that a validator will release next.
@@ -31,7 +34,7 @@ impl<'a> Validators<'a> {
     /// Returns a link, and the sequence number that the validator will release next.
     fn greet(&self, validator: ValidatorIndex) -> Result<(Call, Sequence), Fault> {
         let info = self.network.validator(validator).ok_or(Fault::Missing)?;
-        let mut call = Call::open(&self.runtime, &info.name, &info.address, &info.link_key)?;
+        let mut call = Call::open(&self.caller, &info.name, &info.address, &info.link_key)?;
         let greeting = Greeting::to_read(self.network.id());
         call.send(&ToValidator::Greeting(Box::new(greeting)))?;
         match call.receive()? {

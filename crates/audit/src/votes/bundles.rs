@@ -3,7 +3,7 @@
 //! A forged copy shares its id with the true payment. As in receipts, readers and archives, a payment is valid once any
 //! copy of it is, even one that every stamp leaves out, and then the votes on all its copies count.
 
-use tallyline_protocol::{Network, Payment, PaymentId, Terms};
+use tallyline_protocol::{Network, Payment, PaymentId, Sight, Terms};
 
 use super::stamped::Stamped;
 use super::stamps::Stamps;
@@ -63,13 +63,14 @@ pub(crate) fn open_each(
     earliest(flaws.into_iter().flatten()).map_or(Ok(()), |flaw| Err(flaw.into()))
 }
 
-fn earliest(flaws: impl Iterator<Item = Flaw>) -> Option<Flaw> {
+pub(crate) fn earliest(flaws: impl Iterator<Item = Flaw>) -> Option<Flaw> {
     flaws.min_by_key(|flaw| (flaw.validator, flaw.sequence))
 }
 
 impl Batch {
     fn add(&mut self, network: &Network, stamped: Stamped, source: &dyn Source) -> Result<(), Flaw> {
-        let (bundle, before) = (stamped.wanted(&stamped.casts[0]).read(network, source)?, self.places.len());
+        let (bundle, before) =
+            (stamped.wanted(&stamped.casts[0]).read(network, Sight::Whole, source)?, self.places.len());
         for (index, (payment, &id)) in (0..).zip(bundle.payments().iter().zip(bundle.ids())) {
             self.places.push((index, id, stamped.casts.iter().any(|cast| cast.covers(index))));
             self.payments.push(*payment);

@@ -7,7 +7,7 @@ use axum::extract::{ConnectInfo, Json, Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use tallyline_protocol::{Account, PaymentId, Retry, Timestamp, VoidVotes, wire};
 use tallyline_service::Problem;
-use tallyline_service::api::bank::{AccountState, Accounts, CreditQuery, ListQuery, Release};
+use tallyline_service::api::bank::{AccountState, Accounts, CreditQuery, ListQuery, Release, THIS_IS_BANK};
 use tokio::task::spawn_blocking;
 
 use super::{Address, Api};
@@ -17,6 +17,24 @@ use crate::teller::Request;
 
 const USUAL_PAGE: u32 = 100;
 const LONGEST_PAGE: u32 = 10_000;
+
+/// Whether this is that bank, and answers for all of its accounts. It may do so while it is not ready.
+#[utoipa::path(
+    get,
+    path = "/v1/banks/{bank}",
+    params(("bank" = u16, Path, maximum = 65535)),
+    responses(
+        (status = 204, description = "It is, and it does"),
+        (status = "default", description = "`malformed`, `unknown_bank` or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+pub async fn serving(State(api): State<Arc<Api>>, Path(bank): Path<u16>) -> Result<StatusCode, Problem> {
+    if bank != api.bank.index.0 {
+        return Err(Problem::not_found("unknown_bank", format!("{THIS_IS_BANK} {}", api.bank.index)));
+    }
+    api.check_caught_up().and(api.check_complete()).map(|()| StatusCode::NO_CONTENT)
+}
 
 /// Every account that has been opened, a page at a time.
 #[utoipa::path(

@@ -1,9 +1,10 @@
-//! The bank's HTTP API. An allowance is no secret, since every payment carries one; orders need the operator's token.
+//! The bank's HTTP API. Orders need the operator's token. On a closed network, an allowance needs the account's pass.
 
 mod accounts;
 pub mod lines;
 mod no_fields;
 mod orders;
+mod passes;
 mod recovery;
 mod turns;
 
@@ -21,7 +22,7 @@ use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{PublicKey, Retry, Timestamp};
 use tallyline_service::api::bank::{AccountState, State};
-use tallyline_service::{ConfigError, Problem, http, read_private};
+use tallyline_service::{ConfigError, Problem, doors, http, read_private};
 use tokio::sync::Semaphore;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, Modify, OpenApi};
@@ -62,6 +63,7 @@ struct Address {
 #[openapi(
     info(title = "Tallyline bank", description = "Accounts, orders and allowances."),
     paths(
+        passes::issue, accounts::serving,
         accounts::list, accounts::state, accounts::credit, accounts::release,
         orders::open, orders::close, orders::freeze, orders::unfreeze, orders::replace_key,
         orders::set_daily_limit, orders::lift_daily_limit,
@@ -86,7 +88,10 @@ pub fn router(bank: Arc<Bank>, follower: Follower, token: Token) -> Router {
     let authorize = axum::middleware::map_request_with_state(token, authorize);
     let guarded = |methods: MethodRouter<Arc<Api>>| methods.route_layer(authorize.clone());
     let account = |rest: &str| format!("/v1/accounts/{{account}}{rest}");
-    Router::new()
+    let api = Arc::new(api);
+    let routes = Router::new()
+        .route("/v1/banks/{bank}", get(accounts::serving))
+        .route(&account("/pass"), post(passes::issue))
         .route("/v1/accounts", guarded(get(accounts::list)))
         .route(&account(""), guarded(put(orders::open).delete(orders::close)).merge(get(accounts::state)))
         .route(&account("/credits/{id}"), get(accounts::credit))
@@ -103,8 +108,9 @@ pub fn router(bank: Arc<Bank>, follower: Follower, token: Token) -> Router {
         .route("/v1/recovery", guarded(get(recovery::recovery)))
         .route("/v1/recovery/complete", guarded(post(recovery::complete)))
         .route("/v1/recovery/skip", guarded(post(recovery::skip)))
-        .with_state(Arc::new(api))
-        .merge(http::openapi(Document::openapi()))
+        .with_state(api.clone())
+        .merge(http::openapi(Document::openapi()));
+    doors::guard(routes, doors::BANK, passes::Books(api))
 }
 
 async fn authorize(

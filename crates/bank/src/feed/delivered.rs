@@ -188,7 +188,7 @@ impl Delivered {
     }
 
     fn source<'a>(&'a self, url: &'a str) -> Source<'a> {
-        Source { http: &self.http, url, audience: self.audience() }
+        Source { http: &self.http, passes: &self.bank.passes, url, audience: self.audience() }
     }
 }
 

@@ -195,7 +195,12 @@ impl Subscription {
     async fn fetch(&self, query: FeedQuery) -> Result<FeedPage, CallError> {
         let url =
             format!("{}/v1/banks/{}/{}", self.archive.http, self.follower.bank.index, self.kind.route());
-        let answer = client::open(self.follower.http.get(url).query(&query).timeout(REQUEST_TIMEOUT)).await?;
+        let answer = self
+            .follower
+            .bank
+            .passes
+            .open(self.follower.http.get(url).query(&query).timeout(REQUEST_TIMEOUT))
+            .await?;
         let page: FeedPage = client::read(answer, MAX_FEED_PAGE_BYTES).await?;
         let too_long = || CallError::Malformed("its cursor is too long".to_owned());
         (page.cursor.len() <= MAX_CURSOR_BYTES).then_some(page).ok_or_else(too_long)

@@ -12,9 +12,8 @@ use std::time::Duration;
 use futures_util::future::{join_all, try_join_all};
 use reqwest::Client;
 use tallyline_protocol::{Account, Claim, Kind, Network, Offset, ProofFile, Receipt, Run, ServiceInfo};
-use tallyline_service::Monitor;
 use tallyline_service::api::archive::Settled;
-use tallyline_service::api::client::call;
+use tallyline_service::{Monitor, Passes};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -56,7 +55,7 @@ async fn take_step(bank: &Arc<Bank>, http: &Client, step: FloorStep) -> Result<(
         Ok(floor)
     });
     let floor = floor.await?;
-    let ask = |archive| survey(&bank.network, http, archive, account, floor);
+    let ask = |archive| survey(&bank.network, (http, &bank.passes), archive, account, floor);
     let (filed, confirmed): (_, Vec<_>) =
         join_all(bank.network.file().archives.iter().map(ask)).await.into_iter().unzip();
     // A floor that the books have just refused is not tried again.
@@ -73,7 +72,7 @@ async fn take_step(bank: &Arc<Bank>, http: &Client, step: FloorStep) -> Result<(
 /// How far an archive says that it holds every point's proof, and the payments below there that can raise the floor most.
 async fn survey(
     network: &Arc<Network>,
-    http: &Client,
+    (http, passes): (&Client, &Passes),
     archive: &ServiceInfo,
     account: Account,
     floor: Offset,
@@ -81,7 +80,7 @@ async fn survey(
     let (mut filed, mut confirmed, began) = (floor, Vec::new(), tokio::time::Instant::now());
     let request =
         |from| http.get(format!("{}/v1/accounts/{account}/settled?from={from}&brief=true", archive.http));
-    while let Ok(page) = call::<Settled>(request(filed), REQUEST_TIMEOUT).await {
+    while let Ok(page) = passes.call::<Settled>(request(filed), REQUEST_TIMEOUT).await {
         let (goes_on, network) = (page.more && page.to > filed.0, network.clone());
         filed = Offset(page.to);
         confirmed.extend(

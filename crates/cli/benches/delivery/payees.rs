@@ -99,7 +99,12 @@ pub async fn run(dir: &Path, options: &Options) {
 
 impl Bank {
     fn source<'a>(&'a self, url: &'a str) -> Source<'a> {
-        Source { http: &self.http, url, audience: Audience::Bank(self.index) }
+        Source {
+            http: &self.http,
+            passes: &tallyline_service::Passes::NONE,
+            url,
+            audience: Audience::Bank(self.index),
+        }
     }
 
     async fn listen(self: Arc<Self>) {

@@ -166,7 +166,7 @@ async fn latest(network: &Path) -> Result<Arc<Network>> {
 impl Proposal {
     fn draft(&self, network: &Network) -> Result<Amendment> {
         let (bank, BankInfo { name, key, http }, suspended) = if let Some(path) = &self.add {
-            let PublicPart { banks, validators, gateways, archives, delivery } = config::load(path)?;
+            let PublicPart { banks, validators, gateways, archives, delivery, .. } = config::load(path)?;
             ensure!(
                 validators.is_empty() && gateways.is_empty() && archives.is_empty() && delivery.is_empty(),
                 Usage(format!(

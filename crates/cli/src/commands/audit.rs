@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tallyline_audit::{Books, Cut, Flaw, Hole, Log, json, listing};
+use tallyline_audit::{Books, Cut, Flaw, Hole, Log, PublicLog, json, listing};
 use tallyline_protocol::{
-    Digest, Evidence, Fate, Network, Order, PaymentId, Sequence, ServiceInfo, Timestamp, ValidatorIndex,
+    Digest, Evidence, Fate, Gap, Network, Order, PaymentId, Sequence, Sight, Timestamp, ValidatorIndex,
 };
 use tallyline_service::load_network;
 
 use crate::exit::Usage;
-use crate::log_source::{LogSource, LogSources, with_progress};
+use crate::log_source::{Fetched, LogSource, LogSources, with_progress};
 use crate::overdue::ArchiveLookups;
 use crate::statements::StatementFolder;
 
@@ -27,7 +27,9 @@ const RECEIPTS_AT_ONCE: usize = 1024;
   tallyline audit --network net/network.toml --order PAYMENT_ID OTHER_ID
 
 Two audits of one cut print the same digest, whatever they read from. A changed, missing or reordered record
-exits with 1, and is named. Evidence against a validator is a finding of a good audit, and exits with 0.")]
+exits with 1, and is named. Evidence against a validator is a finding of a good audit, and exits with 0.
+
+A stranger to a closed network gets the confirmed ids, their order and the same public_digest as an auditor.")]
 pub struct Args {
     /// The network file
     #[arg(long)]
@@ -60,15 +62,30 @@ pub struct Args {
     json: bool,
 }
 
+struct Audit<'a> {
+    args: &'a Args,
+    network: &'a Network,
+    cut: &'a Cut,
+    fetched: &'a Fetched,
+}
+
+/// What only whole bodies show.
 #[derive(Serialize)]
-struct Report {
+struct Whole {
     digest: Digest,
-    confirmed: u64,
     by_receipt: u64,
     pending: u64,
     contested: u64,
     dead: u64,
     lost: usize,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    whole: Option<Whole>,
+    public_digest: Digest,
+    confirmed: u64,
     past_perfect: Timestamp,
     evidence: usize,
     convictions: Vec<ConvictionRow>,
@@ -109,28 +126,19 @@ pub fn run(args: Args) -> Result<()> {
         Some(statements) => Some(statements.cut(&Books::temporary(&network))?),
         None => args.cut.as_deref().map(json::read).transpose()?,
     };
-    let sources = args.sources.or(LogSource::Network).for_audit(&network);
-    let (cut, mut log, flaws) = with_progress(|progress| {
-        let fetched = sources.fetch(&network, given.as_ref(), args.export.as_deref(), progress)?;
-        let cut = given.unwrap_or_else(|| fetched.export.cut().clone());
-        let log = Log::at(&network, &cut, &fetched.export, progress)?;
-        anyhow::Ok((cut, log, fetched.flaws))
-    })?;
-    // Auditors who agree on a cut expect the same result, which what an archive knows would change.
-    let by_receipt = match args.cut {
-        Some(_) => log.add_receipts(&network, statements.iter().flat_map(StatementFolder::receipts))?,
-        None => add_archives_receipts(&network, &sources.archives(&network), &cut, &mut log)?,
+    let sources = args.sources.or(LogSource::Network).for_audit(&network).veiled_if_need_be();
+    let fetched =
+        with_progress(|progress| sources.fetch(&network, given.as_ref(), args.export.as_deref(), progress))?;
+    let audit = Audit {
+        args: &args,
+        network: &network,
+        cut: given.as_ref().unwrap_or(fetched.export.cut()),
+        fetched: &fetched,
     };
-    // A broken link ends a log, so it always lies just outside the cut.
-    let evidence: Vec<_> = log.evidence().iter().chain(flaws.iter().filter_map(Flaw::evidence)).collect();
-
-    args.save_cut.map(|path| json::write(&path, &cut)).transpose()?;
-    args.jsonl.map(|path| list(&path, |out| listing::json_lines(&log, out))).transpose()?;
-    args.csv.map(|path| list(&path, |out| listing::csv(&log, out))).transpose()?;
-    args.evidence.map(|folder| crate::evidence::save(&network, &folder, &evidence)).transpose()?;
-
-    let order = args.order.first_chunk().map(|[first, second]| log.order(first, second)).transpose()?;
-    let report = Report::new(&log, by_receipt, cut.holes, &evidence, &flaws, order);
+    let report = match fetched.export.sight() {
+        Sight::Whole => audit.whole(&sources, statements.as_ref())?,
+        Sight::Veiled => audit.public()?,
+    };
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
@@ -140,15 +148,11 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Confirms the payments whose receipts have a vote that a liar keeps out of its log, and returns how many those are.
-fn add_archives_receipts(
-    network: &Network,
-    archives: &[ServiceInfo],
-    cut: &Cut,
-    log: &mut Log,
-) -> Result<u64> {
+fn add_archives_receipts(network: &Network, sources: &LogSources, cut: &Cut, log: &mut Log) -> Result<u64> {
     let ids = log.short_of_hidden_votes(network, cut)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let mut lookups = ArchiveLookups::new(network, archives);
+    let archives = sources.archives(network);
+    let mut lookups = ArchiveLookups::new(network, &archives).known_by(sources.membership.identity(network)?);
     let receipts = ids.chunks(RECEIPTS_AT_ONCE).flat_map(|ids| runtime.block_on(lookups.receipts(ids)));
     Ok(log.add_receipts(network, receipts.map(Ok))?)
 }
@@ -168,15 +172,60 @@ fn list(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>)
     save().context(path.display().to_string())
 }
 
-impl Report {
-    fn new(
-        log: &Log,
-        by_receipt: u64,
-        holes: Vec<Hole>,
-        evidence: &[&Evidence],
-        flaws: &[Flaw],
-        order: Option<Order>,
-    ) -> Self {
+impl Audit<'_> {
+    fn whole(&self, sources: &LogSources, statements: Option<&StatementFolder>) -> Result<Report> {
+        let &Self { args, network, cut, fetched } = self;
+        let mut log = with_progress(|progress| Ok(Log::at(network, cut, &fetched.export, progress)?))?;
+        let public_digest = log.public_digest(network, cut)?;
+        // Auditors who agree on a cut expect the same result, which what an archive knows would change.
+        let by_receipt = match args.cut {
+            Some(_) => {
+                log.add_receipts(network, statements.into_iter().flat_map(StatementFolder::receipts))?
+            }
+            None => add_archives_receipts(network, sources, cut, &mut log)?,
+        };
+        args.jsonl.iter().try_for_each(|path| list(path, |out| listing::json_lines(&log, out)))?;
+        args.csv.iter().try_for_each(|path| list(path, |out| listing::csv(&log, out)))?;
+        let [confirmed, pending, contested, dead] =
+            [Fate::Confirmed, Fate::Pending, Fate::Contested, Fate::Dead].map(|fate| log.count(fate));
+        let report =
+            self.finish((public_digest, confirmed, log.past_perfect()), log.gaps(), log.evidence())?;
+        Ok(Report {
+            whole: Some(Whole {
+                digest: log.digest(),
+                by_receipt,
+                pending,
+                contested,
+                dead,
+                lost: log.lost().len(),
+            }),
+            order: args.order.first_chunk().map(|[first, second]| log.order(first, second)).transpose()?,
+            ..report
+        })
+    }
+
+    fn public(&self) -> Result<Report> {
+        let &Self { args, network, cut, fetched } = self;
+        let log = with_progress(|progress| Ok(PublicLog::at(network, cut, &fetched.export, progress)?))?;
+        args.jsonl.iter().try_for_each(|path| list(path, |out| listing::public_json_lines(&log, out)))?;
+        args.csv.iter().try_for_each(|path| list(path, |out| listing::public_csv(&log, out)))?;
+        let report =
+            self.finish((log.digest(), log.confirmed(), log.past_perfect()), log.gaps(), log.evidence())?;
+        Ok(Report { order: args.order.first_chunk().map(|[a, b]| log.order(a, b)).transpose()?, ..report })
+    }
+
+    /// Saves the cut and the evidence, and returns what every audit reports.
+    fn finish(
+        &self,
+        (public_digest, confirmed, past_perfect): (Digest, u64, Timestamp),
+        gaps: &[(ValidatorIndex, Gap)],
+        evidence: &[Evidence],
+    ) -> Result<Report> {
+        let (&Self { args, network, cut, .. }, flaws) = (self, &self.fetched.flaws);
+        // A broken link ends a log, so it always lies just outside the cut.
+        let evidence: Vec<_> = evidence.iter().chain(flaws.iter().filter_map(Flaw::evidence)).collect();
+        args.save_cut.iter().try_for_each(|path| json::write(path, cut))?;
+        args.evidence.iter().try_for_each(|folder| crate::evidence::save(network, folder, &evidence))?;
         let conviction =
             |found: &&Evidence| ConvictionRow { validator: found.accused(), offence: found.kind() };
         let shortfall = |&Flaw { validator, sequence, ref fault }: &Flaw| ShortLog {
@@ -184,42 +233,53 @@ impl Report {
             sequence,
             reason: fault.to_string(),
         };
-        Self {
-            digest: log.digest(),
-            confirmed: log.count(Fate::Confirmed),
-            by_receipt,
-            pending: log.count(Fate::Pending),
-            contested: log.count(Fate::Contested),
-            dead: log.count(Fate::Dead),
-            lost: log.lost().len(),
-            past_perfect: log.past_perfect(),
+        Ok(Report {
+            whole: None,
+            public_digest,
+            confirmed,
+            past_perfect,
             evidence: evidence.len(),
             convictions: evidence.iter().map(conviction).collect(),
-            gaps: log
-                .gaps()
+            gaps: gaps
                 .iter()
                 .map(|&(validator, gap)| GapRow { validator, from: gap.from, to: gap.to })
                 .collect(),
             cut_short: flaws.iter().map(shortfall).collect(),
-            holes,
-            order,
-        }
+            holes: cut.holes.clone(),
+            order: None,
+        })
     }
+}
 
-    fn print(&self) {
-        let Self { digest, confirmed, pending, contested, dead, lost, past_perfect, evidence, .. } = self;
+impl Whole {
+    fn print(&self, confirmed: u64) {
+        let &Self { digest, by_receipt, pending, contested, dead, lost } = self;
         println!("Every signature and link under the cut was checked.");
         println!("  digest        {digest}");
         println!("  confirmed     {confirmed} ({pending} pending, {contested} contested, {dead} dead)");
-        if self.by_receipt > 0 {
+        if by_receipt > 0 {
             println!(
-                "  by_receipt    {} (of the confirmed, by receipts with votes that the logs lack)",
-                self.by_receipt
+                "  by_receipt    {by_receipt} (of the confirmed, by receipts with votes that the logs lack)"
             );
         }
-        if *lost > 0 {
+        if lost > 0 {
             println!("  lost          {lost} (named only by loss notices; one with a receipt is final)");
         }
+    }
+}
+
+impl Report {
+    fn print(&self) {
+        let &Self { public_digest, confirmed, past_perfect, evidence, .. } = self;
+        if let Some(whole) = &self.whole {
+            whole.print(confirmed);
+        } else {
+            println!(
+                "Every seal and link under the cut was checked. This network shows payments' terms only with --keys."
+            );
+            println!("  confirmed     {confirmed}");
+        }
+        println!("  public_digest {public_digest}");
         println!("  past_perfect  {past_perfect}");
         println!(
             "  gaps          {} (times in which a validator was starting, down or had no clients)",

@@ -37,6 +37,9 @@ pub struct Args {
     /// How many delivery nodes; with none, tills and banks hear from the archives [default: 2]
     #[arg(long, value_parser = clap::value_parser!(u16).range(..=1024))]
     deliveries: Option<u16>,
+    /// Close it to strangers, as a real network is. To read everything, give `--keys DIR/keys/auditor.key`
+    #[arg(long)]
+    private: bool,
     /// The first port to use; each node takes three [default: a free stretch]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -48,6 +51,7 @@ impl Args {
             validators: self.validators.map_or(plan.validators, usize::from),
             gateways: self.gateways.map_or(plan.gateways, usize::from),
             delivery: self.deliveries.map_or(plan.delivery, usize::from),
+            closed: self.private || plan.closed,
             base_port: self.base_port.or(plan.base_port),
             ..plan
         }
@@ -90,11 +94,12 @@ pub async fn start(devnet: &Devnet, processes: &mut Processes) -> Result<()> {
 fn resume(args: &Args) -> Result<Devnet> {
     forget_manifest(&args.dir);
     let devnet = Devnet::open(&args.dir)?;
-    let plan @ Plan { validators, gateways, delivery, base_port, .. } = devnet.plan();
+    let plan @ Plan { validators, gateways, delivery, base_port, closed, .. } = devnet.plan();
     if args.applied_to(plan.clone()) != *plan {
         let (dir, base_port) = (args.dir.display(), base_port.unwrap_or_default());
+        let private = if *closed { " --private" } else { "" };
         let made_with = format!(
-            "--validators {validators} --gateways {gateways} --deliveries {delivery} --base-port {base_port}"
+            "--validators {validators} --gateways {gateways} --deliveries {delivery} --base-port {base_port}{private}"
         );
         bail!(Usage(format!("{dir} was made with {made_with}; resume it as it is, or use a new folder")));
     }

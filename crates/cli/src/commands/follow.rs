@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
-use tallyline_protocol::{Account, Currency, Network, Timestamp};
+use tallyline_protocol::{Account, Currency, Network, Payment, Timestamp};
 use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
 use tallyline_service::api::delivery::Audience;
 use tallyline_service::{Clock, Shutdown, SystemClock, load_network};
+
+use crate::membership::{self, Membership};
 
 /// One thread decides, one serves the links, and the caller's own prints.
 pub const THREADS: usize = 2;
@@ -32,6 +34,8 @@ pub struct Args {
     /// The network file
     #[arg(long)]
     network: PathBuf,
+    #[command(flatten)]
+    membership: Membership,
     /// Where to start: `oldest` (the whole log), `now` (a horizon of now, which reads the last
     /// 30 s), `newest` (no catching up; the first 30 s are historical), or a horizon in microseconds
     #[arg(long, default_value = "oldest", value_parser = parse_begin)]
@@ -106,9 +110,13 @@ async fn follow(args: &Args, network: Arc<Network>) -> Result<()> {
         begin: args.from.clone(),
         memory_bytes: (args.memory_mib as usize) << 20,
         scratch: args.scratch.clone().unwrap_or_else(std::env::temp_dir),
+        identity: args.membership.identity(&network)?,
         resend: !args.no_resend,
         ..Options::default()
     };
+    if args.payee.is_some() && !options.sight(&network).is_whole() {
+        return Err(membership::needed_for("--payee"));
+    }
     let mut reader = Reader::start(network.clone(), options);
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
     let (mut summary, mut seconds) = (Summary::default(), tokio::time::interval(Duration::from_secs(1)));
@@ -177,7 +185,7 @@ impl Args {
 }
 
 fn describe(currency: &Currency, seen: &Seen) -> String {
-    let terms = &seen.payment().terms;
+    let Some(Payment { terms, .. }) = seen.shown() else { return seen.id().to_string() };
     let (payer, payee) = (terms.payer.to_string(), terms.payee.to_string());
     format!(
         "{}  {} from {payer:.12}… to {payee:.12}…  {:?}",

@@ -10,6 +10,7 @@ mod member;
 mod migrate;
 mod network;
 mod node;
+mod pass;
 mod pay;
 mod refund;
 mod request;
@@ -38,6 +39,8 @@ pub enum Command {
     /// Make a wallet, show its balance and payments, cancel, restore, watch for payments, or serve it over HTTP
     #[command(subcommand, after_help = wallet::EXAMPLES)]
     Wallet(wallet::Args),
+    /// Print a pass, with which the explorer or another program reads a closed network
+    Pass(pass::Args),
     /// Check a receipt, a proof of death or of a release, evidence or a statement, offline
     Verify(verify::Args),
     /// Rebuild the log from signed validator output, and check every signature
@@ -82,6 +85,7 @@ impl Command {
             Self::Request(args) => block_on(1, request::run(args)),
             Self::Refund(args) => block_on(1, refund::run(args)),
             Self::Wallet(args) => block_on(args.threads(), wallet::run(args)),
+            Self::Pass(args) => block_on(1, pass::run(args)),
             Self::Verify(args) => verify::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Settle(args) => settle::run(args),

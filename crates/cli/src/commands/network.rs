@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallyline_protocol::{
-    BankInfo, Currency, DeliveryInfo, Network, NetworkFile, Quorum, ServiceInfo, ValidatorInfo,
+    AuditorInfo, BankInfo, Currency, DeliveryInfo, Network, NetworkFile, Quorum, ServiceInfo, ValidatorInfo,
 };
 use tallyline_service::{config, load_network, write_atomic};
 
@@ -51,6 +51,11 @@ pub struct Assemble {
     /// How many digits of an amount come after the decimal point
     #[arg(long, default_value_t = Currency::default().decimals)]
     decimals: u8,
+    /// Show every payment and every account's limit to anyone who asks
+    // Gain: clients need no pass, and audits no key. Off because a stranger could read everyone's salary. Turn it on for a
+    // network with no real customers. See journal/network/closed-networks.md.
+    #[arg(long)]
+    open: bool,
     /// The network file to write
     #[arg(long)]
     out: PathBuf,
@@ -76,19 +81,23 @@ pub struct PublicPart {
     pub archives: Vec<ServiceInfo>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub delivery: Vec<DeliveryInfo>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub auditors: Vec<AuditorInfo>,
 }
 
 impl PublicPart {
     /// The member's name. With a second validator or archive it would have a second vote, and with a control character
     /// it could redraw the screen on which the others check that.
     fn member(&self) -> Result<&str> {
-        let Self { validators, banks, gateways, archives, delivery } = self;
-        let counts = [validators.len(), banks.len(), gateways.len(), archives.len(), delivery.len()];
+        let Self { validators, banks, gateways, archives, delivery, auditors } = self;
+        let counts =
+            [validators.len(), banks.len(), gateways.len(), archives.len(), delivery.len(), auditors.len()];
         ensure!(counts.iter().all(|&count| count <= 1), "a member may have only one entry for each role");
         let names = (validators.iter().map(|it| &it.name))
             .chain(banks.iter().map(|it| &it.name))
             .chain(gateways.iter().chain(archives).map(|it| &it.name))
-            .chain(delivery.iter().map(|it| &it.name));
+            .chain(delivery.iter().map(|it| &it.name))
+            .chain(auditors.iter().map(|it| &it.name));
         let mut names = names.collect::<BTreeSet<_>>().into_iter();
         let name = names.next().context("it has no entry")?;
         ensure!(names.next().is_none(), "its entries have different names");
@@ -109,7 +118,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn assemble(args: &Assemble) -> Result<Network> {
-    let PublicPart { validators, banks, gateways, archives, delivery } = join(&args.parts)?;
+    let PublicPart { validators, banks, gateways, archives, delivery, auditors } = join(&args.parts)?;
     let most = Quorum::most_tolerant(validators.len())?;
     let (byzantine, omission) =
         args.byzantine.zip(args.omission).unwrap_or((most.byzantine(), most.omission()));
@@ -126,6 +135,8 @@ fn assemble(args: &Assemble) -> Result<Network> {
         archives,
         delivery,
         amendments: Vec::new(),
+        closed: !args.open,
+        auditors,
     })?)
 }
 
@@ -140,6 +151,7 @@ fn join(paths: &[PathBuf]) -> Result<PublicPart> {
         all.gateways.extend(part.gateways);
         all.archives.extend(part.archives);
         all.delivery.extend(part.delivery);
+        all.auditors.extend(part.auditors);
     }
     all.validators.sort_by_key(|validator| (validator.name.clone(), validator.key));
     all.banks.sort_by_key(|bank| (bank.name.clone(), bank.key));
@@ -147,6 +159,7 @@ fn join(paths: &[PathBuf]) -> Result<PublicPart> {
         services.sort_by_key(|service| (service.name.clone(), service.link_key));
     }
     all.delivery.sort_by_key(|node| (node.name.clone(), node.link_key));
+    all.auditors.sort_by_key(|auditor| (auditor.name.clone(), auditor.link_key));
     Ok(all)
 }
 
@@ -162,12 +175,22 @@ pub fn show(path: &Path, json: bool) -> Result<()> {
     println!(
         "{quorum} of {validators} validators confirm; {byzantine} may lie and {omission} more be silent."
     );
+    if network.is_closed() {
+        println!(
+            "It is closed: a payment is shown only to its parties, to the members and to their auditors."
+        );
+    } else {
+        println!("It is open: anyone can read every payment.");
+    }
     for (index, validator) in network.validators() {
         println!("  validator {index:<4} {}  {}", validator.key, validator.name.escape_debug());
     }
     for (index, bank) in network.banks() {
         let state = if network.is_suspended(index) { " (suspended)" } else { "" };
         println!("  bank      {index:<4} {}  {}{state}", bank.key, bank.name.escape_debug());
+    }
+    for auditor in &file.auditors {
+        println!("  auditor        {}  {}", auditor.link_key, auditor.name.escape_debug());
     }
     Ok(())
 }

@@ -136,9 +136,10 @@ pub fn add(
     // Banks that agree on a cut expect the same statement, which an archive's choice of votes would change.
     let archives = if given.is_some() { Vec::new() } else { sources.archives(network) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let identity = sources.membership.identity(network)?;
     let draw_up = |books: &mut Books| {
         folder.catch_up(books, &export, progress)?;
-        let mut overdue = ArchiveLookups::new(network, &archives);
+        let mut overdue = ArchiveLookups::new(network, &archives).known_by(identity.clone());
         let inquiry = &mut |ids: &[PaymentId]| runtime.block_on(overdue.ask(ids));
         books.draw_up((cut, receipts), &export, progress, Some(inquiry)).inspect(|_| overdue.warn())
     };

@@ -15,8 +15,7 @@ use tallyline_devnet::Probe;
 use tallyline_link::connect;
 use tallyline_protocol::wire::{Description, FromValidator, Greeting, MAX_FRAME_BYTES, Start, ToValidator};
 use tallyline_protocol::{
-    Account, BankIndex, BankInfo, MAX_ISSUED_AHEAD, Network, Sequence, ServiceInfo, ValidatorIndex,
-    ValidatorInfo,
+    BankIndex, BankInfo, MAX_ISSUED_AHEAD, Network, Sequence, ServiceInfo, ValidatorIndex, ValidatorInfo,
 };
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::bank::{PARTLY_RESTORED, THIS_IS_BANK};
@@ -204,11 +203,11 @@ async fn service(probe: &Probe, role: &'static str, index: usize, info: ServiceI
 }
 
 /// A bank that has stopped crediting is not ready, but its customers can pay. One that is being restored may be ready, and
-/// lack most of its accounts. So it is asked what a wallet would ask.
+/// lack most of its accounts. So it is also asked whether it serves wallets.
 async fn bank(probe: &Probe, index: BankIndex, info: &BankInfo, http: &str) -> Row {
     let row = own_word(probe, Row::new("bank", index.as_usize(), &info.name), http).await;
     let ask = async {
-        let url = format!("{http}/v1/accounts/{}", Account { bank: index, key: info.key });
+        let url = format!("{http}/v1/banks/{index}");
         client::open(client::new()?.get(url).timeout(PROBE_TIMEOUT)).await
     };
     let serving = match ask.await {
@@ -219,7 +218,6 @@ async fn bank(probe: &Probe, index: BankIndex, info: &BankInfo, http: &str) -> R
             let reason = format!("another bank answers at its URL, and says: {}", problem.detail);
             return Row { ready: false, reason: Some(reason), ..row };
         }
-        Err(CallError::Refused(problem)) => problem.code == "unknown_account",
         answer => answer.is_ok(),
     };
     Row { serving: serving && !row.ready, ..row }

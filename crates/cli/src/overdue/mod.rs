@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, ServiceInfo};
+use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo};
+use tallyline_service::Passes;
 use tallyline_service::api::archive::Proof;
-use tallyline_service::api::client::{self, CallError, call};
+use tallyline_service::api::client::{self, CallError};
 use tallyline_wallet::Fate;
 use tokio::time::timeout_at;
 
@@ -23,13 +24,26 @@ pub struct ArchiveLookups<'a> {
     network: &'a Network,
     /// Those that have neither lied nor failed to answer.
     archives: Vec<&'a ServiceInfo>,
+    passes: Passes,
     stuck: usize,
     named: Vec<String>,
 }
 
 impl<'a> ArchiveLookups<'a> {
     pub fn new(network: &'a Network, archives: &'a [ServiceInfo]) -> Self {
-        Self { network, archives: archives.iter().collect(), stuck: 0, named: Vec::new() }
+        Self {
+            network,
+            archives: archives.iter().collect(),
+            passes: Passes::default(),
+            stuck: 0,
+            named: Vec::new(),
+        }
+    }
+
+    /// Asks as the member with this link key, if there is one.
+    pub fn known_by(self, identity: Option<SecretKey>) -> Self {
+        let passes = identity.map(|key| Passes::of_member(self.network.clone().into(), key));
+        Self { passes: passes.unwrap_or_default(), ..self }
     }
 
     /// The verified receipts and proofs of death that the archives have for these payments.
@@ -47,7 +61,7 @@ impl<'a> ArchiveLookups<'a> {
         let (mut found, mut missing) = (BTreeMap::new(), ids.to_vec());
         for &kind in kinds {
             for archive in std::mem::take(&mut self.archives) {
-                let outcome = ask(self.network, (archive, kind), &missing, &mut found).await;
+                let outcome = ask((self.network, &self.passes), (archive, kind), &missing, &mut found).await;
                 if let Err(error) = &outcome {
                     tracing::warn!(archive = archive.name, %error, "cannot ask for every {kind}");
                 }
@@ -75,14 +89,15 @@ impl<'a> ArchiveLookups<'a> {
 }
 
 async fn ask(
-    network: &Network,
+    (network, passes): (&Network, &Passes),
     (archive, kind): (&ServiceInfo, &str),
     ids: &[PaymentId],
     found: &mut BTreeMap<PaymentId, ProofFile>,
 ) -> Result<(), CallError> {
     let http = client::new()?;
-    let ask =
-        |id| call::<Proof>(http.get(format!("{}/v1/payments/{id}/{kind}", archive.http)), REQUEST_TIMEOUT);
+    let ask = |id| {
+        passes.call::<Proof>(http.get(format!("{}/v1/payments/{id}/{kind}", archive.http)), REQUEST_TIMEOUT)
+    };
     let mut answers = stream::iter(ids).map(ask).buffered(ASKED_AT_ONCE).zip(stream::iter(ids));
     let (mut outcome, mut deadline) = (Ok(()), Instant::now() + REQUEST_TIMEOUT);
     let too_slow = |_| CallError::Malformed("it answers too slowly".into());

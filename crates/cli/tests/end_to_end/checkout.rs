@@ -8,11 +8,11 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::{
-    Account, Amount, Bundle, Endorsement, Offset, Part, Payment, PaymentRequest, ProofFile, Receipt,
-    Reference, Terms, Timestamp,
+    Account, Amount, Applicant, Bundle, Endorsement, Offset, Part, Payment, PaymentRequest, ProofFile,
+    Receipt, Reference, Terms, Timestamp,
 };
 use tallyline_service::api::client;
-use tallyline_service::{Clock, SystemClock};
+use tallyline_service::{Clock, Passes, SystemClock};
 use tallyline_wallet::{Identity, Inquirer, Mark, Till};
 use tokio::runtime::Runtime;
 
@@ -108,7 +108,7 @@ impl Rig {
     fn wait_archived(&self, id: &str) {
         for archive in 0..3 {
             let url = format!("{}/v1/payments/{id}/receipt", self.node(Role::Archive.node(archive)).http);
-            let ask = async || client::open(client::new().unwrap().get(&url)).await.ok().map(drop);
+            let ask = async || client::open(self.http().get(&url)).await.ok().map(drop);
             eventually("the archive has it", || self.runtime.block_on(ask()));
         }
     }
@@ -310,7 +310,7 @@ fn a_receipt_reaches_an_archive_though_the_process_that_has_the_till_takes_no_mo
     rig.restart(Role::Archive, 0..1);
     rig.wallet("bob", "accept paid --timeout-s 100");
     let url = format!("{}/v1/payments/{}/receipt", rig.node(Role::Archive.node(0)).http, text(&paid["id"]));
-    let ask = async || client::open(client::new().unwrap().get(&url)).await.ok().map(drop);
+    let ask = async || client::open(rig.http().get(&url)).await.ok().map(drop);
     eventually("the archive has it", || rig.runtime.block_on(ask()));
 }
 
@@ -370,7 +370,7 @@ fn a_restored_wallet_pays_no_bill_twice_when_one_archive_is_down_and_the_other_l
     assert!(!again.stdout.contains("confirmed") || again.json()["id"] == rent["id"]);
     rig.restart(Role::Archive, 1..2);
     let url = format!("{}/v1/payments/{}/receipt", rig.node(Role::Archive.node(1)).http, text(&rent["id"]));
-    let ask = async || client::open(client::new().unwrap().get(&url)).await.ok().map(drop);
+    let ask = async || client::open(rig.http().get(&url)).await.ok().map(drop);
     eventually("the honest archive has the rent", || rig.runtime.block_on(ask()));
     let is_paid = |ran: &Ran| ran.stdout.contains("confirmed");
     let last = eventually("it knows", || Some(pay(&rig, "--amount 100 --reference rent")).filter(is_paid));
@@ -384,7 +384,11 @@ fn a_restored_wallet_with_a_hole_in_its_line_pays_no_bill_twice_whatever_the_arc
     rig.wallet("bob", "balance");
     rig.back_up_bob();
     let (bob, network) = (Identity::load(&rig.devnet.wallet("bob")).unwrap(), rig.devnet.network().clone());
-    let allowance = rig.runtime.block_on(Inquirer::new(network.clone()).allowance(&bob.account())).unwrap();
+    let passes = Passes::of_account(network.clone(), Applicant::of_signer(bob.account(), &bob.key), None);
+    let allowance = rig
+        .runtime
+        .block_on(Inquirer::new(network.clone()).showing(passes).allowance(&bob.account()))
+        .unwrap();
     let payee = rig.devnet.customers().unwrap()[0].account;
     let [_, rent] = [(0, "first"), (200, "rent")].map(|(offset, bill)| {
         let reference = Reference::new(bill.as_bytes()).unwrap();

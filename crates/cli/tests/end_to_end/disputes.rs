@@ -4,7 +4,7 @@ use serde_json::Value;
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::{Allowance, Offset, Payment, ProofFile, Terms};
 use tallyline_service::api::archive::Proof;
-use tallyline_service::api::client::{self, call};
+use tallyline_service::api::client::call;
 
 use crate::client::payer;
 use crate::program::{PATIENCE, eventually};
@@ -34,7 +34,7 @@ impl Rig {
     /// Checks that each archive proves the payment dead with at most one vote for each validator.
     #[track_caller]
     fn assert_dead(&self, payment: &Payment) {
-        let (network, http) = (self.devnet.network(), client::new().unwrap());
+        let (network, http) = (self.devnet.network(), self.http());
         for archive in &network.file().archives {
             let url = format!("{}/v1/payments/{}/death", archive.http, payment.id(network));
             let Proof { proof } = eventually("the archive says that it is dead", || {
@@ -72,7 +72,7 @@ fn no_number_of_rivals_takes_back_a_death_or_stops_a_banks_credits() {
     rig.assert_dead(&losers[0]);
     for archive in &rig.devnet.network().file().archives {
         eventually("the archive has judged every payment", || {
-            let request = client::new().unwrap().get(format!("{}/v1/status", archive.http));
+            let request = rig.http().get(format!("{}/v1/status", archive.http));
             rig.runtime.block_on(call::<Value>(request, PATIENCE)).ok().filter(|it| it["open_bundles"] == 0)
         });
     }

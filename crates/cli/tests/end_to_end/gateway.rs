@@ -13,7 +13,7 @@ use tallyline_protocol::{Invalid, Payment, ProofFile, Round, ServiceInfo, Terms,
 use tallyline_relay::Relay;
 use tallyline_service::Problem;
 use tallyline_service::api::archive::Proof;
-use tallyline_service::api::client::{self, call};
+use tallyline_service::api::client::call;
 use tallyline_service::api::gateway::{Confirmed, NetworkDescription, Submission};
 use tallyline_wallet::{Courier, Outcome, Route};
 use tokio::time::timeout;
@@ -161,7 +161,7 @@ fn a_confirmed_payment_gets_its_receipt_while_one_validator_is_down_and_another_
     rig.stamp_at(5..6, rival);
     rig.submit(0, &payment).unwrap();
     rig.restart(Role::Archive, 0..3);
-    let (network, http) = (rig.devnet.network(), client::new().unwrap());
+    let (network, http) = (rig.devnet.network(), rig.http());
     for archive in &network.file().archives {
         let url = format!("{}/v1/payments/{}/receipt", archive.http, payment.id(network));
         let _: Proof =

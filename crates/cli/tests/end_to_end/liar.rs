@@ -38,11 +38,16 @@ impl Liar {
         let logs = [to_strangers, to_archives].map(|bundles| log(&signer, &bodies, bundles));
         let listener =
             runtime.block_on(Listener::bind(rig.node(id).listen, &keys.link, MAX_FRAME_BYTES)).unwrap();
+        let auditor = rig.devnet.network().file().auditors.first().map(|it| it.link_key);
         let served = logs.clone();
         runtime.spawn(async move {
             loop {
                 let link = listener.accept().await;
-                tokio::spawn(served[usize::from(link.peer().is_some())].clone().serve(link));
+                tokio::spawn(
+                    served[usize::from(link.peer().is_some_and(|key| Some(key) != auditor))]
+                        .clone()
+                        .serve(link),
+                );
             }
         });
         rig.restart(Role::Archive, 0..3);

@@ -1,6 +1,7 @@
 //! The whole system from outside: real processes, sockets and disks.
 //!
 //! These tests check answers and never speeds, so they pass on a slow machine. `tallyline-lab` measures speed.
+//! With `TALLYLINE_TEST_CLOSED` set, every rig is a closed network, and the tests' own questions are an auditor's.
 
 mod amending;
 mod amnesia;
@@ -35,6 +36,7 @@ mod paying;
 mod paying_back;
 mod power;
 mod power_cuts;
+mod privacy;
 mod program;
 mod readme;
 mod receipts;

@@ -342,7 +342,7 @@ fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() 
     let last = rig.submit(0, &last.sign(rig.devnet.network(), &key)).unwrap();
     for archive in &rig.devnet.network().file().archives {
         let url = format!("{}/v1/payments/{}/receipt", archive.http, last.id());
-        let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
+        let ask = async || call::<Value>(rig.http().get(&url), PATIENCE).await.ok();
         eventually("the archive has the last payment", || rig.runtime.block_on(ask()));
     }
     fs::remove_dir_all(rig.devnet.wallet("alice").join("log")).unwrap();
@@ -360,7 +360,7 @@ fn a_wallet_whose_log_is_cut_short_by_damage_restores_itself_and_pays_no_bill_ag
     let paid = rig.pay("--amount 20 --reference second").json();
     for archive in &rig.devnet.network().file().archives {
         let url = format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap());
-        let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
+        let ask = async || call::<Value>(rig.http().get(&url), PATIENCE).await.ok();
         eventually("the archive has the last payment", || rig.runtime.block_on(ask()));
     }
     let mut files =
@@ -419,7 +419,7 @@ fn a_wallet_that_signs_a_paid_bill_again_answers_with_the_first_payment() {
     let paid = rig.pay("--amount 10 --reference rent").json();
     for archive in &rig.devnet.network().file().archives {
         let url = format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap());
-        let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
+        let ask = async || call::<Value>(rig.http().get(&url), PATIENCE).await.ok();
         eventually("the archive has the last payment", || rig.runtime.block_on(ask()));
     }
 

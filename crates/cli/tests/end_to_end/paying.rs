@@ -3,7 +3,6 @@
 use std::fs;
 
 use tallyline_devnet::{Plan, Role};
-use tallyline_service::api::client;
 
 use crate::program::{Background, eventually};
 use crate::rig::Rig;
@@ -28,7 +27,7 @@ fn payer_and_payee_each_verify_a_payment_alone() {
 
     let (archive, id) = (&rig.node(Role::Archive.node(0)).http, receipt["id"].as_str().unwrap());
     let url = format!("{archive}/v1/payments/{id}/receipt?packed=true");
-    let fetch = async || client::new().unwrap().get(&url).send().await?.error_for_status()?.bytes().await;
+    let fetch = async || rig.http().get(&url).send().await?.error_for_status()?.bytes().await;
     let packed = eventually("an archive has the receipt", || rig.runtime.block_on(fetch()).ok());
     fs::write(rig.devnet.dir().join("packed"), packed).unwrap();
     assert_eq!(rig.run("verify --network network.toml packed --json").json()["id"], id);

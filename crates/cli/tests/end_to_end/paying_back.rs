@@ -125,7 +125,7 @@ fn history(rig: &Rig, archive: usize, account: Account, direction: &str) -> Opti
         "{}/v1/accounts/{account}/payments?direction={direction}",
         rig.node(Archive.node(archive)).http
     );
-    rig.runtime.block_on(async { call(client::new().unwrap().get(url), PATIENCE).await }).ok()
+    rig.runtime.block_on(async { call(rig.http().get(url), PATIENCE).await }).ok()
 }
 
 #[test]
@@ -145,8 +145,7 @@ fn forgeries_in_the_name_of_a_pay_back_do_not_stop_a_bank_that_has_lost_its_jour
     for archive in 0..3 {
         let url = format!("{}/v1/evidence", rig.node(Archive.node(archive)).http);
         eventually("the archive has the forgeries", || {
-            let found =
-                rig.runtime.block_on(async { call(client::new().unwrap().get(&url), PATIENCE).await });
+            let found = rig.runtime.block_on(async { call(rig.http().get(&url), PATIENCE).await });
             let found: Vec<Accusation> = found.ok()?;
             found.iter().any(|it| it.kind == "invalid_vote").then_some(())
         });

@@ -38,6 +38,10 @@ impl Ran {
 pub fn command(folder: &Path, line: &str) -> Command {
     let mut command = Command::new(TALLYLINE);
     command.args(line.split_whitespace()).current_dir(folder).stdin(Stdio::null());
+    let auditor = tallyline_devnet::Devnet::auditor_file(folder);
+    if auditor.exists() {
+        command.env("TALLYLINE_KEYS", auditor);
+    }
     command
 }
 

@@ -12,7 +12,7 @@ use tallyline_devnet::{OPENING_DEPOSIT, Plan};
 use tallyline_protocol::{Account, BankIndex, Grant, Offset, Payment, Range, Reference, Terms, wire};
 use tallyline_service::api::archive::History;
 use tallyline_service::api::bank::{AccountState, Recovery};
-use tallyline_service::api::client::{self, call};
+use tallyline_service::api::client::call;
 use tallyline_service::{Clock, SystemClock};
 
 use crate::orders::refusal;
@@ -218,8 +218,7 @@ fn assert_deposited_once_after_a_split(votes: usize) {
     rig.kill(Bank, 1..2);
     let start = eventually("the archive has the opening", || {
         let url = format!("{}/v1/accounts/{treasury}/payments", rig.node(Archive.node(0)).http);
-        let page: History =
-            rig.runtime.block_on(async { call(client::new().unwrap().get(url), PATIENCE).await }).ok()?;
+        let page: History = rig.runtime.block_on(async { call(rig.http().get(url), PATIENCE).await }).ok()?;
         let newest = wire::decode::<Payment>(&page.payments.first()?.payment.0).ok()?.terms;
         newest.reference.as_bytes().windows(32).any(|it| it == carol.key.0).then(|| newest.range().end)
     });

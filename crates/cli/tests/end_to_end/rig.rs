@@ -3,10 +3,12 @@
 use std::fs;
 use std::ops::Range;
 
+use reqwest::header::AUTHORIZATION;
 use tallyline_devnet::{Devnet, Node, NodeId, Plan, Probe, Processes, Role};
-use tallyline_protocol::{Account, REVOKING_FROM, wire};
+use tallyline_protocol::{Account, Holder, Pass, REVOKING_FROM, wire};
 use tallyline_service::api::archive::PaymentStatus;
-use tallyline_service::api::client::{self, call};
+use tallyline_service::api::client::call;
+use tallyline_service::{Clock, NodeKeys, Passes, SystemClock};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -50,7 +52,8 @@ impl Rig {
 
     pub fn exactly(plan: &Plan) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let devnet = Devnet::create(&folder, plan).unwrap();
+        let closed = plan.closed || std::env::var_os("TALLYLINE_TEST_CLOSED").is_some();
+        let devnet = Devnet::create(&folder, &Plan { closed, ..plan.clone() }).unwrap();
         let mut processes = Processes::new(TALLYLINE).unwrap();
         processes.create_logs(devnet.nodes()).unwrap();
         devnet.nodes().iter().for_each(|node| processes.start(node).unwrap());
@@ -62,6 +65,27 @@ impl Rig {
 
     pub fn node(&self, id: NodeId) -> &Node {
         self.devnet.node(id).unwrap()
+    }
+
+    /// The auditor's, if the network is closed.
+    pub fn passes(&self) -> Passes {
+        let keys = NodeKeys::load(Devnet::auditor_file(self.devnet.dir()));
+        keys.map(|keys| Passes::of_member(self.devnet.network().clone(), keys.link)).unwrap_or_default()
+    }
+
+    /// A client that shows such a pass with every request.
+    pub fn http(&self) -> reqwest::Client {
+        let issue = |keys: NodeKeys| {
+            Pass::issue(
+                self.devnet.network(),
+                &keys.link,
+                Holder::Member(keys.link.public()),
+                SystemClock.now(),
+            )
+        };
+        let pass = NodeKeys::load(Devnet::auditor_file(self.devnet.dir())).map(issue);
+        let header = pass.map(|pass| (AUTHORIZATION, format!("Bearer {}", pass.to_text()).parse().unwrap()));
+        reqwest::Client::builder().no_proxy().default_headers(header.into_iter().collect()).build().unwrap()
     }
 
     pub fn kill(&mut self, role: Role, indexes: Range<usize>) {
@@ -174,7 +198,7 @@ impl Rig {
     fn offer_to_all(&self, id: &str) -> Option<()> {
         let url = format!("{}/v1/payments/{id}", self.node(Role::Archive.node(0)).http);
         let status: PaymentStatus =
-            self.runtime.block_on(async { call(client::new().unwrap().get(url), PATIENCE).await }).ok()?;
+            self.runtime.block_on(async { call(self.http().get(url), PATIENCE).await }).ok()?;
         let payment = wire::decode(&status.payment.0).unwrap();
         (0..self.devnet.plan().validators)
             .try_for_each(|validator| self.offer(validator, &[payment]).ok().map(drop))

@@ -10,7 +10,7 @@ use tallyline_protocol::{
 use tallyline_service::api::archive::{
     ExpiryQuery, Lookup, PaymentStatus, RequestState, Settled, Settlement, State, Status,
 };
-use tallyline_service::api::client::{self, call};
+use tallyline_service::api::client::call;
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
 
@@ -27,17 +27,14 @@ impl Rig {
     }
 
     fn archive_says<T: DeserializeOwned>(&self, archive: usize, path: &str) -> Option<T> {
-        self.runtime
-            .block_on(call(client::new().unwrap().get(self.archive_url(archive, path)), PATIENCE))
-            .ok()
+        self.runtime.block_on(call(self.http().get(self.archive_url(archive, path)), PATIENCE)).ok()
     }
 
     /// Waits for an archive to prove how a payment ended, and in which round.
     fn ending(&self, archive: usize, payment: &Payment) -> (State, u32) {
         let (network, lookup) = (self.devnet.network(), Lookup { payment: Base64(wire::encode(payment)) });
         let status = eventually("the payment has ended", || {
-            let request =
-                client::new().unwrap().post(self.archive_url(archive, "payments/lookup?wait_ms=5000"));
+            let request = self.http().post(self.archive_url(archive, "payments/lookup?wait_ms=5000"));
             self.runtime
                 .block_on(call::<PaymentStatus>(request.json(&lookup), PATIENCE))
                 .ok()
@@ -155,7 +152,7 @@ fn a_request_whose_payment_died_half_voted_expires_at_every_archive() {
     };
     let statements = [0, 1, 2].map(|archive| {
         eventually("it has expired", || {
-            let asked = client::new().unwrap().get(rig.archive_url(archive, "expiry")).query(&query);
+            let asked = rig.http().get(rig.archive_url(archive, "expiry")).query(&query);
             let RequestState::Expired { statement } = rig.runtime.block_on(call(asked, PATIENCE)).ok()?
             else {
                 return None;

@@ -84,8 +84,13 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
         args.start_at
     };
     let readers = Readers::start(&args.network, args.readers, history, load.sample).await?;
-    let fleet =
-        Fleet::connect(&network, args.shard, load.fleet_options(merchants.as_ref()), start_at).await?;
+    let fleet = Fleet::connect(
+        &network,
+        args.shard,
+        load.fleet_options(merchants.as_ref(), super::options::fleet_passes(&network, &args.network)?),
+        start_at,
+    )
+    .await?;
     if start_at.is_some_and(|start| start < clock::now()) {
         eprintln!("--start-at has passed, so the first payments are late and will count as slow");
     }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::value_parser;
 use tallyline_devnet::{Devnet, Plan, Role};
-use tallyline_protocol::{MAX_LIFETIME, Network, Timestamp};
-use tallyline_service::NodeKeys;
+use tallyline_protocol::{MAX_LIFETIME, Network, SecretKey, Timestamp};
+use tallyline_service::{NodeKeys, Passes};
 
 use crate::clock::parse_seconds;
 use crate::fleet::{FleetOptions, Presigned};
@@ -115,6 +115,9 @@ pub struct NetworkOptions {
     /// How many banks run their service; the fleet's other banks have only a key [default: 0, or 12 for the whole scheme]
     #[arg(long)]
     banks: Option<u16>,
+    /// Close the network to strangers, so that tills and banks use passes
+    #[arg(long)]
+    private: bool,
     /// Set a config key for every node of a role, as in validator.tuning.seal_interval_ms=10
     #[arg(long = "set", value_name = "ROLE.KEY=VALUE")]
     pub settings: Vec<String>,
@@ -158,7 +161,7 @@ impl LoadOptions {
         })
     }
 
-    pub fn fleet_options(&self, merchants: Option<&Merchants>) -> FleetOptions {
+    pub fn fleet_options(&self, merchants: Option<&Merchants>, passes: Passes) -> FleetOptions {
         FleetOptions {
             with_tills: merchants.map(|merchants| merchants.with_tills.clone()),
             standalone_share: self.standalone_percent / 100.0,
@@ -166,6 +169,7 @@ impl LoadOptions {
             rival_after: self.rival_after_s,
             split_percents: self.split_percent.clone(),
             sample: self.sample,
+            passes,
         }
     }
 
@@ -197,9 +201,21 @@ impl NetworkOptions {
             banks,
             key_only_banks: BANKS.saturating_sub(banks),
             tuning,
+            closed: self.private,
             ..Plan::default()
         })
     }
+}
+
+/// The link key of the auditor of a closed devnet, whose network file is `path`.
+pub fn auditor(network: &Network, path: &Path) -> Result<Option<SecretKey>> {
+    let file = Devnet::auditor_file(&tallyline_service::config::resolve(path, "."));
+    Ok(network.is_closed().then(|| NodeKeys::load(file)).transpose()?.map(|keys| keys.link))
+}
+
+/// The fleet's wallets share the auditor's pass, since no bank need have opened their accounts.
+pub fn fleet_passes(network: &Arc<Network>, path: &Path) -> Result<Passes> {
+    Ok(auditor(network, path)?.map(|key| Passes::of_member(network.clone(), key)).unwrap_or_default())
 }
 
 /// A signer that funds its wallets with the banks' keys in `keys`.

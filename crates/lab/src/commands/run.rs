@@ -142,8 +142,16 @@ async fn experiment(
     let merchants = load.merchants(devnet.dir(), Shard::WHOLE, &mut signer).await?;
     let bookkeeper = load.whole_scheme.then(|| Bookkeeper::start(devnet)).transpose()?;
     let readers = Readers::start(&devnet.network_file(), args.readers, history, load.sample).await?;
-    let fleet =
-        Fleet::connect(devnet.network(), Shard::WHOLE, load.fleet_options(merchants.as_ref()), None).await?;
+    let fleet = Fleet::connect(
+        devnet.network(),
+        Shard::WHOLE,
+        load.fleet_options(
+            merchants.as_ref(),
+            super::options::fleet_passes(devnet.network(), &devnet.network_file())?,
+        ),
+        None,
+    )
+    .await?;
 
     let last_fault = faults.last_change(workload.duration + FAULTS_OUTLAST_LOAD_BY);
     let patience = workload.duration.max(last_fault) + load.patience_s;

@@ -67,7 +67,9 @@ pub async fn run(args: Args, json: bool) -> Result<()> {
     let start = clock::now();
     let begin = if args.from_oldest { Begin::Oldest } else { Begin::Horizon(start) };
     let (history, sampler) = (Writer::create(file.as_deref())?, Sampler::new(args.sample));
-    let mut payee = Payee::start(network, Options { begin, ..Options::default() }, history, sampler);
+    let identity = super::options::auditor(&network, &args.network)?;
+    let mut payee =
+        Payee::start(network, Options { begin, identity, ..Options::default() }, history, sampler);
     if args.supervised {
         let order = await_order(&mut payee, start).await?;
         payee.catch_up(wire::decode(&hex::decode(order)?)?).await;

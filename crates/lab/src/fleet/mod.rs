@@ -27,6 +27,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use foldhash::HashSet;
 use tallyline_protocol::{Network, PublicKey, Timestamp};
+use tallyline_service::Passes;
 use tallyline_wallet::{Courier, CourierOptions, Route, Submission};
 
 use crate::clock;
@@ -67,6 +68,8 @@ pub struct FleetOptions {
     pub split_percents: Vec<u8>,
     /// The history holds one account in this many.
     pub sample: NonZero<u64>,
+    /// What the wallets show to a closed network's archives.
+    pub passes: Passes,
     /// For the whole scheme, the keys of the merchants that have tills.
     pub with_tills: Option<Arc<HashSet<PublicKey>>>,
 }
@@ -112,7 +115,12 @@ impl Fleet {
             one.ok().context("no gateway of the network answers")?;
             eprintln!("some gateways do not answer; going on without them");
         }
-        let standalone = Standalone::start(network.clone(), fleet_options.standalone_share, sender)?;
+        let standalone = Standalone::start(
+            network.clone(),
+            fleet_options.standalone_share,
+            fleet_options.passes.clone(),
+            sender,
+        )?;
         let splitter = (!fleet_options.split_percents.is_empty()).then(|| Splitter::start(network));
         let tracker = Tracker::new(gateways, prefer, fleet_options);
         Ok(Self { shard, courier, cheats, splitter, standalone, news, complaints, tracker, rivals })

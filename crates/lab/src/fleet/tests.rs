@@ -26,6 +26,7 @@ fn fleet_options(standalone_share: f64) -> FleetOptions {
         standalone_share,
         uneven_gateways: false,
         with_tills: None,
+        passes: Default::default(),
         rival_after: Duration::ZERO,
         split_percents: Vec::new(),
         sample: NonZero::<u64>::MIN,

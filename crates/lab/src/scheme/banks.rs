@@ -8,6 +8,7 @@ use reqwest::Client;
 use serde::Deserialize;
 use tallyline_devnet::Devnet;
 use tallyline_protocol::{Account, Allowance, BankIndex, Network};
+use tallyline_service::Passes;
 use tallyline_service::api::bank::{AccountState, Accounts};
 use tallyline_service::api::client;
 
@@ -67,11 +68,14 @@ impl Banks {
         persist(post).await.flatten().with_context(|| format!("bank {bank} did not carry out its orders"))
     }
 
-    /// Asks once for an account's allowance, and checks it.
-    pub async fn allowance(&self, account: &Account) -> Result<Allowance> {
-        let request =
-            self.client.get(format!("{}/v1/accounts/{account}", self.doors[account.bank.as_usize()].0));
-        let state: AccountState = client::call(request, ALLOWANCE_PATIENCE).await?;
+    /// Asks once for an account's allowance, and checks it. Without the holder's `passes`, the operator asks.
+    pub async fn allowance(&self, account: &Account, passes: Option<&Passes>) -> Result<Allowance> {
+        let (url, token) = &self.doors[account.bank.as_usize()];
+        let request = self.client.get(format!("{url}/v1/accounts/{account}"));
+        let state: AccountState = match passes {
+            Some(passes) => passes.call(request, ALLOWANCE_PATIENCE).await?,
+            None => client::call(request.bearer_auth(token), ALLOWANCE_PATIENCE).await?,
+        };
         Ok(state.allowance(&self.network, account)?)
     }
 

@@ -69,7 +69,7 @@ async fn fund_some(
     some.retain(|customer| customer.pays);
     let banks = &banks;
     let allowance = |Customer { number, account, funds, .. }| async move {
-        let allowance = persist(|| banks.allowance(&account)).await?;
+        let allowance = persist(|| banks.allowance(&account, None)).await?;
         ensure!(allowance.limit.0 == funds, "{account} was given {funds}, and may spend {}", allowance.limit);
         Ok((number, allowance))
     };

@@ -20,7 +20,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tallyline_devnet::Devnet;
-use tallyline_protocol::PublicKey;
+use tallyline_protocol::{Applicant, PublicKey};
+use tallyline_service::Passes;
 use tallyline_wallet::{Cursors, Watcher};
 use tokio::runtime::Runtime;
 
@@ -116,12 +117,14 @@ impl Merchants {
             let is_alone = rank % ALONE_ONE_IN == ALONE_ONE_IN / 2;
             let watcher = if is_alone { shared.checking_alone() } else { shared.clone() };
             let (account, key) = signer.wallet(number);
+            let passes = Passes::of_account(network.clone(), Applicant::of_signer(account, &key), None);
+            let watcher = watcher.showing(passes.clone());
             let watch = handle.spawn(async move {
                 let watch = watcher.watch(account, Cursors::new());
                 tokio::time::timeout(CONNECT_PATIENCE, watch.caught_up()).await.map(|()| watch)
             });
             let watch = watch.await?.with_context(|| format!("the till of {account} did not connect"))?;
-            let takings = Takings { number, account, key, funds: customers.funds[&number], spent: 0 };
+            let takings = Takings { number, account, key, passes, funds: customers.funds[&number], spent: 0 };
             handle.spawn(tills::serve(watch, takings, onward.clone(), heard[rank % STRIPES].clone()));
             anyhow::Ok(())
         };

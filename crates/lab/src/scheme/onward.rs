@@ -6,6 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_protocol::{Account, Network, Offset, Payment, PaymentId, Range, SecretKey, Timestamp};
+use tallyline_service::Passes;
 use tallyline_wallet::{Courier, CourierOptions, Deliveries, Outcome, Route};
 use tokio::sync::OwnedMutexGuard;
 
@@ -23,6 +24,7 @@ pub struct Takings {
     pub number: u64,
     pub account: Account,
     pub key: SecretKey,
+    pub passes: Passes,
     pub funds: u64,
     /// How much of what it has received it has spent.
     pub spent: u64,
@@ -70,7 +72,7 @@ impl Onward {
         tokio::spawn(async move {
             let [start, end] = [takings.spent, received].map(|cents| Offset(takings.funds + cents));
             let allowance = loop {
-                match this.banks.allowance(&takings.account).await {
+                match this.banks.allowance(&takings.account, Some(&takings.passes)).await {
                     Ok(allowance) if allowance.limit >= end => break allowance,
                     _ => {
                         tokio::time::sleep((clock::now().since(due) / 10).clamp(ASK_AGAIN.0, ASK_AGAIN.1))

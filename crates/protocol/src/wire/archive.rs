@@ -15,6 +15,7 @@ use crate::parcel::Parcel;
 use crate::receipt::{Endorsement, Receipt};
 use crate::seal::{Record, Seal};
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
+use crate::veil::VeiledReceipt;
 
 /// The most payments that one [`ToArchive::Receipts`] may name.
 pub const MAX_RECEIPT_REQUESTS: usize = 1024;
@@ -107,4 +108,6 @@ pub enum FromArchive {
     },
     /// Receipts for the first few of the payments asked for that are confirmed. This frame may take 4 MiB.
     Parcels(Vec<Parcel>),
+    /// What a closed network gives a stranger in place of [`Self::Receipts`].
+    VeiledReceipts(Vec<VeiledReceipt>, #[serde(deserialize_with = "at_most::<MAX_BODIES, _, _>")] Vec<Body>),
 }

@@ -2,6 +2,7 @@
 
 mod archive;
 mod gateway;
+mod strangers;
 mod validator;
 
 pub use archive::{FromArchive, MAX_IMPORTED, MAX_RECEIPT_REQUESTS, ToArchive};

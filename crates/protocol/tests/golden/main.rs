@@ -14,6 +14,7 @@ mod expiries;
 mod format_1;
 mod messages;
 mod packed;
+mod passes;
 mod pasted;
 mod payments;
 mod primitives;
@@ -21,6 +22,7 @@ mod receipts;
 mod releases;
 mod requests;
 mod rivals;
+mod veils;
 
 use std::fmt::Debug;
 use std::path::{Path, PathBuf};

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
-    Body, Bundle, Evidence, LossNotice, Receipt, Seal, Sequence, Timestamp, ValidatorIndex, VerifiedRecord,
+    Body, Bundle, Evidence, LossNotice, Receipt, Seal, Sequence, Timestamp, ValidatorIndex, VeiledReceipt,
+    VerifiedRecord,
 };
 
 /// What a [`crate::Follower`] yields.
@@ -32,6 +33,8 @@ pub enum Followed {
     Heads(Vec<Seal>),
     /// An archive's answer to [`crate::Follower::ask_for_receipts`], unchecked.
     Receipts(Vec<Receipt>, Vec<Body>),
+    /// The same, to a stranger on a closed network.
+    VeiledReceipts(Vec<VeiledReceipt>, Vec<Body>),
 }
 
 /// How far one validator's log has been followed.

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::{FromArchive, FromValidator, Greeting, ToArchive, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Network, PaymentId, Record, Seal, Sequence, Timestamp, ValidatorIndex,
+    Body, Bundle, BundleRoot, Network, PaymentId, Record, Seal, Sequence, Sight, Timestamp, ValidatorIndex,
 };
 
 use self::backfill::{Backfill, Need};
@@ -49,6 +49,7 @@ use crate::timing::TICK;
 pub struct Follower {
     network: Arc<Network>,
     skip_holes: bool,
+    sight: Sight,
     chains: Vec<Chain>,
     bodies: Bodies,
     backfill: Backfill,
@@ -69,6 +70,7 @@ impl Follower {
         let (validators, pace) = (network.quorum().validators(), Pace::new(network.quorum()));
         let mut follower = Self {
             skip_holes: options.skip_holes,
+            sight: options.sight(&network),
             chains: network
                 .validators()
                 .map(|(validator, _)| Chain::new(validator, pace.most_saved(), start, now))
@@ -172,6 +174,12 @@ impl Follower {
             }
             FromArchive::Receipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
                 self.followed.push_back(Followed::Receipts(receipts, bodies));
+            }
+            FromArchive::VeiledReceipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
+                self.followed.push_back(match self.sight {
+                    Sight::Veiled => Followed::VeiledReceipts(receipts, bodies),
+                    Sight::Whole => Followed::Receipts(Vec::new(), Vec::new()),
+                });
             }
             _ => {}
         }
@@ -302,7 +310,7 @@ impl Follower {
 
     fn handle_body(&mut self, peer: Peer, root: BundleRoot, body: Option<Body>, now: Timestamp) {
         let bytes = body.as_ref().map_or(0, |body| body.0.len());
-        let decode = || Bundle::decode_as(&self.network, root, body?).ok().map(Arc::new);
+        let decode = || self.sight.decode_as(&self.network, root, body?).ok().map(Arc::new);
         self.followed.extend(self.bodies.handle_body(peer, (root, bytes), decode, now).map(Followed::Bundle));
     }
 

@@ -121,7 +121,8 @@ impl Dialer {
 
     fn unpack(&self, answer: FromArchive) -> News {
         let FromArchive::Body(root, Some(body)) = answer else { return News::Other(answer) };
-        let bundle = Bundle::decode_as(&self.network, root, body);
+        let sight = self.network.sight_of(self.identity.as_ref().map(SecretKey::public));
+        let bundle = sight.decode_as(&self.network, root, body);
         bundle.map_or(News::Other(FromArchive::Body(root, None)), |bundle| News::Bundle(Arc::new(bundle)))
     }
 }

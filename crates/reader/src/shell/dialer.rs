@@ -171,7 +171,8 @@ impl Dialer {
             && owed.load(Ordering::Relaxed) > 0
         {
             owed.fetch_sub(1, Ordering::Relaxed);
-            if let Some(Ok(bundle)) = body.clone().map(|body| Bundle::decode_as(&self.network, *root, body)) {
+            let sight = self.network.sight_of(self.identity.as_ref().map(SecretKey::public));
+            if let Some(Ok(bundle)) = body.clone().map(|body| sight.decode_as(&self.network, *root, body)) {
                 return Reply::Bundle(Arc::new(bundle));
             }
         }

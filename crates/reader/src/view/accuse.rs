@@ -23,6 +23,10 @@ pub(super) fn contradictions(store: &Store, report: &mut Report, bundle: BundleK
     if !remembered.is_copied && remembered.copies.is_empty() && remembered.stamps.rounds().is_none() {
         return;
     }
+    // Such evidence quotes the payment.
+    if remembered.stamps.bundle.shown().is_none() {
+        return;
+    }
     let is_disputed = |copy: &Key| store[copy.bundle].stamps.is_disputed(copy.index());
     let mut copies = Vec::new();
     for key in store.keys(bundle) {

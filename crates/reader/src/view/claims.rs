@@ -31,8 +31,13 @@ pub(super) struct Claims {
 
 impl Claims {
     pub(super) fn insert(&mut self, key: BundleKey, bundle: &Bundle) {
-        let terms = bundle.payments().iter().map(|payment| &payment.terms);
-        let columns = terms.map(|it| (self.payer(&it.payer), it.claim())).unzip();
+        let columns = match bundle.shown() {
+            Some(payments) => {
+                payments.iter().map(|it| (self.payer(&it.terms.payer), it.terms.claim())).unzip()
+            }
+            // No veiled payment is searched for. Only its own copies can bring news of it, so its id stands for its payer.
+            None => (bundle.ids().iter().map(|id| self.seed.hash_one(id) as Payer).collect(), Vec::new()),
+        };
         self.bundles.insert(key, columns);
     }
 

@@ -85,6 +85,7 @@ impl Counter {
             self.store.charge(bundle, cast.logged_bytes() + more_later_votes * 2 * size_of::<Cast>());
         }
         if let Some((position, first)) = second_vote
+            && self.store[bundle].stamps.bundle.shown().is_some()
             && !self.report.convicted("double_vote").contains(validator)
         {
             let quote = |cast| proofs::quote(&self.store, Key { bundle, position: position as u16 }, cast);
@@ -124,7 +125,7 @@ impl Counter {
         let evidence = dispute.evidence(&self.store, self.report.convicted("overlapping_votes"));
         evidence.into_iter().for_each(|evidence| self.report.accuse(evidence));
         let (store, reported) = (&self.store, self.store.entry(key).fate);
-        let Standing { fate, round } = dispute.tally.standing(store.quorum, store.terms(key).kind());
+        let Standing { fate, round } = dispute.tally.standing(store.quorum, store.kind(key));
         let event = match fate {
             Fate::Dead if reported != Some(fate) => {
                 Event::Dead(store.seen(key), proofs::death(store, dispute, round))
@@ -164,13 +165,12 @@ impl Counter {
         let has_room = store.index().has_room_after(heads.far_ahead());
         let far_ahead = if has_room { Timestamp(u64::MAX) } else { heads.far_ahead() };
         for key in store.keys(bundle).filter(|&key| !has_room && store.first_copy(key) == Some(key)) {
-            let issued_at = store.terms(key).issued_at;
+            let issued_at = store.issued_at(key);
             if issued_at > far_ahead {
                 store.voters(key).iter().for_each(|voter| heads.set_aside(voter, issued_at));
             }
         }
-        let from_before =
-            store.waiting(bundle).filter(|&key| Some(store.terms(key).issued_at) <= heads.horizon());
+        let from_before = store.waiting(bundle).filter(|&key| Some(store.issued_at(key)) <= heads.horizon());
         let listings: Vec<_> = from_before.map(|key| (store.id(key), store.entry(key).listed_at)).collect();
         // The votes on later copies of its undecided payments still count.
         let copies = store.waiting(bundle).flat_map(|key| store.places(key)).map(|copy| copy.bundle);
@@ -305,7 +305,7 @@ impl Counter {
     fn is_from_before_the_start(&mut self, key: Key, timestamp: Timestamp) -> bool {
         let id = self.store.id(key);
         timestamp < self.store.entry(key).listed_at
-            && Some(self.store.terms(key).issued_at) <= self.coverage.heads.horizon()
+            && Some(self.store.issued_at(key)) <= self.coverage.heads.horizon()
             && !self.store.past.was_listed_by(&id, timestamp)
     }
 }

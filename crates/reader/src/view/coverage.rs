@@ -28,7 +28,7 @@ impl Coverage {
     /// Whether any validator's vote for the payment may have been missed or forgotten.
     pub(super) fn is_historical(&self, store: &Store, key: Key) -> bool {
         let horizon = self.heads.horizon().max(self.lost_votes.forgotten_until());
-        store.entry(key).is_partial || Some(store.terms(key).issued_at) <= horizon
+        store.entry(key).is_partial || Some(store.issued_at(key)) <= horizon
     }
 
     /// The validators whose votes for the payment may be behind their heads, if there are any.

@@ -51,22 +51,22 @@ impl Dispute {
 /// Examines valid payments. Also returns how many claims were looked at.
 pub(super) fn examine(store: &Store, payments: &[Key]) -> (Vec<Dispute>, usize) {
     let mut by_payer: BTreeMap<Account, Vec<(Key, Claim)>> = BTreeMap::new();
-    for (&key, terms) in payments.iter().map(|key| (key, store.terms(*key))) {
-        by_payer.entry(terms.payer).or_default().push((key, terms.claim()));
+    let (mut disputes, mut work) = (Vec::with_capacity(payments.len()), 0);
+    let unopposed = |key| Dispute { key, tally: store.tally(key), rivals: Vec::new() };
+    for &key in payments {
+        match store.terms(key) {
+            Some(terms) => by_payer.entry(terms.payer).or_default().push((key, terms.claim())),
+            None => disputes.push(unopposed(key)),
+        }
     }
     let hull = |payments: &[(Key, Claim)]| {
         let spans = payments.iter().map(|(_, claim)| span(claim));
         spans.reduce(|all, one| Range { start: all.start.min(one.start), end: all.end.max(one.end) })
     };
     let searches: Vec<_> = by_payer.iter().filter_map(|(&payer, it)| Some((payer, hull(it)?))).collect();
-    let (mut disputes, mut work) = (Vec::with_capacity(payments.len()), 0);
     for (payments, found) in by_payer.into_values().zip(store.claims_on(&searches)) {
         let first = disputes.len();
-        disputes.extend(payments.iter().map(|&(key, _)| Dispute {
-            key,
-            tally: store.tally(key),
-            rivals: Vec::new(),
-        }));
+        disputes.extend(payments.iter().map(|&(key, _)| unopposed(key)));
         work += found.len();
         // A payment always finds itself.
         if found.len() < 2 {

@@ -10,8 +10,9 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use tallyline_protocol::wire::MAX_RECEIPT_REQUESTS;
-use tallyline_protocol::{Body, Bundle, Network, PaymentId, Receipt, Timestamp};
+use tallyline_protocol::{Body, Bundle, Network, PaymentId, Sight, Timestamp};
 
+use super::offered::Offered;
 use super::past::Past;
 use crate::timing::{CONFIRMATION_DEADLINE, REQUEST_TIMEOUT};
 
@@ -82,21 +83,21 @@ impl Inquiries {
     }
 
     /// The receipts of an answer that are wanted and hold, up to the first that does not, and the bundles that they name.
-    pub(super) fn check_answer<'a>(
+    pub(super) fn check_answer<'a, R: Offered>(
         &self,
-        network: &Network,
-        receipts: &'a [Receipt],
+        (network, sight): (&Network, Sight),
+        receipts: &'a [R],
         bodies: Vec<Body>,
-    ) -> (Vec<(&'a Receipt, PaymentId)>, Vec<Bundle>) {
-        let is_wanted = |receipt: &&Receipt| self.open.contains_key(&receipt.payment().id(network));
-        let proved = |receipt| Some((receipt, Receipt::verify(receipt, network).ok()?.id()));
-        let receipts: Vec<_> = receipts.iter().filter(is_wanted).map_while(proved).collect();
+    ) -> (Vec<(&'a R, PaymentId)>, Vec<Bundle>) {
+        let wanted =
+            receipts.iter().map(|it| (it, it.id(network))).filter(|(_, id)| self.open.contains_key(id));
+        let receipts: Vec<_> = wanted.take_while(|(receipt, _)| receipt.holds(network)).collect();
         let roots = receipts
             .iter()
-            .flat_map(|(receipt, id)| receipt.0.parts.iter().map(|part| part.place.bundle(id)));
+            .flat_map(|(receipt, id)| receipt.parts().iter().map(|part| part.place.bundle(id)));
         let roots: Vec<_> = roots.flatten().collect();
         let bundles =
-            bodies.into_iter().take(roots.len()).filter_map(|body| Bundle::decode(network, body).ok());
+            bodies.into_iter().take(roots.len()).filter_map(|body| sight.decode(network, body).ok());
         (receipts, bundles.filter(|bundle| roots.contains(&bundle.root())).collect())
     }
 

@@ -20,6 +20,7 @@ mod heads;
 mod index;
 mod inquiries;
 mod lost_votes;
+mod offered;
 mod past;
 mod proofs;
 mod ranking;
@@ -40,7 +41,7 @@ use std::sync::Arc;
 
 use tallyline_protocol::{
     Body, Bundle, BundleRoot, Choice, Confirmation, DeathProof, Fate, LostBody, Network, PaymentId,
-    ProofError, Receipt, Seal, SealOrVote, Standing, Sway, Tally, Timestamp, VerifiedRecord,
+    ProofError, Receipt, Seal, SealOrVote, Sight, Standing, Sway, Tally, Timestamp, VerifiedRecord,
 };
 
 use self::cast::Cast;
@@ -48,6 +49,7 @@ use self::counter::Counter;
 use self::crosscheck::Crosscheck;
 use self::disputes::Dispute;
 use self::index::BundleKey;
+use self::offered::Offered;
 use self::past::Past;
 pub use self::past::ScratchError;
 use self::proofs::Backing;
@@ -69,6 +71,8 @@ const BUNDLES_PER_TURN: usize = 24;
 #[derive(Debug)]
 pub struct View {
     network: Arc<Network>,
+    /// Every bundle that it holds is of this sight.
+    sight: Sight,
     catching_up: bool,
     counter: Counter,
     crosscheck: Crosscheck,
@@ -99,6 +103,7 @@ impl View {
     /// A view that has seen nothing yet.
     pub fn new(network: Arc<Network>, options: &Options) -> Self {
         Self {
+            sight: options.sight(&network),
             catching_up: false,
             counter: Counter::new(network.clone(), Past::new(options.scratch.clone())),
             crosscheck: Crosscheck::new(network.clone()),
@@ -128,6 +133,7 @@ impl View {
             Followed::Evidence(evidence) => self.counter.report.accuse(*evidence),
             Followed::Heads(seals) => seals.into_iter().for_each(|seal| self.handle_seal(seal)),
             Followed::Receipts(receipts, bodies) => self.take_inquiry_answer(&receipts, bodies, now),
+            Followed::VeiledReceipts(receipts, bodies) => self.take_inquiry_answer(&receipts, bodies, now),
             Followed::Pruned(..) | Followed::Answer(..) => {}
         }
     }
@@ -237,13 +243,14 @@ impl View {
         self.counter.reported(id).map(|key| self.counter.store.tally(key))
     }
 
-    /// The receipt of a confirmed payment.
+    /// The receipt of a confirmed payment that is not veiled.
     pub fn receipt(&self, id: &PaymentId) -> Option<Receipt> {
         let (store, key) = (&self.counter.store, self.counter.reported(id)?);
         let tally = store.tally(key);
-        let Standing { fate, round } = tally.standing(store.quorum, store.terms(key).kind());
+        let Standing { fate, round } = tally.standing(store.quorum, store.kind(key));
         let voters = tally.voters(round, Choice::Yes).iter().take(store.quorum.size()).collect();
-        (fate == Fate::Confirmed).then(|| Receipt(Backing::new(store, key, round, voters).endorsement()))
+        (fate == Fate::Confirmed && self.sight.is_whole())
+            .then(|| Receipt(Backing::new(store, key, round, voters).endorsement()))
     }
 
     /// The proof that a payment is dead.
@@ -251,8 +258,8 @@ impl View {
     pub fn death_proof(&self, id: &PaymentId) -> Option<DeathProof> {
         let (store, key) = (&self.counter.store, self.counter.reported(id)?);
         let dispute = disputes::examine(store, &[key]).0.remove(0);
-        let Standing { fate, round } = dispute.tally.standing(store.quorum, store.terms(key).kind());
-        (fate == Fate::Dead).then(|| proofs::death(store, &dispute, round).proof())
+        let Standing { fate, round } = dispute.tally.standing(store.quorum, store.kind(key));
+        (fate == Fate::Dead && self.sight.is_whole()).then(|| proofs::death(store, &dispute, round).proof())
     }
 
     /// The last past-perfect time reported.
@@ -313,10 +320,13 @@ impl View {
         }
     }
 
-    fn take_receipt(&mut self, receipt: &Receipt, id: PaymentId, now: Timestamp) {
-        let (counter, alone) =
-            (&mut self.counter, Arc::new(Bundle::new(&self.network, vec![*receipt.payment()])));
-        for part in &receipt.0.parts {
+    fn take_receipt(&mut self, receipt: &impl Offered, id: PaymentId, now: Timestamp) {
+        // A stranger can make no use of a receipt of format 1.
+        let Ok(alone) = self.sight.decode(&self.network, receipt.alone(&self.network).body().clone()) else {
+            return;
+        };
+        let (counter, alone) = (&mut self.counter, Arc::new(alone));
+        for part in receipt.parts() {
             let root = part.place.bundle(&id).expect("the receipt was verified");
             let whole = counter.store.key_of(&root);
             let bundle = whole.unwrap_or_else(|| counter.handle_bundle(&alone, Some(part.place.clone())));
@@ -334,8 +344,9 @@ impl View {
 
     /// Takes an archive's answer to [`Self::poll_inquiry`], which may be forged. With its bundles, one receipt's votes
     /// count for every payment in them.
-    fn take_inquiry_answer(&mut self, receipts: &[Receipt], bodies: Vec<Body>, now: Timestamp) {
-        let (receipts, bundles) = self.recovery.inquiries.check_answer(&self.network, receipts, bodies);
+    fn take_inquiry_answer(&mut self, receipts: &[impl Offered], bodies: Vec<Body>, now: Timestamp) {
+        let (receipts, bundles) =
+            self.recovery.inquiries.check_answer((&self.network, self.sight), receipts, bodies);
         bundles.into_iter().for_each(|bundle| self.take_bundle(&Arc::new(bundle), now));
         for &(receipt, id) in &receipts {
             self.take_receipt(receipt, id, now);

@@ -30,13 +30,17 @@ pub(super) fn death(store: &Store, dispute: &Dispute, round: Round) -> Death {
         Some((stamps.rounds()?.casts_in(round)?.clone(), stamps.place(copy.index())))
     };
     let stamps: Vec<_> = store.places(dispute.key).filter_map(stamps_on).collect();
-    let payment = *store.seen(dispute.key).payment();
+    let seen = store.seen(dispute.key);
     Death(Arc::new(move || {
         let noes = stamps.iter().map(|(casts, place)| {
             let noes = casts.iter().filter(|cast| cast.ballot().choice(place.index()) == Some(Choice::No));
             Part { place: place.clone(), votes: noes.map(Cast::vote).collect() }
         });
-        DeathProof::with_noes(payment, noes.collect(), rivals.iter().map(Backing::endorsement).collect())
+        DeathProof::with_noes(
+            *seen.payment(),
+            noes.collect(),
+            rivals.iter().map(Backing::endorsement).collect(),
+        )
     }))
 }
 

@@ -80,7 +80,7 @@ pub(super) fn bounds(
 fn one_by_one(store: &Store, key: Key, heads: &[Timestamp]) -> Bounds {
     let (quorum, tally, mut votes) = (store.quorum, store.tally(key), store.votes(key));
     let (Standing { fate, round }, sway) =
-        (tally.standing(quorum, store.terms(key).kind()), quorum.sway(&votes, heads));
+        (tally.standing(quorum, store.kind(key)), quorum.sway(&votes, heads));
     (ValidatorSet::all(quorum) - tally.voters(round, Choice::Yes))
         .iter()
         .for_each(|it| votes[it.as_usize()] = None);

@@ -28,7 +28,7 @@ pub(super) struct Recovery {
 impl Recovery {
     pub(super) fn new(network: &Network, options: &Options) -> Self {
         Self {
-            resender: options.resend.then(Resender::default),
+            resender: (options.resend && options.sight(network).is_whole()).then(Resender::default),
             inquiries: Inquiries::new(network.file().archives.len(), options.memory_bytes),
             last_stamped: vec![BundleKey::default(); network.quorum().validators()],
             quorum: network.quorum(),

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Bundle, BundleRoot, Choice, Claim, Fate, FirstVotes, Payment, PaymentId, Place, Quorum, Range,
-    Round, Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet,
+    Account, Bundle, BundleRoot, Choice, Claim, Fate, FirstVotes, Kind, Payment, PaymentId, Place, Quorum,
+    Range, Round, Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use super::cast::Cast;
@@ -62,10 +62,8 @@ impl Store {
         if shown_place.is_none() {
             self.by_root.insert(bundle.root(), key);
         }
-        let payments = (0..).zip(bundle.ids().iter().zip(bundle.payments()));
-        let slots = payments
-            .map(|(position, (id, it))| self.resolve(id, &it.terms, Key { bundle: key, position }))
-            .collect();
+        let places = (0..).map(|position| Key { bundle: key, position }).zip(bundle.ids());
+        let slots = places.map(|(at, id)| self.resolve(id, bundle.issued_at(at.index()), at)).collect();
         let stamps = Stamps::new(bundle.clone(), shown_place, validators);
         self.bundles.insert(key, Box::new(Remembered::new(stamps, slots)));
         self.claims.insert(key, bundle);
@@ -74,14 +72,14 @@ impl Store {
         key
     }
 
-    fn resolve(&mut self, id: &PaymentId, terms: &Terms, key: Key) -> Slot {
-        match self.index.find_or_insert(id, terms.issued_at, key, &mut self.past) {
+    fn resolve(&mut self, id: &PaymentId, issued_at: Timestamp, key: Key) -> Slot {
+        match self.index.find_or_insert(id, issued_at, key, &mut self.past) {
             Found::At(first) if first.bundle == key.bundle || self.bundles.contains_key(&first.bundle) => {
                 Slot::CopyOf(first)
             }
             Found::At(_) | Found::Decided => Slot::Decided,
             Found::Undecided => Slot::Entry(Entry::new(true)),
-            Found::Nothing => Slot::Entry(Entry::new(Some(terms.issued_at) <= self.index.horizon())),
+            Found::Nothing => Slot::Entry(Entry::new(Some(issued_at) <= self.index.horizon())),
         }
     }
 
@@ -105,8 +103,8 @@ impl Store {
         }
         let remembered = self.bundles.remove(&key).expect("it is remembered");
         let bundle = &remembered.stamps.bundle;
-        for ((slot, id), payment) in remembered.slots.iter().zip(bundle.ids()).zip(bundle.payments()) {
-            let (Slot::Entry(entry), issued_at) = (slot, payment.terms.issued_at) else { continue };
+        for (index, (slot, id)) in remembered.slots.iter().zip(bundle.ids()).enumerate() {
+            let (Slot::Entry(entry), issued_at) = (slot, bundle.issued_at(index)) else { continue };
             // A payment that was never listed has no votes, or only liars' on forged copies.
             let is_far = issued_at > far_ahead && entry.fate != Some(Fate::Confirmed);
             if is_far || (entry.fate.is_none() && !entry.is_partial) {
@@ -146,7 +144,7 @@ impl Store {
             if self.first_copy(copy).is_some() {
                 return true;
             }
-            let slot = self.resolve(&bundle.ids()[index], &bundle.payments()[index].terms, copy);
+            let slot = self.resolve(&bundle.ids()[index], bundle.issued_at(index), copy);
             let remembered = &mut self[key];
             if matches!(slot, Slot::Entry(_)) {
                 remembered.open.push(position);
@@ -255,8 +253,18 @@ impl Store {
         self[key.bundle].stamps.bundle.ids()[key.index()]
     }
 
-    pub(super) fn terms(&self, key: Key) -> &Terms {
-        &self[key.bundle].stamps.bundle.payments()[key.index()].terms
+    pub(super) fn issued_at(&self, key: Key) -> Timestamp {
+        self[key.bundle].stamps.bundle.issued_at(key.index())
+    }
+
+    /// A store has the terms of all its payments, or of none.
+    pub(super) fn terms(&self, key: Key) -> Option<&Terms> {
+        Some(&self[key.bundle].stamps.bundle.shown()?[key.index()].terms)
+    }
+
+    /// A veiled cancel passes for a transfer. The same votes end both, so it is only never called contested.
+    pub(super) fn kind(&self, key: Key) -> Kind {
+        self.terms(key).map_or(Kind::Transfer, Terms::kind)
     }
 
     pub(super) fn is_valid(&self, key: Key) -> bool {
@@ -327,7 +335,9 @@ impl Store {
     /// The valid payments that [`Claims::search`] finds.
     pub(super) fn claims_on(&self, searches: &[(Account, Range)]) -> Vec<Vec<(Key, Claim)>> {
         self.claims.search(searches, |key, account| {
-            self.first_copy(key) == Some(key) && self.terms(key).payer == account && self.is_valid(key)
+            self.first_copy(key) == Some(key)
+                && self.terms(key).is_some_and(|it| it.payer == account)
+                && self.is_valid(key)
         })
     }
 }

@@ -106,7 +106,8 @@ pub(super) fn is_vouched_for(remembered: &Remembered, forgers: ValidatorSet) -> 
 
 /// Returns the positions of the invalid payments, among those that still matter, and how many were checked.
 pub(super) fn check(network: &Network, remembered: &Remembered) -> (Vec<u16>, usize) {
-    let payments = (0..).zip(remembered.stamps.bundle.payments()).zip(&remembered.slots);
+    // A veiled payment cannot be checked, and is listed in case it is valid. If it is not, it never gets a quorum.
+    let payments = (0..).zip(remembered.stamps.bundle.shown().unwrap_or_default()).zip(&remembered.slots);
     let (positions, payments): (Vec<u16>, Vec<Payment>) = payments
         .filter(|(_, slot)| !matches!(slot, Slot::Decided))
         .map(|((at, payment), _)| (at, *payment))

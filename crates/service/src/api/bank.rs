@@ -346,3 +346,13 @@ impl AccountState {
             .ok_or(Invalid::ForgedAllowance)
     }
 }
+
+/// A pass for one account. It has no `Debug`, since it is a secret.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct IssuedPass {
+    /// Send it as `Authorization: Bearer …`, or as `?pass=…`.
+    pub pass: String,
+    /// When it stops working.
+    #[schema(value_type = u64)]
+    pub expires_at: Timestamp,
+}

@@ -11,7 +11,7 @@ use crate::Problem;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PROBLEM_BYTES: usize = 1 << 20;
-const MAX_ANSWER_BYTES: usize = 64 << 20;
+pub(crate) const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 /// Why a call brought no answer.
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +28,9 @@ pub enum CallError {
     /// Something in front of the node answered for it, as a proxy does while the node is down.
     #[error("a proxy or another server answered {0} in the node's place; retry later")]
     Intercepted(StatusCode),
+    /// The node wants a pass, and the account's bank has not answered with one.
+    #[error("this network is closed, and no pass could be had from the account's bank: {0}")]
+    NoPass(String),
     /// The node does not speak the API.
     #[error("the answer is malformed: {0}")]
     Malformed(String),
@@ -40,7 +43,7 @@ impl CallError {
         let status = match self {
             Self::Refused(problem) => problem.status,
             Self::Intercepted(status) => status.as_u16(),
-            Self::Unreachable(_) | Self::Silent | Self::Malformed(_) => return false,
+            Self::Unreachable(_) | Self::Silent | Self::NoPass(_) | Self::Malformed(_) => return false,
         };
         [StatusCode::BAD_REQUEST, StatusCode::URI_TOO_LONG, StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE]
             .iter()

@@ -79,10 +79,15 @@ impl Guard {
     }
 }
 
+/// Whether an answer with these headers may go on for ever.
+pub(crate) fn is_stream(headers: &HeaderMap) -> bool {
+    headers.get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream" || value == PAGES)
+}
+
 /// Unless told otherwise, a proxy holds events back until it has a buffer's worth to pass on or to compress.
 fn streams_unbuffered(mut response: Response) -> Response {
     let headers = response.headers_mut();
-    if headers.get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream" || value == PAGES) {
+    if is_stream(headers) {
         headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
         headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-transform"));
     }

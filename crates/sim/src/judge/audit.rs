@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyline_audit::{Cut, Fault, Log, Progress, Records, Source, Wanted};
+use tallyline_audit::{Cut, Fault, Log, Progress, PublicLog, Records, Source, Wanted};
 use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{
     Body, BundleRoot, Fate, LossNotice, PaymentId, Receipt, Seal, SealHash, Sequence, ValidatorIndex,
@@ -139,6 +139,16 @@ impl Judge {
             Ok(log) => log,
             Err(error) => return self.require(false, Promise::P7, || format!("the audit failed: {error}")),
         };
+        if scenario.has_stranger {
+            let veiled = |(root, body): (&BundleRoot, &Body)| Some((*root, body.veiled(&scenario.network)?));
+            let (logs, bodies) =
+                (self.archived.logs.clone(), self.archived.bodies.iter().filter_map(veiled).collect());
+            let source = Archived { logs, bodies, ..Archived::default() };
+            let public = PublicLog::at(&scenario.network, &cut, &source, &Progress::default());
+            let digests = [public.map(|it| it.digest()), log.public_digest(&scenario.network, &cut)];
+            let agree = matches!(&digests, [Ok(strangers), Ok(auditors)] if strangers == auditors);
+            self.require(agree, Promise::P7, || format!("a stranger and an auditor get {digests:?}"));
+        }
         log.evidence().iter().for_each(|evidence| self.accused(Address::Auditor, evidence));
         log.gaps().iter().for_each(|&(index, gap)| self.shown_gap(Address::Auditor, index, gap));
         for id in self.votes.payments().map(|(id, _)| id).collect::<Vec<_>>() {

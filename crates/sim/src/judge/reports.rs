@@ -76,7 +76,13 @@ impl Judge {
 
     pub fn reported(&mut self, by: Process, event: Event) {
         if let Some(seen) = event.seen() {
-            let is_valid = self.votes.is_valid(&seen.id(), seen.payment());
+            // A stranger cannot check a payment, but none that it confirms may be invalid: see `timed`.
+            let is_stranger = self.scenario.is_stranger(by.address);
+            assert_eq!(seen.shown().is_none(), is_stranger);
+            let is_valid = is_stranger || self.votes.is_valid(&seen.id(), seen.payment());
+            if is_stranger && matches!(event, Event::Confirmed(..)) {
+                self.count("veiled confirmations");
+            }
             self.require(is_valid, Promise::P8, || format!("{by:?} reports invalid {seen:?}"));
         }
         match event {
@@ -107,6 +113,10 @@ impl Judge {
                 self.timed(by.address, seen.id(), timestamp, sway);
             }
             Event::Narrowed(seen, timing) => self.narrowed(by, seen.id(), timing),
+            Event::Dead(seen, _) if seen.shown().is_none() => {
+                self.count("veiled deaths");
+                self.called_dead(by.address, seen.id());
+            }
             Event::Dead(seen, death) => {
                 let proof = death.proof();
                 self.count("deaths");
@@ -181,7 +191,7 @@ impl Judge {
     fn pending(&mut self, by: Process, seen: &Seen, historical: bool) {
         let reader = self.reader(by);
         let is_again = reader.seen.contains_key(&seen.id());
-        let is_old = Some(seen.payment().terms.issued_at) <= reader.horizon;
+        let is_old = Some(seen.issued_at()) <= reader.horizon;
         let point = reader.lost.get(&seen.id()).copied().unwrap_or(reader.past_perfect);
         reader.seen.entry(seen.id()).or_insert(point);
         let is_confirmed = reader.has_confirmed(&seen.id());

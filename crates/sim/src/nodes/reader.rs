@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyline_protocol::wire::FromValidator;
 use tallyline_protocol::{Receipt, ValidatorIndex};
 use tallyline_reader::{Begin, Core, Event, Follower, Options};
 
@@ -46,7 +47,11 @@ impl Reader {
         context.trace(&options);
         let me = context.me;
         context.judge().reader_started(me);
-        let mut core = Core::new(context.scenario.network.clone(), &options, context.steady());
+        let network = match context.scenario.is_stranger(me.address) {
+            true => context.scenario.sample.clone().closed().network.into(),
+            false => context.scenario.network.clone(),
+        };
+        let mut core = Core::new(network, &options, context.steady());
         if !is_archive && !skip_holes && !context.scenario.network.file().archives.is_empty() {
             core.follower.set_archive_link(0, true);
         }
@@ -79,6 +84,10 @@ pub(super) fn follow(context: &Context, follower: &mut Follower, news: News) {
     match news {
         News::Up(peer) => follower.handle_connected(index(peer), now),
         News::Down(peer) => follower.handle_disconnected(index(peer)),
+        News::From(peer, bytes) if context.scenario.is_stranger(context.me.address) => {
+            let message = decode::<FromValidator>(&bytes).veiled(&context.scenario.network);
+            follower.handle_message(index(peer), message, now)
+        }
         News::From(peer, bytes) => follower.handle_message(index(peer), decode(&bytes), now),
         News::Other(..) | News::Nothing => {}
     }
@@ -117,7 +126,11 @@ impl Node for Reader {
         }
         // The archive's answers take one turn, and no fault touches them.
         while let Some((archive, question)) = self.core.follower.poll_archive_transmit() {
-            for answer in context.judge().ask_archive(question) {
+            for mut answer in context.judge().ask_archive(question) {
+                if context.scenario.is_stranger(context.me.address) {
+                    answer =
+                        answer.veiled(&context.scenario.network).expect("a reader asks only what anyone may");
+                }
                 self.core.follower.handle_archive_message(archive, answer, context.steady());
             }
         }

@@ -9,7 +9,7 @@ use tallyline_protocol::wire::{
     ToValidator,
 };
 use tallyline_protocol::{
-    Body, BundleRoot, Proposal, ProposalError, PublicKey, SealOrVote, Sequence, SignedAmendment,
+    Body, BundleRoot, Proposal, ProposalError, PublicKey, SealOrVote, Sequence, Sight, SignedAmendment,
 };
 use tokio::sync::{mpsc, watch};
 
@@ -58,6 +58,7 @@ struct Connection {
     sender: Sender,
     address: IpAddr,
     peer: Option<PublicKey>,
+    sight: Sight,
     outbox: Outbox,
     awaited: Awaited,
 }
@@ -68,8 +69,9 @@ pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, rate: 
     let (awaited, (mut receiver, mut writer)) = (link.awaited(), link.split());
     let (outbox, drain) =
         outbox(if let Sender::Stranger(_) = sender { STRANGER_OUTBOX_BYTES } else { OUTBOX_BYTES });
+    let sight = shared.feed.identity.network.sight_of(peer);
     let connection =
-        Connection { shared, client, sender, address: source(address.ip()), peer, outbox, awaited };
+        Connection { shared, client, sender, address: source(address.ip()), peer, sight, outbox, awaited };
     let mut joined = false;
     let converse = async {
         let answers = connection.greet(&mut receiver, &rate).await?;
@@ -314,7 +316,11 @@ impl Connection {
     }
 
     async fn send(&self, message: &FromValidator) -> Result<(), Hangup> {
-        Ok(self.outbox.push(wire::encode(message)).await?)
+        let frame = match self.sight {
+            Sight::Whole => wire::encode(message),
+            Sight::Veiled => wire::encode(&message.clone().veiled(&self.shared.feed.identity.network)),
+        };
+        Ok(self.outbox.push(frame).await?)
     }
 
     async fn tell(&self, event: Event) -> Result<(), Hangup> {

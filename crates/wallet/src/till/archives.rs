@@ -16,8 +16,9 @@ use tallyline_protocol::{
     Account, Expired, Fit, MAX_LIFETIME, Network, PROMISED, PayBack, Payment, PaymentId, PaymentRequest,
     ProofFile, RequestReference, SignedExpiry, Terms, Timestamp, wire,
 };
+use tallyline_service::Passes;
 use tallyline_service::api::archive::{Awaited, History, Proof, RequestState, State};
-use tallyline_service::api::client::{self, CallError, call};
+use tallyline_service::api::client::{self, CallError};
 use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
@@ -46,6 +47,7 @@ pub enum Holdup {
 pub(super) struct Archives {
     network: Arc<Network>,
     account: Account,
+    passes: Passes,
     /// Made at first use, since that reads the system's certificates.
     http: OnceCell<reqwest::Client>,
     survey: tokio::sync::Mutex<Option<Survey>>,
@@ -90,8 +92,8 @@ struct Visit<'a> {
 }
 
 impl Archives {
-    pub fn new(network: Arc<Network>, account: Account) -> Self {
-        Self { network, account, http: OnceCell::new(), survey: Default::default() }
+    pub fn new(network: Arc<Network>, account: Account, passes: Passes) -> Self {
+        Self { network, account, passes, http: OnceCell::new(), survey: Default::default() }
     }
 
     /// Asks for what the order lacks.
@@ -319,11 +321,14 @@ impl Visit<'_> {
         let make = async || spawn_blocking(client::new).await.expect("making a client does not panic");
         let (http, mut backoff) = (self.archives.http.get_or_try_init(make).await?, Backoff::new());
         loop {
-            match call(
-                http.get(format!("{}/v1/{path}", self.url)).query(&[("cursor", &cursor)]),
-                self.patience,
-            )
-            .await
+            match self
+                .archives
+                .passes
+                .call(
+                    http.get(format!("{}/v1/{path}", self.url)).query(&[("cursor", &cursor)]),
+                    self.patience,
+                )
+                .await
             {
                 Err(CallError::Refused(problem)) if matches!(&*problem.code, "busy" | "rate_limited") => {
                     backoff.wait().await

@@ -79,7 +79,7 @@ impl Till {
         let takings = Takings::new(Arc::downgrade(&store), requests.clone(), count.clone(), from.into())?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
         let (mut tasks, cursors) = (JoinSet::new(), store.cursors()?);
-        let watch = watcher.watch(account, cursors.clone());
+        let watch = watcher.showing(requests.inquirer.passes.clone()).watch(account, cursors.clone());
         let (reachable, listed) = (watch.reachable(), watch.listed());
         tasks.spawn(recorder::pass_on(watch, arrived));
         let inbox = Inbox::new(folder, network.clone(), account);
@@ -97,7 +97,7 @@ impl Till {
         // Asked now, so that the first payment need not wait for the bank.
         let early = requests.clone();
         tasks.spawn(async move { _ = early.paid_back_until().await });
-        let (saved, inquirer) = (Arc::downgrade(&store), Arc::new(Inquirer::new(network)));
+        let (saved, inquirer) = (Arc::downgrade(&store), requests.inquirer.clone());
         let receipt = move |number| {
             let (store, saved) = (held(&saved)?, saved.clone());
             let proof = store.proof(number)?;

@@ -9,11 +9,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tallyline_link::Backoff;
 use tallyline_protocol::{
-    Account, Amount, Fit, Network, PaymentRequest, Reference, RequestError, RequestReference, Timestamp,
-    pasted,
+    Account, Amount, Applicant, Fit, Network, PaymentRequest, Reference, RequestError, RequestReference,
+    Timestamp, pasted,
 };
 use tallyline_service::api::client::CallError;
-use tallyline_service::{Clock, SystemClock};
+use tallyline_service::{Clock, Passes, SystemClock};
 use tokio::sync::{Notify, OnceCell};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -25,7 +25,7 @@ use super::order_files::OrderFiles;
 use super::shared_wallet::SharedWallet;
 use crate::inquiry::PATIENCE;
 use crate::retry::PROMISED;
-use crate::{Error, Inquirer, POLL, Wallet};
+use crate::{Error, Inquirer, PASS_FILE, POLL, Wallet};
 
 /// A till's payment requests. Any number of processes may use them at once, and any number of tills may share an account.
 ///
@@ -50,12 +50,17 @@ pub struct Requests {
 impl Requests {
     /// The requests of the till of `account` under `folder`.
     pub fn new(folder: impl AsRef<Path>, network: Arc<Network>, account: Account) -> Self {
+        let (home, wallet) =
+            (super::home(folder.as_ref(), &network, account), Arc::<SharedWallet>::default());
+        let (file, own) = (Some(home.join(PASS_FILE)), wallet.clone());
+        let passes =
+            Passes::of_account_later(network.clone(), account, file, move || own.clone().applicant());
         Self {
             account,
-            files: Arc::new(OrderFiles::new(super::home(folder.as_ref(), &network, account))),
-            wallet: Arc::default(),
-            archives: Arc::new(Archives::new(network.clone(), account)),
-            inquirer: Arc::new(Inquirer::new(network)),
+            files: Arc::new(OrderFiles::new(home)),
+            wallet,
+            archives: Arc::new(Archives::new(network.clone(), account, passes.clone())),
+            inquirer: Arc::new(Inquirer::new(network).showing(passes)),
             started_at: SystemClock.now(),
             secret: Arc::default(),
             saved_secret: Arc::default(),
@@ -81,17 +86,40 @@ impl Requests {
         Ok(())
     }
 
+    /// Has the till get its passes to a closed network without the wallet, as a [terminal](Terminal::applicant) must. Only the
+    /// first call counts.
+    pub fn use_applicant(&self, applicant: Applicant) {
+        self.wallet.applicant.get_or_init(|| applicant);
+    }
+
+    /// Makes this till that terminal, with its secret, its warrant and its first pass. It blocks.
+    pub fn use_terminal(&self, terminal: &Terminal) -> Result<(), Error> {
+        self.use_applicant(terminal.applicant());
+        terminal.pass.into_iter().for_each(|pass| self.inquirer.passes.adopt(pass));
+        self.use_secret(terminal.request_secret)
+    }
+
     /// What a terminal of this account needs. The bank must have said, now or before, that the account is open, since it
     /// pays back whatever comes earlier.
     pub async fn terminal(&self) -> Result<Terminal, Error> {
-        let account = self.account;
+        let (account, request_secret) = (self.account, self.secret_once_open().await?);
+        let warrant = match self.wallet.applicant.get().filter(|_| self.wallet.open.get().is_none()) {
+            Some(terminal) => terminal.warrant(),
+            None => self.wallet.with(async |wallet| Ok(wallet.appoint(&request_secret).warrant())).await?,
+        };
+        let issue = async { self.inquirer.passes.issue(self.inquirer.http().await?).await };
+        let pass = if self.inquirer.network().is_closed() { issue.await.map_err(Error::Bank)? } else { None };
+        Ok(Terminal { account, request_secret, warrant, pass })
+    }
+
+    async fn secret_once_open(&self) -> Result<[u8; 32], Error> {
         let mut saved = *self.saved_secret.lock();
         if saved.is_none() {
             saved = self.on_disk(|files| Ok(files.secret())).await?;
         }
         if let Some(request_secret) = saved {
             self.saved_secret.lock().get_or_insert(request_secret);
-            return Ok(Terminal { account, request_secret });
+            return Ok(request_secret);
         }
         self.paid_back_until().await.map_err(|error| match error {
             Error::Bank(CallError::Refused(problem)) if problem.code == "unknown_account" => Error::NotOpened,
@@ -100,7 +128,7 @@ impl Requests {
         })?;
         let request_secret = self.secret().await?;
         self.on_disk(move |files| files.set_secret(request_secret)).await?;
-        Ok(Terminal { account, request_secret })
+        Ok(request_secret)
     }
 
     /// Opens a request, durably. Opening the same `label` again gives the same request. A label and an amount name one
@@ -243,7 +271,7 @@ impl Requests {
                 return Ok(old);
             }
         }
-        let (label, secret) = (pasted::label(label), self.terminal().await?.request_secret);
+        let (label, secret) = (pasted::label(label), self.secret_once_open().await?);
         let lifetime_s = u32::try_from(lifetime.as_micros().div_ceil(1_000_000).max(1))
             .map_err(|_| RequestError::Malformed("expires_at"))?;
         let new = PaymentRequest::new(&secret, self.account, amount, &label, expires_at, lifetime_s)?;

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use tallyline_protocol::Applicant;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -20,6 +21,8 @@ type Open = Box<dyn Fn() -> BoxFuture<'static, Result<Wallet, Error>> + Send + S
 #[derive(Default)]
 pub(super) struct SharedWallet {
     pub open: OnceLock<Open>,
+    /// What gets the account's passes, if that needs no wallet.
+    pub applicant: OnceLock<Applicant>,
     /// Shared by the work that is under way, and closed after the last.
     wallet: Mutex<Weak<Wallet>>,
 }
@@ -42,6 +45,15 @@ impl SharedWallet {
             done = work(Wallet::clone(&wallet)) => done,
             () = must_yield => Err(Error::InUse(wallet.folder().to_owned())),
         }
+    }
+
+    /// What gets the account's passes.
+    pub async fn applicant(self: Arc<Self>) -> Result<Applicant, String> {
+        if let Some(applicant) = self.applicant.get() {
+            return Ok(applicant.clone());
+        }
+        let wallet = self.get().await.map_err(|error| error.to_string())?;
+        Ok(wallet.appoint(&wallet.request_secret()))
     }
 
     async fn get(&self) -> Result<Arc<Wallet>, Error> {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::Path;
 
 use serde::Deserialize;
-use tallyline_protocol::{Account, Digest};
+use tallyline_protocol::{Account, Applicant, Digest, Pass, Signature};
 use tallyline_service::{ConfigError, create_private, read_private};
 use tallyline_store::create_folder_durably;
 
@@ -17,6 +17,10 @@ pub struct Terminal {
     pub account: Account,
     /// What its requests' nonces are made from. Whoever has it can make a request, at any price, that the shop's tills recognise.
     pub request_secret: [u8; 32],
+    /// The signer's word that whoever has that secret may have the account's passes, and so read its payments.
+    pub warrant: Signature,
+    /// Its first pass to a closed network, so that it can start while the bank is down.
+    pub pass: Option<Pass>,
 }
 
 #[derive(Deserialize)]
@@ -24,9 +28,16 @@ pub struct Terminal {
 struct TerminalFile {
     account: Account,
     request_secret: Digest,
+    warrant: Signature,
+    pass: Option<String>,
 }
 
 impl Terminal {
+    /// What gets its passes.
+    pub fn applicant(&self) -> Applicant {
+        Applicant::of_terminal(self.account, &self.request_secret, self.warrant)
+    }
+
     /// Reads the terminal's file in `folder`, if there is one.
     pub fn load(folder: &Path) -> Result<Option<Self>, ConfigError> {
         let path = folder.join(FILE_NAME);
@@ -34,14 +45,19 @@ impl Terminal {
             return Ok(None);
         }
         // The parser's own error would quote the secret.
-        let TerminalFile { account, request_secret } =
+        let TerminalFile { account, request_secret, warrant, pass } =
             toml::from_str(&read_private(&path)?).map_err(|_| {
                 ConfigError::new(
                     &path,
-                    "not a terminal's file: it needs `account`, and a `request_secret` of 64 hex digits",
+                    "not a terminal's file: it needs `account`, a `request_secret` of 64 hex digits and a `warrant` of 128",
                 )
             })?;
-        Ok(Some(Self { account, request_secret: request_secret.0 }))
+        Ok(Some(Self {
+            account,
+            request_secret: request_secret.0,
+            warrant,
+            pass: pass.and_then(|text| text.parse().ok()),
+        }))
     }
 
     /// Writes the file into `folder`. It never overwrites one.
@@ -49,8 +65,11 @@ impl Terminal {
         let (path, account, secret) =
             (folder.join(FILE_NAME), self.account, hex::encode(self.request_secret));
         let text = format!(
-            "# Secret. It makes payment requests, and cannot spend.\naccount = \"{account}\"\nrequest_secret = \"{secret}\"\n"
+            "# Secret. It makes payment requests and reads payments, and cannot spend.\naccount = \"{account}\"\nrequest_secret = \"{secret}\"\nwarrant = \"{}\"\n",
+            self.warrant
         );
+        let text =
+            text + &self.pass.map(|pass| format!("pass = \"{}\"\n", pass.to_text())).unwrap_or_default();
         create_folder_durably(folder)
             .and_then(|()| create_private(&path, text))
             .map_err(|error| ConfigError::new(&path, error))

@@ -19,9 +19,10 @@ use shared::{Shared, State};
 use storage::{Storage, Wanted};
 use tallyline_payer::{Entry, Payer, Task, Topic};
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, Range, SecretKey, Terms,
-    random, wire,
+    Account, Amount, Applicant, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, Range, SecretKey,
+    Terms, random, wire,
 };
+use tallyline_service::Passes;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -29,7 +30,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::inquiry::{Inquirer, patiently};
 use crate::queue::{Owed, Source, WorkQueue};
 use crate::{
-    Balance, Courier, CourierOptions, Declined, Error, Identity, OutgoingPayment, Paid, Route, disk,
+    Balance, Courier, CourierOptions, Declined, Error, Identity, OutgoingPayment, PASS_FILE, Paid, Route,
+    disk,
 };
 
 /// An account's wallet. Its clones share one state, and may have many payments in flight.
@@ -41,7 +43,7 @@ pub struct Wallet {
     shared: Arc<Shared>,
     saved: watch::Receiver<u64>,
     patience: Duration,
-    request_secret: [u8; 32],
+    key: Arc<SecretKey>,
     forwarding: Arc<Vec<WorkQueue>>,
     _driver: Arc<AbortOnDropHandle<()>>,
 }
@@ -93,7 +95,7 @@ impl Wallet {
         options: WalletOptions,
     ) -> Result<Self, Error> {
         let identity = Identity::load(folder.as_ref())?;
-        let (account, request_secret) = (identity.account(), PaymentRequest::secret(&identity.key));
+        let (account, key) = (identity.account(), Arc::new(identity.key.clone()));
         let mut payer = Payer::new(network.clone(), account, identity.key);
         tallyline_store::DataFolder::Wallet.claim(folder.as_ref()).map_err(Error::Folder)?;
         let log = turnstile::enter(folder.as_ref()).await?;
@@ -114,9 +116,14 @@ impl Wallet {
             ..Default::default()
         };
         let courier = Courier::start(network.clone(), routes, delivery);
+        let passes = Passes::of_account(
+            network.clone(),
+            Applicant::of_signer(account, &key),
+            Some(folder.join(PASS_FILE)),
+        );
         let shared = Arc::new(Shared {
             filed: watch::Sender::new(storage.filed()?),
-            inquirer: Arc::new(Inquirer::remembering(network.clone(), &folder)),
+            inquirer: Arc::new(Inquirer::remembering(network.clone(), &folder).showing(passes)),
             network,
             account,
             folder,
@@ -155,7 +162,7 @@ impl Wallet {
             shared,
             saved,
             patience: options.patience,
-            request_secret,
+            key,
             forwarding: Arc::new(forwarding),
             _driver: AbortOnDropHandle::new(driver).into(),
         })
@@ -318,7 +325,12 @@ impl Wallet {
 
     /// What a till makes its requests' references from. It cannot spend.
     pub fn request_secret(&self) -> [u8; 32] {
-        self.request_secret
+        PaymentRequest::secret(&self.key)
+    }
+
+    /// What gets the account's passes for a till that has this request secret.
+    pub(crate) fn appoint(&self, request_secret: &[u8; 32]) -> Applicant {
+        Applicant::appointed(self.account(), &self.key, request_secret)
     }
 
     /// Whether anybody waits to open it.

@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tallyline_protocol::{Account, Network, PaymentId, VerifiedParcel};
+use tallyline_service::Passes;
 use tallyline_service::api::client;
 use tallyline_service::api::delivery::{Audience, Checker};
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -56,6 +57,7 @@ pub struct Watcher {
     http: reqwest::Client,
     checker: Arc<Checker>,
     fetches: Arc<Semaphore>,
+    passes: Passes,
 }
 
 /// Follows one account until it is dropped.
@@ -94,6 +96,7 @@ impl Watcher {
             http: client::new().map_err(Error::Archive)?,
             checker: Arc::new(Checker::new(network)),
             fetches: Arc::new(Semaphore::new(MAX_FETCHES)),
+            passes: Passes::default(),
         })
     }
 
@@ -105,6 +108,12 @@ impl Watcher {
     /// What verifies its watches' parcels.
     pub fn checker(&self) -> &Arc<Checker> {
         &self.checker
+    }
+
+    /// The same watcher with an account's passes, which its watches need on a closed network.
+    #[must_use]
+    pub fn showing(self, passes: Passes) -> Self {
+        Self { passes, ..self }
     }
 
     /// Follows `account` from `cursors`. With none it starts at the account's first payment. Needs a Tokio runtime.

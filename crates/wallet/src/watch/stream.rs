@@ -55,7 +55,12 @@ impl Waiting {
 
 impl<'a> Stream<'a> {
     pub fn new(shared: &'a Shared, seat: Seat, url: &'a str, cursor: &'a mut Option<String>) -> Self {
-        let source = Source { http: &shared.watcher.http, url, audience: shared.audience };
+        let source = Source {
+            http: &shared.watcher.http,
+            passes: &shared.watcher.passes,
+            url,
+            audience: shared.audience,
+        };
         Self {
             shared,
             seat,

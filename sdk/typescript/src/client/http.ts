@@ -2,7 +2,7 @@
 
 import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
-import { Scope } from "./time.js";
+import { credentials, Scope, until } from "./time.js";
 
 /** Longer than a gateway works on a payment. */
 export const ANSWER_WITHIN_MS = 10_000;
@@ -19,7 +19,9 @@ const BINARY = "application/octet-stream";
 const SERVERS_CODES = new Set(
   `account_closed account_frozen bank_refused busy catching_up deposit_conflict deposit_too_large early invalid_amendment invalid_payment invalid_proof invalid_release
   malformed malformed_payment no_quorum not_amended not_confirmed not_credited not_dead overlaps rate_limited split too_many_holes
-  unauthorized unknown_account unknown_bank unknown_payment`.split(/\s+/),
+  not_the_signer other_pass_needed pass_needed unauthorized unknown_account unknown_bank unknown_payment`.split(
+    /\s+/,
+  ),
 );
 
 export interface Request {
@@ -81,11 +83,28 @@ async function exchange<T>(
   }
 }
 
+/** As `answerTo`, with the signal's pass, and with another if the server wants one. A gateway is shown none. */
+async function reach(base: string, path: string, init: RequestInit): Promise<Response> {
+  const isToGateway = init.method === "POST" && /^\/v1\/payments(\/batch)?(\?|$)/.test(path);
+  const passes = init.signal && !isToGateway && credentials.get(init.signal);
+  if (!passes) return answerTo(base, path, init);
+  const send = (pass?: string) =>
+    answerTo(base, path, {
+      ...init,
+      headers: { ...init.headers, ...(pass && { authorization: `Bearer ${pass}` }) },
+    });
+  const held = passes.current();
+  return send(held).catch(async (error) => {
+    if (error?.code !== "pass_needed") throw error;
+    return send(await until(passes.replace(held), init.signal ?? undefined));
+  });
+}
+
 /**
  * The server's good answer. Its refusal is thrown. Whatever else comes is from something in between, such as a proxy or a hotel's
  * login page, and counts as no answer. A redirect is never followed, or any server could aim a client at any address.
  */
-async function reach(base: string, path: string, init: RequestInit): Promise<Response> {
+async function answerTo(base: string, path: string, init: RequestInit): Promise<Response> {
   const response = await fetch(locate(base, path), { ...init, redirect: "manual" });
   const { ok, status, headers } = response;
   const isPage = /^text\/html/i.test(headers.get("content-type") ?? "");

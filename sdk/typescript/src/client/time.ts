@@ -40,6 +40,16 @@ export function backoffMs(failures: number): number {
 /** One reason serves every scope, since making one takes a stack trace. */
 const ENDED = new DOMException("This operation was aborted", "AbortError");
 
+/** The passes that a request shows. */
+export interface Credentials {
+  current(): string | undefined;
+  /** A pass in place of one that a server has refused, or of none. */
+  replace(refused: string | undefined): Promise<string>;
+}
+
+/** They go with the signal, as a deadline does, so all that a wallet or a till asks is asked in its own name. */
+export const credentials = new WeakMap<AbortSignal, Credentials>();
+
 /** Aborts when its parent does, when told to, or after a time. Call `end` in every case. */
 export class Scope {
   readonly #controller = new AbortController();
@@ -47,8 +57,16 @@ export class Scope {
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly parent?: AbortSignal) {
+    const inherited = parent && credentials.get(parent);
+    if (inherited) this.showing(inherited);
     if (parent?.aborted) this.end();
     else if (parent) listenersOf(parent).add(this.end);
+  }
+
+  /** Has the requests under this scope, and under later ones within it, show these passes. */
+  showing(passes: Credentials): this {
+    credentials.set(this.signal, passes);
+    return this;
   }
 
   /** Replaces any earlier deadline. */

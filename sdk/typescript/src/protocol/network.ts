@@ -33,6 +33,7 @@ export interface NetworkFile {
   byzantine: number;
   omission: number;
   currency?: Currency;
+  closed?: boolean;
   validators: (Member & { link_key: Hex })[];
   banks: Member[];
   gateways?: Service[];
@@ -54,6 +55,8 @@ export class Network {
   readonly name: string;
   readonly quorum: Quorum;
   readonly currency: Currency;
+  /** Whether payments are shown only to their parties and to members. */
+  readonly isClosed: boolean;
   readonly validators: readonly Member[];
   /** The founding banks. `bank` also knows those that were added. */
   readonly banks: readonly Member[];
@@ -87,6 +90,7 @@ export class Network {
     this.currency = { code, decimals };
     this.quorum = new Quorum(validators.length, byzantine, omission);
     this.name = name;
+    this.isClosed = file.closed === true;
     this.validators = validators.map((member) => ({ ...member, key: keyOf(member?.key) }));
     this.banks = banks.map((member) => ({ ...member, key: keyOf(member?.key) }));
     this.gateways = gateways;

@@ -95,7 +95,7 @@ export const Payment = struct({ terms: Terms, signature });
 export type Payment = Decoded<typeof Payment>;
 
 const BoundTerms = struct({ network: hash, terms: Terms });
-const DatedHash = struct({ issuedAt: u64, terms: hash });
+export const DatedHash = struct({ issuedAt: u64, terms: hash });
 
 export function paymentId(network: Network, terms: Terms): Hex {
   const bound = { network: network.id, terms };

@@ -9,7 +9,7 @@ import { parseId } from "./pasted.js";
 import { remembering } from "./recent.js";
 
 export type Label =
-  | `tl/${"amendment" | "allowance" | "payment" | "seal" | "vote" | "no" | "expiry"}`
+  | `tl/${"amendment" | "allowance" | "payment" | "seal" | "vote" | "no" | "expiry" | "pass" | "warrant" | "apply"}`
   | `tl/${"network" | "terms" | "signature" | "run" | "nonce" | "leaf/pay" | "leaf/stamp" | "node" | "root"}`;
 
 function labelled<T>(

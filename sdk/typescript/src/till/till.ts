@@ -8,6 +8,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 import { forward, PATIENCE_MS, type SavedProof } from "../client/archives.js";
 import { fetchCredit, fetchTotals } from "../client/bank.js";
+import { type PassEntry, Passes } from "../client/passes.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
 import { pause, Scope, until, type Waiting } from "../client/time.js";
 import { ensure } from "../error.js";
@@ -42,6 +43,8 @@ export interface TillOptions {
   wallet?: Wallet;
   /** For a terminal that has no wallet: what `wallet.requestSecret()` gives. It opens requests and tells how they end, and can spend nothing. */
   requestSecret?: Hex;
+  /** On a closed network, a terminal also needs what `wallet.warrant()` gives. */
+  warrant?: Hex;
   /** Told when the till can no longer reach any delivery node or archive, and so hears of no payment, and when it can again. */
   onCutOff?: (isCutOff: boolean) => void;
   /** Base URLs. By default, the network file's archives. */
@@ -73,7 +76,7 @@ export type Outcome =
 /** A receipt, its payment apart, and where each archive's stream had got to by then. */
 type ReceiptEntry = SavedProof & { id: Hex; payment: string; cursors: Record<string, string> };
 
-type Entry = ReceiptEntry | Progress | RequestEntry | { paidBackUntil: number };
+type Entry = ReceiptEntry | PassEntry | Progress | RequestEntry | { paidBackUntil: number };
 
 /** A receipt. It stays in this line of the journal, and is verified again when it is needed. */
 type Saved = { id: Hex; mark: string; line: number };
@@ -89,6 +92,7 @@ const START = `0-${"0".repeat(32)}`;
 export class Till {
   readonly #options: TillOptions;
   readonly #writer: JournalWriter<Entry>;
+  readonly #passes: Passes;
   readonly #streams: Streams;
   readonly #requests: Requests;
   readonly #returns: Returns;
@@ -125,6 +129,16 @@ export class Till {
     ensure(archives.length > 0, "no_archive", "there is no archive to watch");
     const { signal } = this.#scope;
     this.#options = options;
+    this.#passes = new Passes({
+      network,
+      account,
+      applicant: () => {
+        const warrant = wallet?.warrant() ?? options.warrant?.trim();
+        return this.#secret && warrant ? { requestSecret: this.#secret, warrant } : undefined;
+      },
+      save: (entry) => void this.#writer.write(entry).catch(() => {}),
+    });
+    this.#scope.showing(this.#passes);
     this.#writer = new JournalWriter<Entry>(options.journal, `a till of ${account} on network ${network.id}`);
     this.#takings = new RowList(this.#writer.rows, "takings");
     this.#secret = wallet
@@ -283,11 +297,12 @@ export class Till {
         this.#notes.set(entry.queue, entry);
         for (const queue of this.#queues) queue.apply(entry);
       } else if ("paidBackUntil" in entry) this.#paidBackUntil = entry.paidBackUntil;
+      else if ("pass" in entry) this.#passes.apply(entry);
       else if ("proof" in entry) this.#apply(entry, decode(Payment, base64.decode(entry.payment)));
       else this.#requests.apply(entry);
     };
     const snapshot = () => ({
-      notes: [...this.#notes.values()],
+      notes: [...this.#notes.values(), ...this.#passes.entries],
       cursors: this.#cursors,
       paidBackUntil: this.#paidBackUntil,
     });

@@ -33,7 +33,7 @@ const SLICE = 128;
 /** Only so many waiters are looked at, however many there are. */
 const FRONT = 2 * MAX_RUN_BILLS;
 /** How a bank says that this key may spend nothing. */
-const REFUSALS = ["account_frozen", "account_closed", "other_key"];
+const REFUSALS = ["account_frozen", "account_closed", "other_key", "not_the_signer"];
 /** A payment that is open for this long may be one that validators will not vote on. */
 const OVERDUE_MS = 1000;
 /** A liar may name holes as often as it likes. */
@@ -105,6 +105,7 @@ export class Driver {
     const onEnd = (id: Hex) => this.#release(id);
     this.store = new Store({ ...options, account, archives: this.archives, onEnd, onFailure });
     this.ledger = this.store.ledger;
+    this.#open.showing(this.store.passes);
     this.payer = new Payer(network, key, account, this.ledger, (entry) => {
       if (this.#open.signal.aborted) return;
       this.store.save(entry);
@@ -198,10 +199,9 @@ export class Driver {
 
   async askBank(signal?: AbortSignal): Promise<void> {
     const tasks = [...this.#waiters].flatMap(({ task }) => task ?? []);
-    const { allowance, released, horizon, opening, dailyLimit } = await fetchTotals(
-      this.options.network,
-      this.account,
+    const { allowance, released, horizon, opening, dailyLimit } = await this.store.passes.showFor(
       signal,
+      (signal) => fetchTotals(this.options.network, this.account, signal),
     );
     const isOurs =
       this.payer.isSignerOf(allowance) || allowance.generation <= (this.ledger.allowance?.generation ?? -1n);
@@ -417,7 +417,7 @@ export class Driver {
   }
 
   async #deliver({ id, payment }: OutgoingPayment): Promise<void> {
-    const [{ ledger }, scope, sinceMs] = [this, new Scope(), performance.now()];
+    const [{ ledger }, scope, sinceMs] = [this, new Scope().showing(this.store.passes), performance.now()];
     this.#deliveries.set(id, { scope, sinceMs });
     try {
       await this.store.saved();

@@ -3,6 +3,7 @@
 import { base64 } from "@scure/base";
 import { type AmendmentEntry, SavedAmendments } from "../client/amendments.js";
 import { forward, hasConfirmed, type SavedProof } from "../client/archives.js";
+import { type PassEntry, Passes } from "../client/passes.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
 import { Scope } from "../client/time.js";
 import { fromOldWallet } from "../journal/format1.js";
@@ -12,14 +13,16 @@ import type { Account } from "../protocol/account.js";
 import { ReceiptBatch, receiptIn } from "../protocol/batch.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
+import { applicantOf } from "../protocol/pass.js";
 import { isCancel } from "../protocol/payment.js";
+import type { SecretKey } from "../protocol/signature.js";
 import { Ledger, type LedgerEntry } from "./ledger.js";
 import { Releases } from "./releases.js";
 
 /** All that an archive which hangs can add to closing. */
 const HAND_OVER_MS = 500;
 
-type Entry = LedgerEntry | AmendmentEntry | Progress | { identity: string };
+type Entry = LedgerEntry | AmendmentEntry | PassEntry | Progress | { identity: string };
 
 /** A line that has a receipt, a release or a batch of receipts. Payments with the same votes are asked about by one `sample`. */
 type Owed = { line: number; sample?: Hex };
@@ -27,6 +30,7 @@ type Owed = { line: number; sample?: Hex };
 export interface StoreOptions {
   network: Network;
   account: Account;
+  key: SecretKey;
   journal: Journal;
   /** Told of each payment that stops being pending. */
   onEnd: (id: Hex) => void;
@@ -39,6 +43,7 @@ export interface StoreOptions {
 export class Store {
   readonly ledger: Ledger;
   readonly releases: Releases;
+  readonly passes: Passes;
   readonly #writer: JournalWriter<Entry>;
   readonly #amendments: SavedAmendments;
   readonly #owed: RowList<Owed>;
@@ -53,6 +58,13 @@ export class Store {
     this.ledger = new Ledger(network, options.onEnd, rows);
     this.releases = new Releases(network, new RowList(rows, "releases"), (line) => this.#writer.recall(line));
     this.#owed = new RowList(rows, "owed");
+    this.passes = new Passes({
+      network,
+      account,
+      applicant: () => applicantOf(account, options.key),
+      // If it is lost, the bank gives another.
+      save: (entry) => void this.#writer.write(entry).catch(() => {}),
+    });
     this.#amendments = new SavedAmendments(network);
     const queue = { items: this.#owed, save: (note: Progress) => this.#write(note), onSetback };
     this.#forwarding = archives.map(
@@ -70,6 +82,7 @@ export class Store {
     let before: string | undefined;
     const visit = (entry: Entry) => {
       if ("identity" in entry) before = entry.identity;
+      else if ("pass" in entry) this.passes.apply(entry);
       else if ("amendment" in entry) this.#amendments.apply(entry);
       else if ("queue" in entry) for (const queue of this.#forwarding) queue.apply(entry);
       else this.ledger.apply(entry);
@@ -77,7 +90,7 @@ export class Store {
     };
     const saved = await this.#writer.resume(() => ({
       ledger: this.ledger.snapshot(),
-      notes: [...this.#notes.values()],
+      notes: [...this.#notes.values(), ...this.passes.entries],
     }));
     if (saved) this.ledger.restore(saved.ledger);
     saved?.notes.forEach(visit);

@@ -9,6 +9,7 @@ import { Died, ensure, TallylineError, TimedOut } from "../error.js";
 import { type Account, accountOf, parseAccount, parseAddress } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
+import { applicantOf } from "../protocol/pass.js";
 import { parseId } from "../protocol/pasted.js";
 import type { Fate, Paid } from "../protocol/proof.js";
 import { total } from "../protocol/range.js";
@@ -34,12 +35,14 @@ export class Wallet {
   readonly account: Account;
   readonly #network: Network;
   readonly #driver: Driver;
+  readonly #warrant: () => Hex;
   #closing: Promise<void> | undefined;
 
   private constructor(options: WalletOptions) {
     const { account, bank = -1, key } = options;
     this.account = account === undefined ? accountOf(bank, key.publicKey) : parseAddress(account);
     this.#network = options.network;
+    this.#warrant = () => applicantOf(this.account, key).warrant;
     this.#driver = new Driver(options, this.account);
     requestSecrets.set(this, requestSecretOf(options.key));
   }
@@ -141,7 +144,9 @@ export class Wallet {
     } = original;
     ensure(terms.payee === this.account, "wrong_payment", `payment ${id} was not to this account`);
     const task = new RefundTask(network, driver.ledger, { id, terms }, refund);
-    const allowance = await soon(() => fetchCredit(network, original, signal), signal);
+    const allowance = await driver.store.passes.showFor(signal, (signal) =>
+      soon(() => fetchCredit(network, original, signal), signal),
+    );
     if (!driver.ledger.allowance) await driver.askBank(signal);
     driver.payer.allow(allowance);
     await this.#learnOfAmendments(terms.payer, signal);
@@ -157,13 +162,8 @@ export class Wallet {
       payment: { terms },
     } = this.#driver.ledger.get(parseId(payment));
     const found: PayBacks = new Map();
-    const isHeard = await fetchPayBacks(
-      this.#network,
-      this.#driver.archives,
-      { id, terms },
-      found,
-      PATIENCE_MS,
-      signal,
+    const isHeard = await this.#driver.store.passes.showFor(signal, (signal) =>
+      fetchPayBacks(this.#network, this.#driver.archives, { id, terms }, found, PATIENCE_MS, signal),
     );
     return isHeard || returnedBy(found) >= terms.amount ? returnedBy(found) : null;
   }
@@ -181,6 +181,11 @@ export class Wallet {
     await this.#learnOfAmendments(this.account, signal);
     await this.#driver.askBank(signal);
     return requestSecrets.get(this) as Hex;
+  }
+
+  /** What a terminal needs beside the request secret, to read the account's payments on a closed network. */
+  warrant(): Hex {
+    return this.#warrant();
   }
 
   /** Signs and saves a payment without sending it, and returns its id. Later bills wait for its end, so follow it with `fate` or `cancel`. */
@@ -318,7 +323,9 @@ export class Wallet {
   }
 
   async #fetch(id: Hex, signal?: AbortSignal): Promise<Paid> {
-    const paid = await fetchReceipt(this.#network, this.#driver.archives, id, signal);
+    const paid = await this.#driver.store.passes.showFor(signal, (signal) =>
+      fetchReceipt(this.#network, this.#driver.archives, id, signal),
+    );
     ensure(paid, "unknown_payment", `no archive has a receipt for payment ${id}`);
     return paid;
   }

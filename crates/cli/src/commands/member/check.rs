@@ -193,6 +193,13 @@ impl FileCheck<'_> {
         ] {
             ensure!(unchanged, "the network file lacks or has changed the entry of this member's {role}");
         }
+        // An amendment that adds a bank does not add its auditor.
+        if self.network.is_closed() && !part.auditors.iter().all(|entry| file.auditors.contains(entry)) {
+            self.warnings.push(
+                "the network file lacks this member's auditor, so its `audit` and `settle` see no terms"
+                    .into(),
+            );
+        }
         Ok("every entry is in the network file, unchanged".into())
     }
 

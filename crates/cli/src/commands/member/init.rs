@@ -7,7 +7,9 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tallyline_protocol::{BankInfo, DeliveryInfo, PublicKey, SecretKey, ServiceInfo, ValidatorInfo};
+use tallyline_protocol::{
+    AuditorInfo, BankInfo, DeliveryInfo, PublicKey, SecretKey, ServiceInfo, ValidatorInfo,
+};
 use tallyline_service::{NodeConfig, NodeKeys, config, create_private, load_network, write_atomic};
 use tallyline_store::create_folder_durably;
 use toml::{Table, toml};
@@ -56,6 +58,9 @@ pub struct Args {
     /// Run a bank's service here [port: 7501]
     #[arg(long, value_name = "HOST", group = "roles", requires = "second_copy")]
     bank: Option<Host>,
+    /// Make auditor.key, with which `audit`, `settle` and `follow` see all of a closed network. Every bank gets one unasked
+    #[arg(long, group = "roles")]
+    auditor: bool,
     /// The folder for the second copy of the bank's journal, on another disk than its data
     #[arg(long, value_name = "FOLDER", group = "second_copy")]
     mirror: Option<String>,
@@ -122,6 +127,9 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(host) = &args.bank {
         member.add_bank(host)?;
     }
+    if args.auditor || args.bank.is_some() {
+        member.add_auditor()?;
+    }
     let Member { part, mut files, secrets, away, .. } = member;
     files.push((PUBLIC_PART.to_owned(), toml::to_string(&part)?));
 
@@ -153,6 +161,7 @@ fn published(args: &Args) -> Result<PublicPart> {
         part.gateways.extend(file.gateways.iter().filter(|it| it.name == *name).cloned());
         part.archives.extend(file.archives.iter().filter(|it| it.name == *name).cloned());
         part.delivery.extend(file.delivery.iter().filter(|it| it.name == *name).cloned());
+        part.auditors.extend(file.auditors.iter().filter(|it| it.name == *name).cloned());
     }
     Ok(part)
 }
@@ -270,6 +279,13 @@ impl Member<'_> {
         table.extend(toml! { max_connections = 65_536 });
         self.configure("delivery", toml! { http = table });
         self.part.delivery.push(DeliveryInfo { name: self.args.name.clone(), link_key, http });
+        Ok(())
+    }
+
+    fn add_auditor(&mut self) -> Result<()> {
+        let published = self.published.auditors.first().map(|it| it.link_key);
+        let link_key = self.public_keys("auditor", published, |keys| keys.link.public())?;
+        self.part.auditors.push(AuditorInfo { name: self.args.name.clone(), link_key });
         Ok(())
     }
 

@@ -54,7 +54,9 @@ pub async fn run(Args { common, direction, since, last }: Args) -> Result<()> {
         super::warn_if_behind(&wallet);
     }
     if direction != Direction::Out {
-        let (incoming, is_whole) = Inquirer::new(network.clone()).incoming(account, since, most).await?;
+        let inquirer =
+            Inquirer::new(network.clone()).showing(crate::tills::passes(&common.location, &network)?);
+        let (incoming, is_whole) = inquirer.incoming(account, since, most).await?;
         if !is_whole {
             eprintln!("Too few archives answered, so some of the money that came in may be missing here.");
         }

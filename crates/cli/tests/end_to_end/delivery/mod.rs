@@ -105,6 +105,7 @@ impl Scene {
         let (record, _entered) = (Record::default(), self.payee.enter());
         let mut watch = Watcher::new(Network::new(file.clone()).unwrap().into())
             .unwrap()
+            .showing(self.rig.passes())
             .watch(self.shop, Cursors::new());
         let (caught_up, heard) = (watch.caught_up(), record.0.clone());
         self.payee.spawn(async move {
@@ -298,7 +299,13 @@ fn a_node_delivers_what_no_gateway_has_sent_and_what_ends_in_a_later_round() {
 
     let (http, url) = (&client::new().unwrap(), &network.file().delivery[0].http);
     let fetch = |audience| {
-        scene.payee.block_on(Source { http, url, audience }.fetch(&[winner.id(&network)])).unwrap().pop()
+        scene
+            .payee
+            .block_on(
+                Source { http, passes: &scene.rig.passes(), url, audience }.fetch(&[winner.id(&network)]),
+            )
+            .unwrap()
+            .pop()
     };
     let parcel =
         eventually("this node has it too", || fetch(Audience::Account(scene.shop))).verify(&network).unwrap();
@@ -385,7 +392,12 @@ fn a_node_that_can_hold_almost_nothing_says_so_and_no_payment_is_skipped() {
     let tuning = BTreeMap::from([(Role::Delivery, toml::toml! { memory_mib = 1 })]);
     let mut scene = Scene::of(Plan { tuning, banks: 0, key_only_banks: 2, ..Plan::default() });
     let (file, http) = (scene.file(), &client::new().unwrap());
-    let source = Source { http, url: &file.delivery[0].http, audience: Audience::Account(scene.shop) };
+    let source = Source {
+        http,
+        passes: &scene.rig.passes(),
+        url: &file.delivery[0].http,
+        audience: Audience::Account(scene.shop),
+    };
     let first_page =
         async |cursor| source.open(&StreamQuery { cursor, ids: true }).await.unwrap().next().await.unwrap();
     let before = scene.payee.block_on(first_page(None));

@@ -43,7 +43,8 @@ pub use expiry::{Awaited, ExpiryQuery, RequestState};
 pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
 pub use payments::{
-    Endorsed, Lookup, PaymentStatus, Proof, ReceiptQuery, State, StatusQuery, VoteEntry, Votes, WaitQuery,
+    Endorsed, Lookup, PaymentStatus, Proof, ReceiptQuery, State, StatusQuery, VeiledStatus, VoteEntry, Votes,
+    WaitQuery,
 };
 pub use positions::{Position, Positions};
 pub use settled::{Filed, OldReceiptsQuery, Settled, SettledQuery, Settlement};

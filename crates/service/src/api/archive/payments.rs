@@ -1,7 +1,7 @@
 //! One payment: where it stands, its votes, and its proof.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, BundleRoot, PaymentId, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Account, BundleRoot, PaymentId, Timestamp, ValidatorIndex, Viewer};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::api::text::{self, Base64};
@@ -77,6 +77,37 @@ pub struct PaymentStatus {
     /// Its receipt or proof of death, as a proof file. A lookup gives it, and so does `proof=true`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Base64>,
+}
+
+/// What a closed network says of a payment to anyone but its parties and the members. The fields are as in [`PaymentStatus`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "they are as in the whole status")]
+pub struct VeiledStatus {
+    pub id: PaymentId,
+    pub state: State,
+    pub votes: usize,
+    #[serde(default)]
+    pub round: u32,
+    #[serde(default)]
+    pub noes: usize,
+    pub timestamp: Option<Timestamp>,
+    pub min: Timestamp,
+    pub max: Option<Timestamp>,
+    pub caught_up_to: Timestamp,
+    pub horizon: Option<Timestamp>,
+}
+
+impl PaymentStatus {
+    /// Without its terms and its proof.
+    pub fn veiled(&self) -> VeiledStatus {
+        let &Self { id, state, votes, round, noes, timestamp, min, max, caught_up_to, horizon, .. } = self;
+        VeiledStatus { id, state, votes, round, noes, timestamp, min, max, caught_up_to, horizon }
+    }
+
+    /// Whether `viewer` may be shown all of it.
+    pub fn is_seen_by(&self, viewer: Viewer) -> bool {
+        viewer.sees_account(&self.payer) || viewer.sees_account(&self.payee)
+    }
 }
 
 /// How to ask where a payment stands.

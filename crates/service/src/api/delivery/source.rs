@@ -8,15 +8,18 @@ use tallyline_protocol::{Parcel, ParcelError, PaymentId, wire};
 use tokio::time::timeout;
 
 use super::{Audience, MAX_PAGE_BYTES, MAX_WANTED, PATIENCE, Page, StreamQuery};
+use crate::Passes;
 use crate::api::BINARY;
 use crate::api::archive::{KEEP_ALIVE, MAX_CURSOR_BYTES};
-use crate::api::client::{self, CallError};
+use crate::api::client::CallError;
 
 /// One server, as a source of one audience's receipts.
 #[derive(Clone, Copy, Debug)]
 pub struct Source<'a> {
     /// Makes the requests.
     pub http: &'a reqwest::Client,
+    /// What a closed network is shown.
+    pub passes: &'a Passes,
     /// The server's base URL.
     pub url: &'a str,
     /// Whose receipts.
@@ -49,7 +52,8 @@ impl From<ParcelError> for CallError {
 impl Source<'_> {
     /// Opens the stream. Its first page comes at once.
     pub async fn open(self, query: &StreamQuery) -> Result<Pages, CallError> {
-        Pages::open(self.http.get(format!("{}{}", self.url, self.audience.path())).query(query)).await
+        Pages::open(self.passes, self.http.get(format!("{}{}", self.url, self.audience.path())).query(query))
+            .await
     }
 
     /// Asks for the receipts of at most [`MAX_WANTED`] payments. An empty answer means that the server has none of them.
@@ -58,7 +62,7 @@ impl Source<'_> {
         let request = self.http.post(format!("{}{}", self.url, self.audience.path()));
         // This is rare, and tens of thousands of idle connections would fill a server.
         let request = request.header(CONNECTION, "close").header(CONTENT_TYPE, BINARY).body(body);
-        Ok(Pages::open(request).await?.next().await?.parcels)
+        Ok(Pages::open(self.passes, request).await?.next().await?.parcels)
     }
 }
 
@@ -101,8 +105,8 @@ impl PageDecoder {
 }
 
 impl Pages {
-    async fn open(request: reqwest::RequestBuilder) -> Result<Self, CallError> {
-        let response = timeout(PATIENCE, client::open(request)).await.map_err(|_| CallError::Silent)??;
+    async fn open(passes: &Passes, request: reqwest::RequestBuilder) -> Result<Self, CallError> {
+        let response = timeout(PATIENCE, passes.open(request)).await.map_err(|_| CallError::Silent)??;
         Ok(Self { response, decoder: PageDecoder::default(), patience: PATIENCE })
     }
 

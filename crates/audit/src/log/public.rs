@@ -1,0 +1,241 @@
+//! The public log: every confirmed id with its place in the order, which is all that veiled bundles show.
+//!
+//! It needs no terms. A payment with a quorum has honest voters and so is valid, and its bounds follow from its own votes.
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{
+    Choice, Digest, Domain, Evidence, Gap, Kind, Network, Order, PaymentId, Quorum, Round, Sequence, Sight,
+    Sway, Timestamp, ValidatorIndex, ValidatorSet, wire,
+};
+
+use super::heads::Heads;
+use super::offence::{Offences, PlacedVote};
+use super::summary::VoteSummary;
+use super::votes::Votes;
+use super::{Entry, Log};
+use crate::cut::Cut;
+use crate::error::Error;
+use crate::progress::Progress;
+use crate::scratch::{Address, Item, Merge, Sorted, Sorter, Spool};
+use crate::source::Source;
+use crate::votes::bundles::earliest;
+use crate::votes::stamped::Stamped;
+use crate::votes::stamps::{self, Remarks, Stamps};
+
+/// What the signed output under a cut says to a stranger.
+pub struct PublicLog {
+    digest: Digest,
+    pub(crate) entries: Sorted<PublicEntry>,
+    past_perfect: Timestamp,
+    remarks: Remarks,
+}
+
+/// A confirmed payment, without its terms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "they are as in an entry")]
+pub struct PublicEntry {
+    pub id: PaymentId,
+    pub round: Round,
+    pub votes: u16,
+    pub timestamp: Timestamp,
+    pub sway: Sway,
+}
+
+/// One id at one place in one bundle.
+#[derive(Serialize, Deserialize)]
+struct Glimpse {
+    id: PaymentId,
+    issued_at: Timestamp,
+    /// Where the bundle's stamps were put aside.
+    stamped: Address,
+    /// The first of them, which puts copies in the same order at every audit.
+    first_stamp: (ValidatorIndex, (Sequence, u16)),
+    index: u16,
+    /// What the votes come to if there is no other copy, where that is plain.
+    alone: Option<VoteSummary>,
+}
+
+impl PublicLog {
+    /// Rebuilds the public log at `cut` from veiled bodies or whole ones, checking every seal and every link.
+    pub fn at(network: &Network, cut: &Cut, source: &dyn Source, progress: &Progress) -> Result<Self, Error> {
+        let (stamps, remarks) = stamps::read(network, (&Cut::empty(network), cut), source, progress)?;
+        let (heads, entries) = (Heads::of(cut), Sorter::new());
+        let (glimpses, shelf) = glimpse(network, (stamps, &heads), source, progress)?;
+        glimpses.map_shards(|shard| confirm(network.quorum(), (&heads, &shelf), shard, &entries))?;
+        let (entries, past_perfect) =
+            (entries.finish()?, network.quorum().past_perfect(&heads.before_holes()));
+        let digest = digest(network, (cut, past_perfect), &entries, Some)?;
+        Ok(Self { digest, entries, past_perfect, remarks })
+    }
+
+    /// A hash of the cut and of every entry. It equals [`Log::public_digest`] at the same cut.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// How many payments are confirmed.
+    pub fn confirmed(&self) -> u64 {
+        self.entries.ranks().last().copied().unwrap_or_default()
+    }
+
+    /// How one confirmed payment stands to another.
+    pub fn order(&self, first: &PaymentId, second: &PaymentId) -> Result<Order, Error> {
+        let sway = |id: &PaymentId| {
+            let found = self.entries.shard(id.0[0])?.find(|it| !it.as_ref().is_ok_and(|it| it.id != *id));
+            Ok::<_, Error>(found.ok_or(Error::NotConfirmed(*id))??.sway)
+        };
+        Ok(sway(first)?.order(&sway(second)?))
+    }
+
+    /// See [`Log::past_perfect`].
+    pub fn past_perfect(&self) -> Timestamp {
+        self.past_perfect
+    }
+
+    /// See [`Log::gaps`].
+    pub fn gaps(&self) -> &[(ValidatorIndex, Gap)] {
+        &self.remarks.gaps
+    }
+
+    /// The evidence that seals give by themselves.
+    pub fn evidence(&self) -> &[Evidence] {
+        &self.remarks.reversals
+    }
+}
+
+impl Log {
+    /// The digest that a stranger gets for `cut`, which is this log's. Take it before adding any receipts.
+    pub fn public_digest(&self, network: &Network, cut: &Cut) -> Result<Digest, Error> {
+        digest(
+            network,
+            (cut, self.past_perfect),
+            &self.entries,
+            |Entry { id, round, votes, timestamp, sway, .. }| {
+                PublicEntry::new(id, round, VoteSummary { votes, timestamp, sway })
+            },
+        )
+    }
+}
+
+impl PublicEntry {
+    /// Only a confirmed payment has a timestamp.
+    fn new(id: PaymentId, round: Round, VoteSummary { votes, timestamp, sway }: VoteSummary) -> Option<Self> {
+        Some(Self { id, round, votes, timestamp: timestamp?, sway })
+    }
+}
+
+impl Item for PublicEntry {
+    fn shard(&self) -> u8 {
+        self.id.0[0]
+    }
+
+    fn key(&self) -> impl Ord {
+        &self.id
+    }
+}
+
+impl Item for Glimpse {
+    fn shard(&self) -> u8 {
+        self.id.0[0]
+    }
+
+    fn key(&self) -> impl Ord {
+        (&self.id, self.first_stamp, self.index)
+    }
+}
+
+/// Returns every place of every id, and the stamps that they point to.
+fn glimpse(
+    network: &Network,
+    (stamps, heads): (Stamps, &Heads),
+    source: &dyn Source,
+    progress: &Progress,
+) -> Result<(Sorted<Glimpse>, Spool), Error> {
+    let (sorter, shelf, quorum) = (Sorter::new(), Mutex::new(Spool::default()), network.quorum());
+    let open = |stamped: &Stamped| -> Result<(), Error> {
+        let first = &stamped.casts[0];
+        let bundle = stamped.wanted(first).read(network, Sight::Veiled, source)?;
+        let (is_plain, is_piecemeal) = (stamped.is_one_first_round(), stamped.is_piecemeal());
+        let summary = |index| {
+            let votes = is_plain.then(|| stamped.first_yeses(quorum.validators(), index))?;
+            Some(VoteSummary::of(quorum, votes, ValidatorSet::all(quorum), &heads.times))
+        };
+        let (shared, address) = (stamped.is_whole().then(|| summary(0)), shelf.lock().push(stamped)?);
+        (0..).zip(bundle.ids()).try_for_each(|(index, &id): (u16, _)| {
+            let (issued_at, first_stamp) = (bundle.issued_at(index.into()), (first.validator, first.place()));
+            let alone =
+                shared.unwrap_or_else(|| summary(index)).filter(|_| !heads.has_lost_vote(&id, issued_at));
+            let stamped = if is_piecemeal { shelf.lock().push(&stamped.about(index))? } else { address };
+            sorter.push(Glimpse { id, issued_at, stamped, first_stamp, index, alone })
+        })
+    };
+    progress.stamps.add(stamps.count());
+    let flaws = stamps.map_shards(|mut shard| {
+        let mut flaw = None;
+        while let Some(stamped) = Stamped::next(&mut shard)? {
+            match open(&stamped) {
+                Err(Error::Flaw(found)) => flaw = earliest(flaw.into_iter().chain([found])),
+                opened => opened?,
+            }
+            progress.stamps_checked.add(stamped.casts.len() as u64);
+        }
+        Ok(flaw)
+    })?;
+    match earliest(flaws.into_iter().flatten()) {
+        Some(flaw) => Err(flaw.into()),
+        None => Ok((sorter.finish()?, shelf.into_inner())),
+    }
+}
+
+/// Counts each id's votes over all its copies, and keeps those that have a quorum.
+fn confirm(
+    quorum: Quorum,
+    (heads, shelf): (&Heads, &Spool),
+    mut shard: Merge<Glimpse>,
+    entries: &Sorter<PublicEntry>,
+) -> Result<(), Error> {
+    // Their proofs would quote the payments.
+    let mut unprovable = Offences::default();
+    while let Some(first @ Glimpse { id, issued_at, alone, .. }) = shard.next().transpose()? {
+        let (round, summary) = match alone.filter(|_| shard.peek().is_none_or(|next| next.id != id)) {
+            Some(summary) => (Round::FIRST, summary),
+            None => {
+                let (mut votes, mut next) = (Votes::new(quorum), Some(first));
+                while let Some(copy) = next {
+                    PlacedVote::all(shelf.get(copy.stamped)?, copy.index)
+                        .for_each(|it| votes.add(it, &mut unprovable));
+                    next = shard.next_if(|next| next.id == id)?;
+                }
+                let (tally, heads) = (votes.tally(), heads.for_payment(&id, issued_at));
+                let round = tally.standing(quorum, Kind::Transfer).round;
+                (
+                    round,
+                    VoteSummary::of(quorum, votes.first_yeses(), tally.voters(round, Choice::Yes), &heads),
+                )
+            }
+        };
+        PublicEntry::new(id, round, summary).into_iter().try_for_each(|entry| entries.push(entry))?;
+    }
+    Ok(())
+}
+
+/// It covers a hash of the entries for each first byte of an id, so that they can be hashed side by side.
+fn digest<T: Item>(
+    network: &Network,
+    (cut, past_perfect): (&Cut, Timestamp),
+    entries: &Sorted<T>,
+    confirmed: fn(T) -> Option<PublicEntry>,
+) -> Result<Digest, Error> {
+    let shards = entries.map_shards(|shard| {
+        let mut hasher = None;
+        for entry in shard.filter_map(|entry| entry.map(confirmed).transpose()) {
+            hasher.get_or_insert_with(|| Domain::Audit.hasher()).update(&wire::encode(&entry?));
+        }
+        Ok(hasher.map(|hasher| hasher.finish()))
+    })?;
+    let (shards, losses) = (Vec::from_iter(shards.iter().flatten()), cut.losses.iter());
+    let losses = Vec::from_iter(losses.map(|notice| notice.lost.hash(network)));
+    let cut = (cut.hashes(network), losses, cut.hole_hashes(network));
+    Ok(Domain::Audit.hash(&("public", network.id(), cut, past_perfect, shards)))
+}

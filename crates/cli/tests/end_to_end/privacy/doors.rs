@@ -1,0 +1,156 @@
+//! Every HTTP route of every server, as its own OpenAPI document lists them.
+
+use std::collections::BTreeSet;
+
+use reqwest::Method;
+use serde_json::json;
+use tallyline_devnet::Role;
+use tallyline_protocol::{Account, SecretKey, Terms, wire};
+use tallyline_service::api::text::Base64;
+use tallyline_service::doors::{self, Access};
+
+use super::{AMOUNT, ARCHIVE, REFERENCE, Scene};
+use crate::program::eventually;
+
+impl Scene {
+    /// Every way to aim a route at the payment and at `account`.
+    fn urls(&self, path: &str, account: Account) -> Vec<String> {
+        let (id, reference) = (self.id.to_string(), hex::encode(REFERENCE));
+        let values = [
+            ("{account}", account.to_string()),
+            ("{bank}", account.bank.to_string()),
+            ("{id}", id.clone()),
+            ("{root}", self.bundle.to_string()),
+            ("{index}", "0".to_owned()),
+            ("{name}", "opening".to_owned()),
+        ];
+        let url = values.iter().fold(path.to_owned(), |url, (name, value)| url.replace(name, value));
+        assert!(!url.contains('{'), "this test needs a value for {url}");
+        let paying = format!("payee={account}&amount={AMOUNT}");
+        let queries = match path {
+            "/v1/payments" => vec![
+                format!("reference={reference}"),
+                format!("label={reference}"),
+                format!("reference={reference}&{paying}"),
+                format!("label={reference}&{paying}"),
+                format!("reference={reference}&cancels_of={account}"),
+                format!("pays_back={id}"),
+            ],
+            "/v1/expiry" => vec![format!("reference={reference}&{paying}")],
+            "/v1/payments/{id}" => vec![String::new(), "proof=true".to_owned()],
+            "/v1/accounts/{account}/credits/{id}" => {
+                vec![format!("issued_at={}", self.payment.terms.issued_at.0)]
+            }
+            _ if path.starts_with("/v1/banks/") && !path.ends_with("receipts") => {
+                vec!["wait_ms=0".to_owned()]
+            }
+            _ => vec![String::new()],
+        };
+        queries.into_iter().map(|query| format!("{url}?{query}")).collect()
+    }
+}
+
+#[test]
+fn no_route_shows_a_payment_or_an_account_to_anyone_else() {
+    let scene = Scene::new();
+    let (mallorys, auditors) = (scene.mallory(), scene.pass("--network network.toml"));
+    let nobody = Account { key: SecretKey::generate().public(), ..scene.alice };
+    let servers = [
+        (Role::Archive, doors::ARCHIVE),
+        (Role::Bank, doors::BANK),
+        (Role::Delivery, doors::DELIVERY),
+        (Role::Gateway, doors::GATEWAY),
+    ];
+    let (alices, mut shown_to_alice) = (scene.pass_of("alice"), BTreeSet::new());
+    for (role, table) in servers {
+        let (node, document) = (role.node(0), scene.get(role.node(0), "/openapi.json", None).json());
+        let mut unwalked = BTreeSet::from_iter(table.iter().map(|door| (door.0, door.1)));
+        let paths = document["paths"].as_object().unwrap().iter();
+        for (path, (method, operation)) in
+            paths.flat_map(|it| it.1.as_object().unwrap().iter().map(move |op| (it.0, op)))
+        {
+            let method: Method = method.to_uppercase().parse().unwrap();
+            let door = table.iter().find(|door| (door.0, door.1) == (method.as_str(), path));
+            door.inspect(|door| _ = unwalked.remove(&(door.0, door.1)));
+            let (access, what) = (door.map(|door| door.2), format!("{method} {path} of a {role:?}"));
+            let is_operators = operation["security"][0].get("operator").is_some();
+            assert_eq!(
+                access.is_none(),
+                is_operators,
+                "{what} must be in its table of doors, or be the operator's"
+            );
+            let ask = |url: &str, pass| scene.ask(node, method.clone(), url, pass, None);
+            let unknown = scene.urls(path, nobody);
+            for (url, unknown) in
+                [scene.alice, scene.bob].iter().flat_map(|it| scene.urls(path, *it).into_iter().zip(&unknown))
+            {
+                for (pass, status) in
+                    [(None, 401), (Some(&*mallorys), 403), (Some(&alices[..alices.len() - 2]), 401)]
+                {
+                    let answer = ask(&url, pass);
+                    assert_eq!(scene.leak_in(&answer.body), None, "{what}");
+                    let says_only_no =
+                        matches!(access, Some(Access::Account | Access::Bank | Access::Members))
+                            || (role == Role::Archive && ["/v1/payments", "/v1/expiry"].contains(&&**path));
+                    if says_only_no {
+                        assert_eq!(answer.status, status, "{what}: {url}");
+                        assert!(
+                            answer.json()["detail"].as_str().unwrap().contains("tallyline pass"),
+                            "{what}"
+                        );
+                        assert_eq!(answer, ask(unknown, pass), "{what} tells whether the account exists");
+                    }
+                    assert!(access.is_some() || answer.status == 401, "{what}");
+                }
+            }
+            for url in scene.urls(path, scene.alice).iter().filter(|_| access.is_some()) {
+                let [hers, theirs] = [&alices, &auditors].map(|pass| ask(url, Some(pass)));
+                assert!(
+                    access != Some(Access::Account) || ![401, 403].contains(&hers.status),
+                    "{what}: {}",
+                    hers.json()
+                );
+                let is_the_banks_own = role == Role::Bank && access == Some(Access::Account);
+                assert_eq!(
+                    [401, 403].contains(&theirs.status),
+                    is_the_banks_own,
+                    "{what}: {}",
+                    theirs.json()
+                );
+                shown_to_alice.extend(scene.leak_in(&hers.body).map(|_| path.clone()));
+            }
+        }
+        // The explorer's page is a constant.
+        unwalked.remove(&("GET", "/"));
+        assert!(unwalked.is_empty(), "a {role:?} does not describe {unwalked:?}");
+    }
+    // So the search for leaks does find what is there.
+    for path in [
+        "accounts/{account}",
+        "accounts/{account}/settled",
+        "payments/{id}",
+        "payments/{id}/receipt",
+        "payments/{id}/endorsement",
+    ] {
+        assert!(shown_to_alice.contains(&format!("/v1/{path}")), "{shown_to_alice:?}");
+    }
+    for node in scene.rig.devnet.nodes() {
+        assert_eq!(scene.leak_in(&scene.get(node.id, "/metrics", None).body), None, "{}", node.id);
+    }
+}
+
+#[test]
+fn a_proof_of_death_shows_a_rival_only_to_the_payer() {
+    let scene = Scene::new();
+    let (rig, mallorys) = (&scene.rig, scene.mallory());
+    let (network, key) = (rig.devnet.network(), rig.devnet.customers().unwrap().remove(0).key);
+    let payee = tallyline_wallet::Wallet::account_in(rig.devnet.wallet("mallory")).unwrap();
+    let rival = Terms { payee, ..scene.payment.terms }.sign(network, &key);
+    let body = json!({"payment": Base64(wire::encode(&rival))});
+    let look_up = |pass| scene.ask(ARCHIVE, Method::POST, "/v1/payments/lookup", pass, Some(&body));
+    let alices = scene.pass_of("alice");
+    eventually("it is dead", || (look_up(Some(&alices)).json()["state"] == "dead").then_some(()));
+    assert_eq!([look_up(None).status, look_up(Some(&mallorys)).status], [401, 403]);
+    let refusal = rig.submit(0, &rival).unwrap_err();
+    assert_eq!((&*refusal.code, refusal.extensions.get("proof")), ("overlaps", None));
+}

@@ -1,0 +1,209 @@
+//! The doors of a closed network's HTTP servers: each request's pass is checked against a [table](Table) of routes.
+//!
+//! A refusal comes before the handler runs, so it cannot tell whether an account exists. An open network has no doors, and pays
+//! nothing for them.
+
+mod table;
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{FromRequestParts, MatchedPath, Query, RawPathParams, Request, State};
+use axum::http::header::{AUTHORIZATION, CACHE_CONTROL};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use futures_util::StreamExt;
+use parking_lot::Mutex;
+use serde::Deserialize;
+pub use table::{ARCHIVE, Access, BANK, COMMON, DELIVERY, GATEWAY, Table};
+use tallyline_protocol::{Account, BankIndex, Network, Pass, PassError, Retry, Viewer};
+
+use crate::http::is_stream;
+use crate::{Clock, Problem, SystemClock};
+
+/// The code of a 401. Its `reason` says what was wrong with the pass.
+pub const PASS_NEEDED: &str = "pass_needed";
+/// The code of a 403.
+pub const OTHER_PASS_NEEDED: &str = "other_pass_needed";
+
+const ADVICE: &str = "This network is closed. An account's bank gives its signer a pass (`tallyline pass`, or POST \
+                      /v1/accounts/{account}/pass), to be sent as `Authorization: Bearer` or as `?pass=`";
+/// How often the pass of an open stream is checked again.
+const RECHECK: Duration = Duration::from_secs(30);
+/// About 30 MB of passes whose signatures need no second check.
+const MAX_REMEMBERED: usize = 200_000;
+
+/// What a server knows that bears on a pass.
+pub trait Keeper: Send + Sync + 'static {
+    /// The network, with the amendments that are known.
+    fn network(&self) -> Arc<Network>;
+
+    /// What a pass opens here, given that it is well signed and shows `viewer`. This is where a revoked one is found out.
+    fn judge(&self, pass: &Pass, viewer: Viewer) -> impl Future<Output = Result<Viewer, Problem>> + Send;
+
+    /// Whether a request is the server's own operator's, whom no door stops.
+    fn is_operator(&self, _: &HeaderMap) -> bool {
+        false
+    }
+}
+
+/// The keeper of a server that has no route for which a pass is needed.
+impl Keeper for Arc<Network> {
+    fn network(&self) -> Self {
+        self.clone()
+    }
+
+    async fn judge(&self, _: &Pass, _: Viewer) -> Result<Viewer, Problem> {
+        Ok(Viewer::Stranger(PassError::Missing))
+    }
+}
+
+/// Who is asking, for a handler to extract.
+#[derive(Clone, Copy, Debug)]
+pub struct Visitor(pub Viewer);
+
+struct Doors<K> {
+    table: Table,
+    keeper: K,
+    well_signed: Mutex<HashSet<Pass>>,
+}
+
+/// Puts all of `routes` behind the doors of `table`, if the network is closed.
+pub fn guard(routes: Router, table: Table, keeper: impl Keeper) -> Router {
+    if !keeper.network().is_closed() {
+        return routes;
+    }
+    routes.route_layer(from_fn_with_state(
+        Arc::new(Doors { table, keeper, well_signed: Mutex::default() }),
+        enter,
+    ))
+}
+
+async fn enter<K: Keeper>(
+    State(doors): State<Arc<Doors<K>>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    if doors.keeper.is_operator(request.headers()) {
+        return Ok(next.run(request).await);
+    }
+    let (mut parts, body) = request.into_parts();
+    let access = doors.access(&parts)?;
+    let pass = if access == Access::Anyone { Err(PassError::Missing) } else { shown_pass(&parts) };
+    let visitor = Visitor(doors.viewer(pass).await?);
+    visitor.require(match access {
+        Access::Anyone | Access::ByPayment => true,
+        Access::Account => visitor.0.sees_account(&named::<Account>(&mut parts, "account").await?),
+        Access::Bank => visitor.0.sees_bank(BankIndex(named(&mut parts, "bank").await?)),
+        Access::Members => visitor.0 == Viewer::Member,
+    })?;
+    parts.extensions.insert(visitor);
+    let mut response = next.run(Request::from_parts(parts, body)).await;
+    if access != Access::Anyone {
+        response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    }
+    if !is_stream(response.headers()) {
+        return Ok(response);
+    }
+    // A stream ends once its pass no longer opens it. One that cannot be checked just now goes on.
+    let lapse = async move {
+        loop {
+            tokio::time::sleep(RECHECK).await;
+            if doors.viewer(pass).await.is_ok_and(|viewer| viewer != visitor.0) {
+                return;
+            }
+        }
+    };
+    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(lapse))))
+}
+
+impl<K: Keeper> Doors<K> {
+    fn access(&self, request: &Parts) -> Result<Access, Problem> {
+        let method = if request.method == Method::HEAD { "GET" } else { request.method.as_str() };
+        let path = request.extensions.get().map_or("", MatchedPath::as_str);
+        let door = self.table.iter().chain(COMMON).find(|door| (door.0, door.1) == (method, path));
+        let detail = "no pass opens this route; a bank's orders need the operator's token";
+        door.map(|door| door.2)
+            .ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", Retry::No, detail))
+    }
+
+    async fn viewer(&self, pass: Result<Pass, PassError>) -> Result<Viewer, Problem> {
+        match pass.and_then(|pass| Ok((self.verify(pass)?, pass))) {
+            Ok((viewer, pass)) => self.keeper.judge(&pass, viewer).await,
+            Err(reason) => Ok(Viewer::Stranger(reason)),
+        }
+    }
+
+    fn verify(&self, pass: Pass) -> Result<Viewer, PassError> {
+        let is_known = self.well_signed.lock().contains(&pass);
+        let viewer =
+            pass.verify_by(&self.keeper.network(), SystemClock.now(), |check| is_known || check.holds())?;
+        if !is_known {
+            let mut known = self.well_signed.lock();
+            if known.len() >= MAX_REMEMBERED {
+                known.clear();
+            }
+            known.insert(pass);
+        }
+        Ok(viewer)
+    }
+}
+
+fn shown_pass(request: &Parts) -> Result<Pass, PassError> {
+    #[derive(Deserialize)]
+    struct InQuery {
+        pass: String,
+    }
+    let header = request.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    match header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) {
+        Some((_, pass)) => pass.parse(),
+        None => Query::<InQuery>::try_from_uri(&request.uri).or(Err(PassError::Missing))?.pass.parse(),
+    }
+}
+
+async fn named<T: std::str::FromStr<Err: std::fmt::Display>>(
+    request: &mut Parts,
+    name: &str,
+) -> Result<T, Problem> {
+    let parameters = RawPathParams::from_request_parts(request, &()).await;
+    let text = parameters.iter().flatten().find_map(|(key, value)| (key == name).then_some(value));
+    let malformed = |error| Problem::bad_request("malformed", format!("the {name} is malformed: {error}"));
+    text.unwrap_or_default().parse().map_err(malformed)
+}
+
+impl Visitor {
+    /// Refuses the visitor, unless it `may_see` what it has asked for.
+    pub fn require(&self, may_see: bool) -> Result<(), Problem> {
+        if may_see { Ok(()) } else { Err(self.refusal()) }
+    }
+
+    /// It depends on nothing but the pass.
+    pub fn refusal(&self) -> Problem {
+        let Viewer::Stranger(reason) = self.0 else {
+            let detail = format!("this pass does not open that. {ADVICE}");
+            return Problem::new(StatusCode::FORBIDDEN, OTHER_PASS_NEEDED, Retry::No, detail);
+        };
+        Problem::new(StatusCode::UNAUTHORIZED, PASS_NEEDED, Retry::No, format!("{reason}. {ADVICE}"))
+            .with("reason", reason)
+    }
+
+    /// Refuses a visitor that has no pass at all.
+    pub fn require_a_pass(&self) -> Result<(), Problem> {
+        self.require(!matches!(self.0, Viewer::Stranger(_)))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Visitor {
+    type Rejection = Infallible;
+
+    /// Where there are no doors, everyone sees everything.
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(request.extensions.get().copied().unwrap_or(Self(Viewer::Member)))
+    }
+}

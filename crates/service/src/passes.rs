@@ -1,0 +1,209 @@
+//! Getting, keeping and showing passes, on a client's side.
+//!
+//! A client sends the pass that it has, and gets another when a server answers 401. So on an open network it never has one. It
+//! also renews a pass once a quarter of its life has gone, so that it has weeks in hand when its bank is down.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use reqwest::{Client, RequestBuilder, Response, StatusCode};
+use serde::de::DeserializeOwned;
+use tallyline_protocol::{
+    Account, Applicant, BankIndex, Holder, Network, Pass, SecretKey, Timestamp, Viewer,
+};
+use tokio::time::{Instant, timeout};
+
+use crate::api::bank::IssuedPass;
+use crate::api::client::{self, CallError};
+use crate::doors::PASS_NEEDED;
+use crate::{Clock, SystemClock, read_private, write_private};
+
+/// How long a bank gets to give a pass.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long it is left alone after it has given none.
+const PAUSE: Duration = Duration::from_millis(250);
+/// How long a request waits for the renewal of a pass that still works, and how often that is tried. A command that exits at once
+/// would never finish one in the background.
+const EARLY_PATIENCE: Duration = Duration::from_millis(400);
+const EARLY_PAUSE: Duration = Duration::from_secs(600);
+
+/// One holder's passes. Its clones share them. The default has none, and is a stranger.
+#[derive(Clone, Default)]
+pub struct Passes(Option<Arc<Shared>>);
+
+struct Shared {
+    network: Arc<Network>,
+    issuer: Issuer,
+    /// Where the pass outlasts the process.
+    file: Option<PathBuf>,
+    held: Mutex<Option<Pass>>,
+    /// When and why the last renewal failed. It is locked for the whole of one, so that many requests share it.
+    failure: tokio::sync::Mutex<Option<(Instant, String)>>,
+}
+
+enum Issuer {
+    Oneself(Holder, Box<SecretKey>),
+    Bank(Account, Box<dyn Fn() -> BoxFuture<'static, Result<Applicant, String>> + Send + Sync>),
+}
+
+impl Passes {
+    /// A stranger's.
+    pub const NONE: Self = Self(None);
+
+    /// An account's, which come from its bank, and are kept in `file`.
+    pub fn of_account(network: Arc<Network>, applicant: Applicant, file: Option<PathBuf>) -> Self {
+        Self::of_account_later(network, applicant.account(), file, move || {
+            std::future::ready(Ok(applicant.clone()))
+        })
+    }
+
+    /// The same, for a caller that comes by its `applicant` only when a new pass is needed.
+    pub fn of_account_later<F: Future<Output = Result<Applicant, String>> + Send + 'static>(
+        network: Arc<Network>,
+        account: Account,
+        file: Option<PathBuf>,
+        applicant: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Self {
+        let saved = file.iter().find_map(|file| read_private(file).ok()?.parse().ok());
+        let is_own = |pass: &Pass| matches!(pass.holder, Holder::Account(named, _) if named == account);
+        let held = saved.filter(is_own);
+        Self::new(network, Issuer::Bank(account, Box::new(move || Box::pin(applicant()))), file, held)
+    }
+
+    /// A bank's, which it signs with its own key.
+    pub fn of_bank(network: Arc<Network>, bank: BankIndex, key: SecretKey) -> Self {
+        Self::new(network, Issuer::Oneself(Holder::Bank(bank), key.into()), None, None)
+    }
+
+    /// A listed node's or auditor's, which it signs with its link key.
+    pub fn of_member(network: Arc<Network>, link_key: SecretKey) -> Self {
+        Self::new(network, Issuer::Oneself(Holder::Member(link_key.public()), link_key.into()), None, None)
+    }
+
+    fn new(network: Arc<Network>, issuer: Issuer, file: Option<PathBuf>, held: Option<Pass>) -> Self {
+        Self(Some(Arc::new(Shared { network, issuer, file, held: held.into(), failure: None.into() })))
+    }
+
+    /// [`client::call`], with a pass if the server wants one.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+        patience: Duration,
+    ) -> Result<T, CallError> {
+        client::read(self.open(request.timeout(patience)).await?, client::MAX_ANSWER_BYTES).await
+    }
+
+    /// [`client::open`], with a pass if the server wants one.
+    pub async fn open(&self, request: RequestBuilder) -> Result<Response, CallError> {
+        let Some(shared) = &self.0 else { return client::open(request).await };
+        let (http, request) = request.build_split();
+        let request = request?;
+        let send = |pass: Option<Pass>| {
+            let copy =
+                RequestBuilder::from_parts(http.clone(), request.try_clone().expect("no body is a stream"));
+            client::open(pass.iter().fold(copy, |copy, pass| copy.bearer_auth(pass.to_text())))
+        };
+        let mut pass = *shared.held.lock();
+        if pass.is_some_and(|pass| pass.is_due(SystemClock.now())) {
+            pass = Box::pin(shared.renew(&http, pass, (EARLY_PATIENCE, EARLY_PAUSE))).await.ok().or(pass);
+        }
+        match send(pass).await {
+            Err(CallError::Refused(problem)) if problem.code == PASS_NEEDED => {
+                send(Some(Box::pin(shared.renew(&http, pass, (PATIENCE, PAUSE))).await?)).await
+            }
+            answer => answer,
+        }
+    }
+
+    /// Starts from a pass that was handed over, unless it has a newer one.
+    pub fn adopt(&self, pass: Pass) {
+        if let Some(mut held) = self.0.as_ref().map(|shared| shared.held.lock()) {
+            *held = held.filter(|held| held.expires_at >= pass.expires_at).or(Some(pass));
+        }
+    }
+
+    /// A new pass, for a person to give to the explorer or to another program.
+    pub async fn issue(&self, http: &Client) -> Result<Option<Pass>, CallError> {
+        let Some(shared) = &self.0 else { return Ok(None) };
+        shared.obtain(http).await.map(Some)
+    }
+}
+
+impl std::fmt::Debug for Passes {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Passes").finish_non_exhaustive()
+    }
+}
+
+impl Shared {
+    /// Replaces `old`, unless another request has done that already.
+    async fn renew(
+        &self,
+        http: &Client,
+        old: Option<Pass>,
+        (patience, pause): (Duration, Duration),
+    ) -> Result<Pass, CallError> {
+        let mut failure = self.failure.lock().await;
+        if let Some(newer) = self.held.lock().filter(|held| Some(*held) != old) {
+            return Ok(newer);
+        }
+        if let Some((_, why)) = failure.as_ref().filter(|(at, _)| at.elapsed() < pause) {
+            return Err(CallError::NoPass(why.clone()));
+        }
+        let pass = match timeout(patience, self.obtain(http)).await.unwrap_or(Err(CallError::Silent)) {
+            Ok(pass) => pass,
+            Err(error @ CallError::NoPass(_)) => return Err(error),
+            Err(CallError::Refused(problem)) if problem.status == StatusCode::FORBIDDEN => {
+                return Err(CallError::Refused(problem));
+            }
+            Err(error) => {
+                return Err(CallError::NoPass(failure.insert((Instant::now(), error.to_string())).1.clone()));
+            }
+        };
+        *self.held.lock() = Some(pass);
+        if let Some(file) = self.file.clone() {
+            let save = move || {
+                file.parent().map(std::fs::create_dir_all).transpose()?;
+                write_private(&file, pass.to_text() + "\n")
+            };
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
+                tracing::warn!(%error, "cannot save the pass, so the next start needs the bank");
+            }
+        }
+        Ok(pass)
+    }
+
+    async fn obtain(&self, http: &Client) -> Result<Pass, CallError> {
+        let (network, now) = (&self.network, SystemClock.now());
+        let (account, applicant) = match &self.issuer {
+            Issuer::Oneself(holder, key) => return Ok(Pass::issue(network, key, *holder, now)),
+            Issuer::Bank(account, applicant) => (*account, applicant().await.map_err(CallError::NoPass)?),
+        };
+        let bank = network.bank(account.bank).and_then(|bank| bank.http.as_ref());
+        let bank =
+            bank.ok_or_else(|| CallError::Malformed("the network file gives no URL for it".to_owned()))?;
+        let apply = |time| {
+            let request = http.post(format!("{bank}/v1/accounts/{account}/pass"));
+            client::call::<IssuedPass>(request.json(&applicant.apply(network, time)), PATIENCE)
+        };
+        let issued = match apply(now).await {
+            Err(CallError::Refused(problem))
+                if let Some(time) = problem.extensions.get("now").and_then(|it| it.as_u64()) =>
+            {
+                apply(Timestamp(time)).await
+            }
+            answer => answer,
+        };
+        // This machine's clock has no say in when a pass expires.
+        let holds = |pass: &Pass| pass.verify(network, Timestamp::ZERO) == Ok(Viewer::Account(account));
+        issued?
+            .pass
+            .parse()
+            .ok()
+            .filter(holds)
+            .ok_or_else(|| CallError::Malformed("its pass does not hold".to_owned()))
+    }
+}

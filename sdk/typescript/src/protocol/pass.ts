@@ -1,0 +1,79 @@
+// Passes, and applications for them (protocol §10, "Closed networks").
+
+import { base64urlnopad } from "@scure/base";
+import { ensure, TallylineError } from "../error.js";
+import { Account, parseAccount } from "./account.js";
+import { type Decoded, decode, type Hex, hash, signature, struct, u16, u64, variants } from "./codec.js";
+import type { Network } from "./network.js";
+import { requestSecretOf } from "./request.js";
+import { digest, SecretKey, signatureHolds } from "./signature.js";
+
+const PREFIX = "tlpass.";
+
+const Holder = variants({
+  account: { account: Account, generation: u64 },
+  bank: { bank: u16 },
+  member: { linkKey: hash },
+});
+const Pass = struct({ holder: Holder, expiresAt: u64, signature });
+export type Pass = Decoded<typeof Pass> & { text: string };
+
+const Granted = struct({ network: hash, holder: Holder, expiresAt: u64 });
+const Warranted = struct({ account: Account, key: hash });
+const Applied = struct({ network: hash, account: Account, time: u64 });
+
+/** What it takes to get an account's passes. It cannot spend. */
+export interface Applicant {
+  requestSecret: Hex;
+  /** The signer's word that whoever has that secret may read the account's payments. */
+  warrant: Hex;
+}
+
+/** Reads a pass, without checking it. White space is ignored. */
+export function parsePass(pasted: string): Pass {
+  const text = String(pasted).replace(/\s/g, "");
+  try {
+    ensure(text.startsWith(PREFIX), "malformed", "it has no prefix");
+    return { ...decode(Pass, base64urlnopad.decode(text.slice(PREFIX.length))), text };
+  } catch {
+    throw new TallylineError("malformed", "that is not a whole pass");
+  }
+}
+
+/** Whether a pass is this account's, and its bank has signed it. */
+export function isPassOf(
+  network: Network,
+  account: Account,
+  { holder, expiresAt, signature }: Pass,
+): boolean {
+  const signed = digest("tl/pass", Granted, { network: network.id, holder, expiresAt });
+  const { key } = network.bank(parseAccount(account).bank);
+  return (
+    holder.kind === "account" &&
+    holder.account === account &&
+    signatureHolds(key, "tl/pass", signed, signature)
+  );
+}
+
+const keyOf = (requestSecret: Hex): SecretKey => new SecretKey(digest("tl/apply", hash, requestSecret));
+
+export function applicantOf(account: Account, signer: SecretKey): Applicant {
+  const requestSecret = requestSecretOf(signer);
+  const key = keyOf(requestSecret).publicKey;
+  return {
+    requestSecret,
+    warrant: signer.sign("tl/warrant", digest("tl/warrant", Warranted, { account, key })),
+  };
+}
+
+/** What to post to the account's bank. */
+export function application(
+  network: Network,
+  account: Account,
+  { requestSecret, warrant }: Applicant,
+  time: number,
+): { key: Hex; warrant: Hex; time: number; signature: Hex } {
+  const key = keyOf(requestSecret);
+  const signed = digest("tl/apply", Applied, { network: network.id, account, time: BigInt(time) });
+  return { key: key.publicKey, warrant, time, signature: key.sign("tl/apply", signed) };
+}

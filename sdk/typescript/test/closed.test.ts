@@ -1,0 +1,66 @@
+import { deepEqual, equal, rejects } from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import { accountOf, fetchAllowance, parsePass, readVeils, SecretKey, Till } from "@tallyline/sdk";
+import { applicantOf, application, isPassOf } from "../src/protocol/pass.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
+import { cases, network, outcome } from "./vectors.js";
+
+test("the vectors of passes, applications and veils", () => {
+  for (const { account, seed, expect } of cases("applications.jsonl"))
+    deepEqual(application(network, account, applicantOf(account, new SecretKey(seed)), expect.time), expect);
+  const passes = cases("passes.jsonl");
+  for (const { name, text, expect } of passes) {
+    const isHers =
+      expect.error === "malformed" ? expect : expect.verdict === "account" || expect.error === "expired";
+    deepEqual(
+      outcome(() => isPassOf(network, passes[0].expect.account, parsePass(text))),
+      isHers,
+      name,
+    );
+  }
+  for (const { name, bytes, expect } of cases("veils.jsonl"))
+    deepEqual(
+      outcome(() => readVeils(Buffer.from(bytes, "hex"))?.map(({ id }) => id)),
+      expect.ids ?? expect,
+      name,
+    );
+});
+
+describe("on a closed network", { timeout: 3 * PATIENCE_MS }, () => {
+  let devnet: Devnet;
+  before(async () => {
+    devnet = await Devnet.start("--private");
+  });
+  after(() => devnet?.stop());
+
+  test("a second device finds the bill paid, a terminal needs its bank only once, and a refund is seen", async () => {
+    const [key, shop] = [
+      await devnet.customer(),
+      await devnet.wallet(await devnet.customer(1n, 1), { bank: 1 }),
+    ];
+    await rejects(fetchAllowance(devnet.network, accountOf(0, key.publicKey)), { code: "pass_needed" });
+    const terminal = {
+      network: devnet.network,
+      account: shop.account,
+      requestSecret: await shop.requestSecret(),
+      warrant: shop.warrant(),
+    };
+    const [phone, lines] = [await devnet.wallet(key), [] as string[]];
+    const sell = async (reference: string) => {
+      const till = await Till.open({ ...terminal, journal: inMemory(lines) });
+      const { uri } = await till.request({ amount: 100n, reference });
+      const { id } = await phone.payRequest(uri);
+      equal(((await till.outcome(reference)) as { id?: string }).id, id);
+      await till.close();
+      return { uri, id };
+    };
+    const tea = await sell("tea");
+    await devnet.pausing("bank", [1], () => sell("cake"));
+
+    const tablet = await devnet.wallet(key, { journal: inMemory() });
+    equal((await tablet.payRequest(tea.uri)).id, tea.id);
+    equal(await tablet.balance(), 800n);
+    await shop.refund(tea.id);
+    await eventually("it has come back", async () => (await phone.returned(tea.id)) === 100n);
+  });
+});
