@@ -1,10 +1,11 @@
 //! A till's orders, in an SQLite database, so that any process can open a request or ask how it stands.
 //!
-//! SQLite has no checksums, so each row has one of its own.
+//! SQLite has no checksums, so each row has one of its own. It also takes a damaged write-ahead log for one that a crash cut
+//! short, and drops the rest. So the database counts its commits, and a note beside it has the count of some durable commit.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -22,6 +23,7 @@ use crate::Error;
 
 const FOLDER: &str = "orders";
 const FILE: &str = "orders/orders.sqlite";
+const NOTE: &str = "orders/commits";
 /// How long a write waits for another process's.
 const BUSY: Duration = Duration::from_secs(60);
 
@@ -43,6 +45,7 @@ pub(crate) struct OrderTable {
 struct Connections {
     reader: Mutex<Connection>,
     writer: Mutex<Connection>,
+    note: File,
 }
 
 impl OrderTable {
@@ -54,7 +57,7 @@ impl OrderTable {
     /// The order with this stem, which is empty if the till knows nothing of it.
     pub async fn read(self: &Arc<Self>, stem: &str) -> Result<Order, Error> {
         if self.connections.get().is_none() {
-            if !self.home.join(FILE).exists() {
+            if ![FILE, NOTE].iter().any(|name| self.home.join(name).exists()) {
                 return Ok(Order::default());
             }
             let table = self.clone();
@@ -84,7 +87,8 @@ impl OrderTable {
         &self,
         changes: impl IntoIterator<Item = (impl AsRef<str>, impl FnOnce(&mut Order) -> Result<(), Error>)>,
     ) -> Result<Vec<Result<Order, Error>>, Error> {
-        let (mut writer, failed) = (self.connect()?.writer.lock(), |error| self.explain(error));
+        let (Connections { writer, note, .. }, mut has_changed) = (self.connect()?, false);
+        let (mut writer, failed) = (writer.lock(), |error| self.explain(error));
         let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate).map_err(failed)?;
         let upsert = "INSERT INTO orders VALUES (?1, ?2) ON CONFLICT (stem) DO UPDATE SET body = ?2";
         let (mut upsert, mut orders) = (transaction.prepare_cached(upsert).map_err(failed)?, Vec::new());
@@ -94,12 +98,22 @@ impl OrderTable {
                 change(&mut order).map(|()| (order != saved, order))
             });
             if let Ok((true, order)) = &changed {
-                upsert.execute((stem.as_ref(), with_checksum(&wire::encode(order)))).map_err(failed)?;
+                let body = with_checksum(&wire::encode(&(stem.as_ref(), order)));
+                upsert.execute((stem.as_ref(), body)).map_err(failed)?;
+                has_changed = true;
             }
             orders.push(changed.map(|(_, order)| order));
         }
         drop(upsert);
-        transaction.commit().map(|()| orders).map_err(failed)
+        if has_changed {
+            let count = "INSERT INTO commits VALUES (0, 1) ON CONFLICT (id) DO UPDATE SET count = count + 1";
+            transaction.prepare_cached(count).and_then(|mut count| count.execute(())).map_err(failed)?;
+            let count = commits(&transaction).map_err(failed)?;
+            transaction.commit().map_err(failed)?;
+            // The orders are saved whatever becomes of the note, which a power cut can only leave too low.
+            _ = note.write_all_at(&with_checksum(&count.to_be_bytes()), 0);
+        }
+        Ok(orders)
     }
 
     /// Keeps out every other process that asks for the same. It makes the till's folder if need be.
@@ -137,7 +151,9 @@ impl OrderTable {
         let row =
             select.and_then(|mut select| select.query_row([stem], |row| row.get::<_, Vec<u8>>(0)).optional());
         let Some(body) = row.map_err(|error| self.explain(error))? else { return Ok(Order::default()) };
-        let order = checked(&body).and_then(|saved| wire::decode(saved).ok());
+        // A damaged index can lead to another order's row.
+        let saved = checked(&body).and_then(|saved| wire::decode::<(String, Order)>(saved).ok());
+        let order = saved.and_then(|(owner, order)| (owner == stem).then_some(order));
         order.ok_or_else(|| self.damaged(format!("the order {stem:?} fails its checksum")))
     }
 
@@ -150,6 +166,8 @@ impl OrderTable {
         if !path.exists() {
             OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path).map_err(at(&path))?;
         }
+        // The note is read first, since another process may be committing.
+        let (note, noted) = self.open_note().map_err(at(&self.home.join(NOTE)))?;
         let connect = |setup: &str| {
             let connection = Connection::open(&path)?;
             connection.busy_timeout(BUSY)?;
@@ -159,12 +177,26 @@ impl OrderTable {
         let writer = connect(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -65536;
              PRAGMA wal_autocheckpoint = 16384; PRAGMA wal_checkpoint;
-             CREATE TABLE IF NOT EXISTS orders (stem TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT",
+             CREATE TABLE IF NOT EXISTS orders (stem TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
+             CREATE TABLE IF NOT EXISTS commits (id INTEGER PRIMARY KEY, count INTEGER NOT NULL) STRICT",
         );
-        let connections = writer.and_then(|writer| Ok(Connections { reader: connect("")?, writer }));
+        let connections = writer.and_then(|writer| Ok(Connections { reader: connect("")?, writer, note }));
         let connections = connections.map_err(|error| self.explain(error))?;
+        if commits(&connections.reader.lock()).map_err(|error| self.explain(error))? < noted {
+            let advice = "the till has lost the latest changes to its orders; remove this file to go on with the rest, \
+                          then open each unfinished label again for the same amount, and give up again what was given up";
+            return Err(at(&self.home.join(NOTE))(io::Error::new(ErrorKind::InvalidData, advice)));
+        }
         folder.sync_all().map_err(at(&path))?;
         Ok(self.connections.get_or_init(|| connections))
+    }
+
+    /// The note, and its count. One that is new or torn has 0.
+    fn open_note(&self) -> io::Result<(File, i64)> {
+        let path = self.home.join(NOTE);
+        let note = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+        let count = checked(&std::fs::read(path)?).and_then(|count| count.try_into().ok());
+        Ok((note, count.map_or(0, i64::from_be_bytes)))
     }
 
     fn explain(&self, error: rusqlite::Error) -> Error {
@@ -180,6 +212,10 @@ impl OrderTable {
         );
         at(&self.home.join(FOLDER))(io::Error::new(ErrorKind::InvalidData, advice))
     }
+}
+
+fn commits(connection: &Connection) -> rusqlite::Result<i64> {
+    connection.prepare_cached("SELECT coalesce(max(count), 0) FROM commits")?.query_row((), |row| row.get(0))
 }
 
 /// A transaction's failure, for one of those who waited for it.

@@ -8,6 +8,9 @@ use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt};
 use tallyline_store::drill::{SmallDisk, Snapshot, scratch};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use super::Order;
+use super::order_files::is_damage;
+use super::order_table::OrderTable;
 use super::recorder::{Arrival, Recorder};
 use super::store::{Saved, TillStore};
 use crate::queue::Source::Network;
@@ -69,6 +72,60 @@ fn a_damaged_till_is_refused_or_gives_every_taking_its_old_number() {
         damage.iter().filter(|&&it| show(&[it]).is_some_and(|shown| shown != truth)).collect();
     assert!(wrong.is_empty(), "{} of {}: {wrong:?}", wrong.len(), damage.len());
     assert_eq!(show(&[]), Some(truth));
+}
+
+/// An open table, in which each of these orders has been given up by a commit of its own.
+async fn given_up(home: &std::path::Path, stems: &[&str]) -> Arc<OrderTable> {
+    let table = Arc::new(OrderTable::new(home.to_owned()));
+    for stem in stems {
+        let give_up = |order: &mut Order| {
+            order.give_up();
+            Ok(())
+        };
+        table.update(stem, give_up).await.unwrap();
+    }
+    table
+}
+
+#[tokio::test]
+async fn a_killed_till_whose_orders_are_then_damaged_has_them_all_or_says_so() {
+    let scratch = scratch();
+    let (home, stems) = (scratch.path().join("till"), ["first", "second", "last"]);
+    let running = given_up(&home, &stems).await;
+    let truth = running.read("last").await.unwrap();
+    let names = ["orders/orders.sqlite", "orders/orders.sqlite-wal", "orders/commits"];
+    let [database, log, note] = names.map(|name| std::fs::read(home.join(name)).unwrap_or_default());
+    let read = async |files: [&[u8]; 3]| {
+        let copy = tempfile::tempdir_in(scratch.path()).unwrap();
+        let table = Arc::new(OrderTable::new(copy.path().to_owned()));
+        drop(table.lock().unwrap());
+        for (name, bytes) in names.iter().zip(files).filter(|(_, bytes)| !bytes.is_empty()) {
+            std::fs::write(copy.path().join(name), bytes).unwrap();
+        }
+        table.read("last").await
+    };
+    for at in (0..log.len()).step_by(2039) {
+        let mut flipped = log.clone();
+        flipped[at] ^= 1;
+        for log in [&flipped, &log[..at]] {
+            assert!(read([&database, log, &note]).await.is_err_and(|error| is_damage(&error)), "at {at}");
+        }
+    }
+    assert!(read([&[], &[], &note]).await.is_err_and(|error| is_damage(&error)));
+    // A power cut may leave the note missing or torn, and half a write after the last commit.
+    let torn = [&log, &log[32..3000]].concat();
+    for note in [&note[..], &[], &[0xff; 12]] {
+        assert_eq!(read([&database, &torn, note]).await.unwrap(), truth);
+    }
+}
+
+#[tokio::test]
+async fn no_order_is_taken_for_another() {
+    let scratch = scratch();
+    let table = given_up(scratch.path(), &["order-1"]).await;
+    let database = rusqlite::Connection::open(scratch.path().join("orders/orders.sqlite")).unwrap();
+    database.execute("UPDATE orders SET stem = 'order-3'", ()).unwrap();
+    assert!(table.read("order-3").await.is_err_and(|error| is_damage(&error)));
 }
 
 #[tokio::test]
