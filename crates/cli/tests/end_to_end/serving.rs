@@ -12,7 +12,7 @@ const START: u64 = OPENING_DEPOSIT.0;
 struct Shop {
     url: String,
     token: String,
-    _server: Background,
+    server: Background,
 }
 
 impl Shop {
@@ -23,7 +23,7 @@ impl Shop {
         );
         let url = server.events().next().unwrap()["url"].as_str().unwrap().to_owned();
         let token = tallyline_service::read_private(rig.devnet.wallet(name).join("api-token")).unwrap();
-        Self { url, token: token.trim().to_owned(), _server: server }
+        Self { url, token: token.trim().to_owned(), server }
     }
 
     fn ask(&self, rig: &Rig, method: Method, path: &str, body: Value) -> (u16, Value) {
@@ -37,6 +37,14 @@ impl Shop {
 
     fn get(&self, rig: &Rig, path: &str) -> Value {
         self.ask(rig, Method::GET, path, Value::Null).1
+    }
+
+    fn assert_ends_at(mut self, rig: &Rig, bill: &Value) {
+        let _it_may_end_first = rig.runtime.block_on(async {
+            let request = tallyline_service::api::client::new().unwrap().post(self.url + "/v1/payments");
+            request.bearer_auth(&self.token).json(bill).send().await
+        });
+        assert_eq!(self.server.wait(), Some(1));
     }
 
     fn sell(&self, rig: &Rig, label: &str) -> String {
@@ -75,6 +83,30 @@ fn every_route_needs_the_token_and_the_token_stays_on_the_machine() {
         }
     }
     assert_eq!(refused, 10);
+}
+
+#[test]
+fn a_server_whose_wallet_can_save_no_more_ends() {
+    let rig = Rig::whole();
+    let (shop, log) = (Shop::start(&rig, "bob"), rig.devnet.wallet("bob").join("log"));
+    std::fs::rename(&log, log.with_extension("gone")).unwrap();
+    let bill = json!({"to": rig.devnet.customers().unwrap()[0].account, "amount": 1, "reference": "rent"});
+    shop.assert_ends_at(&rig, &bill);
+}
+
+#[test]
+fn a_server_whose_index_is_damaged_ends_and_then_pays_no_bill_again() {
+    let rig = Rig::whole();
+    rig.write_wages(1000, "");
+    rig.run("pay --dir . --from alice --batch wages.csv --timeout-s 100").expect(0);
+    let shop = Shop::start(&rig, "alice");
+    for file in std::fs::read_dir(rig.devnet.wallet("alice").join("index")).unwrap().map(Result::unwrap) {
+        std::fs::write(file.path(), vec![1; file.metadata().unwrap().len() as usize]).unwrap();
+    }
+    let bill = json!({"to": rig.devnet.customers().unwrap()[1].account, "amount": 2, "reference": "wage-0"});
+    shop.assert_ends_at(&rig, &bill);
+    assert_eq!(Shop::start(&rig, "alice").ask(&rig, Method::POST, "/v1/payments", bill).0, 200);
+    rig.assert_spendable("alice", START - 2000);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use tallyline_store::{Index, LogReader, RealDisk, TablesError, View};
+use tokio::sync::SetOnce;
 
 use crate::Error;
 
@@ -17,6 +18,7 @@ pub(crate) struct LogIndex {
     folder: PathBuf,
     /// A short log has none.
     index: OnceLock<Index>,
+    damage: SetOnce<String>,
     /// It is last, because the log's lock also keeps other processes out of the index.
     log: LogReader,
 }
@@ -24,7 +26,7 @@ pub(crate) struct LogIndex {
 impl LogIndex {
     /// Opens the index in `folder`. One that is damaged, or is not this log's, is removed.
     pub fn open(folder: PathBuf, tables: u8, log: LogReader) -> Result<Self, Error> {
-        let own = Self { folder, index: OnceLock::new(), log };
+        let own = Self { folder, index: OnceLock::new(), damage: SetOnce::new(), log };
         if own.folder.exists() {
             let disk = RealDisk::open(&own.folder).map_err(TablesError::from);
             match disk.and_then(|disk| Index::open(Arc::new(disk), tables)) {
@@ -72,6 +74,11 @@ impl LogIndex {
         self.index.get().map_or(Ok(()), Index::finish_merges).map_err(|error| self.explain(error))
     }
 
+    /// Waits until the index is found to be damaged. Only the next opening makes it again.
+    pub async fn damage(&self) -> Error {
+        Error::DamagedIndex(self.damage.wait().await.clone())
+    }
+
     fn fits(&self, view: &View) -> bool {
         covered(view) > 0 && self.note(covered(view)).is_ok_and(|note| note == view.note())
     }
@@ -85,6 +92,7 @@ impl LogIndex {
             TablesError::Damaged(how)
                 if std::fs::remove_dir_all(&self.folder).is_ok() || !self.folder.exists() =>
             {
+                _ = self.damage.set(how.clone());
                 Error::DamagedIndex(how)
             }
             error => Error::Index(error),

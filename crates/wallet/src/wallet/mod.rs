@@ -323,6 +323,15 @@ impl Wallet {
         while filed.changed().await.is_ok() {}
     }
 
+    /// Waits until the wallet must be opened again, since it can save no more or its index is damaged.
+    pub async fn failure(&self) -> Error {
+        let mut saved = self.saved.clone();
+        tokio::select! {
+            _closed = saved.wait_for(|_| false) => Error::Stopped,
+            damage = self.shared.storage.index.damage() => damage,
+        }
+    }
+
     /// What a till makes its requests' references from. It cannot spend.
     pub fn request_secret(&self) -> [u8; 32] {
         PaymentRequest::secret(&self.key)

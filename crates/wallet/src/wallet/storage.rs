@@ -40,7 +40,7 @@ pub(super) const MAX_UNFILED: u64 = 32_768;
 pub(crate) struct Storage {
     network: Arc<Network>,
     account: Account,
-    index: LogIndex,
+    pub(super) index: LogIndex,
     sieve: Mutex<Option<Sieve>>,
     /// How many topics have been wanted.
     look_ups: AtomicU64,

@@ -110,7 +110,8 @@ pub async fn run(Args { send_args, listen, token_file, tls_certificate, tls_key 
     let token_file = token_file.unwrap_or_else(|| location.folder().join("api-token"));
     let token = Sha256::digest(token(&token_file)?).into();
     let (requests, takings) = (till.requests().clone(), till.takings().after(Mark::START)?);
-    let shop = Shop { network, wallet, requests, takings, patience: send_args.sending.patience() };
+    let shop =
+        Shop { network, wallet: wallet.clone(), requests, takings, patience: send_args.sending.patience() };
 
     let url = format!("{scheme}://{}", server.local_addr());
     send_args.common.print(
@@ -124,6 +125,8 @@ pub async fn run(Args { send_args, listen, token_file, tls_certificate, tls_key 
     tokio::select! {
         served = server.serve(routes(shop, token), shutdown) => served?,
         error = till.failure() => return Err(error.into()),
+        // Otherwise it would go on selling, and pay nothing back.
+        Some(error) = async { Some(wallet?.failure().await) } => return Err(error.into()),
         never = report => match never {},
     }
     tills::close(till).await;
