@@ -14,8 +14,9 @@ The log stays the truth. An index beside it has the payments that have ended and
   the disk from inside would have been shorter, but would have made every look-up serial and every decision fallible.
 - **Payments of one bundle share a record of votes:** 0.9 kB a bill. An archive is asked about one of them, drawn at random.
 - **A till's takings left `Tables`,** which replays up to 16 MiB at a start and copies every receipt at each merge. That was decided on paper.
-- **Orders are in SQLite,** since any process may change one, and our own stores have one writer. Each row has a checksum. The cost is that damage to
-  SQLite's write-ahead log can drop the latest orders unnoticed. That is as an old backup is, which a till must survive anyway.
+- **Orders are in SQLite,** since any process may change one, and our own stores have one writer. Each row has a checksum. At first, damage to
+  SQLite's write-ahead log dropped the latest orders unnoticed, and a sale that was given up could then be paid. Now the database counts its commits, and a note
+  that is written after each sync has the count. A second sync would only have covered a power cut and damage together.
 - **The SDK's index is a hash table in two files,** read synchronously, since Node 20 has no database. A browser's journal has none.
 
 ## Speed
@@ -37,6 +38,8 @@ signing the next run ahead without saving it, and checking a link's batches on s
 - A till that was 2 s behind asked the archives about every payment, and so could only fall further behind. It now reads the account's own latest payments once a second.
 - A stall of pay-backs after kills was, by my reading, no stall. The till saw from the archives that they were final, and never opened the wallet, whose list went on saying
   `pending`. `wallet list` now asks the archives about open payments.
-- Files saved as spreadsheets save them showed a real way to pay twice: a reference that is only a date comes back in another spelling. Those spellings are now refused. A
-  reference that loses its leading zeros, or becomes a day's serial number, cannot be told from a new one.
+- Files saved as spreadsheets save them showed a real way to pay twice: a reference that is only a date comes back in another spelling. Those spellings are now refused.
+  `007` and `7` now have one appearance. Refusing `007` outright would have barred real invoice numbers, and looking up every padding of `7` costs 90 look-ups a row.
+  A day's serial number costs one look-up of its date.
+- A transaction with no `EndToEndId` was named by its place in the file, so removing one paid all the later ones again. They are now counted for each payee.
 - A pain.001 is named by its `EndToEndId`. Remittance text such as "Salary" comes again each month, and would have been taken for paid.

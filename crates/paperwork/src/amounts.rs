@@ -96,6 +96,6 @@ fn is_gap(character: char) -> bool {
     character.is_whitespace() || matches!(character, '\'' | '’')
 }
 
-fn is_digits(text: &str) -> bool {
+pub(crate) fn is_digits(text: &str) -> bool {
     text.bytes().all(|byte| byte.is_ascii_digit())
 }

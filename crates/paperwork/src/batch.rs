@@ -3,10 +3,9 @@
 use foldhash::HashMap;
 use tallyline_protocol::{Account, Amount, Currency, Reference, Timestamp, pasted};
 
-use crate::directory::address;
 use crate::pain001::{self, Origin};
 use crate::sheet::{Row, Sheet};
-use crate::{Directory, Faults, amounts, quoted};
+use crate::{Directory, Faults, amounts, quoted, respelling};
 
 /// The most payments in one file.
 pub const MAX_TRANSFERS: usize = 1_000_000;
@@ -61,6 +60,12 @@ impl Batch {
         faults.check().map(|()| batch)
     }
 
+    /// The date that a spreadsheet may have turned into a transfer's reference, such as `2027-01-05` for `46392`.
+    pub fn date_behind(&self, transfer: &Transfer) -> Option<Reference> {
+        let text = transfer.reference.as_text().filter(|_| self.origin.is_none())?;
+        Reference::new(respelling::date_of_serial(text)?.as_bytes())
+    }
+
     /// Where a transfer is in the file, for a message.
     pub fn place(&self, transfer: &Transfer) -> String {
         format!("{} {}", if self.origin.is_some() { "transaction" } else { "row" }, transfer.row)
@@ -106,37 +111,32 @@ fn read_sheet(file: &[u8], currency: &Currency, directory: &Directory) -> Result
         let payee = match (cell(addresses)?, cell(ibans)?) {
             ("", "") => return Err("it names no payee; if it is a total or a remark, remove it".to_owned()),
             ("", iban) => directory.find(iban)?,
-            (text, _) => address(text)?,
+            (text, iban) => directory.confirm(text, iban)?,
         };
+        if row.may_be_cut(column, &[column, references]) {
+            let whole = quoted(&[row.text(column)?, row.text(column + 1)?].join(","));
+            return Err(format!(
+                "the amount may be {whole}, cut at its comma; put it in quotation marks, or give the row just one cell for each named column"
+            ));
+        }
         let amount = match is_minor {
             true => amounts::minor(row.text(column)?)
                 .map_err(|fault| format!("{fault}; a column `{in_decimals}` takes decimals"))?,
             false => amounts::decimal(currency, row.text(column)?)?,
         };
         let text = row.text(references)?;
-        if looks_rewritten(text) {
-            let advice = "so it may name a payment that was made under its old spelling; make that column text, or add a word";
-            return Err(format!(
-                "the reference {} is what a spreadsheet makes of a number or a date, {advice}",
-                quoted(text)
-            ));
+        if !row.is_marked_as_text(references) {
+            respelling::check(text)?;
         }
         Ok(Transfer { row: row.number, payee, amount, reference: reference(text)? })
     };
+    // Sorting a sheet can move its header down.
+    let mut stray = None;
+    _ = sheet.titles().each(|row| read(row).map(|transfer| _ = stray.get_or_insert(transfer.row)));
+    if let Some(row) = stray {
+        return Err(format!("row {row}: it is a payment above the header; move the header up").into());
+    }
     let mut transfers = Vec::new();
     sheet.each(|row| read(row).map(|transfer| transfers.push(transfer)))?;
     Ok(transfers)
-}
-
-/// Such as `1.23E+11`, `31/01/2027` or `Jan-27`.
-fn looks_rewritten(text: &str) -> bool {
-    let is_date = |format, text: &str| {
-        jiff::civil::Date::strptime(format, text).is_ok_and(|it| (1969..2100).contains(&it.year()))
-    };
-    let dates = ["%d/%m/%Y", "%m/%d/%Y", "%d.%m.%Y", "%Y/%m/%d", "%d-%m-%Y", "%d %b %Y", "%d-%b-%y"];
-    let may_be_a_date = text.len() <= 11 && text.ends_with(|it: char| it.is_ascii_digit());
-    (text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok())
-        || (may_be_a_date
-            && (dates.iter().any(|format| is_date(format, text))
-                || is_date(&"%d-%b-%y", &format!("1-{text}"))))
 }

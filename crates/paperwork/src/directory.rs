@@ -30,6 +30,18 @@ impl Directory {
         Ok(Self(known))
     }
 
+    /// An address that comes with an IBAN, which may be empty or unknown. It fails if the IBAN is known to be another's.
+    pub(crate) fn confirm(&self, text: &str, iban: &str) -> Result<Account, String> {
+        let account = address(text)?;
+        match self.0.get(&compact(iban)).filter(|&&listed| listed != account) {
+            Some(listed) => Err(format!(
+                "it names two payees: {account}, and the IBAN {}, which is {listed}",
+                quoted(iban)
+            )),
+            None => Ok(account),
+        }
+    }
+
     /// The address of an IBAN, however that is spaced.
     pub fn find(&self, iban: &str) -> Result<Account, String> {
         self.0.get(&compact(iban)).copied().ok_or_else(|| match self.0.is_empty() {
@@ -39,7 +51,7 @@ impl Directory {
     }
 }
 
-pub(crate) fn address(text: &str) -> Result<Account, String> {
+fn address(text: &str) -> Result<Account, String> {
     text.parse().map_err(|error| format!("{} is not an address: {error}", quoted(text)))
 }
 

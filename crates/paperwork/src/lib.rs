@@ -8,6 +8,7 @@ pub mod dates;
 mod directory;
 mod pain001;
 pub mod report;
+mod respelling;
 pub mod sheet;
 pub mod xml;
 

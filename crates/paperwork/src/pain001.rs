@@ -1,10 +1,10 @@
 //! Customer credit transfer initiations: `pain.001.001.03` and `.09`. Only what says whom to pay, how much and when is read.
 
+use foldhash::HashMap;
 use serde::Deserialize;
-use tallyline_protocol::{Account, Currency, Timestamp};
+use tallyline_protocol::{Account, Currency, Timestamp, pasted};
 
 use crate::batch::{reference, too_many};
-use crate::directory::address;
 use crate::{Batch, Directory, Faults, MAX_TRANSFERS, Transfer, amounts, dates, quoted, xml};
 
 /// What an `EndToEndId` holds when the payer has none.
@@ -134,10 +134,14 @@ pub(crate) fn read(
     let Message { grp_hdr: header, pmt_inf: groups } = parse(&text)?;
     let (mut faults, mut transfers, mut rows) = (Faults::default(), Vec::new(), 1..);
     let message_id = header.msg_id.trim().to_owned();
+    // They are counted for each payee, so that moving or removing one payee's transaction renames nobody else's.
+    let mut unnamed = HashMap::<Account, usize>::default();
+    let mut name =
+        |payee| format!("{message_id}/{}", unnamed.entry(payee).and_modify(|it| *it += 1).or_insert(1));
     for group in &groups {
         let first = transfers.len();
         for (transaction, row) in group.cdt_trf_tx_inf.iter().zip(&mut rows) {
-            match transaction.transfer(row, &message_id, currency, directory) {
+            match transaction.transfer(row, &mut name, currency, directory) {
                 Ok(transfer) => transfers.push(transfer),
                 Err(fault) => faults.add(format_args!(
                     "transaction {row} ({}): {fault}",
@@ -238,7 +242,7 @@ impl Transaction {
     fn transfer(
         &self,
         row: usize,
-        message_id: &str,
+        name: impl FnOnce(Account) -> String,
         currency: &Currency,
         directory: &Directory,
     ) -> Result<Transfer, String> {
@@ -253,7 +257,7 @@ impl Transaction {
         let payee = self.cdtr_acct.as_ref().ok_or("it has no CdtrAcct")?.account(directory)?;
         // Remittance text such as "Salary" comes again each month, so it cannot name a bill.
         let reference = match self.pmt_id.end_to_end_id.trim() {
-            NOT_PROVIDED => reference(&format!("{message_id}/{row}"))?,
+            id if pasted::code(id).eq_ignore_ascii_case(NOT_PROVIDED) => reference(&name(payee))?,
             id => reference(id)?,
         };
         Ok(Transfer { row, payee, amount: amounts::plain(currency, &money.amount)?, reference })
@@ -265,7 +269,7 @@ impl CashAccount {
     fn account(&self, directory: &Directory) -> Result<Account, String> {
         let mut ids = self.prxy.iter().chain(&self.id.othr).map(|it| it.id.trim());
         match (ids.find(|id| id.get(..3).is_some_and(|it| it.eq_ignore_ascii_case("tl1"))), &self.id.iban) {
-            (Some(text), _) => address(text),
+            (Some(text), iban) => directory.confirm(text, iban.as_deref().unwrap_or_default()),
             (None, Some(iban)) => directory.find(iban),
             (None, None) => Err("its account has neither an IBAN nor an address".to_owned()),
         }

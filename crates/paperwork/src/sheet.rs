@@ -13,7 +13,9 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 
 /// A table with a header. Only the cells that are asked for need to be UTF-8.
 pub(crate) struct Sheet<'a> {
-    /// All that follows the header.
+    /// All that comes before the header.
+    titles: &'a [u8],
+    /// All that follows it.
     body: &'a [u8],
     delimiter: u8,
     /// In lower case, with `_` between words.
@@ -27,6 +29,7 @@ pub(crate) struct Row<'a> {
     /// Its line in the file, from 1.
     pub number: usize,
     cells: &'a ByteRecord,
+    sheet: &'a Sheet<'a>,
 }
 
 /// A cell that a spreadsheet shows as this text, and does not take for a formula, a number or a date. It gets an apostrophe
@@ -62,11 +65,12 @@ impl<'a> Sheet<'a> {
         let with = |delimiter| {
             let (mut reader, mut cells) = (reader(file, delimiter), ByteRecord::new());
             for _ in 0..HEADER_WITHIN {
+                let titles = &file[..end_of_row(file, &reader)];
                 reader.read_byte_record(&mut cells).ok()?;
                 let columns: Vec<_> = cells.iter().take(1024).map(column_name).collect();
                 if columns.iter().filter(|it| known.contains(&it.as_str())).count() >= 2 {
                     let (head, body) = file.split_at(end_of_row(file, &reader));
-                    return Some(Self { body, delimiter, columns, lines: line_ends(head) });
+                    return Some(Self { titles, body, delimiter, columns, lines: line_ends(head) });
                 }
             }
             None
@@ -78,6 +82,17 @@ impl<'a> Sheet<'a> {
             )
         };
         DELIMITERS.into_iter().find_map(with).ok_or_else(missing)
+    }
+
+    /// The rows above the header, as if they were below it.
+    pub fn titles(&self) -> Self {
+        Self {
+            titles: &[],
+            body: self.titles,
+            delimiter: self.delimiter,
+            columns: self.columns.clone(),
+            lines: 0,
+        }
     }
 
     /// The names of its columns.
@@ -127,7 +142,7 @@ impl<'a> Sheet<'a> {
                     "it has more cells than the header; put a cell that holds {delimiter:?} in quotation marks"
                 ))
             } else {
-                take(Row { number, cells: &cells })
+                take(Row { number, cells: &cells, sheet: self })
             };
             outcome.unwrap_or_else(|fault| faults.add(format_args!("row {number}: {fault}")));
         }
@@ -148,6 +163,22 @@ impl Row<'_> {
             text
         };
         Ok(text.strip_prefix('\'').filter(|rest| needs_apostrophe(rest)).unwrap_or(text))
+    }
+
+    /// Whether a cell starts with an apostrophe, so that no spreadsheet has taken it for a number.
+    pub fn is_marked_as_text(&self, column: usize) -> bool {
+        self.cells.get(column).is_some_and(|cell| cell.trim_ascii().starts_with(b"'"))
+    }
+
+    /// Whether a number may have been cut at its comma, so that its rest is the next cell. The row then has a cell too many,
+    /// which can be an empty one unless the last column is `needed`.
+    pub fn may_be_cut(&self, column: usize, needed: &[usize]) -> bool {
+        let (columns, next) = (&self.sheet.columns, self.text(column + 1).unwrap_or_default());
+        let has_spilled = (self.cells.len() > columns.len() && !needed.contains(&(columns.len() - 1)))
+            || columns.get(column + 1).is_some_and(String::is_empty);
+        let digits = next.split(['.', ' ']).next().unwrap_or_default();
+        let is_rest = (1..=3).contains(&digits.len()) && digits.bytes().all(|it| it.is_ascii_digit());
+        self.sheet.delimiter == b',' && has_spilled && is_rest
     }
 }
 

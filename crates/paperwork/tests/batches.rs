@@ -141,6 +141,12 @@ fn a_fault_names_its_row_and_its_cause() {
         ("address,reference,amount_eur\nANN,a,12,50", "row 2: it has more cells"),
         ("address,amount,reference,name\nANN,1,a,\"Ann\nBEN,1,b,Ben\n", "row 2: a quotation mark"),
         ("address,amount,reference,name\nANN,1,a,\"Ann\nBEN,1,b,\"Ben\n", "row 2: a quotation mark"),
+        ("address,amount_eur,reference,note\nANN,12,50,wage,", "row 2: the amount may be \"12,50\""),
+        ("address,reference,amount_eur,\nANN,wage,1,250.00", "row 2: the amount may be \"1,250.00\""),
+        ("Wages\nAnn,ANN,1,a\nname,address,amount,reference\nZoe,BEN,1,a", "row 2: it is a payment above"),
+        ("address,iban,amount,reference\nBEN,DE02,1,a\nANN,DE02,1,a", "row 3: it names two payees"),
+        (&xml.replace("DE02</IBAN></Id>", "DE02</IBAN></Id><Prxy><Id>ANN</Id></Prxy>"), "two payees"),
+        ("address,amount,reference\nANN,1,007\nANN,1,7", "row 3: it has the payee and reference of row 2"),
         ("iban,amount,reference\nDE03,1,a", "row 2: the IBAN \"DE03\" is not"),
         (&xml.replace("1234.57", "1234.58"), "CtrlSum"),
         (&xml.replace(">2<", ">3<"), "NbOfTxs"),
@@ -156,6 +162,41 @@ fn a_fault_names_its_row_and_its_cause() {
         let found = read(file).map(drop).expect_err(fault);
         assert!(found.contains(fault), "{found}, and not {fault}");
     }
+}
+
+#[test]
+fn a_reference_that_a_spreadsheet_respells_is_refused_unless_it_is_marked_as_text() {
+    let with = |reference: &str| read(&format!("address;amount;reference\nANN;1;{reference}"));
+    for text in
+        ["01/31/27", "31.01.27", "31/01/2027 09:00", "Okt 27", "févr.-27", "02-Jan", "2027.10", "1,234"]
+    {
+        assert!(with(text).expect_err(text).contains("a spreadsheet"), "{text}");
+    }
+    for text in [
+        "2027-01-31",
+        "2027-10",
+        "2027.01",
+        "007",
+        "inv-27",
+        "May 2027",
+        "wage 31.01.27",
+        "'2027.10",
+        "'31.01.27",
+    ] {
+        assert_eq!(bills(&with(text).unwrap())[0].2, text.trim_start_matches('\''));
+    }
+}
+
+#[test]
+fn a_transaction_with_no_id_keeps_its_name_when_other_payees_are_moved() {
+    let xml = pain001().replace("März", "NOTPROVIDED").replace("a &amp; b", "Not provided");
+    let [first, second, end] =
+        [xml.find("<CdtTrfTxInf>"), xml.rfind("<CdtTrfTxInf>"), xml.find("</PmtInf>")].map(Option::unwrap);
+    let swapped = [&xml[..first], &xml[second..end], &xml[first..second], &xml[end..]].concat();
+    let [before, mut after] = [xml, swapped].map(|file| bills(&read(&file).unwrap()));
+    after.reverse();
+    assert_eq!(before, after);
+    assert!(before.iter().all(|(.., reference)| reference == "M1/1"));
 }
 
 #[test]

@@ -126,7 +126,7 @@ pub enum Declined {
     )]
     ReferenceTaken(PaymentId),
     #[error(
-        "payment {id} to this payee has the reference \"{known}\", which only looks like \"{asked}\": they differ in case, spaces, invisible characters or how a letter is stored. Nothing was paid. For the same bill give the first exactly, and for another bill a reference that looks different"
+        "payment {id} to this payee has the reference \"{known}\", which only looks like \"{asked}\": they differ in case, spaces, leading zeros (which a spreadsheet drops), invisible characters or how a letter is stored. Nothing was paid. For the same bill give the first exactly, and for another bill a reference that looks different"
     )]
     LookAlike { id: PaymentId, known: Box<Reference>, asked: Box<Reference> },
     #[error("{0}; no new bill was signed")]

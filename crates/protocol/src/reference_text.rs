@@ -22,7 +22,8 @@ impl Reference {
     }
 
     /// The same for two references that a person could take for one another. They may differ in case, in white space, in
-    /// invisible characters, in how an accent is stored, or in characters that are drawn alike. A binary one is only like itself.
+    /// invisible characters, in how an accent is stored, in characters that are drawn alike, or in what a spreadsheet drops from the
+    /// front of a whole number. A binary one is only like itself.
     pub fn appearance(&self) -> Vec<u8> {
         self.as_text().map_or_else(|| self.as_bytes().to_vec(), |text| appearance(text).into_bytes())
     }
@@ -30,6 +31,15 @@ impl Reference {
 
 /// [`Reference::appearance`] for any text, such as an order's label.
 pub fn appearance(text: &str) -> String {
+    let text = plain_capitals(text);
+    let digits = text.strip_prefix('+').unwrap_or(&text);
+    if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+        return text;
+    }
+    format!("{:0>1}", digits.trim_start_matches('0'))
+}
+
+fn plain_capitals(text: &str) -> String {
     if text.bytes().all(|byte| byte.is_ascii_graphic()) {
         return text.to_ascii_uppercase();
     }

@@ -307,6 +307,15 @@ test("a request's reference gives the dates, even if it is typed by hand on a sl
   deepEqual([issuedAt, deadline], [at(10_000).time, at(70_000).time]);
 });
 
+test("a pay-back is declined for lack of money only once the bank has been asked", () => {
+  const wallet = new Subject();
+  wallet.confirm(wallet.pay({ amount: 1000n }));
+  const payBack = wallet.refund(SALE, { number: 0 });
+  throws(() => wallet.sign(payBack), { wait: { for: "bank" } });
+  wallet.payer.handleBank(ALLOWANCE, 0n, [payBack]);
+  throws(() => wallet.sign(payBack), { code: "insufficient" });
+});
+
 test("a pay-back of all that is left waits for an unfinished refund", () => {
   const wallet = new Subject();
   const refund = wallet.sign(wallet.refund(SALE, { amount: 20n }));

@@ -83,6 +83,12 @@ impl Payroll<'_> {
                     Ok(Some((id, PaymentState::Confirmed))) => Status::PaidBefore(id),
                     Ok(Some((id, _))) => Status::Pending(id),
                     _ => {
+                        if let Some(date) = self.batch.date_behind(transfer)
+                            && !wallet.payments_for(transfer.payee, date)?.is_empty()
+                        {
+                            let (place, number) = (self.batch.place(transfer), transfer.reference);
+                            faults.add(format_args!("{place}: the reference \"{number}\" is a spreadsheet's number for \"{date}\", which has a payment; put that back, or if it is new, add a word"));
+                        }
                         due += u128::from(transfer.amount.0);
                         Status::NotSigned(String::new())
                     }

@@ -11,7 +11,7 @@ const START: u64 = OPENING_DEPOSIT.0;
 const PAY: &str = "pay --dir . --from alice --json --batch wages.csv --report paid.csv";
 
 impl Rig {
-    fn write_wages(&self, count: u64, more: &str) {
+    pub fn write_wages(&self, count: u64, more: &str) {
         let customers = self.devnet.customers().unwrap();
         let rows: String = (0..count).map(|number| format!("BOB,2,wage-{number}\n")).collect();
         let file = format!("address,amount,reference\n{rows}{more}");
@@ -37,11 +37,15 @@ fn the_employers_guide_works() {
 fn a_batch_with_any_fault_pays_nobody() {
     let rig = Rig::whole();
     rig.run("pay --dir . --from alice --to bob --amount 5 --reference bonus").expect(0);
+    rig.write_wages(0, "BOB,9,007\nBOB,3,2027-01-05");
+    rig.run(PAY).expect(0);
     for (last_row, code, complaint) in [
         ("BOB,1.50,late", 2, "row 5: the amount"),
         ("ALICE,1,mine", 2, "row 5: a payment to oneself"),
         ("BOB,6,bonus", 2, "row 5: payment"),
         ("BOB,5,Bonus", 2, "only looks like"),
+        ("BOB,3,46392", 2, "row 5: the reference \"46392\" is a spreadsheet's number"),
+        ("BOB,9,7", 2, "only looks like"),
         (&format!("BOB,{START},all"), 1, "the batch needs 10000.06 EUR"),
     ] {
         rig.write_wages(3, last_row);
@@ -54,7 +58,7 @@ fn a_batch_with_any_fault_pays_nobody() {
     }
     fs::File::create(rig.devnet.dir().join("wages.csv")).unwrap().set_len((512 << 20) + 1).unwrap();
     assert!(rig.run(PAY).expect(2).stderr.contains("longer than 512 MiB"));
-    rig.assert_spendable("alice", START - 5);
+    rig.assert_spendable("alice", START - 5 - 9 - 3);
 }
 
 #[test]

@@ -38,15 +38,17 @@ export function showReference(reference: Uint8Array): string {
 
 /**
  * The same for two references that a person could take for one another. They may differ in case, in white space, in invisible
- * characters, in how an accent is stored, or in characters that are drawn alike. A binary one is only like itself.
+ * characters, in how an accent is stored, in characters that are drawn alike, or in what a spreadsheet drops from the front of a
+ * whole number. A binary one is only like itself.
  */
 export function appearance(reference: Uint8Array): Hex {
-  if (reference.every((byte) => byte > 0x20 && byte < 0x7f))
+  const mayBePadded = "+0".includes(String.fromCharCode(reference[0] ?? 0));
+  if (!mayBePadded && reference.every((byte) => byte > 0x20 && byte < 0x7f))
     return reference.reduce((digits, byte) => digits + CAPITAL_DIGITS[byte], "");
   const text = referenceText(reference);
   if (text === undefined) return hex.encode(reference);
   const capitals = text.replace(INVISIBLE, "").normalize("NFKC").toUpperCase();
   const words = capitals.split(/\p{White_Space}/u).filter(Boolean);
   const plain = words.join(" ").replace(/\P{ASCII}/gu, (it) => DRAWN_AS[DRAWN_ALIKE.indexOf(it)] ?? it);
-  return hex.encode(referenceBytes(plain));
+  return hex.encode(referenceBytes(plain.replace(/^\+?0*(?=\d+$)/, "")));
 }

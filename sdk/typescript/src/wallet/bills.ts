@@ -139,7 +139,7 @@ export class BillTask implements Task {
       );
     const [given, paid] = [this.#reference, other.payment.terms.reference].map(showReference);
     const message =
-      `the reference "${given}" only looks like "${paid}", which payment ${other.id} to this payee has: they differ in case, white space, ` +
+      `the reference "${given}" only looks like "${paid}", which payment ${other.id} to this payee has: they differ in case, white space, leading zeros, ` +
       "hidden characters or how a letter is stored. Give that very reference for the same bill, or a plainly different one for another";
     throw new Resembles("look_alike", message, ids);
   }

@@ -1,0 +1,62 @@
+//! References that a spreadsheet saves in another spelling, under which they would be paid again.
+//!
+//! A whole number that has lost its leading zeros needs no rule here, since a wallet refuses it as a look-alike.
+
+use crate::amounts::is_digits;
+use crate::quoted;
+
+/// As spreadsheets shorten them in English, German, Dutch, French, Italian, Spanish and Portuguese.
+const MONTHS: &str = "jan feb mar apr may jun jul aug sep sept oct nov dec jän mär mrz mai okt dez mrt mei janv févr mars avr \
+                      juin juil août déc gen mag giu lug ago set ott dic ene abr fev out";
+
+/// Fails if a spreadsheet has probably rewritten this reference, or could do so and leave no sign.
+pub(crate) fn check(text: &str) -> Result<(), String> {
+    let is_rounded = text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok();
+    let why = if is_rounded || is_local_date(text) {
+        "is what a spreadsheet makes of a number or a date, so it may have been paid under its old spelling; put that back, or if it is new"
+    } else if may_lose_a_part(text) {
+        "is a number that a spreadsheet may shorten, and it would then be paid again; to keep it as text"
+    } else {
+        return Ok(());
+    };
+    Err(format!("the reference {} {why}, add a word", quoted(text)))
+}
+
+/// The date, as ISO writes it, that a spreadsheet saves as this number if its cell has lost its format.
+pub(crate) fn date_of_serial(text: &str) -> Option<String> {
+    const FIRST_OF_2000: i32 = 36_526;
+    let days = text.parse::<i32>().ok().filter(|it| (FIRST_OF_2000..2 * FIRST_OF_2000).contains(it))?;
+    Some((jiff::civil::date(2000, 1, 1) + jiff::Span::new().days(days - FIRST_OF_2000)).to_string())
+}
+
+/// Such as `31/01/2027`, `1/31/27 9:00`, `Okt 27` or `2-Jan`. ISO's `2027-01-31` is the spelling that they come from.
+fn is_local_date(text: &str) -> bool {
+    let date = if text.contains(':') { text.split(' ').next().unwrap_or(text) } else { text };
+    let mut parts = date.split(['/', '.', '-', ' ']).filter(|part| !part.is_empty());
+    let is_up_to =
+        |part: &str, most| part.len() <= 2 && part.parse().is_ok_and(|it: u8| (1..=most).contains(&it));
+    let is_long_year =
+        |part: &str| part.len() == 4 && part.parse().is_ok_and(|it: u16| (1900..2100).contains(&it));
+    let is_year = |part: &str| is_long_year(part) || (part.len() == 2 && is_digits(part));
+    let is_month = |part: &str| part.len() <= 5 && MONTHS.split(' ').any(|it| it.eq_ignore_ascii_case(part));
+    let is_day_of = |day, month| is_up_to(day, 31) && (is_up_to(month, 12) || is_month(month));
+    match std::array::from_fn(|_| parts.next()) {
+        [Some(year), Some(month), Some(day), None] if is_long_year(year) => {
+            date.contains('/') && is_day_of(day, month)
+        }
+        [Some(one), Some(other), Some(year), None] => {
+            is_year(year) && (is_day_of(one, other) || is_day_of(other, one))
+        }
+        [Some(one), Some(other), None, _] => {
+            (other.len() == 2 && is_year(other) && is_month(one)) || (is_up_to(one, 31) && is_month(other))
+        }
+        _ => false,
+    }
+}
+
+/// Such as `2027.10`, which becomes `2027.1`, or `1,234`, which becomes `1234`.
+fn may_lose_a_part(text: &str) -> bool {
+    text.split_once(['.', ',']).is_some_and(|(whole, rest)| {
+        is_digits(whole) && is_digits(rest) && (rest.ends_with('0') || (whole.len() <= 3 && rest.len() == 3))
+    })
+}
