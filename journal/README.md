@@ -178,6 +178,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Attacks on the last fixes](testing/attacks-second-last.md): two faults in a gateway, both fixed.
 - [The remaining changed tests](testing/changed-tests-reviewed.md): three judges that excuse more than they need, and the rest.
 - [Changed fault tests](testing/changed-tests.md): each one against its original, and which are weaker.
+- [The tests that changed with format 2](testing/review-of-changed-tests.md): a verdict on each, and three faults of the bank that restored tests show.
 - [Money, by chance and by the book](testing/money-by-chance.md): a randomised test on real processes, and each recovery procedure under load.
 - [Attacks on the operator's procedures](testing/attacks-operators-procedures.md): backups, full disks, skips and new network files, each with a crash or a slip.
 - [The procedures again](testing/operators-procedures-together.md): several at once, across builds, and a second attempt at a restore.

@@ -4,12 +4,15 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
+from ..journal import SECOND
 from ..protocol.payment import Payment
 from ..protocol.proof import Death, Endorsement
 from .endings import ENDS_WITHIN, resumed
 from .history import History
 from .liveness import circumstances
 from .registry import SLOW, STUCK, check
+
+PAYS_WITHIN = 50 * SECOND
 
 
 def _paid_by(h: History, account: str) -> list[Payment]:
@@ -28,6 +31,11 @@ def devices_that_share_a_key_pay_with_no_error_and_can_spend_everything(h: Histo
     commands = h.events["command"]
     for command in (command for command in commands if command.get("must_pay") and command["code"]):
         yield f"{command['arguments'][-1]} could not pay {command['reference']}: {command['error']}"
+    # The recorder hosts their gateway, so its own delay is not theirs.
+    delay = max((tick["at"] - tick["due"] for tick in h.events["load"]), default=0)
+    for command in (command for command in commands if command.get("must_pay")):
+        if (took := command["at"] - command["asked"]) > PAYS_WITHIN + delay:
+            yield f"{command['arguments'][-1]} took {took // SECOND} s to pay {command['reference']}"
     for household in h.events["household"]:
         paid = _paid_by(h, household["account"])
         if (total := sum(payment.amount for payment in paid)) != household["funds"]:

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from ..journal import SECOND
-from .history import History
+from .history import History, indexes
 from .liveness import RECOVERY, circumstances, no_archive, outages
 from .registry import SLOW, STUCK, check
 
@@ -37,19 +37,21 @@ def times_to_end(h: History) -> list[float]:
 def _ended_at(h: History, id: str) -> float:
     """When the logs first had a quorum of one round, for it or against it.
 
-    The archives may hold another branch of a forked log than the cut does, so a forker counts as having voted.
+    The archives may hold another branch of a forked log than the cut does, so a forker counts as having voted
+    from the time when it began to fork.
     """
-    ledger, forkers = h.ledger, h.validators_in("equivocate")
+    ledger, forks = h.ledger, (fault for fault in h.faults if fault.kind == "equivocate")
+    forkers = [(fault.start, validator) for fault in forks for validator in indexes(fault.nodes, "validator")]
     votes = [(vote, vote.first_yes is not None) for vote in ledger.casts[id]]
     votes += [
         (vote, False) for rival in ledger.rivals[id] for vote in ledger.casts[rival] if vote.first_yes is not None
     ]
-    voters: dict[tuple[int, bool], set[int]] = defaultdict(set)
-    for vote, is_yes in sorted(votes, key=lambda it: it[0].seal.timestamp):
-        voters[vote.round, is_yes].add(vote.seal.validator)
-        if len(voters[vote.round, is_yes] | forkers) >= h.quorum.alpha:
-            return vote.seal.timestamp
-    return math.inf
+    sides: dict[tuple[int, bool], list[tuple[int, int]]] = defaultdict(list)
+    for vote, is_yes in votes:
+        sides[vote.round, is_yes].append((vote.seal.timestamp, vote.seal.validator))
+    firsts = ({voter: at for at, voter in sorted(side + forkers, reverse=True)} for side in sides.values())
+    alpha = h.quorum.alpha
+    return min((sorted(first.values())[alpha - 1] for first in firsts if len(first) >= alpha), default=math.inf)
 
 
 @check("E1", STUCK)

@@ -47,6 +47,8 @@ class Household:
         for number, step in enumerate(itertools.cycle(steps)):
             is_overdue = number and now() > self.session.until + PATIENCE_S * SECOND
             if (number >= len(steps) or is_overdue) and not self.session.running():
+                if number < len(steps):
+                    self.session.journal.note_if_overdue(f"{self.name}, which left out steps,", self.session.until)
                 return
             self.session.random.shuffle(self.devices)
             self.splitter.holds = 0

@@ -32,6 +32,13 @@ def a_device_gives_up_in_a_race(h):
 
 
 @caught_by(SPEND, SPLITS)
+def a_device_takes_a_minute_beside_a_punctual_recorder(h):
+    command = noted(h, "must_pay")
+    command["asked"] = command["at"] - 60 * SECOND
+    h.events["load"].clear()
+
+
+@caught_by(SPEND, SPLITS)
 def a_device_shows_an_old_balance(h):
     noted(h, "household")["lines"][0]["spendable"] += 1
 

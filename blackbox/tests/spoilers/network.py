@@ -589,23 +589,32 @@ def a_later_round_dates_a_payment_anew(h):
     stamp_in_secret(h, next(stamped(h.export, 1))[1], ballot=Ballot(round=7))
 
 
+def honest_transfer(h):
+    """A cancel need not end."""
+    return next(
+        e["payment"]
+        for e in h.events["sent"]
+        if e["kind"] == "honest" and not e["payment"].is_cancel and e["at"] > h.events["started"][0]["at"]
+    )
+
+
 @caught_by(ENDS := "every_payment_ends_and_the_archives_have_its_proof")
 def a_payment_is_left_with_one_vote_past_its_deadline(h):
-    payment = sent(h, "honest")["payment"]
+    payment = honest_transfer(h)
     h.ledger.payments[payment.id] = replace(payment, deadline=payment.issued_at)
     del h.ledger.casts[payment.id][1:]
 
 
 @caught_by(ENDS)
 def a_reader_leaves_an_overdue_payment_pending(h):
-    payment = sent(h, "honest")["payment"]
+    payment = honest_transfer(h)
     h.ledger.payments[payment.id] = replace(payment, deadline=payment.issued_at)
     h.readers["reader-first"] = [event for event in h.readers["reader-first"] if event.get("id") != payment.id]
 
 
 @caught_by("a_payment_ends_five_seconds_after_its_deadline_or_a_rival")
 def an_end_comes_a_minute_late(h):
-    payment = sent(h, "honest")["payment"]
+    payment = honest_transfer(h)
     h.ledger.payments[payment.id], casts = replace(payment, deadline=payment.issued_at), h.ledger.casts[payment.id]
     casts[:] = [it._replace(seal=it.seal._replace(timestamp=it.seal.timestamp + 60 * SECOND)) for it in casts]
 

@@ -115,6 +115,54 @@ fn pay_backs_that_never_finish_hold_up_neither_another_payers_nor_the_same_payer
     assert_eq!(world.paid_to(1), [2]);
 }
 
+/// Every archive and both disks lose the bank's own payments, and the operator skips them.
+fn after_a_skip(world: &mut World) -> Process {
+    world.lost = world.log.len();
+    let mut bank = world.boot(None);
+    world.run(&mut bank, 5);
+    assert!(bank.teller.handle_skip().unwrap(), "it has started without its orders");
+    world.until(&mut bank, |it| it.teller.phase() == Phase::Started);
+    bank
+}
+
+fn complete(world: &World, bank: &mut Process) {
+    let restore = bank.teller.books.head().restore;
+    assert!(bank.teller.handle_complete(world.now, restore).unwrap());
+}
+
+#[test]
+fn an_account_that_the_operator_leaves_out_has_no_old_sale_paid_back_and_holds_up_no_other_pay_back() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    assert!(!bank.teller.handle_skip().unwrap());
+    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    world.pay(1, CAROL, 30);
+    let mut bank = after_a_skip(&mut world);
+    world.run(&mut bank, 5);
+    complete(&world, &mut bank);
+    world.run(&mut bank, 60);
+    world.pay(1, NOBODY, 7);
+    world.run(&mut bank, 5);
+    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    assert_eq!((world.paid_to(1), world.standing(&bank, CAROL).balance()), (vec![7], 30));
+}
+
+#[test]
+fn a_payment_whose_pay_back_was_skipped_neither_goes_back_again_nor_can_be_spent() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    let (issued_at, _) = world.pay(1, CAROL, 7);
+    world.run(&mut bank, 2);
+    let mut bank = after_a_skip(&mut world);
+    complete(&world, &mut bank);
+    world.run(&mut bank, 20);
+    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    let standing = world.standing(&bank, CAROL);
+    assert!(standing.limit().0 <= 7 && standing.paid_back_until >= Some(issued_at));
+    assert!(!world.vote(world.sample.terms(CAROL, 2, 0, 7)));
+    assert_eq!(world.paid_to(1), [7]);
+}
+
 proptest! {
     #[test]
     fn no_payment_is_both_called_credited_and_paid_back_by_any_number_of_processes(

@@ -21,6 +21,8 @@ pub struct World {
     pub now: Now,
     /// Validators do not vote on these.
     pub is_ignored: fn(&Terms) -> bool,
+    /// No archive has the bank's own payments among the first so many of the log.
+    pub lost: usize,
     draws: u64,
 }
 
@@ -49,7 +51,7 @@ pub fn deposit(name: &str, amount: u64) -> Request {
 impl World {
     pub fn new() -> Self {
         let (sample, now) = (Sample::new(1, 6), Sample::EPOCH.into());
-        Self { sample, log: Vec::new(), now, is_ignored: |_| false, draws: 0 }
+        Self { sample, log: Vec::new(), now, is_ignored: |_| false, lost: 0, draws: 0 }
     }
 
     /// A process on a copy of another's disks, or on empty ones.
@@ -71,7 +73,10 @@ impl World {
     pub fn think(&mut self, process: &mut Process) {
         self.wait(Duration::from_millis(100));
         while let Some(terms) = self.log.get(process.heard).filter(|_| process.has_feed) {
-            process.teller.handle_fact(self.now, Fact::Confirmed(entry(&self.sample, terms))).unwrap();
+            let entry = entry(&self.sample, terms);
+            if process.heard >= self.lost || !entry.by_bank {
+                process.teller.handle_fact(self.now, Fact::Confirmed(entry)).unwrap();
+            }
             process.heard += 1;
         }
         self.draws += 1;

@@ -207,3 +207,16 @@ fn a_bill_is_remembered_after_any_number_of_other_payments() {
     }
     assert_eq!(world.pay(&mut world.reopen(&phone.log), 1, "rent"), Ok(rent));
 }
+
+#[test]
+fn a_bill_that_cannot_be_signed_is_refused_and_gets_no_range_in_a_run() {
+    let mut world = World::new();
+    let (mut phone, mut bad) = (world.device(), world.bill(30, "bad"));
+    bad.payee.key.0 = [0; 32];
+    let tickets =
+        [world.bill(1, "a"), bad, world.bill(2, "b")].map(|it| world.ask(&mut phone, Task::Pay(it)));
+    let [first, refusal, last] = tickets.map(|ticket| world.finish(&mut phone, ticket));
+    assert_eq!(refusal, Err(Declined::Invalid(tallyline_protocol::Invalid::WeakKey)));
+    assert_eq!([first, last].map(|it| phone.range(it.unwrap().unwrap())), [0..1, 1..3]);
+    world.assert_nothing_is_stuck(&mut phone);
+}

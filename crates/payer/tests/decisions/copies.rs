@@ -150,6 +150,22 @@ fn a_floor_does_not_stand_in_for_the_payments_below_it() {
 }
 
 #[test]
+fn a_dead_rival_does_not_stand_in_for_the_payment_that_killed_it() {
+    let mut world = World::new();
+    let [mut phone, mut tablet] = [(); 2].map(|()| world.device());
+    let rival = world.strand(&mut tablet, 40, "tea");
+    world.stamp(tablet.payment(rival), 5..6);
+    let rent = world.pay(&mut phone, 40, "rent").unwrap();
+    world.archive_hides = Some(rent);
+    let mut restored = world.device();
+    let answer = world.pay(&mut restored, 40, "rent");
+    assert!(answer == Ok(rent) || matches!(answer, Err(Declined::Waiting(_))), "{answer:?}");
+    world.archive_hides = None;
+    assert_eq!(world.pay(&mut restored, 40, "rent"), Ok(rent));
+    world.assert_nothing_is_stuck(&mut restored);
+}
+
+#[test]
 fn a_list_that_was_asked_for_before_a_doubt_does_not_end_it() {
     let mut world = World::new();
     let mut phone = world.device();

@@ -3,7 +3,7 @@
 use tallyline_payer::*;
 use tallyline_protocol::{Amount, Terms};
 
-use crate::world::World;
+use crate::world::{HOUR, World};
 
 /// A payment of 50 to wallet 0.
 fn sale(world: &World, number: u64) -> Terms {
@@ -87,4 +87,40 @@ fn a_pay_back_that_the_saved_allowance_does_not_cover_asks_the_bank() {
     assert_eq!(world.perform(&mut shop, duplicate(&world, 0)), Err(short));
     world.deposit = 100;
     world.perform(&mut shop, duplicate(&world, 0)).unwrap();
+}
+
+#[test]
+fn a_pay_back_of_all_that_is_left_waits_for_a_refund_that_may_yet_beat_its_cancel() {
+    for (yeses, paid) in [(2, vec![50]), (5, vec![20, 30])] {
+        let mut world = World::new();
+        let mut shop = world.device();
+        let (_, part) = world.sign(&mut shop, refund(&world, Some(20), None));
+        let cancel = world.cancel(&mut shop, part)[0];
+        world.stamp(shop.payment(part), 0..2);
+        (world.gateway_is_up, world.archive_is_up) = (false, false);
+        let early = world.perform(&mut shop, refund(&world, None, Some(0)));
+        assert!(matches!(early, Err(Declined::Waiting(_))) && shop.payer.payments().len() == 2, "{early:?}");
+        world.stamp(shop.payment(part), 0..yeses);
+        world.stamp(shop.payment(cancel), 0..6);
+        (world.gateway_is_up, world.archive_is_up) = (true, true);
+        world.perform(&mut shop, refund(&world, None, Some(0))).unwrap();
+        let mut amounts = Vec::from_iter(world.paid().iter().map(|it| it.amount.0));
+        amounts.sort_unstable();
+        assert_eq!(amounts, paid);
+        world.assert_nothing_is_stuck(&mut shop);
+    }
+}
+
+#[test]
+fn a_till_with_a_fast_clock_pays_back_once_even_when_the_wrong_date_comes() {
+    let mut world = World::new();
+    let mut shop = world.device();
+    shop.clock_is_ahead_s = 3600;
+    let (ticket, postdated) = world.sign(&mut shop, refund(&world, None, Some(0)));
+    world.finish(&mut shop, ticket).unwrap();
+    world.pay(&mut shop, 1, "tea").unwrap();
+    world.now = world.now + HOUR;
+    world.stamp(shop.payment(postdated), 0..6);
+    assert_eq!(world.paid().iter().map(|it| it.amount.0).sum::<u64>(), 51);
+    world.assert_nothing_is_stuck(&mut shop);
 }

@@ -44,6 +44,8 @@ pub struct World {
     pub archive_is_up: bool,
     /// It gives no proof, and lists nothing.
     pub archive_lies: bool,
+    /// It leaves this payment out of its lists.
+    pub archive_hides: Option<PaymentId>,
     pub bank_is_up: bool,
     /// It has lost its releases, and counts only these, which it has been handed since.
     pub bank_has_only: Option<RangeSet>,
@@ -101,6 +103,7 @@ impl World {
             gateway_is_up: true,
             archive_is_up: true,
             archive_lies: false,
+            archive_hides: None,
             bank_is_up: true,
             bank_has_only: None,
             validators: Default::default(),
@@ -251,6 +254,8 @@ impl World {
                     let mut payments: Vec<_> =
                         listed.map(|it| Listed { payment: it.payment, has_a_yes: true }).collect();
                     payments.retain(|it| it.payment.terms.range().end > question.from);
+                    payments
+                        .retain(|it| self.archive_hides.is_none_or(|id| id != it.payment.id(&self.network)));
                     for listed in &payments {
                         if let Some(Fate::Paid(paid)) = self.fate(listed.payment) {
                             device.payer.handle_settlement(now, Settlement::Spent(paid));

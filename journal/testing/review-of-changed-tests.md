@@ -1,0 +1,64 @@
+# The tests that changed with format 2, reviewed
+
+Somebody who wrote none of them compared the tests at `fb2e9d43` with those at `49102426`, and then the changes for the archives' speed and for parking at gateways.
+Of 1,760 names of tests and checks, 230 are gone and 484 are new. The rule is that no limit, timing, workload or seed changes to make a test pass.
+
+The diffs of the simulator's, relay's, reader's, bank's, wallet's and end-to-end tests and of the black box's judges were read whole. The SDK's, archive's, audit's and
+validator's were read mostly by their changed assertions. Deleted files were matched with their successors by name, and read where none matched.
+The golden vectors, the explorer's tests and most of the black box's recorder were not read.
+
+## Restored tests that fail
+
+These are faults of the bank, so the tests are not in the tree.
+
+| Story | What happens |
+|---|---|
+| A payment is never both credited and paid back, in 1,000 random runs. The port had 256. | The 67th run failed, so the ported test fails now and then too. The bank pays a stray payment back, dies before it saves that, and restarts with no feed. The account is opened, and the books call the payment credited. An opening revokes pay-backs on their way, but does not learn of those that are confirmed. |
+| After a skip, a payment that may have gone back is not credited. The service's test and the black box's `a_posted_receipt_brings…` now assert that it is. | A payment whose pay-back every archive has lost is called credited, with a balance of 7 for 0. It cannot be spent or go back twice, but a till would take it for a sale. |
+| No bank keeps another's payer from being paid back. | Turns are now by payer alone. Behind 97 payers of one bank it takes 3 s. The limit was two turns, which is 1 s. |
+
+## Weaker, and now restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| Black box: devices' patience | After a failure, 50 s became 150 s. The new 30 s is only a slow finding, which CI ignores. The old test was wrong, since the recorder hosts their gateway and was 80 s late. | Stuck at 50 s plus the recorder's worst measured delay, with a spoiler. |
+| Black box: E1 and forkers | A forker counted as having voted for the whole run, even while it only denied or withheld. So 7 votes of 9 ended a payment. | It counts from when it begins to fork. |
+| Bank: an account that the operator leaves out after a skip | The part about an account that had been open. | Restored, with a test that a skipped pay-back is neither repeated nor spent. |
+| Payer: a dead rival shown in place of its killer; a pay-back of the rest behind an undecided refund; a bad bill in a run; a pay-back under a fast clock | Dropped, though their mechanisms remain. | Restored, and they pass. The first now also lets the payer wait while the archive lies. |
+
+## Still weaker
+
+| Test | How |
+|---|---|
+| Black box: households | A recording that is overdue leaves out steps. That was silent, and is now a slow finding. At a load average of 190 it happened, so a busy CI tries fewer stories. |
+| Bank: the random runs with a double voter and an operator who skips | Gone. The simulator has liars, but nothing random has a skip. |
+| `of_two_right_payments…`, in Rust and the SDK, and the black box's D33 | A snapshot with no archive may now call the second payment a sale too. Exactly one still stays. This is the price of tills that sign nothing. |
+| Black box: `a_wallet_cancels_no_live_payment_unasked` | It leaves out lines that are shared with other devices or the bank. Those stories are new. |
+| `status_says_that_a_bank_which_has_skipped…` | It no longer has a bank that serves nobody. |
+| `a_restore_does_not_end_on_the_word…` | It now repeats `wallet restore`, where a balance used to be enough. |
+| CI's step for known issues | Removed with the faults that it showed. Its timed scripts no longer run there. |
+| `a_crowded_gateway_is_eased…` | It failed with 185 ms against 160, and passes since the simulator stopped queueing trials. The model had exempted only messages with no payment. While that stands, count it as a known miss. |
+| `a_first_attempt_is_not_shed…`; `a_liar_that_wins_a_trial…` | In the first, a retry is refused before anything can join it. The second watches for 550 ms, where it watched for a second. |
+
+## Went with its mechanism
+
+Keeps, tills' mirrors, markers and their names, holds on credits, batches' leaders and nonces, sweeps to the limit, wallets' own floors, contested transfers,
+holes filled by readers and archives, the witness's turn after the local disk, the courier's old scout and its rule for lost copies. Each successor asserts the same sums or more:
+a split vote used to strand money, and now must strand none.
+
+Two of these cost users something. An overloaded gateway refuses after 2.5 s, where the limit was 160 ms. And a lone wallet that has just heard `Busy`
+sends four copies of its next payment within the second, where it sent two. The limits on confirmed payments and on capacity are unchanged.
+
+## As strict, or stricter
+
+| Change | Why |
+|---|---|
+| `a_refund_that_the_wallet_cannot_afford…`: one call to the bank became two | The count is still exact, so polling fails it, and the refusal is the same. The payer's `a_pay_back_that_the_saved_allowance_does_not_cover…` demands the second call. |
+| Black box: the feeds in `mirrors` | The old test was wrong: a bank must learn how its last order ended before it starts. Only the treasury's last run is shown, and every credit stays hidden. So that run alone no longer has to come from the mirror. |
+| Black box: time-outs in steps; a bank's very last answer; rounds in `beside` | The seconds are the same unless the recorder stalls, and latency is still by the wall clock. The sums are still exact. |
+| Requests open for 8 s, where they were for 3 or 4, and for 7 in the SDK | A wallet signs nothing with under 5 s left, so the time to pay is no longer. |
+| Three archives for two; rigs without delivery nodes | Where all archives were killed, all still are. Pruning's tests keep a majority away. |
+| Plain or varied padding for compact bodies, in the reader, relay, validator and audit | It restores the bytes for which the limits were set. |
+| `limit` read as `balance`; five votes to kill or release, for three; damage to renamed files | The same money and harm, by the new definitions. |
+| Archives' payments dated by the clock; the steps in the bank's test of floors; the simulator's receipts of later rounds | The assertions are unchanged. |
+| The load tests | No limit, workload or seed changed, and known misses now pass. |
