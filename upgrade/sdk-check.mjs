@@ -93,4 +93,17 @@ for (const _ of [1, 2]) {
   for (const it of [lapsed, restored, till, payer, shop]) await it.close();
 }
 equal(paid.size, 2);
+
+// A till that has lost its journal finds which orders were paid. Bob's "expired" had a late payment, which went back.
+for (const [name, reference, amount, id] of /** @type {const} */ ([
+  ["sdk-shop", "sold", 250n, sdk.sale],
+  ["bob", "expired", 500n, undefined],
+])) {
+  const wallet = await open(name, []);
+  const till = await Till.open({ network, account: wallet.account, wallet, journal: inMemory([]) });
+  await till.request({ amount, reference, expiresInMs: 1 });
+  const outcome = await till.outcome(reference);
+  equal(outcome.state === "paid" ? outcome.id : undefined, id);
+  for (const it of [till, wallet]) await it.close();
+}
 ok(payerLines.every((line, at) => line === linesOf("sdk-payer/wallet")[at]));

@@ -204,6 +204,22 @@ class Devnets(Case):
         for before in FACTS["requests"][:2]:
             self.assertEqual(self.request(before["label"])["state"], before["state"])
 
+    def test_a_till_that_lacks_its_old_requests_finds_which_were_paid(self) -> None:
+        self.upgrade_and_start()
+        name, sold, brief = self.from_key("bob"), FACTS["requests"][0], ("--expires-in-s", 1, "--wait")
+        again = self.request("sold", name=name)
+        self.assertEqual((again["state"], again.get("id")), ("paid", sold["id"]))
+        # This order's one payment was late, and went back.
+        lapsed = self.net.wallet(name, "request", "--amount", 500, "--reference", "expired", *brief, expect=1)
+        self.assertEqual(lapsed[-1]["state"], "expired")
+        self.net.wallet("unsent", "pay", "--request", again["uri"])
+
+        def it_is_back() -> bool:
+            self.net.wallet(name, "wallet", "watch", "--count", 6)
+            return self.balance("unsent") == (FACTS["deposit"], 0)
+
+        until("the till has paid back the second payment", it_is_back)
+
     def test_lost_disks_are_made_good_from_their_copies(self) -> None:
         for lost in ("data/bank-0", "mirrors/bank-1", "data/validator-1", "data/witness-2", "data/archive-0"):
             shutil.rmtree(self.net.folder / lost)

@@ -104,6 +104,19 @@ impl<'a> RequestReference<'a> {
         if label.len() <= OLD_STEM { label.to_owned() } else { letters(&Sha256::digest(label)[..OLD_STEM]) }
     }
 
+    /// The reference that a till of format 1 gave an order.
+    pub fn old(secret: &[u8; 32], amount: Amount, label: &str) -> Reference {
+        let hash = Sha256::digest([secret, &amount.0.to_be_bytes()[..], label.as_bytes()].concat());
+        let text = format!("{}.{}", Self::old_stem_of(label), letters(&hash[..OLD_NONCE]));
+        Reference::new(text.as_bytes()).expect("it has at most 36 bytes")
+    }
+
+    /// The reference of the cancel by which such a till ended that request with no sale.
+    pub fn old_expiry_mark(old: &Reference) -> Reference {
+        let nonce = old.as_bytes().last_chunk::<OLD_NONCE>().expect("it ends in a nonce");
+        Reference::new(&[&[0xfd][..], nonce, &[0; 22]].concat()).expect("it has 36 bytes")
+    }
+
     /// The stem of a reference that has that form.
     pub fn parse_old(reference: &'a Reference) -> Option<&'a str> {
         let (stem, nonce) = str::from_utf8(reference.as_bytes()).ok()?.rsplit_once('.')?;

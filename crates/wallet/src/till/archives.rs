@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -105,7 +105,7 @@ impl Archives {
             }
             let statement = if question.is_over { Some(visit.expiry(question.request).await?) } else { None };
             // After the statement, so that no payment can come between the two unseen.
-            visit.find_order(question).await?;
+            try_join(visit.find_order(question), visit.find_former(question)).await?;
             Ok(statement.transpose().inspect_err(|&reason| reasons.lock().push(reason)).ok())
         };
         let verdict =
@@ -229,13 +229,34 @@ impl Visit<'_> {
         &self,
         Question { request, order, is_over, .. }: &Question<'_>,
     ) -> Result<bool, CallError> {
-        let &PaymentRequest { payee, amount, reference, expires_at } = *request;
+        let (found, caught_up_to) = self.find_named(request, order).await?;
+        self.find_returns_of_all(found, order).await.map(|()| !is_over || caught_up_to > request.expires_at)
+    }
+
+    /// What shows whether the order was paid under a request of format 1 that this till lacks.
+    async fn find_former(&self, Question { request, order, .. }: &Question<'_>) -> Result<(), CallError> {
+        let Some(reference) = order.former else { return Ok(()) };
+        let (found, _) = self.find_named(&PaymentRequest { reference, ..**request }, order).await?;
+        if found.is_empty() {
+            return Ok(());
+        }
+        let (mark, shop) = (RequestReference::old_expiry_mark(&reference), request.payee);
+        let search = format!("reference={}&cancels_of={shop}", hex::encode(mark.as_bytes()));
+        self.find(&search, order, |it| (it.payer, it.payee, it.reference) == (shop, shop, mark)).await?;
+        self.find_returns_of_all(found, order).await
+    }
+
+    /// Searches for the payments that have a request's very reference.
+    async fn find_named(
+        &self,
+        &PaymentRequest { payee, amount, reference, .. }: &PaymentRequest,
+        order: &Order,
+    ) -> Result<(Vec<PaymentId>, Timestamp), CallError> {
         let names_it = |it: &Terms| {
             (it.payee, it.amount, it.reference) == (payee, amount, reference) && !it.is_self_payment()
         };
         let search = format!("reference={}&payee={payee}&amount={amount}", hex::encode(reference.as_bytes()));
-        let (found, caught_up_to) = self.find(&search, order, names_it).await?;
-        self.find_returns_of_all(found, order).await.map(|()| !is_over || caught_up_to > expires_at)
+        self.find(&search, order, names_it).await
     }
 
     async fn find_returns_of_all(&self, found: Vec<PaymentId>, order: &Order) -> Result<(), CallError> {

@@ -117,6 +117,8 @@ pub struct Order {
     is_given_up: bool,
     /// Present if its one request is of format 1.
     old: Option<Old>,
+    /// The reference that it would have had in format 1, if the till lacks that request and has found no sale under it.
+    pub(super) former: Option<Reference>,
 }
 
 impl Order {
@@ -184,6 +186,20 @@ impl Order {
     pub fn handle_payment(&mut self, id: PaymentId, terms: &Terms, fit: Fit) {
         if fit == Fit::Right && !self.holds(id) {
             self.payments.push((id, *terms));
+        }
+    }
+
+    /// A majority of the archives has shown these receipts, whose pay-backs have been handled. A payment of format 1 among them is
+    /// the sale, unless the till of that time turned it down.
+    pub(super) fn handle_history(&mut self, shown: &[(PaymentId, Terms)]) {
+        let Some(former) = self.former else { return };
+        let mut old = shown.iter().filter(|(_, terms)| terms.kind() == Kind::Old);
+        let mark = RequestReference::old_expiry_mark(&former);
+        let has_expired = old.clone().any(|(_, terms)| terms.reference == mark);
+        let sale = old.find(|(id, terms)| terms.reference == former && !self.was_turned_down(*id));
+        if let Some(&sale) = sale.filter(|_| !has_expired) {
+            self.payments.insert(0, sale);
+            self.former = None;
         }
     }
 

@@ -38,6 +38,7 @@ impl OrderFiles {
         stem: &str,
         request: PaymentRequest,
         is_exact: bool,
+        former: Option<Reference>,
     ) -> Result<Reference, Error> {
         let choose = move |order: &Order| order.latest().filter(|_| !is_exact).unwrap_or(request.reference);
         let files = self.clone();
@@ -47,6 +48,9 @@ impl OrderFiles {
             // First, so that a crash can only have the pay-backs looked at once too often.
             if order.amount_of(&reference).is_none() && seen.try_exists().map_err(at(&seen))? {
                 write_private(&mark, random::value::<[u8; 16]>()).map_err(at(&mark))?;
+            }
+            if order.latest().is_none() {
+                order.former = former;
             }
             order.open(&PaymentRequest { reference, ..request }).map_err(Error::RequestTaken)
         };

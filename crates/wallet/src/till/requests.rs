@@ -263,7 +263,8 @@ impl Requests {
         lifetime: Duration,
         is_exact: bool,
     ) -> Result<PaymentRequest, Error> {
-        if let Some((old, order)) = self.find_old(label).await? {
+        let held = self.find_old(label).await?;
+        if let Some((old, ref order)) = held {
             if old.amount != amount {
                 return Err(Error::RequestTaken(old.amount));
             }
@@ -271,12 +272,14 @@ impl Requests {
                 return Ok(old);
             }
         }
-        let (label, secret) = (pasted::label(label), self.secret_once_open().await?);
+        let secret = self.secret_once_open().await?;
+        let former = held.is_none().then(|| RequestReference::old(&secret, amount, label));
+        let label = pasted::label(label);
         let lifetime_s = u32::try_from(lifetime.as_micros().div_ceil(1_000_000).max(1))
             .map_err(|_| RequestError::Malformed("expires_at"))?;
         let new = PaymentRequest::new(&secret, self.account, amount, &label, expires_at, lifetime_s)?;
         let stem = RequestReference::stem_of(&label);
-        let reference = self.files.open(&stem, new, is_exact).await?;
+        let reference = self.files.open(&stem, new, is_exact, former).await?;
         Ok(PaymentRequest::named(self.account, amount, reference).expect("a till made the reference"))
     }
 
@@ -322,8 +325,9 @@ impl Requests {
         let question = Question { request: &request, order: &order, secret: &secret, is_over, patience };
         let Findings { payments, verdict } = self.archives.ask(&question).await;
         let learn = move |order: &mut Order| {
-            for paid in payments {
-                let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
+            let shown =
+                Vec::from_iter(payments.iter().map(|it| (it.confirmation.id(), it.receipt.payment().terms)));
+            for &(id, ref terms) in &shown {
                 match Returned::of(id, terms) {
                     Some(returned) => order.handle_return(returned),
                     None => {
@@ -333,6 +337,9 @@ impl Requests {
                         order.handle_payment(id, terms, fit);
                     }
                 }
+            }
+            if verdict.is_ok() {
+                order.handle_history(&shown);
             }
             if verdict == Ok(true) {
                 order.handle_expired(&reference);

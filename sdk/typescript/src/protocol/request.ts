@@ -82,6 +82,12 @@ export function oldStemOf(label: string): string {
   return bytes.length <= 22 ? label : letters(sha256(bytes).subarray(0, 22));
 }
 
+/** The reference that a till of format 1 gave an order. */
+export function oldReferenceOf(secret: Hex, amount: bigint, label: string): string {
+  const start = hexToBytes(secret + amount.toString(16).padStart(16, "0"));
+  return `${oldStemOf(label)}.${letters(sha256(concatBytes(start, utf8ToBytes(label))).subarray(0, 13))}`;
+}
+
 /** The stem of a reference that has that shape. */
 export function parseOldStem(reference: Uint8Array): string | undefined {
   return new TextDecoder("utf-8", { ignoreBOM: true }).decode(reference).match(/^(.+)\.[a-z2-7]{13}$/s)?.[1];

@@ -34,6 +34,8 @@ export class OrderRecord {
   readonly payments: Received[] = [];
   /** Set if its one request is of format 1. That may have been paid, for good, by the payment whose id starts with `sale`. */
   old: { sale?: Hex } | undefined;
+  /** The reference that the order would have had in format 1, until a sale under it is found. */
+  former: string | undefined;
 
   /** `row` is what `toRow` gave. */
   constructor(
@@ -41,13 +43,14 @@ export class OrderRecord {
     row?: string,
   ) {
     if (row === undefined) return;
-    const { requests, expired, payments, old } = JSON.parse(row);
+    const { requests, expired, payments, old, former } = JSON.parse(row);
     for (const it of requests)
       this.requests.push({ ...it, amount: BigInt(it.amount), expiresAt: BigInt(it.expiresAt) });
     for (const reference of expired) this.expired.add(reference);
     for (const [id, terms] of payments)
       this.payments.push({ id, terms: decode(Terms, base64.decode(terms)) });
     this.old = old;
+    this.former = former;
   }
 
   toRow(): string {
@@ -60,6 +63,7 @@ export class OrderRecord {
       expired: [...this.expired],
       payments: this.payments.map(({ id, terms }) => [id, base64.encode(encode(Terms, terms))]),
       old: this.old,
+      former: this.former,
     });
   }
 

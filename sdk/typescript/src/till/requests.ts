@@ -3,18 +3,21 @@
 // A change takes effect before anything is awaited, so no other call can decide otherwise, and is durable before anyone hears of it.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { base64 } from "@scure/base";
+import { PATIENCE_MS } from "../client/archives.js";
 import type { PayBacks } from "../client/search.js";
-import { Scope } from "../client/time.js";
+import { backoffMs, pause, Scope } from "../client/time.js";
 import { ensure, TallylineError } from "../error.js";
 import type { Rows } from "../journal/rows.js";
 import type { Account } from "../protocol/account.js";
-import type { Hex } from "../protocol/codec.js";
+import { decode, encode, type Hex } from "../protocol/codec.js";
 import { pastedLabel } from "../protocol/pasted.js";
-import { MAX_ISSUED_AHEAD, type Terms } from "../protocol/payment.js";
+import { MAX_ISSUED_AHEAD, Terms } from "../protocol/payment.js";
 import {
   type Fit,
   fitOf,
   makeRequest,
+  oldReferenceOf,
   oldStemOf,
   opensAt,
   type PaymentRequest,
@@ -25,6 +28,7 @@ import {
   stemOf,
 } from "../protocol/request.js";
 import { type Holdup, type Inquirer, Inquiry } from "./findings.js";
+import { findFormerSales } from "./former.js";
 import { type Disposition, OrderRecord, type Received } from "./order.js";
 
 export interface Order {
@@ -45,7 +49,9 @@ export interface Order {
 }
 
 export type RequestEntry =
-  { request: string; amount: string; old?: { expiresAt: string; sale?: Hex } } | { expired: string };
+  | { request: string; amount: string; former?: string; old?: { expiresAt: string; sale?: Hex } }
+  | { expired: string }
+  | { soldBefore: string; sale: Hex; terms: string };
 
 /** Keeps the orders of format 1 apart. No label has this character. */
 const OLD = "\ufffd";
@@ -74,10 +80,19 @@ export class Requests {
   constructor(private readonly till: Surroundings) {}
 
   apply(entry: RequestEntry): void {
-    const reference = "request" in entry ? entry.request : entry.expired;
+    const reference =
+      "request" in entry ? entry.request : "expired" in entry ? entry.expired : entry.soldBefore;
     const expiresAt = parseReference(utf8ToBytes(reference))?.expiresAt ?? 0n;
     this.#change(utf8ToBytes(reference), (order) => {
-      if (!("request" in entry)) return void order.expired.add(reference);
+      if ("expired" in entry) return void order.expired.add(reference);
+      if ("soldBefore" in entry) {
+        order.former = undefined;
+        return void order.payments.unshift({
+          id: entry.sale,
+          terms: decode(Terms, base64.decode(entry.terms)),
+        });
+      }
+      order.former ??= entry.former;
       const request = { payee: this.till.account, amount: BigInt(entry.amount), reference };
       // Format 1 wrote its one request again at each change.
       if (entry.old) [order.old, order.requests.length] = [entry.old, 0];
@@ -128,7 +143,10 @@ export class Requests {
     );
     if (this.find(reference)?.reference !== reference) {
       if (this.till.rows.has(`unexplained ${reference}`)) this.till.onReopened();
-      this.#record({ request: reference, amount: String(amount) });
+      const former = latest ? undefined : oldReferenceOf(secret, amount, label);
+      this.#record({ request: reference, amount: String(amount), former });
+      const scope = new Scope(this.till.signal).endAfter(PATIENCE_MS);
+      void this.#recall(this.get(reference), scope.signal).finally(scope.end);
     }
     return this.get(reference);
   }
@@ -173,7 +191,9 @@ export class Requests {
         ),
       );
     };
-    void inquiry.proveExpiry(scope.signal, tell).then((isProved) => {
+    void inquiry.proveExpiry(scope.signal, tell).then(async (isProved) => {
+      for (let asked = 0; isProved && !scope.signal.aborted && !(await this.#recall(request, scope.signal)); )
+        await pause(backoffMs(asked++), scope.signal);
       if (!isProved || scope.signal.aborted || order().old?.sale) return;
       this.#endInquiry(request);
       this.#record({ expired: request.reference });
@@ -182,6 +202,20 @@ export class Requests {
 
   holdup(request: PaymentRequest): Holdup | undefined {
     return this.#inquiries.get(request.reference)?.inquiry.holdup;
+  }
+
+  /** Looks for a sale of the request's order under format 1, and says whether that question is settled. */
+  async #recall(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
+    const formerNow = () => this.orderOf(utf8ToBytes(request.reference)).former;
+    const former = formerNow();
+    const sales = former ? await findFormerSales(this.till, request, former, signal) : [];
+    const sale = sales?.[0];
+    if (sale && !signal.aborted && formerNow()) {
+      const terms = base64.encode(encode(Terms, sale.terms));
+      this.#record({ soldBefore: request.reference, sale: sale.id, terms });
+      this.#endInquiry(request);
+    }
+    return sales !== undefined;
   }
 
   #order(stem: string): OrderRecord {
