@@ -11,6 +11,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import patch
 
 from formats import HOUR, Account, Invalid, Network, Payment, Reader, holds
 from proofs import Confirmed, Dead, Released, verify
@@ -69,6 +70,16 @@ class Vectors(unittest.TestCase):
 
         for file in ("proofs", "packed", "releases"):
             self.agree(file, judge)
+
+
+class Upgraded(unittest.TestCase):
+    def test_an_account_that_has_paid_in_format_1_signs_nothing(self):
+        key = Path(self.enterContext(tempfile.TemporaryDirectory())) / "key.toml"
+        key.write_text(f'bank = 0\nsecret = "{"07" * 32}"')
+        for past in ({"paid_before": "1"}, {"paid_before": "0", "unsettled": [{"held": True}]}):
+            wallet = Wallet(Vectors.network, key, 0)
+            with patch("wallet.call", return_value={"limit": "9"} | past):
+                self.assertRaisesRegex(Refused, "format 1", wallet.pay, wallet.account, 1, b"rent", now() + HOUR)
 
 
 class Devnet(unittest.TestCase):

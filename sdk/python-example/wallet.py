@@ -115,6 +115,8 @@ class Wallet:
             with untrusted(url):
                 answer = call(f"{url}/v1/accounts/{self.account}")
                 require("limit" in answer, answer.get("code"))
+                if int(answer.get("paid_before") or 0) or answer.get("unsettled"):
+                    raise Refused("This account has paid in format 1. This wallet cannot read which bills those were.")
                 limit, floor, generation, term = (int(answer[key]) for key in ("limit", "floor", "generation", "term"))
                 allowance = Allowance(limit, floor, None, generation, term, bytes.fromhex(answer["signature"]))
                 allowance.check(self.network, self.account)
