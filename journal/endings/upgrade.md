@@ -36,9 +36,12 @@ before it had heard of a payment. Markers play almost no part: a payment went ba
 - **The total alone is not enough.** A wallet that has only its key must also learn which payments are held back, or it pays their bills again. The bank lists them.
 - **An old backup called a paid request expired,** because it had looked only at the new line. The test that opens every prefix of a journal found that.
 - **Ending open requests at the upgrade** would have been simpler, but their URIs are in customers' hands. They stay open, and are judged by the till that holds them.
+- **A till with no old folder called a paid order open,** and would have kept a second payment. It now derives the old reference, and searches for it beside the label. That costs a second search for every order.
+  One list for both at the archives would not, but long labels have other stems in the two formats. The old keep and the pay-backs must be read too, or a late payment would count as the sale.
+- **The Python example paid an old bill again.** It now refuses an account that has paid in format 1, which is shorter than a second reader of receipts.
+- **The bank knew which old payments went back only by a date,** so an earlier one that it had credited showed as `doubtful`. The opening orders now name those.
 
 ## What is left
 
-- A till that has lost its folder does not find orders that were paid under format 1. That would take a second search for every new order, for ever.
+- A request that was open at the upgrade, and is paid after it, is known only to the till that holds it. No other can tell whether that payment was late.
 - The bank pays one deposit of 2⁴⁸ to an account in each round trip, so a balance of 10¹⁸ takes 3,553 of them.
-- The bank knows which old payments went back only by a date. One that it credited, and that is dated before another that went back, shows as `doubtful`.

@@ -68,6 +68,8 @@ pub(super) struct OldAccount {
     pub unsettled: Vec<(Range, PaymentId)>,
     /// Every payment to it that was issued later is in `paid_in`.
     pub paid_back_until: Option<Timestamp>,
+    /// Payments in `paid_in` that may have been issued by then.
+    pub early: Vec<Credit>,
     /// Payments to it that are not in `paid_in`, and have not gone back.
     pub undecided: Vec<(Why, PaymentId, Amount)>,
     /// Its place in the journal.
@@ -137,8 +139,12 @@ impl Accounts {
         self.all.entry(key).or_default()
     }
 
-    /// Decides the doubtful credits, and returns the accounts in the order of their keys.
-    pub fn finish(mut self, bank_key: &SecretKey) -> Vec<(PublicKey, OldAccount)> {
+    /// Decides the doubtful credits, and returns the accounts in the order of their keys. `heard` is the journal's credits again.
+    pub fn finish<E>(
+        mut self,
+        bank_key: &SecretKey,
+        heard: impl Iterator<Item = Result<Credit, E>>,
+    ) -> Result<Vec<(PublicKey, OldAccount)>, E> {
         for credit in std::mem::take(&mut self.doubtful) {
             let returner = self.all.remove(&returner_of(bank_key, credit.id)).unwrap_or_default();
             let has_gone_back = returner.paid > 0 || self.paid_back.contains(&credit.id);
@@ -153,13 +159,21 @@ impl Accounts {
             };
             if account.is_open && !has_gone_back && why == Why::NotOpen {
                 account.receive(&credit);
+                account.early.push(credit);
             } else if has_gone_back || account.stand_in_for(credit.id).is_none() {
                 account.leave_out(&credit, (!has_gone_back).then_some(why));
             }
         }
+        for credit in heard {
+            let credit = credit?;
+            let account = self.account(credit.to);
+            if credit.was_credited && Some(credit.issued_by) <= account.paid_back_until {
+                account.early.push(credit);
+            }
+        }
         let mut all = Vec::from_iter(self.all);
         all.sort_unstable_by_key(|(key, _)| *key);
-        all
+        Ok(all)
     }
 
     fn carry_out(&mut self, count: usize) {

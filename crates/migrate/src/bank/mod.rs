@@ -16,7 +16,7 @@ use std::io::{BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use accounts::{Accounts, Credit, Why, anchor_of};
+use accounts::{Accounts, Credit, OldAccount, Why, anchor_of};
 use anyhow::{Context, Result, bail, ensure};
 pub use orders::Opened;
 use serde::Serialize;
@@ -86,7 +86,7 @@ impl Bank {
     }
 
     fn write_orders(&self, network: &Network, closed: &ClosedLog) -> Result<Opened> {
-        let accounts = self.count(network, closed)?.finish(&self.key);
+        let accounts = self.count(network, closed)?;
         let (path, mut opened) = (self.orders_file(), Opened::default());
         let (mut orders, mut undecided) = (Lines::create(&path)?, Lines::create(&self.undecided_file())?);
         for (key, account) in accounts {
@@ -103,7 +103,11 @@ impl Bank {
         Ok(opened)
     }
 
-    fn count(&self, network: &Network, ClosedLog { closing, cut, log }: &ClosedLog) -> Result<Accounts> {
+    fn count(
+        &self,
+        network: &Network,
+        ClosedLog { closing, cut, log }: &ClosedLog,
+    ) -> Result<Vec<(PublicKey, OldAccount)>> {
         let scratch = Scratch::within(&self.data)?;
         let (one, other) =
             (scratch.copy(&self.mirror, "mirror")?, scratch.copy(&self.data.join("orders"), "orders")?);
@@ -122,13 +126,14 @@ impl Bank {
             lost_votes,
             anchor: anchor_of(&self.key),
         };
-        count.payments(&mut accounts, log.entries(), heard.finish()?.iter())?;
+        let heard = heard.finish()?;
+        count.payments(&mut accounts, log.entries(), heard.iter())?;
         if accounts.logged_markers > accounts.known_markers {
             tracing::warn!(
                 "the journal is an old copy, and may lack accounts and deposits; repeat your orders once the bank has started"
             );
         }
-        Ok(accounts)
+        Ok(accounts.finish(&self.key, heard.iter())?)
     }
 }
 

@@ -64,8 +64,13 @@ impl Opened {
         if old.is_open {
             orders.push(json!({ "open": account, "paid_before": old.paid.to_string() }));
             old.paid_back_until.inspect(|until| orders[0]["paid_back_until"] = json!(until));
-            for (name, deposit) in &old.deposits {
-                orders.push(json!({ "deposited_before": account, "name": name, "amount": deposit.amount.0.to_string() }));
+            // The bank doubts every payment up to that date, unless a deposit is named by its id.
+            let early = old.early.iter().filter(|_| old.paid_back_until.is_some());
+            let deposits = old.deposits.iter().map(|(name, deposit)| (name.clone(), deposit.amount));
+            for (name, amount) in deposits.chain(early.map(|it| (it.id.to_string(), it.amount))) {
+                orders.push(
+                    json!({ "deposited_before": account, "name": name, "amount": amount.0.to_string() }),
+                );
             }
             let mut balance = old.paid_in.saturating_sub(old.paid);
             for (range, payments) in holds(&mut old.unsettled) {

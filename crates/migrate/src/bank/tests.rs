@@ -89,8 +89,9 @@ fn upgrade(journal: &[Vec<News>], log: &[Entry], not_whole: u16) -> Result<Outco
         lost_votes: [(id(77), 2)].into(),
         anchor: anchor_of(&bank_key()),
     };
-    count.payments(&mut accounts, log.iter().copied().map(Ok), heard.into_iter().map(Ok))?;
-    let [(key, account)] = <[_; 1]>::try_from(accounts.finish(&bank_key())).unwrap();
+    count.payments(&mut accounts, log.iter().copied().map(Ok), heard.iter().copied().map(Ok))?;
+    let [(key, account)] =
+        <[_; 1]>::try_from(accounts.finish(&bank_key(), heard.into_iter().map(anyhow::Ok))?).unwrap();
     let (orders, undecided) = Opened::default().add(Account { key, ..ANN }, account);
     let deposits = orders.iter().filter(|it| it["deposit"].is_string());
     let balance = deposits.map(|it| it["amount"].as_str().unwrap().parse::<u128>().unwrap()).sum();
@@ -158,6 +159,16 @@ fn a_payment_that_came_before_its_account_is_credited_unless_it_may_have_gone_ba
         assert_eq!(outcome.money, (0, vec![]));
         assert!(outcome.orders[0]["paid_back_until"].as_u64().unwrap() >= TIME.0);
     }
+}
+
+#[test]
+fn a_credit_that_is_no_later_than_one_that_went_back_is_named_to_the_bank() {
+    let [first, second, third] = [1, 2, 3].map(|number| logged(number, [STRANGER, ANN], 0..11, 5));
+    let journal = [doubtful(1, 11), doubtful(2, 11), open(), paid(3, 11)];
+    let outcome = upgrade(&journal, &[first, second, third, pay_back(1, 11, 5)], 0).unwrap();
+    assert_eq!(outcome.money, (22, vec![]));
+    let named = outcome.orders.iter().filter(|it| it["deposited_before"].is_string());
+    assert_eq!(Vec::from_iter(named.map(|it| it["name"].clone())), [2, 3].map(|it| id(it).to_string()));
 }
 
 #[test]
