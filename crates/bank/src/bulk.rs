@@ -8,21 +8,34 @@ use tallyline_protocol::{MAX_RUN_BILLS, PublicKey};
 use crate::Result;
 use crate::bank::Bank;
 use crate::books::Movement;
-use crate::teller::{Refused, Request};
+use crate::teller::{Change, Refused, Request};
 
 /// So many go to the teller at a time. That fills its runs, and each is answered well within its patience.
 pub const AT_ONCE: usize = 4 * (MAX_RUN_BILLS - 1);
 
 /// Returns an answer for each request. One that follows an undecided order for its account is not tried, and is undecided too.
+/// An unfreeze shares the refusal of the account's last new key, since it would let the old key pay again.
 pub async fn carry_out(bank: &Bank, requests: Vec<(PublicKey, Request)>) -> Result<Vec<Result<(), Refused>>> {
     let (mut answers, mut held_up) = (vec![Err(Refused::Undecided); requests.len()], BTreeSet::new());
-    for wave in waves(&requests) {
+    let mut new_keys = HashMap::<PublicKey, Result<(), Refused>>::default();
+    for mut wave in waves(&requests) {
+        wave.retain(|&place| {
+            let (account, request) = &requests[place];
+            let Some(&refusal @ Err(_)) = new_keys.get(account).filter(|_| request.is_unfreeze()) else {
+                return true;
+            };
+            answers[place] = refusal;
+            false
+        });
         for part in wave.chunks(AT_ONCE) {
             let part: Vec<_> = part.iter().filter(|&&place| !held_up.contains(&requests[place].0)).collect();
             let given = bank.order(part.iter().map(|&&place| requests[place].clone()).collect()).await?;
             let is_stalled = part.len() == AT_ONCE && given.iter().all(|it| *it == Err(Refused::Undecided));
             for (&place, answer) in part.into_iter().zip(given) {
                 held_up.extend((answer == Err(Refused::Undecided)).then_some(requests[place].0));
+                if let (account, Request::Change(Change::Signer(_), _)) = requests[place] {
+                    new_keys.insert(account, answer);
+                }
                 answers[place] = answer;
             }
             // Validators confirm nothing, so the caller is not kept waiting for each further part.

@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde::Deserialize;
-use tallyline_protocol::Retry;
+use tallyline_protocol::{Retry, pasted};
 use tallyline_service::Problem;
 use tallyline_service::api::bank::{
     AccountState, ChangeQuery, OrderLine, OrderResult, Signer, State, Sum, Transfer,
@@ -197,7 +197,8 @@ pub async fn read_withdrawal(api: Shared, Path(at): Path<Named>) -> Answer<Trans
 
 /// Up to 500,000 orders in up to 64 MiB, one JSON object to a line. Each account's orders take effect in the order of their lines.
 ///
-/// The answer has a line for each line that is not blank. An order that is refused does not stop the others.
+/// The answer has a line for each line that is not blank. An order that is refused does not stop the others, but no
+/// account is unfrozen after a line that cannot be read, or after its new key is refused.
 #[utoipa::path(post, path = "/v1/orders", security(("operator" = [])),
     request_body(content = OrderLine, content_type = "application/x-ndjson"),
     responses((status = 200, description = "What came of each", body = OrderResult, content_type = "application/x-ndjson"), Failure))]
@@ -205,9 +206,9 @@ pub async fn many(api: Shared, _: Query<NoFields>, body: Bytes) -> Result<impl I
     api.check_caught_up()?;
     let (bank, doubt) = (api.bank.index, api.doubt());
     let parse = move || {
-        Vec::from_iter(
-            body.split(|&byte| byte == b'\n').filter_map(|it| lines::parse(bank, it)).take(MAX_LINES + 1),
-        )
+        let text = pasted::file(&body);
+        let lines = text.split(|&byte| byte == b'\n').filter_map(|it| lines::parse(bank, it));
+        Vec::from_iter(lines.take(MAX_LINES + 1))
     };
     let parsed = spawn_blocking(parse).await.or(Err(Error::Stopping))?;
     if parsed.is_empty() {
@@ -217,8 +218,11 @@ pub async fn many(api: Shared, _: Query<NoFields>, body: Bytes) -> Result<impl I
         let detail = format!("a request may hold {MAX_LINES} orders; none of these was carried out");
         return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", Retry::No, detail));
     }
-    let mut requests = Vec::new();
-    let sort = |line| match line? {
+    let (mut requests, mut has_skipped) = (Vec::new(), false);
+    let sort = |line: Result<Line, Problem>| match line.inspect_err(|_| has_skipped = true)? {
+        Line::Order(_, request) if has_skipped && request.is_unfreeze() => Err(lines::malformed(
+            "an earlier line could not be read, and may have been this account's new key, so it was not unfrozen",
+        )),
         Line::Order(key, request) => {
             requests.push((key, request));
             Ok(requests.len() - 1)

@@ -79,7 +79,8 @@ impl Standing {
         let paid_today = if self.last_day.0 >= now.0 / DAY_MICROS { self.last_day.1 } else { 0 };
         // A payment of an earlier day that the books still lack only makes this lower.
         let used_before = self.paid - paid_today + self.withdrawn + self.released;
-        let for_today = daily_limit.map_or(u128::MAX, |most| used_before + u128::from(most.0));
+        let for_today =
+            daily_limit.map_or(u128::MAX, |most| self.less_what_lies_above(used_before + u128::from(most.0)));
         let limit = Offset(for_today.min(self.limit().0.into()) as u64);
         let grant = Grant { floor: self.floor, signer, generation: self.generation, ..Grant::up_to(limit) };
         (self.was_opened && state == State::Open).then_some(grant)
@@ -118,7 +119,41 @@ impl Standing {
         }
     }
 
+    /// `limit` has room for every settled point. Those that a holder has used beyond a gap must not make room within that gap.
+    fn less_what_lies_above(&self, limit: u128) -> u128 {
+        self.settled.ranges().iter().rev().filter(|range| range.start < self.ceiling()).fold(
+            limit,
+            |limit, range| {
+                let without = limit.saturating_sub(range.amount().0.into());
+                if u128::from(range.start.0) > without { without } else { limit }
+            },
+        )
+    }
+
     fn funded(&self) -> u128 {
         self.deposited + self.received + self.released
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::Range;
+
+    use super::*;
+
+    #[test]
+    fn points_that_were_cancelled_ahead_do_not_widen_a_daily_limit() {
+        for (start, expected) in [(0, 1005), (5, 1005), (6, 5), (5000, 5)] {
+            let control = Control { daily_limit: Some(Amount(5)), ..Control::default() };
+            let mut standing = Standing {
+                was_opened: true,
+                control,
+                deposited: 10_000,
+                released: 1000,
+                ..Standing::default()
+            };
+            standing.settled.insert(Range { start: Offset(start), end: Offset(start + 1000) });
+            assert_eq!(standing.grant(Timestamp::ZERO).unwrap().limit, Offset(expected));
+        }
     }
 }

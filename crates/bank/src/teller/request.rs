@@ -64,6 +64,10 @@ pub enum Refused {
 impl Request {
     /// Opens an account that has no past.
     pub const OPEN: Self = Self::Open { paid_before: None, paid_back_until: None };
+
+    pub(crate) fn is_unfreeze(&self) -> bool {
+        matches!(self, Self::Change(Change::State(State::Open), _))
+    }
 }
 
 impl Change {

@@ -22,7 +22,7 @@ impl Rig {
     }
 
     /// The code of each line's problem, or "ok".
-    async fn bulk(&self, text: String) -> Vec<String> {
+    async fn bulk(&self, text: impl Into<reqwest::Body>) -> Vec<String> {
         let answer = client::open(self.orders().bearer_auth(TOKEN).body(text)).await.unwrap();
         let code = |line| {
             let result: OrderResult = serde_json::from_str(line).unwrap();
@@ -139,6 +139,27 @@ async fn many_orders_take_effect_in_their_order_and_each_line_has_its_own_answer
     let state = rig.state(3).await.unwrap();
     assert_eq!((state.balance, state.limit, state.signer), (50, 25, Some(key)));
     assert_eq!(code(rig.state(6).await), "unknown_account");
+}
+
+#[tokio::test]
+async fn an_account_stays_frozen_if_the_line_with_its_new_key_fails() {
+    let rig = Rig::start().await;
+    let (account, key) = (rig.sample.account(0), rig.sample.wallet(9).public());
+    for (new_key, refusal) in [
+        (json!({"signer": account, "key": "mistyped"}), "malformed"),
+        (json!({"signer": account, "key": key, "replaces": "1"}), "stale_generation"),
+    ] {
+        let orders = lines([json!({ "freeze": account }), new_key, json!({ "unfreeze": account })]);
+        assert_eq!(rig.bulk(orders).await, ["ok", refusal, refusal]);
+        assert_eq!(code(rig.state(0).await), "account_frozen");
+    }
+}
+
+#[tokio::test]
+async fn orders_may_be_saved_in_utf_16() {
+    let rig = Rig::start().await;
+    let text = format!("\u{feff}{}\r\n", json!({ "freeze": rig.sample.account(0) }));
+    assert_eq!(rig.bulk(Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).await, ["ok"]);
 }
 
 #[tokio::test]
