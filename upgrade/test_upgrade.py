@@ -88,7 +88,8 @@ class Devnets(Case):
         self.enterContext(self.net.running())
         self.assert_balances_are_as_they_were()
         for name in FACTS["balances"]:
-            self.assertEqual(self.net.wallet(name, "wallet", "list"), FACTS["lists"][name])
+            listed = [it | {"direction": "out"} for it in FACTS["lists"][name]]
+            self.assertEqual(self.net.wallet(name, "wallet", "list"), listed)
         self.assertEqual(self.net.run("verify", *NETWORK, "bill.receipt")[-1]["id"], FACTS["bill"]["id"])
         for archive in self.net.of("archive"):
             history = ask(f"{archive['http']}/v1/accounts/{ACCOUNTS['alice']}/payments") or {}
