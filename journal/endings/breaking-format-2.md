@@ -42,6 +42,9 @@ which ran before the last change to the wait for dates. The aim of 100,000 was n
 `crates/sim/bugs.txt` has 47 bugs in the rules of format 2, from `death-one-short` on. The first 150 seeds with wallets catch 33. They do not catch these, for which no longer hunt had ended:
 `vote-below-the-floor`, `first-yes-if-known-below-the-floor`, `later-yes-if-known-below-the-floor`, `drop-votes-early`, `floor-on-no-run`, `floor-on-one-run`, `bills-join-a-random-run`, `reuse-part-of-a-run`, `no-sweep-after-a-late-receipt`, `generation-on-a-no`, `quota-binds-the-bank`, `expire-beside-an-open-payment`, `holes-not-filled`, `pay-back-the-last-right-payment`.
 
+A hunt of up to 2,000 more seeds then caught `floor-on-no-run` (seed 669), `vote-below-the-floor` (772), `floor-on-one-run` (948) and `reuse-part-of-a-run` (1,749).
+It missed both of the `…-known-below-the-floor` bugs, and was stopped before it had a result for the other eight.
+
 ## What remains
 
 - Liars can still fill the lanes for reminders and for doubtful payments. That delays the end of an honest payment which at most β validators have seen, and which its payer no longer sends.

@@ -151,7 +151,13 @@ fn a_bank_is_added_suspended_and_resumed_while_others_pay() {
     carol_pays(&waiting).expect(0);
     carol_pays(&format!("--to {bob} --amount 40")).expect(0);
     stop.store(true, Ordering::Relaxed);
-    rig.assert_audit(load.join().unwrap() + 7);
+    // If Carol's wallet signed before it had heard of the suspension, it has cancelled that payment.
+    let listed = rig.run("wallet list --network west/network.toml --wallet carol --json").expect(0).stdout;
+    let rows = listed.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    let (cancels, transfers): (Vec<_>, Vec<_>) =
+        rows.filter(|it| it["state"] == "confirmed").partition(|it| it["payer"] == it["payee"]);
+    assert_eq!(transfers.len(), 4);
+    rig.assert_audit(load.join().unwrap() + 7 + cancels.len() as u64);
 
     // Whoever has heard of no amendment gets the same statement as one who has them all.
     let statement = rig.run("settle --network network.toml --statements books --json").json();
