@@ -117,7 +117,11 @@ fn each_payment_is_credited_or_paid_back_exactly_once_under_load_through_crashes
     assert_eq!((kept.len() + returned.len(), kept.iter().sum()), ((ROUNDS * PER_ROUND) as usize, credited));
     assert!(kept.iter().all(|amount| amount % 2 == 1) && returned.contains(&1), "{kept:?}");
     assert!(!returned.iter().any(|&it| it % 2 == 1 && it > (ROUNDS / 2 + 1) * PER_ROUND), "{returned:?}");
-    rig.assert_audit(paid_to_bob + ROUNDS * PER_ROUND + returned.len() as u64);
+    // The bank cancels the points of a pay-back that a crash or the opening has cut short.
+    rig.assert_audit_but_for_cancels(
+        paid_to_bob + ROUNDS * PER_ROUND + returned.len() as u64,
+        &[carol, nobody],
+    );
 }
 
 fn history(rig: &Rig, archive: usize, account: Account, direction: &str) -> Option<History> {

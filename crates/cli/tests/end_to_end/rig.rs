@@ -172,8 +172,14 @@ impl Rig {
     /// Checks that the log comes to hold just so many confirmed payments, and nothing against any validator.
     #[track_caller]
     pub fn assert_audit(&self, confirmed: u64) {
+        self.assert_audit_but_for_cancels(confirmed, &[]);
+    }
+
+    /// The same, with the cancels of these accounts left out.
+    #[track_caller]
+    pub fn assert_audit_but_for_cancels(&self, confirmed: u64, accounts: &[Account]) {
         let audit = eventually("the audit has every payment", || {
-            let audit = self.audit_of_customers();
+            let audit = self.audit_but_for_cancels(accounts);
             (audit["confirmed"].as_u64().unwrap() >= confirmed).then_some(audit)
         });
         assert_eq!(audit["confirmed"], confirmed, "{audit}");
@@ -206,13 +212,19 @@ impl Rig {
 
     /// An audit's summary, with the banks' orders, deposits, withdrawals and revoking cancels taken out of its counts. Their number depends on timing.
     pub fn audit_of_customers(&self) -> serde_json::Value {
+        self.audit_but_for_cancels(&[])
+    }
+
+    fn audit_but_for_cancels(&self, accounts: &[Account]) -> serde_json::Value {
         let mut audit = self.run("audit --network network.toml --json --jsonl audited.jsonl").json();
         for line in fs::read_to_string(self.devnet.dir().join("audited.jsonl")).unwrap().lines() {
             let row: serde_json::Value = serde_json::from_str(line).unwrap();
             let is_treasury =
                 |side: &str| row[side].as_str().unwrap().parse::<Account>().unwrap().is_treasury();
             let offset: u64 = row["offset"].to_string().trim_matches('"').parse().unwrap();
-            if is_treasury("payer") || is_treasury("payee") || offset >= REVOKING_FROM.0 {
+            let is_cancel =
+                row["payer"] == row["payee"] && accounts.iter().any(|it| row["payer"] == it.to_string());
+            if is_cancel || is_treasury("payer") || is_treasury("payee") || offset >= REVOKING_FROM.0 {
                 let count = &mut audit[row["state"].as_str().unwrap()];
                 *count = (count.as_u64().unwrap() - 1).into();
             }
