@@ -192,8 +192,9 @@ impl Scene {
 #[test]
 fn replays_from_fat_bundles_are_all_confirmed_within_a_bounded_number_of_bytes() {
     let mut scene = Scene::new(6);
+    // A body is short if its payments share a payer or a payee.
     let padding: Vec<_> =
-        (1..MAX_BUNDLE_PAYMENTS as u64).map(|at| scene.sample.payment(1, 0, at, 1)).collect();
+        (1..MAX_BUNDLE_PAYMENTS as u64).map(|at| scene.sample.payment(1 + at, 2 + at, at, 1)).collect();
     let cents: Vec<_> = (0..800).map(|offset| scene.sample.payment(0, 1, offset, 1)).collect();
     cents.iter().for_each(|&cent| scene.stamp([&[cent], &padding[..]].concat(), 0..6));
 
