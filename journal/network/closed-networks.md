@@ -37,3 +37,14 @@ A test takes the routes from each server's OpenAPI document, and searches every 
 Filtering a search by reference down to the caller's own payments was rejected: the cursor of the next page holds the date and part of the id of someone else's payment.
 
 An auditor has a key of its own. A node's key would be accepted, but a second link with a listed key takes the place of the first, so an audit would cut that node off.
+
+## What failed
+
+Running the existing end-to-end tests on a closed network found two faults. A till asked its bank about credits with no pass, and so never paid anything back.
+And 200 copies of one terminal, first started while their bank was down, could read nothing. A terminal's file now carries its first pass.
+
+## What it costs
+
+With 6 validators, 500 tills and 10,000 payments a second, the payer's p99 in five alternating runs was 35.8, 36.9, 34.8, 37.9 and 37.6 ms on an open network,
+and 38.1, 35.6, 38.9, 41.2 and 37.6 ms on a closed one. The medians differ by 3.5%, and the processor time by 2%, but single pairs differ by up to 12%.
+Nothing was measured with 60,000 tills, whose streams' checks would ask the archives 4,000 times a second.
