@@ -54,6 +54,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 
 ## Overload
 
+- [Parking before refusing](overload/parking.md): shorter rules, and the ways in which their first draft collapsed. *Not in the product.*
 - [One design for overload](overload/overload.md): why the network did not recover from an outage, and the four rules that replaced some 35.
 - [Why stand-alone wallets did not recover](overload/stand-alone-collapse.md): descriptors, pruned bundles and a storm of refusals, and not the cause that we had blamed.
 - [Overload in the simulator](overload/overload-in-the-simulator.md): where work went in the old collapse, three more that were found, and the limits that are missed.
@@ -69,6 +70,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 
 ## Gateways
 
+- [Edges and bundlers](gateways/edges-and-bundlers.md): few gateways talk to the validators; its code, and the three tests that keep it out. *Not in the product.*
 - [Bundle timing](gateways/bundle-timing.md): adapting to load, against fixed intervals. *Partly superseded.*
 - [Fewer bundles before fewer payments](gateways/self-clocking.md): when bundles are what is scarce, answers set the cadence.
 - [Many small gateways](gateways/small-gateways.md): sharing one budget of bundles, and why 150 of them still missed. *Partly superseded.*
