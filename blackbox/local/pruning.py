@@ -92,7 +92,7 @@ def lose_all_history(rig: Rig) -> None:
     """An archive must wait for it, and go on only on its operator's word. Then a receipt brings one payment back.
 
     Both banks lose their disks. That payment's bank loses its mirror too, and the other must have forgotten nothing.
-    The first has lost its treasury's history too, so it needs its operator's word.
+    The first has lost its orders too, so it needs its operator's word, and may have paid that payment back.
     """
     receipts, (archive, *_) = receipts_of(rig), rig.named("archive")
     lost, kept = (next(r for r in receipts if r.payment.payee.bank == index) for index in (0, 1))
@@ -130,5 +130,6 @@ def _bring_back(rig: Rig, lost: Pieces, archive: Node, bank: Node) -> None:
             time.sleep(1)
         status = _ask("POST", f"{archive.http}/v1/payments/lookup", {"payment": encoded(payment)})
         account = _ask("GET", f"{bank.http}/v1/accounts/{payment.payee}").body
-        steps.append({"state": status.body.get("state"), "received": int(account.get("received", -1))})
+        totals = {total: int(account.get(total, -1)) for total in ("received", "held")}
+        steps.append({"state": status.body.get("state")} | totals)
     rig.journal.write("brought back", amount=payment.amount, steps=steps)

@@ -28,10 +28,31 @@ So a repeated change, and any refusal that a later order could overturn, cost on
 
 **A check names the latest date that may be paid back.** An opening repeats it as `paid_back_until`. Using the opening's own time would have made every new shop's first 30 s doubtful.
 
-**Holds are gone.** A limit stops at the end of the line, whatever the order of the credits. One deposit is at most 2⁴⁸ and one run about 2⁵⁴, since a dead run uses up that much of the treasury's line.
+**No payment is held for its size.** A limit stops at the end of the line, whatever the order of the credits. One deposit is at most 2⁴⁸ and one run about 2⁵⁴, since a dead run uses up that much of the treasury's line.
 
 **The journal is the only log.** The books had a second one. Now one thread gathers work for up to 20 ms and writes it once to each copy, and another adds the rows to the index every 10 s or 524,288 rows.
 Opened accounts are also kept in memory, encoded, in 16,384 ordered shards, so an allowance takes no turn and no read. Accounts that were never opened stay on disk, or strangers could fill the memory.
+
+## Two wrong answers, and a lost fairness
+
+A reviewer restored tests of the markers, and three failed.
+
+**A payment that had gone back was called credited.** The bank died before it journaled the pay-back, restarted with no archive, and opened the account. The revoking cancel stops later pay-backs, but says nothing of earlier ones.
+The property test of processes found it too, but only now and then at 256 cases. The cause: a pay-back was the one decision that was not on the treasury's line, so a process could start without knowing of it.
+
+| Option | Verdict |
+|---|---|
+| Deny the credit while the bank has a horizon | It rests on the archives, and a pay-back that is split in round 0 can be confirmed after every feed has ended. |
+| Cancel the line's lowest unsettled point | A run's second pay-back can be confirmed while its first has no vote. A test now shows that case. |
+| Cancel up to the limit | Books that lack a credit have too low a limit, and the cancel would kill the holder's first payment. |
+| **An order that names each payment before it goes back** | Chosen. It needs no archive. It rides in the run of the check that a pay-back needed anyway, so it costs one more payment and no round trip. |
+
+An opening waits for the pay-backs that are ordered. One can still be dropped, by a crash just before the opening or by 8 s without votes. Its payment is then in the balance, but is not called credited until the account has paid once.
+
+**After a skip, the same was true for good,** since the orders are lost too. So holds are back for that case. Unlike format 1's, they leave the limit alone: a pay-back has used up its points of the line,
+so a lower limit would take the amount from the customer twice. The first check after a skip reads every posting once, which has not been timed on large books.
+
+**Pay-backs took turns by payer alone,** so 97 payers of one bank delayed another bank's payer to 3 s of simulated time. Banks take turns again, and it is within 1 s.
 
 ## The simulator
 

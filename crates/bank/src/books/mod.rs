@@ -5,6 +5,7 @@
 //! too, so books that are lost come back from the archives.
 
 mod fact;
+mod holds;
 mod order;
 mod payments;
 mod releases;
@@ -53,6 +54,8 @@ pub struct Head {
     pub paid_back_until: Option<Timestamp>,
     /// The point of the last [`Fact::Skipped`], until the operator has repeated every order.
     pub restore: Option<Offset>,
+    /// A payment that was issued by this time may have gone back by an order that is lost.
+    pub lost_until: Option<Timestamp>,
     /// See [`Fact::Complete`].
     pub kept_until: Option<Timestamp>,
     /// See [`Fact::Opened`].

@@ -1,7 +1,7 @@
 //! Orders: payments of one unit from the treasury to the bank's second account, whose references say what the bank has decided.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, Generation, PublicKey, Reference, Timestamp, wire};
+use tallyline_protocol::{Amount, Generation, PaymentId, PublicKey, Reference, Timestamp, wire};
 use tallyline_service::api::bank::State;
 
 /// No text has this byte, and no pay-back's reference begins with it.
@@ -32,6 +32,11 @@ pub enum Order {
         replaces: Generation,
         /// Who may spend from now on.
         control: Control,
+    },
+    /// Allows the pay-back of one payment. It lies below its account's opening, so whoever has started since knows of it.
+    PayBack {
+        /// The payment.
+        payment: PaymentId,
     },
 }
 

@@ -67,21 +67,34 @@ impl<R: Rows> Books<R> {
         self.read(&Key::named(account, movement, name.as_bytes()))
     }
 
-    /// Whether a payment, or a deposit that stands for it, is part of this account's balance.
+    /// Whether a payment, or a deposit that stands for it, is part of this account's balance, and cannot have gone back.
     pub fn is_credited(&self, account: &PublicKey, issued_at: Timestamp, id: &PaymentId) -> Result<bool> {
-        // Format 1's pay-backs are not in these books, so one of its payments that may have gone back does not count.
-        let may_have_gone_back = Some(issued_at) <= self.standing(account)?.paid_back_until;
+        if self.may_go_back(account, id)? {
+            return Ok(false);
+        }
         let payee = Account { key: *account, ..self.treasury };
-        let is_its = |it: Posting| {
-            it.payee == payee && it.payer != payee && !(it.format == Format::One && may_have_gone_back)
+        let counts = match self.posting(issued_at, id)?.filter(|it| it.payee == payee && it.payer != payee) {
+            None => false,
+            // Format 1's pay-backs are not in these books, so one of its payments that may have gone back does not count.
+            Some(it) if it.format == Format::One => Some(issued_at) > self.standing(account)?.paid_back_until,
+            Some(it) => !self.is_held(issued_at, id, &it)?,
         };
-        Ok(self.posting(issued_at, id)?.is_some_and(is_its) && !self.is_returned(id)?
-            || self.made(account, Movement::Deposit, &id.to_string())?.is_some())
+        Ok(counts || self.made(account, Movement::Deposit, &id.to_string())?.is_some())
     }
 
-    /// Whether a deposit of this name would stand for a payment that has gone back.
-    pub fn names_a_returned_payment(&self, name: &str) -> Result<bool> {
-        stands_for(name.as_bytes()).map_or(Ok(false), |id| self.is_returned(&id))
+    /// Whether a deposit of this name would stand for a payment that has gone back, or that an order may yet send back.
+    pub fn names_a_returned_payment(&self, account: &PublicKey, name: &str) -> Result<bool> {
+        stands_for(name.as_bytes()).map_or(Ok(false), |id| self.may_go_back(account, &id))
+    }
+
+    /// A payment that this account has received from a customer of any bank, with its date.
+    pub(super) fn posting_to(
+        &self,
+        account: &PublicKey,
+        id: &PaymentId,
+    ) -> Result<Option<(Timestamp, Posting)>> {
+        let Some(issued_at) = self.read(&Key::date(id))? else { return Ok(None) };
+        Ok(self.posting(issued_at, id)?.filter(|it| it.payee.key == *account).map(|it| (issued_at, it)))
     }
 
     /// Says whether the payment is new, and concerns this bank.
@@ -91,7 +104,8 @@ impl<R: Rows> Books<R> {
         if (payer.bank != bank && payee.bank != bank) || self.rows.get(&key)?.is_some() {
             return Ok(false);
         }
-        self.write(key, &Posting { format, timestamp, payer, payee, amount: entry.range.amount() });
+        let posting = Posting { format, timestamp, payer, payee, amount: entry.range.amount() };
+        self.write(key, &posting);
         // An account's opening covers all that it did in format 1.
         if format == Format::One {
             return Ok(true);
@@ -104,7 +118,7 @@ impl<R: Rows> Books<R> {
         }
         match payer == self.treasury {
             _ if payee.bank != bank => {}
-            false => self.credit(entry)?,
+            false => self.credit(entry, &posting)?,
             true if payee == Account::orders(bank) => self.carry_out(entry)?,
             true => self.deposit(entry)?,
         }
@@ -140,6 +154,9 @@ impl<R: Rows> Books<R> {
         let (amount, treasury) = (u128::from(entry.range.amount().0), self.treasury);
         let standing = self.standing_mut(&entry.payer.key)?;
         standing.settled.insert(entry.range);
+        if entry.generation >= OPENING && standing.first_spent.is_none_or(|start| entry.range.start < start) {
+            standing.first_spent = Some(entry.range.start);
+        }
         // A holder may pay the treasury too, and must not be able to use up a withdrawal's name.
         if entry.by_bank && entry.payee == treasury {
             standing.withdrawn += amount;
@@ -152,12 +169,13 @@ impl<R: Rows> Books<R> {
         } else if !entry.by_bank {
             standing.count_for_the_day(entry.timestamp, amount);
         } else if let Some(PayBack { original, .. }) = PayBack::from_reference(&entry.reference) {
+            self.end_hold(&entry.payer.key, &original)?;
             self.note_returned(&entry.payee, &original);
         }
         Ok(())
     }
 
-    fn credit(&mut self, entry: &Entry) -> Result<()> {
+    fn credit(&mut self, entry: &Entry, posting: &Posting) -> Result<()> {
         let account = &entry.payee.key;
         self.write(Key::date(&entry.id), &entry.issued_at);
         if self.standing_mut(account)?.has_stand_ins
@@ -166,12 +184,16 @@ impl<R: Rows> Books<R> {
             return Ok(());
         }
         self.raise_limit(account, |it| it.received += u128::from(entry.range.amount().0))?;
+        self.count_hold(entry.issued_at, &entry.id, posting)?;
         if self.standing_mut(account)?.was_opened { Ok(()) } else { self.note_unclaimed(entry) }
     }
 
     /// A name comes twice only if history that was given up as lost turns up again.
     fn deposit(&mut self, entry: &Entry) -> Result<()> {
         let (account, name) = (&entry.payee.key, entry.reference.as_bytes());
+        if let Some(id) = stands_for(name) {
+            self.end_hold(account, &id)?;
+        }
         if !self.name(account, Movement::Deposit, name, entry.into())? {
             return Ok(());
         }
@@ -180,9 +202,7 @@ impl<R: Rows> Books<R> {
         }
         if let Some(id) = stands_for(name) {
             self.standing_mut(account)?.has_stand_ins = true;
-            if let Some(issued_at) = self.read(&Key::date(&id))?
-                && self.posting(issued_at, &id)?.is_some_and(|it| it.payee == entry.payee)
-            {
+            if self.posting_to(account, &id)?.is_some() {
                 return Ok(());
             }
         }
@@ -195,9 +215,16 @@ impl<R: Rows> Books<R> {
         match Order::from_reference(&entry.reference).ok_or(unknown)? {
             Order::Check { paid_back_until } => {
                 self.head.paid_back_until = self.head.paid_back_until.max(paid_back_until);
+                if let Some(time) = paid_back_until.filter(|_| self.head.restore.is_some()) {
+                    self.hold_until(time)?;
+                }
             }
+            Order::PayBack { payment } => self.write(Key::returning(&payment), &()),
             Order::Open { account, paid_before, paid_back_until } => {
+                let lost_until = self.head.lost_until;
                 let standing = self.standing_mut(&account)?;
+                // What is held stays held, even if this opening is an old one that has turned up.
+                let paid_back_until = paid_back_until.max(lost_until.filter(|_| standing.held > 0));
                 standing.generation = standing.generation.max(OPENING);
                 standing.paid_before = standing.paid_before.max(paid_before);
                 standing.paid_back_until = standing.paid_back_until.max(paid_back_until);

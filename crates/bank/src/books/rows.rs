@@ -47,6 +47,8 @@ pub(crate) enum Table {
     Returned,
     /// The accounts whose latest order has yet to take effect.
     Unrevoked,
+    /// The payments that an order allows to go back.
+    Returning,
 }
 
 /// Names a row. Its words are big-endian, so keys sort as their bytes do.
@@ -61,7 +63,7 @@ pub struct Key {
 pub struct Memory(pub(crate) BTreeMap<Key, Option<Box<[u8]>>>);
 
 impl Table {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Notes,
         Self::Accounts,
         Self::Postings,
@@ -72,12 +74,13 @@ impl Table {
         Self::Unclaimed,
         Self::Returned,
         Self::Unrevoked,
+        Self::Returning,
     ];
 
     /// How many bytes of its keys are used.
     pub fn key_bytes(self) -> usize {
         match self {
-            Self::Notes | Self::Dates | Self::Returned => SHORT,
+            Self::Notes | Self::Dates | Self::Returned | Self::Returning => SHORT,
             Self::Accounts | Self::Unrevoked => 32,
             Self::Postings | Self::Edges => 40,
             Self::Stretches => 42,
@@ -119,6 +122,12 @@ impl Key {
         Table::Postings.key(&[&issued_at.0.to_be_bytes(), &id.0])
     }
 
+    /// What [`Self::posting`] was given.
+    pub(super) fn date_and_id(&self) -> (Timestamp, PaymentId) {
+        assert_eq!(self.table, Table::Postings);
+        (Timestamp(self.words[0]), PaymentId(*self.bytes()[8..].first_chunk().expect("a key has 48 bytes")))
+    }
+
     pub(super) fn date(id: &PaymentId) -> Self {
         Table::Dates.key(&[&id.0[..SHORT]])
     }
@@ -139,6 +148,10 @@ impl Key {
 
     pub(super) fn unclaimed(payer: &Account, id: &PaymentId) -> Self {
         Table::Unclaimed.key(&[&payer.bank.0.to_be_bytes(), &payer.key.0[..30], &id.0[..SHORT]])
+    }
+
+    pub(super) fn returning(id: &PaymentId) -> Self {
+        Table::Returning.key(&[&id.0[..SHORT]])
     }
 
     pub(super) fn returned(id: &PaymentId) -> Self {

@@ -37,6 +37,8 @@ pub struct Standing {
     pub deposited: u128,
     /// What others have paid it.
     pub received: u128,
+    /// The part of that which may have gone back in history that is lost.
+    pub held: u128,
     /// What the bank has moved from it to the treasury.
     pub withdrawn: u128,
     /// What it has paid to others.
@@ -55,6 +57,8 @@ pub struct Standing {
     pub(super) last_day: (u64, u128),
     /// Whether any of its deposits has a payment's id for a name.
     pub(super) has_stand_ins: bool,
+    /// Where its lowest confirmed transfer since its opening starts. No pay-back of the bank's can be confirmed above that.
+    pub(super) first_spent: Option<Offset>,
 }
 
 impl Standing {
@@ -65,7 +69,7 @@ impl Standing {
 
     /// What it owns. Restored books may show a payment before the credit that funded it.
     pub fn balance(&self) -> u128 {
-        (self.deposited + self.received).saturating_sub(self.paid + self.withdrawn)
+        (self.deposited + self.received).saturating_sub(self.held + self.paid + self.withdrawn)
     }
 
     /// The part of its balance that lies beyond the end of its line.
@@ -109,6 +113,11 @@ impl Standing {
     /// Whether its latest order has yet to take effect at the validators.
     pub fn awaits_revocation(&self) -> bool {
         self.generation > self.revoked_below.max(OPENING)
+    }
+
+    /// Whether the books have every pay-back that the bank has made from it, or can still make.
+    pub(super) fn shows_every_pay_back(&self) -> bool {
+        self.first_spent.is_some_and(|start| start <= self.known())
     }
 
     pub(super) fn count_for_the_day(&mut self, timestamp: Timestamp, amount: u128) {

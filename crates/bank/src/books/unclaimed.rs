@@ -1,7 +1,9 @@
 //! The payments that came for accounts which were not open, and those of them that have gone back.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Amount, PayBack, PaymentId, PublicKey, Timestamp};
+use tallyline_protocol::{Account, Amount, BankIndex, PayBack, PaymentId, PublicKey, Timestamp};
 
 use super::{Books, Entry, Key, Rows, Table};
 use crate::Result;
@@ -20,15 +22,49 @@ pub struct Unclaimed {
     pub amount: Amount,
 }
 
+fn keys_of(bank: BankIndex) -> RangeInclusive<Key> {
+    Table::Unclaimed.keys(&[&bank.0.to_be_bytes()])
+}
+
 impl<R: Rows> Books<R> {
     /// Whether the bank has paid a payment back.
     pub fn is_returned(&self, id: &PaymentId) -> Result<bool> {
         Ok(self.rows.get(&Key::returned(id))?.is_some())
     }
 
-    /// Up to `most` unclaimed payments of the first payer after `after` that has any. They start at the id `from`, and wrap round.
-    pub fn unclaimed(&self, after: Option<Account>, from: PaymentId, most: usize) -> Result<Vec<Unclaimed>> {
+    /// Whether an order allows a payment to go back.
+    pub fn is_ordered_back(&self, id: &PaymentId) -> Result<bool> {
+        Ok(self.rows.get(&Key::returning(id))?.is_some())
+    }
+
+    /// Whether a payment to this account has gone back, or has an order whose pay-back the books could lack.
+    pub(super) fn may_go_back(&self, account: &PublicKey, id: &PaymentId) -> Result<bool> {
+        Ok(self.is_returned(id)?
+            || self.is_ordered_back(id)? && !self.standing(account)?.shows_every_pay_back())
+    }
+
+    /// The banks whose customers have made unclaimed payments, in ascending order.
+    pub fn banks_with_unclaimed(&self) -> Result<Vec<BankIndex>> {
         let (first, last) = Table::Unclaimed.keys(&[]).into_inner();
+        let (mut next, mut banks) = (Some(first), Vec::new());
+        while let Some(first) = next
+            && let Some(Unclaimed { payer, .. }) = self.read_all(first..=last, 1)?.pop()
+        {
+            banks.push(payer.bank);
+            next = keys_of(payer.bank).end().next();
+        }
+        Ok(banks)
+    }
+
+    /// Up to `most` unclaimed payments of this bank's first payer after `after` that has any. They start at the id `from`, and wrap round.
+    pub fn unclaimed(
+        &self,
+        bank: BankIndex,
+        after: Option<Account>,
+        from: PaymentId,
+        most: usize,
+    ) -> Result<Vec<Unclaimed>> {
+        let (first, last) = keys_of(bank).into_inner();
         let first =
             after.map_or(Some(first), |payer| Key::unclaimed(&payer, &HIGHEST).next()).unwrap_or(last);
         let Some(Unclaimed { payer, .. }) = self.read_all(first..=last, 1)?.pop() else {

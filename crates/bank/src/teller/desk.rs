@@ -10,7 +10,7 @@ use tallyline_protocol::{
 use super::spender::{CANCEL_AGAIN, Draft, Spender};
 use super::{Arrival, REVIEW, Refused, Teller, Ticket};
 use crate::Result;
-use crate::books::{Entry, Movement, OPENING, Rows, Standing, Unclaimed};
+use crate::books::{Books, Entry, Movement, OPENING, Rows, Standing, Unclaimed};
 
 #[derive(Clone, Debug)]
 pub(super) struct Desk {
@@ -29,7 +29,11 @@ pub(super) enum Errand {
     /// Waits until the generations below this are revoked.
     Revoke(Generation),
     Withdraw(String, Amount),
-    PayBack(Unclaimed),
+    /// It `is_ordered` once the books have the order that allows it.
+    PayBack {
+        owed: Unclaimed,
+        is_ordered: bool,
+    },
 }
 
 impl Desk {
@@ -43,6 +47,18 @@ impl Desk {
         } else if entry.payee != entry.payer {
             self.spender.handle_receipt();
         }
+    }
+
+    /// Whether an opening should wait. A pay-back that is ordered and then dropped leaves its payment in doubt.
+    pub fn is_paying_back(&self, books: &Books<impl Rows>) -> Result<bool> {
+        for (_, errand) in self.errands.values() {
+            if let Errand::PayBack { owed, .. } = errand
+                && books.is_ordered_back(&owed.id)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(self.spender.is_busy())
     }
 
     /// Liars can help a revoking cancel to its quorum while honest validators have missed it, and those would go on obeying the
@@ -70,7 +86,10 @@ impl<R: Rows> Teller<R> {
     pub(super) fn work_at_desk(&mut self, now: Now, account: PublicKey) -> Result<()> {
         let Some(mut desk) = self.desks.remove(&account) else { return Ok(()) };
         let standing = self.books.standing(&account)?;
-        for (ticket, (arrival, errand)) in std::mem::take(&mut desk.errands) {
+        for (ticket, (arrival, mut errand)) in std::mem::take(&mut desk.errands) {
+            if let Errand::PayBack { owed, is_ordered: is_ordered @ false } = &mut errand {
+                *is_ordered = self.books.is_ordered_back(&owed.id)?;
+            }
             let overdue = arrival.is_overdue(now).then_some(Err(Refused::Undecided));
             match self.outcome(&account, &standing, arrival, &errand)?.or(overdue) {
                 Some(answer) => self.finish(ticket, &errand, answer),
@@ -122,15 +141,19 @@ impl<R: Rows> Teller<R> {
             Errand::Withdraw(name, amount) => {
                 self.earlier_answer(account, Movement::Withdrawal, name, *amount)?
             }
-            Errand::PayBack(owed) => {
-                (standing.was_opened || self.books.is_returned(&owed.id)?).then_some(Ok(()))
+            // A superseded process may hear of a change before the opening, and must not pay back under that generation.
+            Errand::PayBack { owed, .. } => {
+                (standing.generation >= OPENING || self.books.is_returned(&owed.id)?).then_some(Ok(()))
             }
         })
     }
 
     fn finish(&mut self, ticket: Ticket, errand: &Errand, answer: Result<(), Refused>) {
         match errand {
-            Errand::PayBack(owed) => self.pay_backs.handle_end(&owed.id, answer.is_ok()),
+            Errand::PayBack { owed, .. } => {
+                self.treasury.to_order_back.remove(&ticket);
+                self.pay_backs.handle_end(&owed.id, answer.is_ok());
+            }
             _ => self.answer(ticket, answer),
         }
     }
@@ -151,7 +174,7 @@ impl<R: Rows> Teller<R> {
                     Reference::new(name.as_bytes()).expect("a name is short"),
                     *amount,
                 ),
-                Errand::PayBack(owed) if self.may_pay_back(*arrival, owed) => (
+                Errand::PayBack { owed, is_ordered } if self.may_pay_back(*arrival, owed, *is_ordered) => (
                     owed.payer,
                     PayBack { original: owed.id, number: PayBack::AUTOMATIC }.reference(),
                     owed.amount,

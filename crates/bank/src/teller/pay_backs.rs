@@ -2,12 +2,15 @@
 //!
 //! A pay-back needs a confirmed [`Order::Check`](crate::books::Order::Check) that covers the payment's date. Every later opening
 //! repeats that date as the account's `paid_back_until`, so its till knows which payments to ask the bank about.
+//!
+//! It also needs a confirmed [`Order::PayBack`](crate::books::Order::PayBack) that names the payment. A later process may never hear
+//! of the pay-back, but it cannot start without that order, so it does not call the payment credited.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tallyline_payer::Now;
-use tallyline_protocol::{Account, PaymentId, Timestamp};
+use tallyline_protocol::{Account, BankIndex, PaymentId, Timestamp};
 
 use super::desk::Errand;
 use super::{Arrival, MAX_DEPOSIT, Teller};
@@ -15,7 +18,7 @@ use crate::Result;
 use crate::books::{Rows, Unclaimed};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
-/// Payers take turns, so neither a flood from one nor pay-backs that keep failing hold up another's.
+/// Banks take turns, and so do each bank's payers. So neither a flood from one nor pay-backs that keep failing hold up another's.
 const PAYERS_PER_ROUND: usize = 32;
 const PER_PAYER: usize = 32;
 /// Nothing goes back from beyond this point, or a stranger could use up an address's line before it is opened.
@@ -27,8 +30,10 @@ pub(super) struct PayBacks {
     is_on: bool,
     /// The payments that have an errand.
     under_way: BTreeSet<PaymentId>,
-    /// The last payer that has had its turn in this pass.
-    after: Option<Account>,
+    /// For each bank, the last payer that has had its turn in this pass.
+    after: BTreeMap<BankIndex, Account>,
+    /// The bank that had the last turn.
+    last_bank: Option<BankIndex>,
     /// The books' count of unclaimed payments when they were last found to list none.
     none_at: Option<u64>,
     /// A steady time.
@@ -59,35 +64,45 @@ impl<R: Rows> Teller<R> {
             return Ok(());
         }
         self.pay_backs.next_round = now.steady + BETWEEN_ROUNDS;
-        for _ in 0..PAYERS_PER_ROUND {
-            let found =
-                self.books.unclaimed(self.pay_backs.after, PaymentId(self.outbox.draw()), PER_PAYER)?;
-            let last = std::mem::replace(&mut self.pay_backs.after, found.first().map(|owed| owed.payer));
-            if found.is_empty() {
-                self.pay_backs.none_at = last.is_none().then_some(self.books.head().unclaimed);
-                break;
-            }
+        let mut banks = VecDeque::from(self.books.banks_with_unclaimed()?);
+        self.pay_backs.none_at = banks.is_empty().then_some(self.books.head().unclaimed);
+        self.pay_backs.after.retain(|bank, _| banks.binary_search(bank).is_ok());
+        banks.rotate_left(banks.partition_point(|&bank| Some(bank) <= self.pay_backs.last_bank));
+        let mut turns = 0;
+        while turns < PAYERS_PER_ROUND
+            && let Some(bank) = banks.pop_front()
+        {
+            let after = self.pay_backs.after.remove(&bank);
+            let found = self.books.unclaimed(bank, after, PaymentId(self.outbox.draw()), PER_PAYER)?;
+            let Some(first) = found.first() else { continue };
+            self.pay_backs.after.insert(bank, first.payer);
+            self.pay_backs.last_bank = Some(bank);
+            banks.push_back(bank);
+            turns += 1;
             for owed in found {
                 let standing = self.books.standing(&owed.payee)?;
                 let is_absurd = owed.amount > MAX_DEPOSIT || standing.known().0 > LAST_POINT;
                 if standing.was_opened || is_absurd || Some(owed.issued_at) <= self.books.head().kept_until {
                     self.books.keep(&owed);
-                } else if self.pay_backs.under_way.insert(owed.id) {
+                } else if !self.treasury.opening.contains(&owed.payee)
+                    && self.pay_backs.under_way.insert(owed.id)
+                {
                     let (ticket, arrival) = self.admit(now);
-                    self.desk(owed.payee).add(ticket, arrival, Errand::PayBack(owed));
+                    self.desk(owed.payee).add(ticket, arrival, Errand::PayBack { owed, is_ordered: false });
+                    self.treasury.to_order_back.insert(ticket, owed);
                 }
             }
         }
         Ok(())
     }
 
-    /// If it may not yet, the treasury is asked for the check that will allow it.
-    pub(super) fn may_pay_back(&mut self, arrival: Arrival, owed: &Unclaimed) -> bool {
-        let is_covered = Some(owed.issued_at) <= self.books.head().paid_back_until;
+    /// If it may not yet, the treasury is asked for the orders that will allow it.
+    pub(super) fn may_pay_back(&mut self, arrival: Arrival, owed: &Unclaimed, is_ordered: bool) -> bool {
+        let is_covered = is_ordered && Some(owed.issued_at) <= self.books.head().paid_back_until;
         if !is_covered {
             self.treasury.wanted_until = self.treasury.wanted_until.max(Some(owed.issued_at));
             self.treasury.wants_a_check |= !self.treasury.spender.is_busy();
         }
-        self.is_current(arrival) && is_covered && !self.treasury.opening.contains(&owed.payee)
+        self.is_current(arrival) && is_covered
     }
 }

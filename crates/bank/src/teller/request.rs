@@ -53,7 +53,7 @@ pub enum Refused {
     Conflict(Movement, Amount),
     #[error("a deposit to this account can be at most {0}")]
     TooLarge(Amount),
-    #[error("the name is the id of a payment that went back to its payer")]
+    #[error("the name is the id of a payment that went back to its payer, or may have")]
     PaidBack,
     #[error("the account has only {0}")]
     Insufficient(Amount),

@@ -13,12 +13,14 @@ use super::desk::Errand;
 use super::spender::{Draft, Spender};
 use super::{Arrival, MAX_DEPOSIT, Phase, Refused, Request, Teller, Ticket};
 use crate::Result;
-use crate::books::{Entry, Fact, Movement, OPENING, Order, Rows};
+use crate::books::{Entry, Fact, Movement, OPENING, Order, Rows, Unclaimed};
 
 /// Deposits stop here, so that the rest of the treasury's line is left for orders.
 const DEPOSITS_END: u64 = REVOKING_FROM.0 - (1 << 60);
 /// A run ends once it comes to this, since one that dies uses up that much of the line.
 const RUN_AMOUNT: u64 = 1 << 54;
+/// So many places in a run are kept for orders to pay back, so neither they nor the operator's orders crowd out the others.
+const PAY_BACKS_PER_RUN: usize = MAX_RUN_BILLS / 4;
 /// A skip goes to the next multiple of this.
 const SKIP: u64 = 1 << 56;
 
@@ -34,6 +36,8 @@ pub(super) struct Treasury {
     pub wants_a_check: bool,
     /// The latest date of any payment that is to go back.
     pub wanted_until: Option<Timestamp>,
+    /// The payments that may need an order to go back, by the tickets of their errands.
+    pub to_order_back: BTreeMap<Ticket, Unclaimed>,
     /// The accounts that the last run opened, or would have but for their pay-backs.
     pub opening: BTreeSet<PublicKey>,
     /// Changes come first, so that no bulk of openings and deposits holds up a freeze.
@@ -81,6 +85,7 @@ impl Treasury {
             own_end: None,
             wants_a_check: false,
             wanted_until: None,
+            to_order_back: BTreeMap::new(),
             opening: BTreeSet::new(),
             jobs: BTreeMap::new(),
             probe: None,
@@ -101,9 +106,9 @@ impl Plan {
         }
     }
 
-    /// One place is kept for a check.
-    fn is_full(&self) -> bool {
-        self.drafts.len() + 1 >= MAX_RUN_BILLS || self.amount >= RUN_AMOUNT
+    /// Places are kept for a check, and for so many orders to pay back.
+    fn is_full(&self, pay_backs: usize) -> bool {
+        self.drafts.len() + pay_backs + 1 >= MAX_RUN_BILLS || self.amount >= RUN_AMOUNT
     }
 }
 
@@ -183,9 +188,10 @@ impl<R: Rows> Teller<R> {
         }
         self.treasury.opening.clear();
         let (mut plan, mut waiting) = (Plan::default(), Vec::new());
+        let pay_backs = self.treasury.to_order_back.len().min(PAY_BACKS_PER_RUN);
         // A process first pays only a check, since its books may be far behind. So no change has an offset as low as `OPENING`.
         while !is_starting
-            && !plan.is_full()
+            && !plan.is_full(pay_backs)
             && let Some((place @ (_, ticket), job)) = self.treasury.jobs.pop_first()
         {
             let start = Offset(standing.known().0 + plan.amount);
@@ -194,6 +200,7 @@ impl<R: Rows> Teller<R> {
             }
         }
         self.treasury.jobs.extend(waiting);
+        self.order_pay_backs(pay_backs, &mut plan)?;
         let paid_back_until = self.paid_back_until();
         let needs_a_run = std::mem::take(&mut self.treasury.wants_a_check) || is_starting;
         if (needs_a_run && plan.drafts.is_empty()) || paid_back_until > self.books.head().paid_back_until {
@@ -202,6 +209,20 @@ impl<R: Rows> Teller<R> {
         if !plan.drafts.is_empty() {
             self.treasury.runs += 1;
             self.treasury.spender.sign(now, &standing, plan.drafts, &mut self.outbox);
+        }
+        Ok(())
+    }
+
+    /// Takes the next `count` payments that are to go back, and adds an order for each whose account is not open or being opened.
+    fn order_pay_backs(&mut self, count: usize, plan: &mut Plan) -> Result<()> {
+        for _ in 0..count {
+            let (_, owed) = self.treasury.to_order_back.pop_first().expect("they were counted");
+            if !self.treasury.opening.contains(&owed.payee)
+                && !self.books.standing(&owed.payee)?.was_opened
+                && !self.books.is_ordered_back(&owed.id)?
+            {
+                plan.drafts.push(self.draft(Order::PayBack { payment: owed.id }));
+            }
         }
         Ok(())
     }
@@ -222,7 +243,8 @@ impl<R: Rows> Teller<R> {
             Verdict::Order(order) => {
                 let opens = matches!(order, Order::Open { .. });
                 self.treasury.opening.extend(opens.then_some(job.account));
-                if !opens || self.desks.get(&job.account).is_none_or(|desk| !desk.spender.is_busy()) {
+                let desk = self.desks.get(&job.account).filter(|_| opens);
+                if !desk.map_or(Ok(false), |desk| desk.is_paying_back(&self.books))? {
                     plan.add((job.account, &[]), self.draft(order));
                 }
                 return Ok(false);
@@ -266,7 +288,7 @@ impl<R: Rows> Teller<R> {
                 let (replaces, control) = (standing.generation, change.applied(account, standing.control));
                 Verdict::Order(Order::Change { account, replaces, control })
             }
-            Request::Move(_, ref name, _) if self.books.names_a_returned_payment(name)? => {
+            Request::Move(_, ref name, _) if self.books.names_a_returned_payment(&account, name)? => {
                 Verdict::Refuse(Refused::PaidBack)
             }
             Request::Move(_, ref name, amount) => {

@@ -1,8 +1,9 @@
 //! A payment to an account that is not open goes back or is that account's, and never both.
 
 use proptest::prelude::*;
+use tallyline_bank::books::OPENING;
 use tallyline_bank::teller::{Phase, Refused, Request};
-use tallyline_protocol::{Account, BankIndex, PayBack, Terms};
+use tallyline_protocol::{Account, BankIndex, PayBack, PaymentId, Terms, Timestamp};
 
 use crate::world::{CAROL, NOBODY, Process, World, deposit};
 
@@ -136,7 +137,7 @@ fn an_account_that_the_operator_leaves_out_has_no_old_sale_paid_back_and_holds_u
     let mut bank = world.start(None);
     assert!(!bank.teller.handle_skip().unwrap());
     world.order(&mut bank, CAROL, Request::OPEN).unwrap();
-    world.pay(1, CAROL, 30);
+    let (_, sale) = world.pay(1, CAROL, 30);
     let mut bank = after_a_skip(&mut world);
     world.run(&mut bank, 5);
     complete(&world, &mut bank);
@@ -144,6 +145,8 @@ fn an_account_that_the_operator_leaves_out_has_no_old_sale_paid_back_and_holds_u
     world.pay(1, NOBODY, 7);
     world.run(&mut bank, 5);
     world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    assert_eq!(world.standing(&bank, CAROL).held, 30);
+    world.order(&mut bank, CAROL, deposit(&sale.to_string(), 30)).unwrap();
     assert_eq!((world.paid_to(1), world.standing(&bank, CAROL).balance()), (vec![7], 30));
 }
 
@@ -163,7 +166,138 @@ fn a_payment_whose_pay_back_was_skipped_neither_goes_back_again_nor_can_be_spent
     assert_eq!(world.paid_to(1), [7]);
 }
 
+#[test]
+fn a_payment_whose_pay_back_was_skipped_is_not_called_credited() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    let (issued_at, id) = world.pay(1, CAROL, 7);
+    world.run(&mut bank, 2);
+    assert_eq!(world.paid_to(1), [7]);
+    let mut bank = after_a_skip(&mut world);
+    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    complete(&world, &mut bank);
+    world.run(&mut bank, 20);
+    let is_credited =
+        bank.teller.books.is_credited(&world.sample.account(CAROL).key, issued_at, &id).unwrap();
+    assert_eq!((is_credited, world.standing(&bank, CAROL).balance()), (false, 0));
+}
+
+#[test]
+fn no_bank_keeps_anothers_payer_from_being_paid_back() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    (0..97).for_each(|payer| _ = world.pay(1 + 3 * payer, NOBODY, 1));
+    world.pay(2, CAROL, 3);
+    let mut seconds = 0;
+    while world.paid_to(2).is_empty() && seconds < 20 {
+        world.run(&mut bank, 1);
+        seconds += 1;
+    }
+    assert_eq!(seconds, 1);
+}
+
+/// The bank is killed before it hears that its pay-back is confirmed, and no archive has told it since.
+#[test]
+fn a_pay_back_that_a_crash_has_forgotten_is_not_called_credited() {
+    let mut world = World::new();
+    let mut old = world.start(None);
+    let (issued_at, id) = world.pay(1, CAROL, 7);
+    world.until(&mut old, is_paying_back);
+    let mut new = world.boot(Some(&old));
+    world.deliver(&mut old);
+    assert_eq!(world.paid_to(1), [7]);
+    new.has_feed = false;
+    world.order(&mut new, CAROL, Request::OPEN).unwrap();
+    assert!(world.standing(&new, CAROL).revoked_below.0 > 0);
+    assert_eq!(world.order(&mut new, CAROL, deposit(&id.to_string(), 7)), Err(Refused::PaidBack));
+    assert!(!new.teller.books.is_credited(&world.sample.account(CAROL).key, issued_at, &id).unwrap());
+}
+
+fn is_carols(world: &World, bank: &Process, (issued_at, id): (Timestamp, PaymentId)) -> bool {
+    bank.teller.books.is_credited(&world.sample.account(CAROL).key, issued_at, &id).unwrap()
+}
+
+/// The first point of the line is still free, so a cancel of that point would prove nothing.
+#[test]
+fn a_forgotten_pay_back_above_one_that_was_never_sent_is_not_called_credited() {
+    let mut world = World::new();
+    let mut old = world.start(None);
+    let paid = [(); 2].map(|()| world.pay(1, CAROL, 7));
+    world.until(&mut old, is_paying_back);
+    let mut new = world.boot(Some(&old));
+    world.is_ignored = |it| is_pay_back(it) && it.offset.0 == 0;
+    world.deliver(&mut old);
+    new.has_feed = false;
+    world.order(&mut new, CAROL, Request::OPEN).unwrap();
+    assert_eq!((world.paid_to(1), paid.map(|it| is_carols(&world, &new, it))), (vec![7], [false; 2]));
+}
+
+#[test]
+fn without_a_fault_a_payment_is_credited_or_paid_back_whenever_its_account_is_opened() {
+    let outcomes = (0..12).map(|steps| {
+        let mut world = World::new();
+        let mut bank = world.start(None);
+        let paid = world.pay(1, CAROL, 7);
+        for _ in 0..steps {
+            world.deliver(&mut bank);
+            world.think(&mut bank);
+        }
+        world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+        (is_carols(&world, &bank, paid), world.paid_to(1))
+    });
+    let mut outcomes: Vec<_> = outcomes.collect();
+    outcomes.dedup();
+    assert_eq!(outcomes, [(true, vec![]), (false, vec![7])]);
+}
+
+#[test]
+fn a_payment_that_was_ordered_back_in_vain_is_credited_once_its_account_has_paid() {
+    let mut world = World::new();
+    let mut old = world.start(None);
+    let paid = world.pay(1, CAROL, 7);
+    world.until(&mut old, is_paying_back);
+    let mut new = world.boot(None);
+    world.order(&mut new, CAROL, Request::OPEN).unwrap();
+    assert!(!is_carols(&world, &new, paid));
+    let mut terms = world.sample.terms(CAROL, 2, 0, 1);
+    terms.allowance.generation = OPENING;
+    assert!(world.vote(terms));
+    world.think(&mut new);
+    assert_eq!((is_carols(&world, &new, paid), world.paid_to(1)), (true, vec![]));
+}
+
+#[test]
+fn a_hold_ends_with_a_deposit_under_its_id_or_when_its_pay_back_turns_up() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    let stray = world.pay(1, CAROL, 7);
+    world.run(&mut bank, 2);
+    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    let sale = world.pay(1, CAROL, 30);
+    let mut bank = after_a_skip(&mut world);
+    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    let soon = world.pay(1, CAROL, 100);
+    complete(&world, &mut bank);
+    world.run(&mut bank, 31);
+    let later = world.pay(1, CAROL, 1000);
+    world.think(&mut bank);
+    let seen = |world: &World, bank: &Process| {
+        let it = world.standing(bank, CAROL);
+        (it.limit().0, it.balance(), it.held, [stray, sale, soon, later].map(|it| is_carols(world, bank, it)))
+    };
+    assert_eq!(seen(&world, &bank), (1137, 1000, 137, [false, false, false, true]));
+    for _ in 0..2 {
+        world.order(&mut bank, CAROL, deposit(&sale.1.to_string(), 30)).unwrap();
+        assert_eq!(seen(&world, &bank), (1137, 1030, 107, [false, true, false, true]));
+    }
+    world.lost = 0;
+    let bank = world.start(Some(&bank));
+    assert_eq!(seen(&world, &bank), (1137, 1030, 100, [false, true, false, true]));
+}
+
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
     #[test]
     fn no_payment_is_both_called_credited_and_paid_back_by_any_number_of_processes(
         events in prop::collection::vec((0..16u8, 0..3usize, 0..3usize), 0..250),

@@ -933,6 +933,8 @@ async fn a_bank_whose_orders_are_lost_waits_for_its_operator_and_then_pays_back_
     let (sample, shutdown) = (rig.sample.clone(), Shutdown::new());
     let later = sample.terms(1, 9, 11, 20).dated(Sample::EPOCH + Duration::from_secs(600));
     rig.publish_payment(0, later.sign(&sample.network, &sample.wallet(1)), 5);
+    let sale = sample.terms(2, 3, 0, 20).dated(Sample::EPOCH + Duration::from_secs(600));
+    rig.publish_payment(0, sale.sign(&sample.network, &sample.wallet(2)), 5);
     rig.config.pay_back = true;
     rig.running = Some((shutdown.clone(), tokio::spawn(tallyline_bank::run(rig.config.clone(), shutdown))));
     while matches!(rig.state(0).await, Err(CallError::Unreachable(_))) {
@@ -945,8 +947,10 @@ async fn a_bank_whose_orders_are_lost_waits_for_its_operator_and_then_pays_back_
     order(&rig, "skip").await.unwrap();
     rig.until(0, |state| state.limit == 1000).await;
     assert_eq!(code(rig.state(3).await), "catching_up", "it may have been open");
-    let state = rig.open(3, TOKEN).await.unwrap();
-    assert!(state.limit == 7 && state.horizon.is_some() && state.paid_back_until > Some(Sample::EPOCH));
+    rig.open(3, TOKEN).await.unwrap();
+    let state = rig.until(3, |state| state.received > 0).await;
+    assert_eq!((state.balance, state.held, state.limit), (20, 7, 27));
+    assert!(state.horizon.is_some() && state.paid_back_until > Some(Sample::EPOCH));
     assert_eq!(rig.paid_back(), [0u64; 0]);
     let recovery = rig.http.get(format!("http://{}/v1/recovery", rig.config.http.listen)).bearer_auth(TOKEN);
     let restore = call::<Recovery>(recovery, PATIENCE).await.unwrap().restore.unwrap();
@@ -957,7 +961,17 @@ async fn a_bank_whose_orders_are_lost_waits_for_its_operator_and_then_pays_back_
     assert_eq!(rig.state(3).await.unwrap().horizon, None);
 
     rig.until(0, |_| !rig.paid_back().is_empty()).await;
-    assert_eq!((rig.paid_back(), rig.open(6, TOKEN).await.unwrap().balance), (vec![20], 4));
+    let left_out = rig.open(6, TOKEN).await.unwrap();
+    assert_eq!((rig.paid_back(), left_out.balance, left_out.held), (vec![20], 0, 4));
+
+    // Its payee can refund it once the operator has deposited it.
+    rig.restart_without(&[&rig.config.data.clone()]).await;
+    let held = sample.payment(1, 3, 0, 7);
+    assert_eq!(code(rig.credit(3, &held).await), "not_credited");
+    rig.deposit(3, &held.id(&sample.network).to_string(), 7, TOKEN).await.unwrap();
+    let state = rig.credit(3, &held).await.unwrap();
+    assert_eq!((state.balance, state.held, state.limit), (27, 0, 27));
+    assert_eq!(code(rig.credit(0, &held).await), "not_credited");
 }
 
 #[tokio::test]

@@ -61,11 +61,12 @@ pub struct AccountState {
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub deposited: u128,
-    /// The sum of the confirmed payments to it from others.
+    /// The sum of the confirmed payments to it from others, but for those that are held after a skip.
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub received: u128,
-    /// The part of `balance` that cannot be spent, because `limit` has reached the end of the line, at 2⁶³ − 2.
+    /// The part of `balance` that cannot be spent, because `limit` has reached the end of the line, at 2⁶³ − 2. After a skip of lost
+    /// history it also has the payments that may have gone back. Those count in `limit`, but not in `balance` or `received`.
     #[serde(default, with = "text")]
     #[schema(value_type = String)]
     pub held: u128,

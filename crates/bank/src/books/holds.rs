@@ -1,0 +1,66 @@
+//! The payments that may have gone back by an order which the operator has given up as lost.
+//!
+//! Such a payment is *held*: it is neither credited nor part of the balance, until the operator deposits it under its id or its
+//! pay-back turns up. It stays in the limit, since a pay-back has used up as many points of the line as the payment added.
+
+use tallyline_protocol::{Format, PaymentId, PublicKey, Timestamp};
+
+use super::{Books, Key, Movement, Posting, Rows, decode};
+use crate::Result;
+
+impl<R: Rows> Books<R> {
+    pub(super) fn is_held(&self, issued_at: Timestamp, id: &PaymentId, posting: &Posting) -> Result<bool> {
+        let &Posting { format, payer, payee, .. } = posting;
+        let is_to_a_customer = payee.bank == self.treasury.bank && !payee.is_the_banks();
+        let is_received =
+            format == Format::Two && is_to_a_customer && payer != payee && payer != self.treasury;
+        if Some(issued_at) > self.head.lost_until || !is_received {
+            return Ok(false);
+        }
+        let standing = self.standing(&payee.key)?;
+        Ok((!standing.was_opened || Some(issued_at) <= standing.paid_back_until)
+            && !self.is_returned(id)?
+            && self.made(&payee.key, Movement::Deposit, &id.to_string())?.is_none())
+    }
+
+    /// Adds a payment to its account's `held`, if it is held.
+    pub(super) fn count_hold(
+        &mut self,
+        issued_at: Timestamp,
+        id: &PaymentId,
+        posting: &Posting,
+    ) -> Result<()> {
+        if self.is_held(issued_at, id, posting)? {
+            self.standing_mut(&posting.payee.key)?.held += u128::from(posting.amount.0);
+        }
+        Ok(())
+    }
+
+    /// Takes a payment out of this account's `held`. Call it just before writing the row that ends the hold.
+    pub(super) fn end_hold(&mut self, account: &PublicKey, id: &PaymentId) -> Result<()> {
+        if let Some((issued_at, posting)) = self.posting_to(account, id)?
+            && self.is_held(issued_at, id, &posting)?
+        {
+            let standing = self.standing_mut(account)?;
+            // A second opening, from history that has turned up again, can put a payment in doubt that was never counted.
+            standing.held = standing.held.saturating_sub(posting.amount.0.into());
+        }
+        Ok(())
+    }
+
+    /// Raises `lost_until`, and counts the payments in the books that this puts in doubt.
+    pub(super) fn hold_until(&mut self, time: Timestamp) -> Result<()> {
+        let from = self.head.lost_until.map_or(Timestamp::ZERO, |until| Timestamp(until.0 + 1));
+        self.head.lost_until = self.head.lost_until.max(Some(time));
+        let mut next = Some(Key::posting(from, &PaymentId([0; 32])));
+        let last = Key::posting(time, &PaymentId([0xff; 32]));
+        while let Some(first) = next.filter(|&first| first <= last)
+            && let Some((key, row)) = self.rows.first(first..=last)?
+        {
+            let (issued_at, id) = key.date_and_id();
+            self.count_hold(issued_at, &id, &decode(&row)?)?;
+            next = key.next();
+        }
+        Ok(())
+    }
+}
