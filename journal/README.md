@@ -6,29 +6,35 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 
 [bugs/](bugs) has one entry for each bug that was found: how it showed, its cause, its fix and its test.
 
-## The ten that matter most
+## Start here
+
+These decisions shape the system as it is today.
 
 1. [Money as ranges](protocol/spending-ranges.md): how validators that never talk refuse a double spend, and why not balances.
-2. [One design for overload](overload/overload.md): why the network did not recover from an outage, and the four rules that replaced some 35.
-3. [The witness](validators/witness.md): restarting on an old or empty disk without ever signing twice.
-4. [The treasury](banks/treasury.md): how a bank on an old disk, or on none, learns from the log what it has decided.
-5. [A reader misses nothing](readers/reader-misses-nothing.md): why readers passed late payments and lost confirmed ones, and what they get from archives.
-6. [Receipts](protocol/receipts.md): a signature on each stamp, against Merkle paths and BLS.
-7. [Bounded disputes](archives/bounded-disputes.md): how one customer stopped its bank's credits, and why none now can.
-8. [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups.
-9. [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
-10. [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
+2. [Receipts](protocol/receipts.md): a signature on each stamp, against Merkle paths and BLS.
+3. [Noes and later rounds](endings/validator.md), which [archives propose](endings/archives-as-proposers.md): how every payment ends, with no leader.
+4. [The witness](validators/witness.md): restarting on an old or empty disk without ever signing twice.
+5. [A wallet as one state machine](endings/wallet.md), and [its till](endings/till.md): why no backup or second device pays twice or changes a sale.
+6. [The treasury](banks/treasury.md): whatever a bank decides is a payment, so its books follow from the log.
+7. [Delivery nodes](wallets/delivery.md): how receipts reach 60,000 tills and 150 banks.
+8. [One design for overload](overload/overload.md): only gateways shed, and new payments go first. [A shorter design](overload/parking.md) was built, and left out.
+9. [A reader misses nothing](readers/reader-misses-nothing.md): why it never jumps over part of a log.
+10. [Closed networks](network/closed-networks.md): hiding payments from strangers, who can still check their order.
+11. [The upgrade](endings/upgrade.md): changing the format without losing anything stored.
+12. [The whole scheme as the benchmark](testing/whole-scheme.md), and [simulating money](endings/simulating-money.md): how speed and safety are judged.
+
+The rest of this page lists every entry.
 
 ## The protocol
 
-- [Money as ranges](protocol/spending-ranges.md): how validators that never talk refuse a double spend, and why not balances.
+- [Money as ranges](protocol/spending-ranges.md): how validators that never talk refuse a double spend, and why not balances. *Partly superseded.*
 - [What is signed](protocol/what-is-signed.md): the encoding, the hashes, and what the network id covers.
 - [Amendments](protocol/amendments.md): adding and suspending banks, without any verifier having to know.
 - [Addresses](protocol/addresses.md): a checksum, so that a typo pays nobody, and `verify` for merchants.
 - [Which Ed25519](protocol/ed25519-library.md): three libraries, their speed, and their verdicts on crafted signatures.
 - [Receipts](protocol/receipts.md): a signature on each stamp, against Merkle paths and BLS.
 - [Allowances](protocol/allowances.md): carried in every payment, against cached or sent once.
-- [One rule for a payment's fate](protocol/one-fate-rule.md): how three programs came to disagree, and what they now share.
+- [One rule for a payment's fate](protocol/one-fate-rule.md): how three programs came to disagree, and what they now share. *Partly superseded.*
 - [The release rule](protocol/refund-rule.md): a form of it that a bank can check without knowing every payment. *Partly superseded.*
 
 ## Every payment ends
@@ -43,13 +49,14 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 ## Wallets and tills
 
 - [Delivery nodes](wallets/delivery.md): how receipts reach 60,000 tills and 150 banks, and two collapses under overload.
-- [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives.
+- [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives. *Partly superseded.*
 - [Wallets and tills that do not age](wallets/quick-clients.md): an index that can be thrown away, shared votes, and files of payments.
-- [A bill's turn](wallets/taken-points.md): why an old copy of a wallet pays no bill twice, whatever the archives say.
+- [A bill's turn](wallets/taken-points.md): why an old copy of a wallet pays no bill twice, whatever the archives say. *Superseded.*
 - [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups. *Partly superseded.*
 - [A wallet's saved state](wallets/purse.md): never paying a bill twice, across crashes and lost disks. *Partly superseded.*
 - [Old copies](wallets/old-copies.md): a wallet or a till that is put back from a backup, or whose disk fills. *Partly superseded.*
 - [A frozen archive](wallets/frozen-archive.md): how long a wallet waits to learn that it is an old snapshot, and what that buys. *Superseded.*
+- [Keeps](wallets/keeps.md): how a till had the validators record each outcome. *Superseded.*
 - [The TypeScript SDK](wallets/typescript-sdk.md): a second implementation, and the vectors that hold both to the document.
 
 ## Overload
@@ -84,6 +91,8 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [The witness](validators/witness.md): restarting on an old or empty disk without ever signing twice. *Partly superseded.*
 - [A witness that keeps no payments](validators/slim-witness.md): half the bytes, loss notices, the probes at full size, and one clock for batches and seals. *Partly superseded: a witness keeps every body again.*
 - [Repairing the log](validators/mending-the-log.md): whose a folder is, finding damage in time, and voting before a refill is over.
+- [Old disks](validators/old-disks.md), stalled lines and slewed clocks: three things that a validator trusted unseen.
+- [Displaced files](validators/displaced-files.md), rot that the cache hides, and folders of another format.
 - [The checkpoint](validators/checkpoint-in-the-log.md): slices of the ranges ride in the log itself.
 - [Restart time](validators/restart-time.md): loading shards as they lie in memory, and not replaying what they already hold. *Partly superseded.*
 - [The log on disk](validators/log-on-disk.md): its format, and making syncs cheap.
@@ -95,6 +104,8 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 ## Links, floods and joining
 
 - [Links](network/links.md): TLS 1.3 with raw keys, and what the fan-out costs.
+- [Versions and liveness](network/versions-and-liveness.md): refusing another version, and telling a quiet peer from a dead one.
+- [Readiness and repair](network/readiness-and-repair.md): the rules behind the operator's procedures.
 - [The slow first second](network/cold-start.md): it was the kernel's receive window.
 - [Floods](network/floods.md): each kind of attack on each port, before and after. *Partly superseded.*
 - [Closed networks](network/closed-networks.md): veils, passes, and a table of doors.
@@ -107,7 +118,8 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [A reader misses nothing](readers/reader-misses-nothing.md): why readers passed late payments and lost confirmed ones, and what they get from archives.
 - [Far behind, and among liars](readers/reader-catches-up.md): why a paused reader never turned to the archive with 150 validators, and where its CPU goes.
 - [The work that can wait](readers/work-that-can-wait.md): why payees fell a second behind when hidden logs came back, and limits by the turn in place of limits by the second.
-- [One rule for re-sending](readers/one-resend-rule.md): the six mechanisms by which an archive sent payments again, and the one that replaced them.
+- [One rule for re-sending](readers/one-resend-rule.md): the six mechanisms by which an archive sent payments again, and the one that replaced them. *Partly superseded.*
+- [Paces and budgets](readers/paces-and-budgets.md): what keeps a liar or a slow peer from holding up a reader, an archive or an audit.
 - [Votes by bundle](readers/reader-votes-by-bundle.md): 18 million votes a second, with liars who exclude at random.
 - [The pipeline](readers/reader-pipeline.md): keeping up on real machines. *Partly superseded.*
 - [Stalls](readers/reader-stalls.md): the slow seconds that were blamed on bodies, and were tables growing.
@@ -124,7 +136,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [An archive's horizon](archives/archive-horizon.md): what it says after skipping history, when validators may lie about theirs.
 - [Finding payments by reference](archives/search-by-reference.md): why only confirmed payments are indexed, and what that costs.
 - [Packed receipts](archives/packed-receipts.md): half the bytes, from the same seals.
-- [Bounded disputes](archives/bounded-disputes.md): how one customer stopped its bank's credits, and why none now can.
+- [Bounded disputes](archives/bounded-disputes.md): how one customer stopped its bank's credits, and why none now can. *Partly superseded.*
 - [Outcomes](archives/archive-outcomes.md): deciding each payment's fate, and cursors that survive a rollback. *Partly superseded.*
 - [The explorer](archives/explorer.md): one committed page, and showing 150 validators at once.
 - [The index on disk](archives/index-on-disk.md): checked sorted files against fjall, RocksDB and redb, and the audit's sort against two libraries.
@@ -133,11 +145,11 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 ## Banks, audit and settlement
 
 - [The bank's ledger](banks/bank-ledger.md): crediting exactly once from archives that may lie. *Partly superseded.*
-- [A bounded ledger](banks/bounded-ledger.md): void points beyond a limit, payments that would fill a line, and stuck payments in a settlement.
+- [A bounded ledger](banks/bounded-ledger.md): void points beyond a limit, payments that would fill a line, and stuck payments in a settlement. *Partly superseded.*
 - [Paying back](banks/paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember. *Partly superseded.*
 - [The treasury](banks/treasury.md): deposits and orders as payments, so that the books follow from the log.
 - [Markers](banks/markers.md): how a bank on an old disk learned what it had decided. *Superseded.*
-- [A bank's mirror](banks/bank-mirror.md): why it holds credits too, and how each copy mends the other.
+- [A bank's mirror](banks/bank-mirror.md): why it holds credits too, and how each copy mends the other. *Partly superseded.*
 - [The audit](banks/audit.md): copy first, then compute, so that every source gives one digest.
 - [Statements](banks/statements.md): they keep their own copy of the log, and an index of what is settled.
 - [Statements after a fork](banks/statements-after-a-fork.md): when a source cannot recompute one, and what can be done.
@@ -148,6 +160,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Fuzzing](testing/fuzzing.md): the targets, their runs and their findings.
 - [Three ways to test the whole](testing/ways-of-testing.md): one scripted validator, one liar and one model of a power cut, and what stays beside them.
 - [What could be deleted](testing/size-and-settings.md): dead code, settings, timers and words, and why the code did not shrink.
+- [The whole scheme](testing/whole-scheme.md): a benchmark with real banks, tills and settlement.
 - [Load](testing/lab-load.md): a generator that cannot flatter.
 - [Faults](testing/lab-faults.md): liars, cuts and power loss, with no hooks in the product.
 - [Checking a run at the peak](testing/lab-checking-at-the-peak.md): a sample of the accounts, and a census of the rest.

@@ -1,5 +1,7 @@
 # One payer must not decide how much work an archive does
 
+Superseded in part by [archives as proposers](../endings/archives-as-proposers.md): a dispute now ends in a later round.
+
 ## The problem
 
 One customer could stop every credit at its bank. A proof of death held every vote for every rival, because the bank worked

@@ -1,5 +1,7 @@
 # A bank's mirror holds all that it has counted
 
+Superseded in part by [the treasury](treasury.md): deposits are now in the log, so the archives can also restore them.
+
 **Problems.** Three tests failed. A bank on an empty disk, whose archives had skipped history, signed 1,000 where it had signed 1,033, and
 only said that it might. A flipped bit in its mirror went unseen until the other disk was lost. And writing that test showed a third: with
 the other disk lost, a damaged header in the mirror's newest file passed for a torn write, and the bank started without the deposits after it.

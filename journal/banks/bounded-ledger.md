@@ -1,5 +1,7 @@
 # What one account can do to a bank's ledger and to a settlement
 
+Superseded in part by [the treasury](treasury.md): a limit now simply stops at the end of the line.
+
 **Problem.** Reading the ledger and the audit for every place where a payer chooses how much work is done, or where a cap changes an
 answer, found five. Each was reproduced before it was changed.
 

@@ -1,5 +1,7 @@
 # Markers: the validators remember what a bank has decided
 
+Superseded by [the treasury](treasury.md): whatever a bank decides is now a payment.
+
 **Problem.** A payment to an account that is not open goes back, and one to an open account is credited. A bank made that choice from
 its journal. When the journal might be old, it filled the gap from its clock, from the birth times of its files, and from the archives'
 silence. None of those is a proof, and [five](../bugs/M2-credited-and-paid-back.md) [ways](../bugs/M1-restored-bank-pays-back.md) to make money or

@@ -1,5 +1,7 @@
 # Paying back what is sent to an account that is not open
 
+Superseded in part by [the treasury](treasury.md): a bank now pays back from the address that was paid.
+
 **Problem.** A payment to an address that its bank has never opened was confirmed, credited, and then waited for ever. The bank has no key
 for that account, so it cannot spend from it. It must pay from elsewhere, exactly once, whatever it forgets. The choices below were
 made by reasoning; only the chosen ones were built.

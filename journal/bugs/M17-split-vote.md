@@ -1,6 +1,8 @@
 # M17. An honest payer's split vote strands that amount
 
-Status: open
+Status: fixed
+
+[Archives now end a split vote](../endings/archives-as-proposers.md) in a later round. The rest of this entry is about format 1.
 
 **Found by.** The review of 0.1.0 that made the first list of bugs.
 

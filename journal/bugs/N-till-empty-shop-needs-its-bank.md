@@ -1,6 +1,8 @@
 # A shop with no money ends only one request while its bank is down
 
-Status: open
+Status: fixed
+
+[A till now signs nothing](../endings/till.md) to end a request. The rest of this entry is about format 1.
 
 **Found by.** A tester of the fixes to tills.
 

@@ -1,6 +1,8 @@
 # At a suspended bank, one attempt to pay another bank locks a wallet
 
-Status: open
+Status: fixed
+
+[A wallet](../endings/wallet.md) now cancels such a payment by itself. The rest of this entry is about format 1.
 
 **Found by.** A tester of the operator's tools.
 

@@ -1,7 +1,7 @@
 # Bugs
 
 There is one entry for each bug, or for each part of one that had a cause of its own. A fixed bug's entry may end with what the fix leaves.
-The scripts that they name are in [reproductions/](../../reproductions).
+The scripts that they name are in [reproductions/](../../reproductions). Most were written for format 1, and have not been ported.
 
 ## Confirmed data was lost
 
@@ -44,7 +44,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 | M14 | [A cancel that won without a quorum was counted twice](M14-cancel-counted-twice.md) | fixed |
 | M15 | [A wrong date locked the money and the bill until that date](M15-wrong-date.md) | fixed |
 | M16 | [The SDK's `cancel` showed an archive the unsent payment](M16-cancel-shows-payment.md) | fixed |
-| M17 | [An honest payer's split vote strands that amount](M17-split-vote.md) | open |
+| M17 | [An honest payer's split vote strands that amount](M17-split-vote.md) | fixed |
 
 ## Wrong answers
 
@@ -230,7 +230,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [N. Accepting a receipt hung for ever once the till had stopped](N-till-accept-hangs.md) | fixed |
 |  | [An archive that had missed a suspension locked a shop's wallet](N-till-archive-missed-a-suspension.md) | partly fixed |
 |  | [A stranger kept a request from expiring with dead payments of the right amount](N-till-dead-flood.md) | fixed |
-|  | [A shop with no money ends only one request while its bank is down](N-till-empty-shop-needs-its-bank.md) | open |
+|  | [A shop with no money ends only one request while its bank is down](N-till-empty-shop-needs-its-bank.md) | fixed |
 |  | [A keep that was signed under a fast clock held its request open](N-till-keep-of-a-fast-clock.md) | fixed |
 |  | [While a quorum was slow no request ended, and the shop signed keep after keep](N-till-keeps-outrun-a-slow-quorum.md) | fixed |
 |  | [Late payments at a far archive kept a request open, and none went back](N-till-late-payments-hold-a-request.md) | fixed |
@@ -269,7 +269,7 @@ The scripts that they name are in [reproductions/](../../reproductions).
 |  | [Two copies that sign one bill at the same instant can pay another twice](N-wallet-same-instant.md) | fixed |
 |  | [A batch was cancelled because its leader was slow](N-wallet-slow-leader-cancels-batch.md) | fixed |
 |  | [A stale archive hid a later suspension from a wallet](N-wallet-stale-archive-hides-a-suspension.md) | fixed |
-|  | [At a suspended bank, one attempt to pay another bank locks a wallet](N-wallet-suspension-locks-a-payer.md) | open |
+|  | [At a suspended bank, one attempt to pay another bank locks a wallet](N-wallet-suspension-locks-a-payer.md) | fixed |
 |  | [Copying a lost file over a slow link stopped the voting](N-witness-lost-file-floods-the-link.md) | fixed |
 |  | [A witness or validator was ready before it had copied a lost file again](N-witness-ready-without-a-file.md) | fixed |
 |  | [A witness was ready without its validator's drafts](N-witness-ready-without-drafts.md) | fixed |

@@ -1,5 +1,7 @@
 # A bank's markers, pay-backs and floors, once payments have deadlines
 
+Superseded in part by [the treasury](../banks/treasury.md), as to markers and where pay-backs come from. What it says of floors stands.
+
 ## Problem
 
 Markers and pay-backs were the same bytes whenever they were made, and never expired. That is what made them safe after a restore. With deadlines, a first marker dated 0 dies at once,

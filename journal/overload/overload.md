@@ -65,3 +65,24 @@ The simulator did not show it, since it charges nothing for packets. The likely 
 copies when they are what is slow. It has not been built, and a contested payment, which keeps its bundle open for seconds, must not then hold room.
 
 On one machine one thing is worse than before. [A backlog waits over twice as long](../measurements/one-machine-0.1.md), though new payments recover sooner.
+
+## The thresholds
+
+These are the four rules in full, as they stood when format 2 was introduced.
+
+1. **Only a gateway sheds, and before it fans out.** It keeps a congestion window: the payments that may be waiting for a quorum. There
+   is no limit until a bundle takes over 350 ms. Then the window is what the quorum has just shown that it delivers in 280 ms, and it grows
+   while bundles are prompt. Bundles that a long stall has held do not count, and the window starts again from what was in use before it. If two seconds of that leave the delay above 300 ms, the path is slow and not full, and both times are raised. A copy that has found no room after 125 ms is answered `busy`, with a time to come back.
+   A first attempt that is turned away nearly always loses its second, so those have a wider window: what the quorum delivers in 700 ms, and no limit for 700 ms after a stall, or for 350 ms after a silent quorum is linked again. They wait
+   for 325 ms, or throughout a stall if one bundle would hold them all. Each client that sends a payment has a place of its own, and the first to be served serves them all. A first attempt that has joined its own client's copy begins its wait when the copy's ends. If they are shed all the same, new payments alone exceed the capacity, and until none has been shed for 350 ms they have the window and the patience of copies.
+   Bundles get fewer before that happens: while even the nearest validators take over 60 ms, a gateway may have only its share of 300 unanswered, and the next one grows for up to 80 ms more. (`relay/src/{window,intake,cadence}.rs`)
+2. **What was admitted is finished.** A gateway never gives up on a bundle for slowness, and sends it again only to a validator that has overtaken it, or as a probe after a silence. A validator
+   answers everything, gives its senders equal shares, and stops reading a link that is beyond its credit. (`validator/src/rules/intake.rs`)
+3. **A validator that is behind is sent only what the quorum needs of it,** and the rest when it has room. A gateway forecasts each validator's delay
+   from its answers. A bundle goes to the 120 that should answer soonest, counting last any that has been silent for 2 s, and to all others that keep up. One that has had over 50 ms of queue for 350 ms
+   on end is held to that queue until it has caught up. Bundles that an outage has held for over 2 s go four at a time unless there is room, so that restarted validators serve new payments first. (`relay/src/{fanout,link}.rs`)
+4. **Copies come last.** A wallet [retries](../../docs/protocol.md#the-retry-rule) at times that depend only on the payment's age, and says which attempt
+   it is. Gateways serve first attempts, then retries, then the backlog, which may fill only half of the window, and none while earlier copies' votes wait to be checked.
+   Over HTTP, a backlog that is refused more than 4,000 times a second is asked to wait longer. A courier has a congestion window of its own for its backlog.
+   When its gateway gives no receipts, it sends one payment to all the others as a scout, and the rest follow only if that is confirmed at once.
+   (`wallet/src/{retry.rs,courier/{backlog,scout}.rs}`, `gateway/src/refusals.rs`)

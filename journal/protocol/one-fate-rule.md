@@ -1,5 +1,7 @@
 # One rule for a payment's fate
 
+Superseded in part by [rounds](../endings/readers-and-audits.md): there is still one rule, but a death takes a quorum of noes, and only a cancel is contested.
+
 **Problem.** The reader, the archive and the audit each decided it. With four votes of eleven for a payment and a higher floor stamped by
 all, the audit said contested and the reader said pending for ever. With three unsigned refusals and no signed obstacle, the reader said
 contested and the others pending. The archive also took a validator's first vote to be the first that it had stored, which an imported

@@ -1,6 +1,7 @@
 # The refund rule, without "every payment"
 
-The rule stands. Superseded by [bounded disputes](../archives/bounded-disputes.md) as to what a bank is sent. What this entry and others
+Superseded by [format 2](../../docs/protocol.md#releases-some-points-will-never-reach-anyone-else) as to the number of votes, which is now a quorum.
+Superseded by [bounded disputes](../archives/bounded-disputes.md) as to what a bank is sent. What this entry and others
 call a refund is now called a *release*, since a merchant means something else by the word.
 
 **Problem.** The rule began as: refund a point once a fatal number of validators (n − α + β + 1) have stamps

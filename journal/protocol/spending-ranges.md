@@ -1,5 +1,7 @@
 # Money as ranges
 
+Superseded in part by [noes and later rounds](../endings/validator.md), as to how a dispute ends. Ranges stand.
+
 This was settled before the code was written. Only the first option's cost was measured; the rest is argument.
 
 ## The problem

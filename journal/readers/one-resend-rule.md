@@ -1,5 +1,7 @@
 # One rule for sending pending payments again
 
+Superseded in part by [archives as proposers](../endings/archives-as-proposers.md), as to archives. It stands for readers.
+
 ## The problem
 
 An archive had its own way to re-send, beside the reader's, and six mechanisms in it:

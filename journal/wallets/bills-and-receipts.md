@@ -1,5 +1,7 @@
 # Bills and receipts that outlive a backup
 
+Superseded in part by [A wallet as one state machine](../endings/wallet.md), as to how an old copy catches up.
+
 ## A restored wallet paid a bill twice
 
 **Problem.** A check from outside paid a bill, let a later payment raise the floor past it, restored the wallet, and paid the bill again

@@ -1,5 +1,7 @@
 # A checkout that ends definitely
 
+Superseded in part by [A till with no keeps](../endings/till.md): deadlines and the archives now decide how a request ends.
+
 The rules for backups and early payments below have since been replaced: see [requests and other money](../bugs/M7-request-paid-by-other-money.md) and [a restored till](../bugs/M8-restored-till-changes-outcome.md).
 
 **Problem.** With no quorum, `pay` timed out after 10 s and `cancel` after 15 s. At 30 s the quorum returned, and the merchant was paid as if

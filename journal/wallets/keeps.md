@@ -1,5 +1,7 @@
 # How every run of a till comes to one answer
 
+Superseded by [A till with no keeps](../endings/till.md).
+
 A till cannot tell a restart from an old disk. So it must either leave doubtful requests to the merchant, which made
 [requests never end](../bugs/N-check-request-never-ends.md), or end them in a way that is right whatever a lost run has done.
 

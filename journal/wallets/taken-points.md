@@ -1,5 +1,7 @@
 # A bill's turn
 
+Superseded by [A wallet as one state machine](../endings/wallet.md): validators now refuse a payment whose signer did not know the earlier ones.
+
 This replaces the rules of [old copies](old-copies.md) and [a frozen archive](frozen-archive.md). The rules themselves are in
 [the protocol](../../docs/protocol.md#a-wallet).
 
