@@ -89,7 +89,7 @@ class Layout:
         machines = hosts(scenario.gateway_hosts) or self.gateways
         options.append("gateway=" + ",".join(machines[index % len(machines)] for index in range(scenario.gateways)))
         options += ["archive=" + ",".join(self.archives)] if self.archives else []
-        options += ["delivery=" + ",".join(self.deliveries)] if self.deliveries else []
+        options += ["delivery=" + ",".join(self.deliveries)] if scenario.banks else []
         # In turn too, since the first banks are the largest.
         banks = [self.banks[index % len(self.banks)] for index in range(scenario.banks)]
         options += ["bank=" + ",".join(banks)] if banks else []
