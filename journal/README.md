@@ -230,6 +230,8 @@ The rest of this page lists every entry.
 
 ## Measurements of earlier versions
 
+- [The whole scheme at full size](measurements/whole-scheme-at-full-size.md): met at 20,000 a second, missed at the peak, and a slower payer's half.
+- [Format 1's figures](measurements/format-1.md): everything that was published before format 2.
 - [On separate machines](measurements/separate-machines.md): 150 validators at the peak, the baseline, and cost against the number of validators.
 - [Faults at the peak](measurements/faults-at-the-peak.md): with 150, 29 and 11 validators, and a long outage.
 - [On one machine](measurements/one-machine.md): with and without IFMA, saturation, readers, archives and audits.

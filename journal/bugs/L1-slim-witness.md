@@ -24,5 +24,5 @@ The first two tests fail with the bodies left out again. Seeds 500,000 to 507,99
 
 **Cost.** A witness's link and disk carry as much as its validator writes: about 35 MB/s at the peak, where they carried 7 to 13. Earlier runs at full size with whole
 entries moved 725 bytes a payment against 377. Each scrubber reads up to 45 MB/s at the peak. The witness's link and the entry's payload change format.
-[With 11 validators at 20,000 a second](../../docs/performance.md#what-the-correctness-fixes-cost), a witness's link went from 120 to 280 bytes a payment, its disk from 150 to 310, and its CPU from 2.5 to 3.0 µs.
+[With 11 validators at 20,000 a second](../measurements/format-1.md#what-the-correctness-fixes-cost), a witness's link went from 120 to 280 bytes a payment, its disk from 150 to 310, and its CPU from 2.5 to 3.0 µs.
 A validator's disk went from 377 to 311 bytes, and its CPU did not change. The p99 was 59, 57 and 74 ms, against 58, 59 and 57. Those runs include the other fixes.

@@ -24,7 +24,7 @@ At first the scripts could not be judged, since the machine lost up to 45% of it
 in seven runs, with 974 ms. The others gave 1.3 to 19 s, and every one of the seven would have failed its control. With 150 simulated validators, on a draft, the slowest new payment after `outage`
 took 701 ms.
 
-Later, the old and the new code [ran in turn on a quiet machine](../../docs/performance.md#what-the-correctness-fixes-cost) without IFMA, three times each. `overload/outage-rebound` went from
+Later, the old and the new code [ran in turn on a quiet machine](../measurements/format-1.md#what-the-correctness-fixes-cost) without IFMA, three times each. `overload/outage-rebound` went from
 5.5 to 6.4 s to 961 and 1,087 ms, and 1,024 and 971 ms. In the other run its control failed, at 568 ms. `promises/rebound`, at 9,000 a second, went from 10.0, 10.1 and 9.7 s, with five to seven
 late seconds, to 11.9, 1.2 and 1.2 s, with three, one and one. Its controls passed, but that of the 11.9 s only just, with a p99 of 293 ms.
 

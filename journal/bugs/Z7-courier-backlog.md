@@ -15,7 +15,7 @@ and cost nothing. The lock is released in the ordinary way, and the table of pay
 **Tests.** `wallet: a_backlog_leaves_only_as_its_copies_are_answered_and_a_new_payment_does_not_wait_for_it` and
 `a_gateway_that_keeps_the_backlog_s_copies_does_not_stop_the_rest`. The first fails without the window.
 
-`overload/courier-timers-starve` [went on failing](../../docs/performance.md#what-the-correctness-fixes-cost) on a quiet machine without IFMA, probably for want of cores. Its 24,000 a second kept
+`overload/courier-timers-starve` [went on failing](../measurements/format-1.md#what-the-correctness-fixes-cost) on a quiet machine without IFMA, probably for want of cores. Its 24,000 a second kept
 24 such cores 93% busy before the fault and 94 to 99% after it, so there was no room to drain in. With the same rate and no mischief, a backlog of 190,000 was gone 13 s after the return, at 40,000 a second.
 The script's control is now the load together with the drain that it demands. At `RATE=6500` on ten of those cores it passed three times of three, with under 1% of the backlog left where it allows a quarter.
 
@@ -24,7 +24,7 @@ just before an outage can wait until validators have forgotten them, and its rec
 
 **What remains.** The script has never passed at its own rate, and with the new control it gives no verdict there. The passes were at about a quarter of that rate. The old code failed at
 `RATE=6500` in one run, but on a crowded machine, where the control failed in every later run of either code.
-`81a1c17` and `add81d4` [have since run so](../../docs/performance.md#what-the-later-fixes-cost), and each passed three times of three. Both have the window, so that says nothing of the code without it.
+`81a1c17` and `add81d4` [have since run so](../measurements/format-1.md#what-the-later-fixes-cost), and each passed three times of three. Both have the window, so that says nothing of the code without it.
 
 Then the same build ran with the window and with it switched off, on ten cores each of a machine without IFMA, beside two other runs. A draft of the script lowered its rate by a quarter until the control
 passed, and chose 5,695 a second every time. Of a backlog of about 59,000, it allows a quarter to be left.

@@ -14,7 +14,7 @@ stayed spared, and was sent as little as a quarter of the bundles.
 that are short of CPU had their queues taken for paths, and `forty_slow_validators_take_turns_though_none_is_down` failed. Letting a distant validator catch up faster did nothing, since it was never seen to be distant.
 
 **Tests.** `validators_with_slow_disks_get_every_bundle_in_time_for_readers`, in virtual time. They lacked 1.7 to 3.0 s of payments before, and lack 16 ms now.
-On a quiet machine `promises/hidden-votes` [passed three times of three](../../docs/performance.md#what-the-later-fixes-cost), with a reader's slowest at 294 to 372 ms. The code before failed in turn with it each time, at 2.2 to 2.6 s.
+On a quiet machine `promises/hidden-votes` [passed three times of three](../measurements/format-1.md#what-the-later-fixes-cost), with a reader's slowest at 294 to 372 ms. The code before failed in turn with it each time, at 2.2 to 2.6 s.
 
 **Cost.** None seen in the simulator.
 
