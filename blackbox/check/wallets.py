@@ -59,6 +59,12 @@ def _is_dead(h: History, line: dict, own: list[Payment], by: int) -> bool:
     return any(len(voters | h.unreliable) >= h.quorum.alpha for voters in against.values())
 
 
+def _died_of_its_deadline(h: History, id: str, by: int) -> bool:
+    """Whether a proof of death was signed by then, past the deadline. Noes to a late payment are in no log."""
+    overdue = (death for death in h.proofs(Death) if death.payment.id == id and death.payment.deadline < by)
+    return any(all(vote.timestamp <= by + TOLERANCE for _, vote in death.against) for death in overdue)
+
+
 @check("wallet")
 def a_wallet_calls_nothing_paid_or_dead_that_is_not(h: History):
     payments, deadlines = _by_payer(h), {death.payment.id: death.payment.deadline for death in h.proofs(Death)}
@@ -131,7 +137,8 @@ def a_wallet_cancels_no_live_payment_unasked(h: History):
     def may_cancel(bill: dict, cancel: dict) -> bool:
         at, banks = cancel["issued_at"], [Account.parse(bill[party]).bank for party in ("payer", "payee")]
         earlier = [p for p in payments[bill["payer"]] if p.issued_at < at]
-        return _is_dead(h, bill, earlier, at) or any(start <= at <= end for start, end in barred(h, *banks, False))
+        is_dead = _is_dead(h, bill, earlier, at) or _died_of_its_deadline(h, bill["id"], at)
+        return is_dead or any(start <= at <= end for start, end in barred(h, *banks, False))
 
     for command in (command for command in _lists_of_lone_devices(h) if command["purse"] not in asked):
         bills = [line for line in command["lines"] if line["payee"] != line["payer"]]

@@ -41,14 +41,13 @@ def run(scenario: Scenario, folder: Path, programs: Path, seed: int, older: Path
 def build_sdk() -> None:
     """The recorder imports the TypeScript SDK as any other program would, so it has to be installed and built.
 
-    A build empties each file before it writes it, and other runs may be loading them. So a current one is left alone.
+    Other runs may be loading it. So a current installation is left alone, and the build writes only what has changed.
     """
     root = Path(__file__).resolve().parents[2]
     sdk, npm = root / "sdk" / "typescript", ["npm", "--silent"]
     with (sdk / "package.json").open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (root / "node_modules").exists():
-            subprocess.run([*npm, "ci"], cwd=root, check=True)
-        built, changed = sdk / "dist" / "index.js", max(file.stat().st_ctime for file in sdk.glob("src/**/*"))
-        if not built.exists() or built.stat().st_mtime <= changed:
-            subprocess.run([*npm, "run", "build", "--workspace", "sdk/typescript"], cwd=root, check=True)
+        installed = root / "node_modules" / ".package-lock.json"
+        if not installed.exists() or installed.stat().st_mtime < (root / "package-lock.json").stat().st_mtime:
+            subprocess.run([*npm, "ci", "--ignore-scripts"], cwd=root, check=True)
+        subprocess.run([*npm, "run", "build", "--workspace", "sdk/typescript"], cwd=root, check=True)

@@ -62,3 +62,6 @@ sends four copies of its next payment within the second, where it sent two. The 
 | `limit` read as `balance`; five votes to kill or release, for three; damage to renamed files | The same money and harm, by the new definitions. |
 | Archives' payments dated by the clock; the steps in the bank's test of floors; the simulator's receipts of later rounds | The assertions are unchanged. |
 | The load tests | No limit, workload or seed changed, and known misses now pass. |
+| Black box: the spoiler `a_bank_pays_back_and_credits` | The spoiler was wrong: it changed a bank's first closing answer, and the check reads the final one. The check is unchanged. |
+| Black box: deaths by deadline in `a_wallet_cancels_no_live_payment_unasked` | The judge was wrong: it read only logs, and noes to a late payment are in none. It blamed a wallet that cancelled 21 s after nine validators had signed such noes. It now also takes a verified proof of death, if the deadline and every vote precede the cancel. A new spoiler shows that a later death excuses nothing. |
+| Black box: two findings of `ERR_MODULE_NOT_FOUND` | No check changed. Another step's `npm ci` had emptied `node_modules` during the recording. Steps now install only after the lock file has changed, and the SDK's build writes only what has changed. |

@@ -63,7 +63,7 @@ pub fn blackbox() -> Result<()> {
 
 /// Upgrades the data of format 1, and uses all of it.
 pub fn upgrade() -> Result<()> {
-    crate::node::build_sdk()?;
+    crate::node::prepare()?;
     tool(&install(&[CRYPTOGRAPHY])?, "python", "-m unittest upgrade.test_upgrade")
 }
 

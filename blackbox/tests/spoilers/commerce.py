@@ -102,7 +102,7 @@ def a_bank_keeps_a_stray_payment(h):
 
 def standing_of_a_returned_stray(h: History) -> dict:
     stray = a_returned_stray(h)
-    return next(e for e in h.events["bank"] if e.get("last") and e["account"] == str(stray.payee))["body"]
+    return next(e for e in reversed(h.events["bank"]) if e.get("last") and e["account"] == str(stray.payee))["body"]
 
 
 @caught_by("a_bank_ends_with_the_balances_that_the_log_gives", "amendments")

@@ -1,7 +1,10 @@
 """Spoilers of what devices that share a key, and terminals that share an account, said and did."""
 
+from dataclasses import replace
+
 from ...check import History
 from ...journal import SECOND
+from ...protocol.proof import Death
 from .commerce import add
 from .registry import caught_by
 
@@ -52,6 +55,19 @@ def a_hurried_payer_gets_no_proof(h):
 @caught_by(HURRY, SPLITS)
 def a_hurried_payer_is_told_the_opposite(h):
     h.events["hurried"][0]["code"] = int(not h.events["hurried"][0]["code"])
+
+
+@caught_by("a_wallet_cancels_no_live_payment_unasked", SPLITS)
+def a_wallet_cancels_an_overdue_payment_that_dies_only_later(h):
+    death = next(death for death in h.proofs(Death) if not death.payment.is_cancel)
+    at = min(vote.timestamp for _, vote in death.against) - SECOND
+    # Payees neither pay nor cancel, so nothing else excuses one.
+    payer, payee = death.payment.payee, death.payment.payer
+    death.payment = replace(death.payment, payer=payer, payee=payee, offset=10**6)
+    vars(death.payment)["deadline"] = at - 1
+    bill = {"id": death.payment.id, "payer": str(payer), "payee": str(payee), "offset": 10**6, "amount": 1}
+    lines = [bill, bill | {"id": "cancel", "payee": str(payer), "issued_at": at, "state": "released"}]
+    h.events["command"].append({"action": "list", "purse": str(payer), "arguments": ["--wallet", "w"], "lines": lines})
 
 
 @caught_by(TERMINALS := "every_terminal_says_what_the_log_does_and_none_pays", SPLITS)
