@@ -31,7 +31,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
   before(async () => {
     [devnet, browser] = await Promise.all([Devnet.start(), launch()]);
     home = devnet.node("archive", 0).http;
-    wallet = await devnet.wallet(await devnet.customer(2n ** 60n));
+    wallet = await devnet.wallet(await devnet.customer(2n ** 54n));
     paid = await wallet.pay({ payee: await shop(), amount: 2n ** 53n + 1n, reference: "<b>lunch</b>" });
   });
   after(() => Promise.all([devnet?.stop(), browser?.close()]));
@@ -93,7 +93,9 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await eventually("it shows the archive's count", async () => {
       const { confirmed } = (await (await fetch(`${home}/v1/status`)).json()) as Status;
       const count = page.getByRole("region", { name: "Confirmed", exact: true });
-      return confirmed >= 4 && count.getByText(String(confirmed), { exact: true }).first().isVisible();
+      return (
+        confirmed >= 4 && count.getByText(confirmed.toLocaleString("en"), { exact: true }).first().isVisible()
+      );
     });
     await page.locator(`a[href="#${second.id}"]`).click();
     await shows("Payment", "Receipt verified");
@@ -231,16 +233,10 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await wallet.cancel(await wallet.prepare({ payee: paid.payment.terms.payee, amount: 777n }));
     const received = page.getByRole("region", { name: "Received", exact: true });
     await page.goto(`${home}/#${wallet.account}`);
-    await eventually("the archive lists it", async () => {
-      await page.reload();
-      await received
-        .getByText(/nothing|bank/)
-        .first()
-        .waitFor();
-      return received.getByRole("listitem").count();
-    });
-    const row = await received.getByRole("listitem").innerText();
-    ok(row.includes("cancel") && !row.includes("7.77"), row);
+    // The deposit is listed too.
+    await shows("Received", "a cancel");
+    const rows = await received.innerText();
+    ok(rows.includes("no money") && !rows.includes("7.77"), rows);
   });
 
   test("starts a list again when its cursor is refused", async () => {
@@ -248,7 +244,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
       { state: "confirmed", payment: Buffer.from(encode(Payment, paid.payment)).toString("base64") },
     ];
     let next: string | null = "old";
-    await page.route("**/v1/payments?*", (route) => {
+    await page.route("**/v1/payments?reference=*", (route) => {
       if (!new URL(route.request().url()).searchParams.get("cursor"))
         return route.fulfill({ json: { payments, next, horizon: next ? null : 1 } });
       next = null;
