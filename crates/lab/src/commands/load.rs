@@ -87,7 +87,7 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     let fleet = Fleet::connect(
         &network,
         args.shard,
-        load.fleet_options(merchants.as_ref(), super::options::fleet_passes(&network, &args.network)?),
+        load.fleet_options(merchants.as_ref(), signer.passes()),
         start_at,
     )
     .await?;

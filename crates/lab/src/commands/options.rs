@@ -213,11 +213,6 @@ pub fn auditor(network: &Network, path: &Path) -> Result<Option<SecretKey>> {
     Ok(network.is_closed().then(|| NodeKeys::load(file)).transpose()?.map(|keys| keys.link))
 }
 
-/// The fleet's wallets share the auditor's pass, since no bank need have opened their accounts.
-pub fn fleet_passes(network: &Arc<Network>, path: &Path) -> Result<Passes> {
-    Ok(auditor(network, path)?.map(|key| Passes::of_member(network.clone(), key)).unwrap_or_default())
-}
-
 /// A signer that funds its wallets with the banks' keys in `keys`.
 pub fn signer(network: &Arc<Network>, keys: &Path, salt: u64) -> Result<Signer> {
     let mut banks = Vec::new();

@@ -145,10 +145,7 @@ async fn experiment(
     let fleet = Fleet::connect(
         devnet.network(),
         Shard::WHOLE,
-        load.fleet_options(
-            merchants.as_ref(),
-            super::options::fleet_passes(devnet.network(), &devnet.network_file())?,
-        ),
+        load.fleet_options(merchants.as_ref(), signer.passes()),
         None,
     )
     .await?;

@@ -10,6 +10,7 @@ use tallyline_protocol::{
     Account, Allowance, Amount, BankIndex, MAX_LIFETIME, Network, Offset, Payment, PaymentId, PaymentRequest,
     Range, Reference, Run, Salt, SecretKey, Terms, Timestamp, sample,
 };
+use tallyline_service::Passes;
 
 use super::{Kind, Order, scatter};
 
@@ -75,6 +76,12 @@ impl Signer {
     /// Gives each payment a deadline this long after it is due.
     pub fn within(self, lifetime: Duration) -> Self {
         Self { lifetime, ..self }
+    }
+
+    /// What the wallets show on a closed network. They share a bank's pass, since no bank need have opened their accounts.
+    pub fn passes(&self) -> Passes {
+        let (bank, key) = &self.banks[0];
+        Passes::of_bank(self.network.clone(), *bank, key.clone())
     }
 
     /// Opens accounts at only the first `count` of its banks.
