@@ -22,7 +22,7 @@ def _receipts(h: History) -> Iterator[tuple[Endorsement, int, int, set[int]]]:
     """Each with the earliest and latest that its votes can truly have been made, and whose clocks were wrong then."""
     sent: dict[str, int] = {}
     for event in h.events["sent"]:
-        sent.setdefault(event["payment"].id, event["at"])
+        sent.setdefault(event["payment"].id, event.get("earliest", event["at"]))
     # Timestamps never go back, so a step forward that was followed lingers for as long again.
     steps = [(v, f.start - SLACK, f.end + SLACK + (f.offset if 0 < f.offset <= MOST_LEAP else 0)) for v, f in _steps(h)]
     for answer in h.answers:

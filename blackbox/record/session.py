@@ -81,10 +81,10 @@ class Session:
                 stories.create_task(story(due))
                 due += int(interval_s * SECOND)
 
-    def announce(self, payment: Payment, kind: str, due: int | None = None) -> None:
+    def announce(self, payment: Payment, kind: str, due: int | None = None, **more: int) -> None:
         self.sent.append(payment)
         self.kinds[payment] = kind
-        self.journal.write("sent", payment=encoded(payment), kind=kind, due=due or now())
+        self.journal.write("sent", payment=encoded(payment), kind=kind, due=due or now(), **more)
 
     async def post(self, payment: Payment, gateway: int, attempt: str = "first") -> Answer:
         assert not self.closed, "its votes could lie beyond the last cut"

@@ -65,3 +65,9 @@ sends four copies of its next payment within the second, where it sent two. The 
 | Black box: the spoiler `a_bank_pays_back_and_credits` | The spoiler was wrong: it changed a bank's first closing answer, and the check reads the final one. The check is unchanged. |
 | Black box: deaths by deadline in `a_wallet_cancels_no_live_payment_unasked` | The judge was wrong: it read only logs, and noes to a late payment are in none. It blamed a wallet that cancelled 21 s after nine validators had signed such noes. It now also takes a verified proof of death, if the deadline and every vote precede the cancel. A new spoiler shows that a later death excuses nothing. |
 | Black box: two findings of `ERR_MODULE_NOT_FOUND` | No check changed. Another step's `npm ci` had emptied `node_modules` during the recording. Steps now install only after the lock file has changed, and the SDK's build writes only what has changed. |
+| Black box: the earliest time of a real wallet's payment through the splitter | One record in four dated a payment 374 ms before a starved recorder had read it, and 970 ms after it was signed. The judge took the reading for the sending. For those payments alone it now starts from the signing. That the payment went by an archive is likely, and was not confirmed. |
+
+## Not checked by a second person
+
+The changes that came after this review: the bank's tests of held pay-backs, the tests' rig for closed networks, the upgrade's `direction`, the counts that leave out cancels in
+`amending` and `paying_back`, three of the explorer's tests, and the exceptions for new routes in `xtask/schemathesis.toml`. In `paying_back` the extra payment was taken for a cancel by reading.

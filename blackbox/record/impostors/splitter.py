@@ -34,7 +34,8 @@ class Splitter:
         if not payment:
             return writer.write(head(200, "application/json"))
         if payment.id not in self._seen:
-            self.session.announce(payment, "rival")
+            # The recorder may read this late, and the wallet also talks to archives.
+            self.session.announce(payment, "rival", earliest=min(payment.issued_at, now()))
             self._seen[payment.id] = asyncio.create_task(self._hold(payment))
         await asyncio.shield(self._seen[payment.id])
         answer = await self.session.submit(payment, self.session.random.randrange(100))
