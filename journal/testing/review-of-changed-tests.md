@@ -70,4 +70,4 @@ sends four copies of its next payment within the second, where it sent two. The 
 ## Not checked by a second person
 
 The changes that came after this review: the bank's tests of held pay-backs, the tests' rig for closed networks, the upgrade's `direction`, the counts that leave out cancels in
-`amending` and `paying_back`, three of the explorer's tests, and the exceptions for new routes in `xtask/schemathesis.toml`. In `paying_back` the extra payment was taken for a cancel by reading.
+`amending` and `paying_back`, the set-up of `false_loss_notices…` (which waited for a yes that the rule of runs forbids), three of the explorer's tests, and the exceptions for new routes in `xtask/schemathesis.toml`. In `paying_back` the extra payment was taken for a cancel by reading.

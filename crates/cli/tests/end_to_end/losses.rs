@@ -29,8 +29,7 @@ fn read(rig: &Rig, file: &str) -> Value {
 
 #[test]
 fn false_loss_notices_hide_no_payment_and_stop_no_archive() {
-    let mut rig = Rig::whole();
-    let by_banks = rig.banks_payments();
+    let (mut rig, by_banks) = Rig::whole_and_unanimous();
     let (network, bob) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[1].account);
     let liar = Liar::start(&mut rig, &[], &[]);
     let [early, late] = [0, 10].map(|at| Terms { payee: bob, ..rig.terms(at, 10) }.sign(&network, &payer()));

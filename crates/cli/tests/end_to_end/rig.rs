@@ -5,9 +5,7 @@ use std::ops::Range;
 
 use reqwest::header::AUTHORIZATION;
 use tallyline_devnet::{Devnet, Node, NodeId, Plan, Probe, Processes, Role};
-use tallyline_protocol::{Account, Holder, Pass, REVOKING_FROM, wire};
-use tallyline_service::api::archive::PaymentStatus;
-use tallyline_service::api::client::call;
+use tallyline_protocol::{Account, Holder, Pass, REVOKING_FROM};
 use tallyline_service::{Clock, NodeKeys, Passes, SystemClock};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -186,28 +184,21 @@ impl Rig {
         assert!(audit["evidence"] == 0 || audit["evidence"] == serde_json::json!([]), "{audit}");
     }
 
-    /// How many orders and deposits the banks have started with, once every validator has voted for each. Call it before any payment.
-    pub fn banks_payments(&self) -> u64 {
-        let validators = self.devnet.network().quorum().validators();
+    /// A whole network in which every validator has voted yes for each order and deposit that the banks started with, and their number.
+    ///
+    /// A bank starts as soon as a quorum has. A slower validator may miss one run and vote for the next, and can then only say no
+    /// to the first. Such a network is of no use here, so another is started.
+    pub fn whole_and_unanimous() -> (Self, u64) {
         eventually("each has every vote", || {
-            self.run("audit --network network.toml --jsonl audited.jsonl").expect(0);
-            let log = fs::read_to_string(self.devnet.dir().join("audited.jsonl")).unwrap();
-            let rows = log.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
-            let short: Vec<_> = rows.filter(|row| row["votes"] != validators).collect();
-            short.iter().for_each(|row| _ = self.offer_to_all(row["id"].as_str().unwrap()));
+            let rig = Self::whole();
+            let validators = rig.devnet.network().quorum().validators();
+            rig.run("audit --network network.toml --jsonl audited.jsonl").expect(0);
+            let log = fs::read_to_string(rig.devnet.dir().join("audited.jsonl")).unwrap();
+            let is_whole =
+                |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["votes"] == validators;
             let count = log.lines().count();
-            (count >= self.devnet.plan().banks && short.is_empty()).then_some(count as u64)
+            (count >= rig.devnet.plan().banks && log.lines().all(is_whole)).then_some((rig, count as u64))
         })
-    }
-
-    /// A bank starts as soon as a quorum has, so a validator that was slower may have missed its payment.
-    fn offer_to_all(&self, id: &str) -> Option<()> {
-        let url = format!("{}/v1/payments/{id}", self.node(Role::Archive.node(0)).http);
-        let status: PaymentStatus =
-            self.runtime.block_on(async { call(self.http().get(url), PATIENCE).await }).ok()?;
-        let payment = wire::decode(&status.payment.0).unwrap();
-        (0..self.devnet.plan().validators)
-            .try_for_each(|validator| self.offer(validator, &[payment]).ok().map(drop))
     }
 
     /// An audit's summary, with the banks' orders, deposits, withdrawals and revoking cancels taken out of its counts. Their number depends on timing.
