@@ -29,4 +29,6 @@ The suspects are format 2's bytes, and the validator's new threads: six for chec
 
 - Five runs that varied `verify_threads`, and one of the whole scheme at 60,000, were made to settle that. Their results were lost: the copy from the machines failed, and
   they were released before anyone had looked.
+- The same comparison on one machine, with 11 validators at 100,000 a second, ran beside other work and shows nothing: `fb2e9d43` itself ranged from 221 ms to no p99 at all.
+  The next step is to time `e3d14f9a`, which has format 2 and the old threads, against both on quiet cores near saturation.
 - The floor program printed nothing within the time that it was given, so there is no ratio to the floor.
