@@ -18,11 +18,7 @@ pub fn minor(text: &str) -> Result<Amount, String> {
 
 /// An amount in the currency's main unit, such as `1234.50`, `1.234,50 €` or `EUR 1 234.5`.
 pub fn decimal(currency: &Currency, text: &str) -> Result<Amount, String> {
-    let symbol =
-        SYMBOLS.iter().filter(|(_, codes)| codes.contains(&currency.code)).map(|&(symbol, _)| symbol);
-    let bare = symbol.chain([&*currency.code]).fold(pasted::trim(text), |text, unit| {
-        text.strip_prefix(unit).or(text.strip_suffix(unit)).unwrap_or(text).trim()
-    });
+    let bare = without_unit(currency, text);
     // A mark that comes twice sets thousands apart.
     let point = bare.rfind(['.', ',']).filter(|&at| !bare[..at].contains(&bare[at..=at]));
     let (whole, fraction) = point.map_or((bare, ""), |at| (&bare[..at], &bare[at + 1..]));
@@ -63,6 +59,24 @@ pub fn to_plain(currency: &Currency, minor: u128) -> String {
 /// The name of a column of [`decimal`] amounts, such as `amount_eur`.
 pub fn column(currency: &Currency) -> String {
     format!("amount_{}", currency.code.to_lowercase())
+}
+
+/// Whether two texts could be the halves of one number, such as `12` and `50 €`, `1` and `250.00`, or `12` and `-`.
+pub(crate) fn are_halves(currency: &Currency, start: &str, rest: &str) -> bool {
+    let rest = without_unit(currency, rest);
+    let is_rest = match rest.split_once('.') {
+        None => (rest.len() <= 3 && !rest.is_empty() && is_digits(rest)) || ["-", "--", "–"].contains(&rest),
+        Some((group, fraction)) => group.len() == 3 && is_digits(group) && is_digits(fraction),
+    };
+    is_rest && ungrouped(without_unit(currency, start), |it| is_gap(it) || it == '.').is_some()
+}
+
+fn without_unit<'a>(currency: &Currency, text: &'a str) -> &'a str {
+    let symbol =
+        SYMBOLS.iter().filter(|(_, codes)| codes.contains(&currency.code)).map(|&(symbol, _)| symbol);
+    symbol.chain([&*currency.code]).fold(pasted::trim(text), |text, unit| {
+        text.strip_prefix(unit).or(text.strip_suffix(unit)).unwrap_or(text).trim()
+    })
 }
 
 fn scaled(currency: &Currency, text: &str, whole: &str, fraction: &str) -> Result<Amount, String> {

@@ -108,16 +108,29 @@ fn read_sheet(file: &[u8], currency: &Currency, directory: &Directory) -> Result
     };
     let read = |row: Row| {
         let cell = |column: Option<usize>| column.map_or(Ok(""), |column| row.text(column));
-        let payee = match (cell(addresses)?, cell(ibans)?) {
+        let (payee, payees) = match (cell(addresses)?, cell(ibans)?) {
             ("", "") => return Err("it names no payee; if it is a total or a remark, remove it".to_owned()),
-            ("", iban) => directory.find(iban)?,
-            (text, iban) => directory.confirm(text, iban)?,
+            ("", iban) => (directory.find(iban)?, ibans),
+            (text, iban) => (directory.confirm(text, iban)?, addresses),
         };
-        if row.may_be_cut(column, &[column, references]) {
-            let whole = quoted(&[row.text(column)?, row.text(column + 1)?].join(","));
-            return Err(format!(
-                "the amount may be {whole}, cut at its comma; put it in quotation marks, or give the row just one cell for each named column"
-            ));
+        // A comma in a number moves every later cell to the right, and a row may leave out its last cells. So a row is refused
+        // if it is also a payment with two of its cells joined. Nothing before a good payee can have moved.
+        for at in payees.map_or(0, |it| it + 1)..references.max(column + 1) {
+            let text = |at| row.text(at).unwrap_or_default();
+            let is_a_payment_too = || {
+                (at >= column || amounts::decimal(currency, text(column + 1)).is_ok())
+                    && (at >= references || !text(references + 1).is_empty() || (at == column && !is_minor))
+            };
+            if amounts::are_halves(currency, text(at), text(at + 1))
+                && is_a_payment_too()
+                && let Some(whole) = row.joined_with_next(at)
+            {
+                let what = if at == column { "the amount".to_owned() } else { format!("cell {}", at + 1) };
+                return Err(format!(
+                    "{what} may be {}, cut at its comma; put it in quotation marks, be it whole or not, or save the file with semicolons",
+                    quoted(&whole)
+                ));
+            }
         }
         let amount = match is_minor {
             true => amounts::minor(row.text(column)?)

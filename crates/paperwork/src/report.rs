@@ -58,7 +58,7 @@ impl Status {
     }
 }
 
-/// One row for each transfer. The report is itself a batch of the same payments.
+/// One row for each transfer. The report is itself a batch of the same payments, so no number comes just after its amount.
 pub fn csv(batch: &Batch, statuses: &[Status]) -> Vec<u8> {
     assert_eq!(batch.transfers.len(), statuses.len(), "each transfer has a status");
     let row = |(Transfer { row, payee, amount, reference }, status): (&Transfer, &Status)| {
@@ -68,14 +68,14 @@ pub fn csv(batch: &Batch, statuses: &[Status]) -> Vec<u8> {
         vec![
             row.to_string(),
             payee.to_string(),
-            amount.0.to_string(),
             reference,
+            amount.0.to_string(),
             status.name().to_owned(),
             id,
             detail,
         ]
     };
-    let header = ["row", "address", "amount", "reference", "state", "id", "detail"];
+    let header = ["row", "address", "reference", "amount", "state", "id", "detail"];
     sheet::write(&header, batch.transfers.iter().zip(statuses).map(row))
 }
 

@@ -29,7 +29,8 @@ pub(crate) struct Row<'a> {
     /// Its line in the file, from 1.
     pub number: usize,
     cells: &'a ByteRecord,
-    sheet: &'a Sheet<'a>,
+    line: &'a [u8],
+    delimiter: u8,
 }
 
 /// A cell that a spreadsheet shows as this text, and does not take for a formula, a number or a date. It gets an apostrophe
@@ -142,7 +143,7 @@ impl<'a> Sheet<'a> {
                     "it has more cells than the header; put a cell that holds {delimiter:?} in quotation marks"
                 ))
             } else {
-                take(Row { number, cells: &cells, sheet: self })
+                take(Row { number, cells: &cells, line: text, delimiter: self.delimiter })
             };
             outcome.unwrap_or_else(|fault| faults.add(format_args!("row {number}: {fault}")));
         }
@@ -170,15 +171,11 @@ impl Row<'_> {
         self.cells.get(column).is_some_and(|cell| cell.trim_ascii().starts_with(b"'"))
     }
 
-    /// Whether a number may have been cut at its comma, so that its rest is the next cell. The row then has a cell too many,
-    /// which can be an empty one unless the last column is `needed`.
-    pub fn may_be_cut(&self, column: usize, needed: &[usize]) -> bool {
-        let (columns, next) = (&self.sheet.columns, self.text(column + 1).unwrap_or_default());
-        let has_spilled = (self.cells.len() > columns.len() && !needed.contains(&(columns.len() - 1)))
-            || columns.get(column + 1).is_some_and(String::is_empty);
-        let digits = next.split(['.', ' ']).next().unwrap_or_default();
-        let is_rest = (1..=3).contains(&digits.len()) && digits.bytes().all(|it| it.is_ascii_digit());
-        self.sheet.delimiter == b',' && has_spilled && is_rest
+    /// This cell and the next as one text, if nothing but a bare comma parts them.
+    pub fn joined_with_next(&self, column: usize) -> Option<String> {
+        let joined = [self.cells.get(column)?, self.cells.get(column + 1)?].join(&b',');
+        let is_bare = self.delimiter == b',' && self.line.windows(joined.len()).any(|it| it == joined);
+        String::from_utf8(joined).ok().filter(|_| is_bare)
     }
 }
 

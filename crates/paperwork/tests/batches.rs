@@ -165,6 +165,40 @@ fn a_fault_names_its_row_and_its_cause() {
 }
 
 #[test]
+fn a_row_that_a_comma_in_a_number_gives_two_readings_is_refused() {
+    for (header, row, number) in [
+        ("address,amount_eur,reference,note", "ANN,12,50,wage", "12,50"),
+        ("address,amount_eur,reference", "ANN,12,50", "12,50"),
+        ("address,amount,reference,note", "ANN,12,50,wage", "12,50"),
+        ("address,amount,reference,note", "ANN,1,250,wage", "1,250"),
+        ("address,reference,amount_eur,note", "ANN,wage,12,5", "12,5"),
+        ("address,reference,amount_eur,note,more", "ANN,wage,1,250.00", "1,250.00"),
+        ("address,amount_eur,reference,note", "ANN,1 250,50€,wage", "1 250,50€"),
+        ("address,amount_eur,reference,note", "ANN,EUR 1.250.000,00,wage", "EUR 1.250.000,00"),
+        ("address,amount_eur,reference,note", "ANN,12,-,wage", "12,-"),
+        ("address,hours,amount_eur,reference,note", "ANN,7,5,1200.00,wage", "7,5"),
+        ("address,amount_eur,hours,reference,note", "ANN,12.00,7,5,wage", "7,5"),
+    ] {
+        let found = read(&format!("{header}\n{row}")).map(|it| bills(&it)).expect_err(row);
+        assert!(found.starts_with("row 2: ") && found.contains(&format!("may be \"{number}\"")), "{found}");
+    }
+    for (header, row, amount, reference) in [
+        ("address,amount,reference", "ANN,12,50", 12, "50"),
+        ("address,amount_eur,reference,note", "ANN,12.00,50,wage", 1200, "50"),
+        ("address,amount_eur,reference,note", "ANN,\"12\",50,wage", 1200, "50"),
+        ("address,amount_eur,reference,note", "ANN,\"12,50\",50,wage", 1250, "50"),
+        ("address,amount_eur,reference,note", "ANN,12,4711,wage", 1200, "4711"),
+        ("address,amount_eur,reference,note", "ANN,12,3 months,rent", 1200, "3 months"),
+        ("address;amount_eur;reference;note", "ANN;12;50;wage", 1200, "50"),
+        ("amount_eur,reference,address,note", "12,50,ANN,wage", 1200, "50"),
+        ("address,reference,amount,note", "ANN,12,50,wage", 50, "12"),
+    ] {
+        let batch = read(&format!("{header}\n{row}")).unwrap_or_else(|fault| panic!("{row}: {fault}"));
+        assert_eq!(bills(&batch), [(accounts()[1], amount, reference.to_owned())], "{row}");
+    }
+}
+
+#[test]
 fn a_reference_that_a_spreadsheet_respells_is_refused_unless_it_is_marked_as_text() {
     let with = |reference: &str| read(&format!("address;amount;reference\nANN;1;{reference}"));
     for text in
@@ -210,7 +244,7 @@ fn a_reference_stays_text_in_a_report_and_the_report_is_the_same_batch() {
     let statuses = vec![Status::Paid(PaymentId([7; 32])); references.len()];
     let report = report::csv(&batch, &statuses);
     let cells: Vec<_> =
-        csv::Reader::from_reader(&report[..]).records().map(|row| row.unwrap()[3].to_owned()).collect();
+        csv::Reader::from_reader(&report[..]).records().map(|row| row.unwrap()[2].to_owned()).collect();
     assert_eq!(
         cells,
         [
