@@ -41,7 +41,10 @@ class Named(NamedTuple):
 
     def reference(self, secret: bytes, payee: Account, amount: int) -> bytes:
         dates = integer(self.expires_at) + integer(self.lifetime_s)
-        nonce = digest(b"tl/nonce", secret + payee.encode() + integer(amount) + sized(self.stem) + dates)[:20]
+        priced, unpriced = (
+            digest(b"tl/nonce", secret + payee.encode() + integer(it) + sized(self.stem) + dates) for it in (amount, 0)
+        )
+        nonce = priced[:13] + unpriced[13:20]
         return b"%s.%d.%d.%s" % (self.stem, self.expires_at, self.lifetime_s, _letters(nonce))
 
     def dates_fit(self, payment: Payment) -> bool:
@@ -51,8 +54,11 @@ class Named(NamedTuple):
 def fit(secret: bytes, payee: Account, payment: Payment) -> str:
     named = Named.parse(payment.reference)
     is_to_payee = payment.payee == payee != payment.payer
-    if not (named and is_to_payee and named.reference(secret, payee, payment.amount) == payment.reference):
+    expected = named.reference(secret, payee, payment.amount) if named else b""
+    if not (named and is_to_payee and expected[-7:] == payment.reference[-7:]):
         return "unrelated"
+    if expected != payment.reference:
+        return "wrong_amount"
     return "right" if named.dates_fit(payment) else "wrong_dates"
 
 

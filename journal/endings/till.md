@@ -15,9 +15,15 @@ payment's terms and a secret. Paid needs only the payer's receipt. Expired is si
 | How many archives to wait for | The first; all; a majority | A majority. The first may be the liar, and all includes one that hangs. |
 | Slow archives | Searches that can be paused and resumed, as in format 1; double the patience | Doubling. It repeats some work, and is a few lines where the other was a hundred. |
 
-**What is lost with the mirror.** The nonce covers the amount, so only a till that holds a request can recognise a wrong amount. If a terminal
-opened the request, or the key's till has lost it, that payment stays until someone refunds it. One that has already gone back is still shown as
-`wrong_amount`, since its pay-back has the number 0.
+**What was lost with the mirror, and won back.**
+
+- *A wrong amount stayed* if a terminal had opened the request or the key's till had forgotten it, since the whole nonce covered the amount. Now its last seven letters
+  do not. Forging those 35 bits only gets the forger's own money back, and a right payment still needs all 100, of which 65 depend on the amount. Paying back whatever merely looks like a request's
+  reference was rejected: a shop with a new key would return all its old sales. The notes of unexplained references, and the restart of the pay-backs when one was opened, are gone.
+- *A snapshot that reached no archive called a duplicate the sale,* though it had gone back. Now a payment from before the till's start is called the sale only once some archive has
+  listed its pay-backs. `Takings` waits for that, and `wallet accept` says `doubtful` beside `pays_request`, which stays true since some right payment always stays. A stream that said `doubtful` would have lost sales,
+  since its readers save the mark and go on. Ranking the payments by time, so that an old disk chooses as before, was rejected: a payment that came late would displace a sale that had been reported.
+- *One flipped bit in SQLite's index made an order look unknown,* since only rows had checksums. A second index must now lack it too.
 
 **Not done.** An order is still a file, with two syncs to open it and two to pay it, and `outcome` looks at that file every 50 ms. Neither was
 measured in this change, and both will limit a busy shop.

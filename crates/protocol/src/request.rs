@@ -18,6 +18,8 @@ const SCHEME: &str = "tallyline:";
 const BASE32: &[u8; 32] = b"abcdefghijklmnopqrstuvwxyz234567";
 /// How many unguessable characters end a request's reference. They are 100 bits.
 const NONCE: usize = 20;
+/// So many of them cover the amount. The rest do not, so a till recognises a wrong amount for a request that it has never held.
+const PRICED: usize = 13;
 /// The longest label that a reference holds as it is.
 const STEM: usize = 40;
 /// The same two in format 1.
@@ -75,7 +77,9 @@ pub enum Fit {
     Right,
     /// Its payee and nonce fit, and its dates do not. It goes back.
     WrongDates,
-    /// Anything else. The nonce covers the amount, so only a till that holds the request can recognise a wrong amount.
+    /// It names a request of this payee's, for another amount. It goes back.
+    WrongAmount,
+    /// Anything else.
     Unrelated,
 }
 
@@ -135,8 +139,10 @@ impl<'a> RequestReference<'a> {
 
     /// No payer can make one, and any till that has the secret can check one.
     fn nonce_for(&self, secret: &[u8; 32], payee: &Account, amount: Amount) -> String {
-        let hash = Domain::Nonce.hash(&(secret, payee, amount, self.stem, self.expires_at, self.lifetime_s));
-        letters(&hash.0[..NONCE])
+        let hash = |amount| {
+            Domain::Nonce.hash(&(secret, payee, amount, self.stem, self.expires_at, self.lifetime_s))
+        };
+        letters(&[&hash(amount).0[..PRICED], &hash(Amount(0)).0[PRICED..NONCE]].concat())
     }
 }
 
@@ -148,11 +154,14 @@ impl Fit {
     /// Of a payment on these terms, at a till of `payee`.
     pub fn of(secret: &[u8; 32], payee: &Account, terms: &Terms) -> Self {
         let is_to_payee = terms.kind() == Kind::Transfer && terms.payee == *payee;
-        let named = RequestReference::parse(&terms.reference);
-        match named.filter(|it| is_to_payee && it.nonce == it.nonce_for(secret, payee, terms.amount)) {
-            Some(named) if named.dates_fit(terms) => Self::Right,
-            Some(_) => Self::WrongDates,
-            None => Self::Unrelated,
+        let Some(named) = RequestReference::parse(&terms.reference).filter(|_| is_to_payee) else {
+            return Self::Unrelated;
+        };
+        match named.nonce_for(secret, payee, terms.amount) {
+            nonce if nonce[PRICED..] != named.nonce[PRICED..] => Self::Unrelated,
+            nonce if nonce != named.nonce => Self::WrongAmount,
+            _ if named.dates_fit(terms) => Self::Right,
+            _ => Self::WrongDates,
         }
     }
 }

@@ -427,23 +427,39 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     deepEqual([await till.outcome("tea"), (await till.next()).disposition], [expired(request), "late"]);
   });
 
-  for (const restarts of [false, true]) {
-    test(`pays back what came while a backup lacked it${restarts ? ", after a restart" : ""}`, async (t) => {
-      const [shop, payer] = await Promise.all([merchant(t), customer()]);
-      const [first, order] = [await shop.open(), { amount: 100n, reference: "tea", expiresInMs: 0 }];
-      shop.backUp();
-      const request = await first.till.request(order);
-      await first.close();
-      shop.restore(false);
-      await payer.pay({ ...billOf(request), amount: 7n });
-      let shown = await shop.open();
-      await shop.hasSeenTo(1);
-      if (restarts) shown = await shown.close().then(() => shop.open());
-      await shown.till.request({ ...order, expiresAt: request.expiresAt });
-      await eventually("it has gone back", () => paidBack(shown.wallet).length === 1);
-      await has(payer, 1000n);
-    });
-  }
+  test("pays back a wrong amount for a request that a backup lacks", async (t) => {
+    const [shop, payer] = await Promise.all([merchant(t), customer()]);
+    const first = await shop.open();
+    shop.backUp();
+    const request = await first.till.request({ amount: 100n, reference: "tea" });
+    await first.close();
+    shop.restore(false);
+    const { id } = await payer.pay({ ...billOf(request), amount: 7n });
+    const { till, wallet } = await shop.open();
+    equal((await till.next()).disposition, "wrong_amount");
+    await has(payer, 1000n);
+    deepEqual(paidBack(wallet), [id]);
+  });
+
+  test("calls no earlier payment the sale, from a backup, until an archive answers", async (t) => {
+    const [shop, payer, second] = await Promise.all([merchant(t), customer(), customer()]);
+    const first = await shop.open();
+    const { uri } = await first.till.request({ amount: 100n, reference: "tea" });
+    shop.backUp();
+    await payer.payRequest(uri);
+    await first.till.outcome("tea");
+    const { proof } = await second.payRequest(uri);
+    await has(second, 1000n);
+    await archived(toOthers(first.wallet)[0]?.id ?? "");
+    const terminal = { wallet: undefined, requestSecret: await first.wallet.requestSecret() };
+    await first.close();
+    shop.restore(false);
+    const cutOff = await shop.open({ ...terminal, archives: [NOWHERE] });
+    await cutOff.till.accept(proof);
+    await rejects(cutOff.till.next({ signal: AbortSignal.timeout(1500) }), { name: "TimeoutError" });
+    await cutOff.close();
+    equal((await (await shop.open(terminal)).till.next()).disposition, "duplicate");
+  });
 
   test("is paid still, when a backup lacks it and it is opened again", async (t) => {
     const [shop, payer] = await Promise.all([merchant(t), customer()]);
@@ -621,8 +637,9 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
 
     const misled = await shop.open({ archives: [NOWHERE] });
     for (const { proof } of [second, sale]) await misled.till.accept(proof);
-    // It takes the sale for the duplicate, until its wallet finds that the other has gone back.
-    equal((await misled.till.next()).returned, null);
+    // It tries to pay back the sale, and says nothing until its wallet has found that the other has gone back.
+    const { disposition, returned } = await misled.till.next();
+    deepEqual([disposition, returned], ["duplicate", 100n]);
     await eventually("it has found its pay-back", () => toOthers(misled.wallet)[0]?.state === "confirmed");
     equal(saleOf(await misled.till.outcome("tea")), id);
     await misled.close();

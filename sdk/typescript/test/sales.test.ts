@@ -139,7 +139,7 @@ class Process extends Device {
     const isRight = taking.terms.amount === PRICE;
     this.order.requests[0] ??= { payee: taking.terms.payee, amount: PRICE, reference: "tea", expiresAt: 0n };
     if (isRight && !this.order.payments.includes(taking)) this.order.payments.push(taking);
-    const disposition = this.order.disposition(taking, isRight ? "right" : "unrelated");
+    const disposition = this.order.disposition(taking, isRight ? "right" : "wrong_amount");
     const others = this.order.payments.filter((it) => it !== taking).map(({ id }) => ({ id, amount: PRICE }));
     if (disposition !== "paid")
       this.tasks.add(this.refund(taking, { number: 0, whileKept: isRight ? others : undefined }));

@@ -118,7 +118,7 @@ fn fits() {
         case("an earlier deadline", Fit::Right, |terms| terms.deadline.0 -= 1),
         case("issued before the lifetime", Fit::WrongDates, |terms| terms.issued_at.0 -= 1),
         case("a deadline after the expiry", Fit::WrongDates, |terms| terms.deadline.0 += 1),
-        case("another amount", Fit::Unrelated, |terms| terms.amount.0 -= 1),
+        case("another amount", Fit::WrongAmount, |terms| terms.amount.0 -= 1),
         case("another payee", Fit::Unrelated, |terms| terms.payee = SAMPLE.account(2)),
         case("a cancel", Fit::Unrelated, |terms| terms.payer = terms.payee),
         case("another label", Fit::Unrelated, |terms| rewrite(terms, "tea.", "jam.")),

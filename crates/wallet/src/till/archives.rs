@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::{try_join, try_join_all};
@@ -73,6 +74,15 @@ pub(super) struct Findings {
     pub verdict: Result<bool, Holdup>,
 }
 
+/// What the archives have shown of one payment's pay-backs.
+pub(super) struct Returns {
+    pub found: Vec<Returned>,
+    /// Whether a majority has said that there are no more.
+    pub is_whole: bool,
+    /// Whether any has.
+    pub is_heard: bool,
+}
+
 /// What a till wants to know of one request.
 pub(super) struct Question<'a> {
     pub request: &'a PaymentRequest,
@@ -123,13 +133,18 @@ impl Archives {
         Findings { payments, verdict }
     }
 
-    /// The pay-backs of one payment, and whether a majority has said that there are no more.
-    pub async fn returns(&self, original: PaymentId, patience: Duration) -> (Vec<Returned>, bool) {
-        let (shown, none) = (Shown::default(), Order::default());
-        let answer = async |visit: Visit<'_>| visit.find_returns(original, &none).await.map(Some);
+    /// Asks for the pay-backs of one payment.
+    pub async fn returns(&self, original: PaymentId, patience: Duration) -> Returns {
+        let (shown, none, is_heard) = (Shown::default(), Order::default(), AtomicBool::new(false));
+        let answer = async |visit: Visit<'_>| {
+            visit.find_returns(original, &none).await?;
+            is_heard.store(true, Ordering::Relaxed);
+            Ok(Some(()))
+        };
         let is_whole = self.majority(self.visits(&shown, patience).map(&answer), patience).await.is_some();
-        let returns = shown.into_inner().into_iter();
-        (returns.filter_map(|(id, paid)| Returned::of(id, &paid.receipt.payment().terms)).collect(), is_whole)
+        let shown = shown.into_inner().into_iter();
+        let found = shown.filter_map(|(id, paid)| Returned::of(id, &paid.receipt.payment().terms)).collect();
+        Returns { found, is_whole, is_heard: is_heard.into_inner() }
     }
 
     /// Whether a majority has just said that nothing pays back this payment, which was confirmed at `time`. One question serves

@@ -1,11 +1,15 @@
 //! Finding out what one received payment is to a till, and how much of it has gone back.
 
+use std::sync::Once;
 use std::time::Duration;
 
+use tallyline_link::Backoff;
 use tallyline_protocol::{Amount, Fit, PayBack, PaymentId, RequestReference, Terms};
 use tallyline_service::{Clock, SystemClock};
+use tokio::time::Instant;
 
 use super::Requests;
+use super::archives::Returns;
 use super::order::{Disposition, Order, Returned};
 use super::order_files::is_damage;
 use super::store::Saved;
@@ -27,7 +31,7 @@ pub(super) struct Judgement {
 impl Requests {
     /// What a payment is to the till. This may ask the archives and, if it names no request, the bank.
     pub async fn disposition(&self, paid: &Paid) -> Result<Disposition, Error> {
-        Ok(self.judge_for_delivery(paid, false).await?.disposition)
+        Ok(self.try_to_judge(paid, false, PROMISED).await?.map_or(Disposition::Doubtful, |it| it.disposition))
     }
 
     /// The pay-back that the till makes of a payment, if any. Whoever makes it by hand answers for the order's other payments.
@@ -37,29 +41,56 @@ impl Requests {
         Ok(is_owed.then_some(Refund { amount: None, number: Some(PayBack::AUTOMATIC) }))
     }
 
-    /// `is_one_of_many` if a backlog is being judged.
+    /// Waits for an archive if it needs one. `is_one_of_many` if a backlog is being judged.
     pub(super) async fn judge_for_delivery(
         &self,
         paid: &Paid,
         is_one_of_many: bool,
     ) -> Result<Judgement, Error> {
-        let confirmed_at = paid.confirmation.timestamp();
-        let is_fresh = confirmed_at >= self.started_at
-            && SystemClock.now().0.abs_diff(confirmed_at.0) < FRESH.as_micros() as u64;
-        let has_none = is_fresh
-            || !paid.receipt.payment().terms.can_be_paid_back()
-            || (is_one_of_many && self.archives.has_no_returns(paid.confirmation.id(), confirmed_at).await);
-        let (returns, is_whole) = if has_none {
-            (Vec::new(), true)
+        let (mut backoff, mut patience, warning) = (Backoff::new(), PROMISED, Once::new());
+        loop {
+            let asked_at = Instant::now();
+            if let Some(judgement) = self.try_to_judge(paid, is_one_of_many, patience).await? {
+                return Ok(judgement);
+            }
+            let id = paid.confirmation.id();
+            warning.call_once(
+                || tracing::warn!(%id, "the till waits for an archive to say whether a sale has gone back"),
+            );
+            if asked_at.elapsed() >= patience {
+                patience *= 2;
+            }
+            backoff.wait().await;
+        }
+    }
+
+    /// A till cannot tell a restart from an old disk, which may have forgotten that an earlier payment went back as a duplicate.
+    /// So there is no judgement of what looks like such a sale until an archive answers.
+    async fn try_to_judge(
+        &self,
+        paid: &Paid,
+        is_one_of_many: bool,
+        patience: Duration,
+    ) -> Result<Option<Judgement>, Error> {
+        let (id, terms) = (paid.confirmation.id(), paid.receipt.payment().terms);
+        let (confirmed_at, now) = (paid.confirmation.timestamp(), SystemClock.now());
+        let is_since_start = (self.started_at..now + FRESH).contains(&confirmed_at);
+        let has_none = (is_since_start && now.since(confirmed_at) < FRESH)
+            || !terms.can_be_paid_back()
+            || (is_one_of_many && self.archives.has_no_returns(id, confirmed_at).await);
+        let Returns { found, is_whole, is_heard } = if has_none {
+            Returns { found: Vec::new(), is_whole: true, is_heard: true }
         } else {
-            self.archives.returns(paid.confirmation.id(), PROMISED).await
+            self.archives.returns(id, patience).await
         };
-        let mut judgement =
-            self.judge(paid.confirmation.id(), paid.receipt.payment().terms, returns, is_whole).await?;
+        let mut judgement = self.judge(id, terms, found, is_whole).await?;
+        if judgement.disposition == Disposition::Paid && !is_since_start && !is_heard {
+            return Ok(None);
+        }
         if judgement.disposition == Disposition::Unrequested && !self.stays(paid).await {
             judgement.disposition = Disposition::Doubtful;
         }
-        Ok(judgement)
+        Ok(Some(judgement))
     }
 
     /// Judges a payment by its order and these pay-backs, which are all that it has if `is_whole`. It asks nobody.

@@ -28,7 +28,7 @@ use std::sync::{Arc, Weak};
 pub use archives::Holdup;
 pub use inbox::Inbox;
 pub use order::{Disposition, OldEnd, Order, RequestState, Returned};
-use pay_backs::{PayBackQueue, PayBacks};
+use pay_backs::PayBacks;
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;
 use store::TillStore;
@@ -59,7 +59,7 @@ pub struct Till {
     reachable: watch::Receiver<usize>,
     listed: Listed,
     forwarding: Vec<WorkQueue>,
-    paying_back: Option<PayBackQueue>,
+    paying_back: Option<WorkQueue>,
     _tasks: JoinSet<()>,
 }
 
@@ -134,24 +134,16 @@ impl Till {
         self.requests.use_wallet(open);
         let pay_backs =
             Arc::new(PayBacks { requests: self.requests.clone(), inquirer: self.inquirer.clone() });
-        let (note, count, takings) =
-            (self.home.join(PAID_BACK), self.takings.count.clone(), seal(&self.store));
-        let (files, saved) = (self.requests.files.clone(), Arc::downgrade(&self.store));
-        self.paying_back = Some(PayBackQueue::start(files, move |reopened| {
-            let (takings, pay_backs, saved) = (takings.clone(), pay_backs.clone(), saved.clone());
-            WorkQueue::start(
-                note.clone(),
-                count.clone(),
-                move |done| Some(takings(done)? + &reopened),
-                move |number| {
-                    let (pay_backs, saved) = (pay_backs.clone(), saved.clone());
-                    async move {
-                        let head = held(&saved)?.head(number)?;
-                        pay_backs.settle(head.id, head.payment.terms, || held(&saved)?.taking(number)).await
-                    }
-                },
-            )
-        }));
+        let saved = Arc::downgrade(&self.store);
+        let settle = move |number| {
+            let (pay_backs, saved) = (pay_backs.clone(), saved.clone());
+            async move {
+                let head = held(&saved)?.head(number)?;
+                pay_backs.settle(head.id, head.payment.terms, || held(&saved)?.taking(number)).await
+            }
+        };
+        let (note, count) = (self.home.join(PAID_BACK), self.takings.count.clone());
+        self.paying_back = Some(WorkQueue::start(note, count, seal(&self.store), settle));
     }
 
     /// Its requests, which share its wallet.
@@ -164,7 +156,7 @@ impl Till {
         self.reachable.clone()
     }
 
-    /// The next payment from someone else. Cancel-safe.
+    /// The [next](Takings::next) payment from someone else. Cancel-safe.
     pub async fn next(&mut self) -> Result<Taking, Error> {
         match self.takings.next().await {
             Err(Error::TillStopped) => Err(self.why_stopped()),
@@ -200,7 +192,7 @@ impl Till {
     /// Waits until all that is to be paid back so far has been, if the till [pays back](Self::pay_back_with).
     pub async fn paid_back(&self) {
         if let Some(queue) = &self.paying_back {
-            queue.finish().await;
+            WorkQueue::finish_one(std::slice::from_ref(queue)).await;
         }
     }
 

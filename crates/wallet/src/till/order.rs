@@ -34,8 +34,9 @@ pub enum RequestState {
 pub enum Disposition {
     /// It names no request, and the bank does not pay it back.
     Unrequested,
-    /// It names no request, and the bank has not ruled out that it went back for coming before the account was opened.
-    /// Deliver nothing for it. It gives way to `Unrequested` if the bank does so later.
+    /// It may have gone back. Deliver nothing for it, and ask again later. Either it names no request, and the bank has not
+    /// ruled out that it came before the account was opened; or it was made before the till started, and no archive says
+    /// whether it was a duplicate. [`Takings`](super::Takings) waits for an archive instead.
     Doubtful,
     /// It pays the order that it names. Deliver once for each label.
     Paid,
@@ -153,10 +154,11 @@ impl Order {
         let (old, request) = self.old.zip(self.requests.first())?;
         let latest = if terms.kind() == Kind::Old { terms.issued_at } else { terms.deadline };
         let is_in_time = latest <= old.expires_at && !request.has_expired && !self.was_turned_down(id);
-        Some(match (terms.reference, terms.amount) == (request.reference, request.amount) {
-            true if is_in_time || self.old_sale().is_some() => Fit::Right,
-            true => Fit::WrongDates,
-            false => Fit::Unrelated,
+        Some(match (terms.reference == request.reference, terms.amount == request.amount) {
+            (true, true) if is_in_time || self.old_sale().is_some() => Fit::Right,
+            (true, true) => Fit::WrongDates,
+            (true, false) => Fit::WrongAmount,
+            (false, _) => Fit::Unrelated,
         })
     }
 
@@ -235,14 +237,14 @@ impl Order {
     pub fn disposition(&self, id: PaymentId, terms: &Terms, fit: Fit) -> Disposition {
         let was_turned_down = self.was_turned_down(id);
         let is_sale = || self.sale(terms.amount).is_some_and(|(sale, _)| sale == id);
-        let has_wrong_amount = || self.amount_of(&terms.reference).is_some_and(|it| it != terms.amount);
         match fit {
             Fit::Right if self.is_given_up => Disposition::GivenUp,
             Fit::Right if is_sale() && !was_turned_down => Disposition::Paid,
             Fit::Right => Disposition::Duplicate,
             Fit::WrongDates => Disposition::Late,
-            // If this till has lost the request, the pay-back shows that a till once held it.
-            Fit::Unrelated if has_wrong_amount() || was_turned_down => Disposition::WrongAmount,
+            Fit::WrongAmount => Disposition::WrongAmount,
+            // If this till has lost a request of format 1, the pay-back shows that a till once held it.
+            Fit::Unrelated if was_turned_down => Disposition::WrongAmount,
             Fit::Unrelated => Disposition::Unrequested,
         }
     }
@@ -257,7 +259,7 @@ impl Order {
             Fit::Right if self.is_given_up => Some(Vec::new()),
             Fit::Right if self.old_sale().is_some() => Some(Vec::new()),
             Fit::Right => self.sale(terms.amount).filter(|(sale, _)| *sale != id).map(|(_, sale)| vec![sale]),
-            Fit::WrongDates | Fit::Unrelated => Some(Vec::new()),
+            Fit::WrongDates | Fit::WrongAmount | Fit::Unrelated => Some(Vec::new()),
         }
     }
 

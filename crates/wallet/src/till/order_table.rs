@@ -1,6 +1,6 @@
 //! A till's orders, in an SQLite database, so that any process can open a request or ask how it stands.
 //!
-//! SQLite has no checksums, so each row has one of its own. It also takes a damaged write-ahead log for one that a crash cut
+//! SQLite has no checksums, so each row has one of its own, and an order is unknown only if two indexes both lack it. It also takes a damaged write-ahead log for one that a crash cut
 //! short, and drops the rest. So the database counts its commits, and a note beside it has the count of some durable commit.
 
 use std::fs::{File, OpenOptions};
@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, TransactionBehavior};
 use tallyline_protocol::wire;
 use tallyline_store::{DataFolder, create_folder_durably};
 use tokio::sync::oneshot;
@@ -24,6 +24,9 @@ use crate::Error;
 const FOLDER: &str = "orders";
 const FILE: &str = "orders/orders.sqlite";
 const NOTE: &str = "orders/commits";
+/// An order's row by the first index, and whether the second has one. It is one statement, so no commit comes between the two.
+const SELECT: &str = "SELECT (SELECT body FROM orders INDEXED BY sqlite_autoindex_orders_1 WHERE stem = ?1),
+                             EXISTS (SELECT 1 FROM orders INDEXED BY second WHERE stem = ?1)";
 /// How long a write waits for another process's.
 const BUSY: Duration = Duration::from_secs(60);
 
@@ -147,10 +150,14 @@ impl OrderTable {
     }
 
     fn select(&self, connection: &Connection, stem: &str) -> Result<Order, Error> {
-        let select = connection.prepare_cached("SELECT body FROM orders WHERE stem = ?1");
+        let select = connection.prepare_cached(SELECT);
         let row =
-            select.and_then(|mut select| select.query_row([stem], |row| row.get::<_, Vec<u8>>(0)).optional());
-        let Some(body) = row.map_err(|error| self.explain(error))? else { return Ok(Order::default()) };
+            select.and_then(|mut select| select.query_row([stem], |row| Ok((row.get(0)?, row.get(1)?))));
+        let body: Vec<u8> = match row.map_err(|error| self.explain(error))? {
+            (None, false) => return Ok(Order::default()),
+            (None, true) => return Err(self.damaged(format!("an index lacks the order {stem:?}"))),
+            (Some(body), _) => body,
+        };
         // A damaged index can lead to another order's row.
         let saved = checked(&body).and_then(|saved| wire::decode::<(String, Order)>(saved).ok());
         let order = saved.and_then(|(owner, order)| (owner == stem).then_some(order));
@@ -178,6 +185,7 @@ impl OrderTable {
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -65536;
              PRAGMA wal_autocheckpoint = 16384; PRAGMA wal_checkpoint;
              CREATE TABLE IF NOT EXISTS orders (stem TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
+             CREATE INDEX IF NOT EXISTS second ON orders (stem);
              CREATE TABLE IF NOT EXISTS commits (id INTEGER PRIMARY KEY, count INTEGER NOT NULL) STRICT",
         );
         let connections = writer.and_then(|writer| Ok(Connections { reader: connect("")?, writer, note }));

@@ -67,7 +67,8 @@ impl Takings {
         self.count.borrow().saturating_sub(self.mark.next)
     }
 
-    /// The next payment from someone else. Cancel-safe.
+    /// The next payment from someone else. One that was made before the till started is called a sale only once an archive
+    /// has answered, since an old disk may have forgotten that it went back. Cancel-safe.
     pub async fn next(&mut self) -> Result<Taking, Error> {
         let number = self.mark.next;
         let count = *self.count.wait_for(|&count| count > number).await.map_err(|_| Error::TillStopped)?;

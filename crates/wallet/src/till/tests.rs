@@ -129,6 +129,24 @@ async fn no_order_is_taken_for_another() {
 }
 
 #[tokio::test]
+async fn no_damage_to_the_database_makes_an_order_look_unknown() {
+    let (scratch, stems) = (scratch(), ["order-1", "order-2", "order-3"]);
+    let truth = given_up(scratch.path(), &stems).await.read(stems[0]).await.unwrap();
+    let path = scratch.path().join("orders/orders.sqlite");
+    let whole = std::fs::read(&path).unwrap();
+    // The first page has only the schema, and most of the others is empty.
+    for at in (4096..whole.len()).filter(|&at| whole[at] != 0) {
+        let mut flipped = whole.clone();
+        flipped[at] ^= 1;
+        std::fs::write(&path, flipped).unwrap();
+        let table = Arc::new(OrderTable::new(scratch.path().to_owned()));
+        for stem in stems {
+            assert!(table.read(stem).await.map_or(true, |order| order == truth), "{stem}, at {at}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
     let Some(disk) = SmallDisk::for_this_test() else { return };
     let (sample, (arrived, arrivals)) = (Sample::new(1, 1), mpsc::channel(1));

@@ -5,8 +5,9 @@ use std::collections::HashMap;
 use axum::Json;
 use axum::routing::get;
 use parking_lot::Mutex;
-use tallyline_protocol::{Expiry, PayBack, PaymentRequest, RequestReference};
+use tallyline_protocol::{Expiry, PayBack, PaymentRequest, RequestReference, Stamp};
 use tallyline_service::api::archive::{self, Awaited, History, Proof};
+use tallyline_service::{Clock, SystemClock};
 use tallyline_wallet::{Disposition, Holdup, Paid, RequestState, Requests};
 
 use super::*;
@@ -156,6 +157,17 @@ impl Shop {
         Paid { confirmation: receipt.verify(&self.network).unwrap(), receipt }
     }
 
+    /// The same payment, with votes of this moment.
+    fn just_confirmed(&self, Paid { mut receipt, .. }: Paid) -> Paid {
+        let id = receipt.payment().id(&self.network);
+        let part = &mut receipt.0.parts[0];
+        let stamp = Stamp { bundle: part.place.bundle(&id).unwrap(), ballot: Default::default() };
+        for vote in &mut part.votes {
+            *vote = self.sample.vote(vote.validator.0, 0, SystemClock.now(), &stamp);
+        }
+        Paid { confirmation: receipt.verify(&self.network).unwrap(), receipt }
+    }
+
     /// These archives are up, and have these payments and all that the wallet has paid back.
     fn show(&self, archives: std::ops::Range<usize>, payments: &[&Paid]) {
         let own =
@@ -290,13 +302,10 @@ async fn a_terminal_judges_by_the_receipt_alone_and_nothing_is_signed() {
         async |change: fn(&mut Terms)| terminal.disposition(&shop.pay(1, &request, change)).await.unwrap();
     assert_eq!(judged(late).await, Disposition::Late);
     assert_eq!(judged(|terms| terms.issued_at.0 -= 1).await, Disposition::Late);
-    assert_eq!(
-        judged(short).await,
-        Disposition::Unrequested,
-        "only the till that has the request knows its amount"
-    );
+    assert_eq!(judged(short).await, Disposition::WrongAmount);
     assert_eq!(shop.disposition(&shop.pay(1, &request, short)).await, Disposition::WrongAmount);
-    assert_eq!(judged(right).await, Disposition::Paid);
+    let sale = shop.just_confirmed(shop.pay(1, &request, right));
+    assert_eq!(terminal.disposition(&sale).await.unwrap(), Disposition::Paid);
     shop.assert_paid_back(&[]);
 }
 
@@ -325,7 +334,8 @@ async fn a_sale_does_not_expire_when_a_snapshot_and_one_archive_hide_it() {
     let shop = Shop::new().await;
     let request = shop.open(Duration::ZERO).await;
     let (put_back, sale) = (shop.snapshot(), shop.pay(1, &request, right));
-    assert_eq!(shop.disposition(&sale).await, Disposition::Paid);
+    shop.take(&[&sale]).await;
+    assert_eq!(shop.state(&request).await, paid_by(&sale));
     put_back();
     shop.show(0..1, &[]);
     assert_eq!(shop.state(&request).await, RequestState::Open);
@@ -381,7 +391,6 @@ async fn of_two_right_payments_one_stays_though_a_snapshot_hears_them_in_the_oth
     let (mut till, wrong) = (shop.till(), shop.pay(3, &request, short));
     for paid in [&other, &sale, &wrong] {
         till.accept(&shop.file(paid)).await.unwrap();
-        assert_eq!(till.next().await.unwrap().returned, None);
     }
     // Pay-backs are tried in order, so by then the sale's has been.
     while !shop
@@ -431,21 +440,35 @@ async fn a_till_that_cannot_write_an_order_takes_no_payment_for_it_and_stops() {
     assert_eq!(shop.state(&request).await, RequestState::Open);
 }
 
-/// Another process opens the request, while the till runs or before it starts again.
 #[tokio::test]
-async fn a_wrong_amount_that_came_before_its_lost_request_was_opened_again_goes_back() {
-    for restarts in [false, true] {
-        let shop = Shop::new().await;
-        let (put_back, request) = (shop.snapshot(), shop.open(LONG).await);
-        let wrong = shop.pay(1, &request, short);
-        put_back();
-        shop.take(&[&wrong]).await;
-        let running = (!restarts).then(|| shop.till());
-        shop.assert_paid_back(&[]);
-        shop.requests().open_until(PRICE, "tea", request.expires_at, LONG).await.unwrap();
-        timeout(PATIENCE, running.unwrap_or_else(|| shop.till()).paid_back()).await.unwrap();
-        shop.assert_paid_back(&[&wrong]);
+async fn a_wrong_amount_goes_back_though_the_till_has_forgotten_its_request() {
+    let shop = Shop::new().await;
+    let (put_back, request) = (shop.snapshot(), shop.open(LONG).await);
+    let wrong = shop.pay(1, &request, short);
+    let made_up = shop.pay(2, &request, |terms| {
+        terms.reference = Reference::new(b"tea.1800000000000000.600.aaaaaaaaaaaaaaaaaaaa").unwrap()
+    });
+    put_back();
+    shop.take(&[&wrong, &made_up]).await;
+    shop.assert_paid_back(&[&wrong]);
+}
+
+#[tokio::test]
+async fn a_snapshot_that_reaches_no_archive_calls_no_earlier_payment_the_sale() {
+    let shop = Shop::new().await;
+    let request = shop.open(LONG).await;
+    let (put_back, [sale, other]) = (shop.snapshot(), [1, 2].map(|payer| shop.pay(payer, &request, right)));
+    shop.take(&[&sale, &other]).await;
+    put_back();
+    let mut till = shop.till();
+    for paid in [&other, &sale] {
+        till.accept(&shop.file(paid)).await.unwrap();
     }
+    assert_eq!(shop.disposition(&other).await, Disposition::Doubtful);
+    assert!(timeout(Duration::from_millis(1500), till.next()).await.is_err());
+    shop.show(0..1, &[]);
+    assert_eq!(timeout(PATIENCE, till.next()).await.unwrap().unwrap().disposition, Disposition::Duplicate);
+    assert_eq!(shop.state(&request).await, paid_by(&sale));
 }
 
 #[tokio::test]

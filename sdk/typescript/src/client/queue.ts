@@ -28,7 +28,6 @@ export interface QueueOptions<Item> {
 export class WorkQueue<Item> {
   readonly #scope = new Scope();
   #done = 0;
-  #isRewound = false;
   #running: Promise<void> | undefined;
 
   constructor(private readonly options: QueueOptions<Item>) {}
@@ -36,14 +35,6 @@ export class WorkQueue<Item> {
   /** Takes a note from the journal, if it is this queue's. */
   apply({ queue, done }: Progress): void {
     if (queue === this.options.name) this.#done = done;
-  }
-
-  /** Starts from the first item again. The note that says so is written before this returns, and a failure shows at the next. */
-  rewind(): void {
-    const { name, save } = this.options;
-    [this.#done, this.#isRewound] = [0, true];
-    save({ queue: name, done: 0 }).catch(() => {});
-    void this.run();
   }
 
   /** Works until every item is done, or the queue is closed. It never rejects. */
@@ -82,7 +73,6 @@ export class WorkQueue<Item> {
     ) {
       const end = items.length;
       await pause(waitMs, signal);
-      if (this.#isRewound) [next, failed.length, this.#isRewound] = [0, 0, false];
       // New items go first, so that one which keeps failing cannot stand in front of another.
       for (
         let retries = Math.min(failed.length, RETRIES);
@@ -98,8 +88,8 @@ export class WorkQueue<Item> {
         }
       }
       const done = failed.reduce((least, number) => Math.min(least, number), next);
-      if (!this.#isRewound && done > this.#done) await save({ queue: name, done });
-      if (!this.#isRewound) this.#done = done;
+      if (done > this.#done) await save({ queue: name, done });
+      this.#done = done;
     }
     this.#running = undefined;
   }

@@ -6,7 +6,7 @@ import type { Network } from "../protocol/network.js";
 import { payBackOf } from "../protocol/payback.js";
 import { Payment, paymentId, type Terms } from "../protocol/payment.js";
 import { checkFate, type Paid } from "../protocol/proof.js";
-import { callWhenFree, hearMost, isMost } from "./archives.js";
+import { callWhenFree, hearMost } from "./archives.js";
 import { ANSWER_WITHIN_MS, cursorFrom, fromBase64 } from "./http.js";
 import { pause, Scope } from "./time.js";
 
@@ -66,7 +66,7 @@ export type PayBacks = Map<Hex, Terms>;
 export const returnedBy = (payBacks: PayBacks): bigint =>
   [...payBacks.values()].reduce((sum, { amount }) => sum + amount, 0n);
 
-/** Adds to `found` the pay-backs of a payment that the archives have. Says whether at least half of them answered in time. */
+/** Adds to `found` the pay-backs of a payment that the archives have. Returns how many of them answered in time. */
 export async function fetchPayBacks(
   network: Network,
   archives: readonly string[],
@@ -74,7 +74,7 @@ export async function fetchPayBacks(
   found: PayBacks,
   patienceMs: number,
   signal?: AbortSignal,
-): Promise<boolean> {
+): Promise<number> {
   const { payer, payee } = original.terms;
   const wanted: Search = {
     query: { pays_back: original.id },
@@ -90,5 +90,5 @@ export async function fetchPayBacks(
     search(network, archive, wanted, signal),
   );
   scope.end();
-  return isMost(heard, archives);
+  return heard;
 }

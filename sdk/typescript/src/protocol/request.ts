@@ -32,6 +32,8 @@ export interface RequestName {
 }
 
 const NONCE_CHARACTERS = 20;
+/** So many of them cover the amount. The rest do not, so a till recognises a wrong amount for a request that it has never held. */
+const PRICED_CHARACTERS = 13;
 const MAX_STEM_BYTES = 40;
 const REFERENCE = /^(.+)\.(0|[1-9][0-9]*)\.([1-9][0-9]*)\.[a-z2-7]{20}$/s;
 
@@ -61,8 +63,11 @@ export function stemOf(label: string): string {
 /** No payer can guess its nonce, and any terminal that has the secret makes the same one. */
 export function makeRequest(secret: Hex, payee: Account, amount: bigint, name: RequestName): PaymentRequest {
   const { stem, expiresAt, lifetimeS } = name;
-  const hashed = digest("tl/nonce", NonceInput, { ...name, secret, payee, amount, stem: utf8ToBytes(stem) });
-  const nonce = letters(hexToBytes(hashed).subarray(0, NONCE_CHARACTERS));
+  const input = { ...name, secret, payee, stem: utf8ToBytes(stem) };
+  const hashed = (amount: bigint) =>
+    letters(hexToBytes(digest("tl/nonce", NonceInput, { ...input, amount })));
+  const nonce =
+    hashed(amount).slice(0, PRICED_CHARACTERS) + hashed(0n).slice(PRICED_CHARACTERS, NONCE_CHARACTERS);
   return { payee, amount, reference: `${stem}.${expiresAt}.${lifetimeS}.${nonce}`, expiresAt };
 }
 
@@ -99,15 +104,15 @@ export function opensAt({ expiresAt, lifetimeS }: RequestName): bigint {
 }
 
 /** How a payment stands to the requests of whoever has a secret. No disk's age changes that. */
-export type Fit = "right" | "wrong_dates" | "unrelated";
+export type Fit = "right" | "wrong_dates" | "wrong_amount" | "unrelated";
 
 export function fitOf(secret: Hex, payee: Account, terms: Terms): Fit {
   const name = isTransfer(terms) && terms.payee === payee ? parseReference(terms.reference) : undefined;
-  if (
-    !name ||
-    !equalBytes(utf8ToBytes(makeRequest(secret, payee, terms.amount, name).reference), terms.reference)
-  )
-    return "unrelated";
+  if (!name) return "unrelated";
+  const expected = utf8ToBytes(makeRequest(secret, payee, terms.amount, name).reference);
+  const unpriced = (reference: Uint8Array) => reference.subarray(PRICED_CHARACTERS - NONCE_CHARACTERS);
+  if (!equalBytes(unpriced(expected), unpriced(terms.reference))) return "unrelated";
+  if (!equalBytes(expected, terms.reference)) return "wrong_amount";
   const isInTime =
     opensAt(name) <= terms.issuedAt && greatest(terms.issuedAt, terms.deadline) <= name.expiresAt;
   return isInTime ? "right" : "wrong_dates";

@@ -82,8 +82,8 @@ export class OrderRecord {
   /** A reference of format 1 has no expiry, so only a till that holds the request can tell how a payment stands to it. */
   fitToOld({ id, terms }: Received): Fit {
     const [request] = this.requests;
-    if (request?.reference !== referenceText(terms.reference) || request?.amount !== terms.amount)
-      return "unrelated";
+    if (request?.reference !== referenceText(terms.reference)) return "unrelated";
+    if (request?.amount !== terms.amount) return "wrong_amount";
     if (this.old?.sale) return "right";
     const isInTime = (terms.format === 1 ? terms.issuedAt : terms.deadline) <= request.expiresAt;
     return isInTime && this.expired.size === 0 && !this.#wasTurnedDown(id) ? "right" : "wrong_dates";
@@ -93,12 +93,9 @@ export class OrderRecord {
     if (fit === "wrong_dates") return "late";
     if (fit === "right")
       return this.sale(terms.amount)?.id === id && !this.#wasTurnedDown(id) ? "paid" : "duplicate";
-    const named = this.requests.find(({ reference }) => reference === referenceText(terms.reference));
-    // If this till has lost the request, the pay-back shows that a till once held it. A bank also pays back what names none.
+    // If this till has lost a request of format 1, the pay-back shows that a till once held it. A bank also pays back what names none.
     const namesOne = parseReference(terms.reference) || parseOldStem(terms.reference) !== undefined;
-    return (named && named.amount !== terms.amount) || (namesOne && this.#wasTurnedDown(id))
-      ? "wrong_amount"
-      : "unrequested";
+    return fit === "wrong_amount" || (namesOne && this.#wasTurnedDown(id)) ? "wrong_amount" : "unrequested";
   }
 
   #canPayOld(received: Received): boolean {

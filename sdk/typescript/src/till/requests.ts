@@ -62,15 +62,13 @@ const stemIn = (reference: Uint8Array) =>
 export interface Surroundings extends Omit<Inquirer, "isWanted"> {
   account: Account;
   secret: Hex | undefined;
-  /** It has each order by its label's stem, and the references of payments that may be for a request which the till has lost. */
+  /** It has each order by its label's stem. */
   rows: Rows;
   /** Aborts when the till closes. */
   signal: AbortSignal;
   /** A failure shows when the journal is next waited for. */
   save: (entry: RequestEntry) => void;
   payBacksOf: (id: Hex) => PayBacks;
-  /** A request is about to be saved that an earlier payment named. */
-  onReopened: () => void;
 }
 
 export class Requests {
@@ -142,7 +140,6 @@ export class Requests {
       requestUri(network, makeRequest(secret, account, amount, name)),
     );
     if (this.find(reference)?.reference !== reference) {
-      if (this.till.rows.has(`unexplained ${reference}`)) this.till.onReopened();
       const former = latest ? undefined : oldReferenceOf(secret, amount, label);
       this.#record({ request: reference, amount: String(amount), former });
       const scope = new Scope(this.till.signal).endAfter(PATIENCE_MS);
@@ -153,11 +150,8 @@ export class Requests {
 
   /** The till has saved a payment's receipt. */
   handlePayment(received: Received): void {
-    const [{ reference }, fit] = [received.terms, this.#fitOf(received)];
-    if (fit === "unrelated" && parseReference(reference))
-      this.till.rows.set(`unexplained ${new TextDecoder().decode(reference)}`);
-    if (fit !== "right") return;
-    const order = this.#change(reference, ({ payments }) => void payments.push(received));
+    if (this.#fitOf(received) !== "right") return;
+    const order = this.#change(received.terms.reference, ({ payments }) => void payments.push(received));
     for (const request of order.requests) if (order.sale(request.amount)) this.#endInquiry(request);
   }
 

@@ -2,9 +2,9 @@
 //
 // None of it is saved. Any device with the account's key may refund at any time, so only the archives can say.
 
-import { GLANCE_MS, PATIENCE_MS } from "../client/archives.js";
+import { GLANCE_MS, isMost, PATIENCE_MS } from "../client/archives.js";
 import { fetchPayBacks, type PayBacks, returnedBy } from "../client/search.js";
-import { Scope } from "../client/time.js";
+import { backoffMs, pause, Scope } from "../client/time.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { AUTOMATIC, canBePaidBack } from "../protocol/payback.js";
@@ -42,13 +42,23 @@ export class Returns {
 
   /** Asks the archives how much of a payment has gone back. It is null if too few of them answer. */
   async ask(received: Received): Promise<bigint | null> {
-    const [{ id, terms }, found] = [received, this.payBacksOf(received.id)];
-    const isKnown = this.#isFresh(id) || !canBePaidBack(terms) || returnedBy(found) >= terms.amount;
-    const isHeard =
-      isKnown || (await fetchPayBacks(this.network, this.archives, received, found, GLANCE_MS, this.signal));
-    if (found.size > 0) this.#found.set(id, new Map([...this.payBacksOf(id), ...found]));
-    const returned = returnedBy(this.payBacksOf(id));
-    return isHeard || returned >= terms.amount ? returned : null;
+    return (await this.#ask(received, GLANCE_MS)).returned;
+  }
+
+  /**
+   * Asks again about what looks like a sale, if it was made before the till started. A till cannot tell a restart from an old journal, which may have forgotten that an earlier
+   * payment went back as a duplicate. So this waits until an archive answers.
+   */
+  async askOfSale({ id, payment: { terms }, timestamp }: Paid, signal: AbortSignal): Promise<bigint | null> {
+    const atMs = Number(timestamp / 1000n);
+    if (atMs >= this.#startedAtMs && atMs < Date.now() + FRESH_MS) return null;
+    for (let failures = 0, patienceMs = GLANCE_MS; ; await pause(backoffMs(failures++), signal)) {
+      signal.throwIfAborted();
+      const began = performance.now();
+      const { returned, heard } = await this.#ask({ id, terms }, patienceMs);
+      if (heard > 0) return returned;
+      if (performance.now() - began >= patienceMs / 2) patienceMs *= 2;
+    }
   }
 
   /** Resolves once all of the payment has gone back. That is read from receipts, and never from an error. */
@@ -70,6 +80,17 @@ export class Returns {
       .refund(paid, refund, scope)
       .catch((error) => isDone() || Promise.reject(error))
       .finally(scope.end);
+  }
+
+  async #ask(received: Received, patienceMs: number): Promise<{ returned: bigint | null; heard: number }> {
+    const [{ id, terms }, found] = [received, this.payBacksOf(received.id)];
+    const isKnown = this.#isFresh(id) || !canBePaidBack(terms) || returnedBy(found) >= terms.amount;
+    const heard = isKnown
+      ? this.archives.length
+      : await fetchPayBacks(this.network, this.archives, received, found, patienceMs, this.signal);
+    if (found.size > 0) this.#found.set(id, new Map([...this.payBacksOf(id), ...found]));
+    const returned = returnedBy(this.payBacksOf(id));
+    return { returned: isMost(heard, this.archives) || returned >= terms.amount ? returned : null, heard };
   }
 
   #isFresh(id: Hex): boolean {

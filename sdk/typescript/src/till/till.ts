@@ -161,7 +161,6 @@ export class Till {
       },
       payBacksOf: (id) => this.#returns.payBacksOf(id),
       onFound: async (paid) => void (await this.#take(paid, false)),
-      onReopened: () => payingBack[0]?.rewind(),
     });
     const queue = (name: string, work: (saved: Saved, signal: AbortSignal) => Promise<void>) =>
       new WorkQueue({
@@ -246,14 +245,18 @@ export class Till {
     return this.#requests.holdup(this.#requests.get(reference));
   }
 
-  /** The next payment from someone else: first those in the journal, then those it missed, then each as it comes. */
+  /**
+   * The next payment from someone else: first those in the journal, then those it missed, then each as it comes. One that was made
+   * before the till started is called `paid` only once an archive has answered.
+   */
   async next({ signal }: Waiting = {}): Promise<Taking> {
     for (;;) {
       const [changed, number] = [this.#changed, this.#next];
       if (number < this.#durable) {
         const saved = this.#takings.at(number);
         const paid = await this.#paid(saved);
-        const judged = await until(this.#judge(paid), signal);
+        const scope = new Scope(this.#scope.signal);
+        const judged = await until(this.#judge(paid, scope.signal), signal).finally(scope.end);
         if (number === this.#next) return { ...paid, ...judged, number: this.#next++, mark: saved.mark };
       } else {
         await this.#writer.saved();
@@ -344,9 +347,11 @@ export class Till {
     }
   }
 
-  async #judge(paid: Paid): Promise<Pick<Taking, "disposition" | "returned">> {
+  async #judge(paid: Paid, signal: AbortSignal): Promise<Pick<Taking, "disposition" | "returned">> {
     const received = { id: paid.id, terms: paid.payment.terms };
-    const returned = (await this.#askReturns([received, ...this.#othersLike(received)])).get(paid.id) ?? null;
+    let returned = (await this.#askReturns([received, ...this.#othersLike(received)])).get(paid.id) ?? null;
+    if (returned === null && this.#requests.dispositionOf(received) === "paid")
+      returned = await this.#returns.askOfSale(paid, signal).finally(() => this.#ensureOpen());
     const disposition = this.#requests.dispositionOf(received);
     return {
       returned,

@@ -162,10 +162,12 @@ export class Wallet {
       payment: { terms },
     } = this.#driver.ledger.get(parseId(payment));
     const found: PayBacks = new Map();
-    const isHeard = await this.#driver.store.passes.showFor(signal, (signal) =>
+    const heard = await this.#driver.store.passes.showFor(signal, (signal) =>
       fetchPayBacks(this.#network, this.#driver.archives, { id, terms }, found, PATIENCE_MS, signal),
     );
-    return isHeard || returnedBy(found) >= terms.amount ? returnedBy(found) : null;
+    return isMost(heard, this.#driver.archives) || returnedBy(found) >= terms.amount
+      ? returnedBy(found)
+      : null;
   }
 
   /** The confirmed pay-backs of a payment to this account that the wallet knows of. */

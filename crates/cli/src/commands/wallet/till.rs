@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tallyline_protocol::{Amount, Currency, Terms};
-use tallyline_wallet::{Disposition, Error, Inbox, Inquirer, Mark, Till};
+use tallyline_wallet::{Disposition, Error, Inbox, Inquirer, Mark, RequestState, Till};
 use tokio::time::timeout;
 
 use super::common::{CommonArgs, describe, purpose};
@@ -40,7 +40,12 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
     let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
     let (mut json, requests) = (describe(id, terms), tills::requests(&common.location, &network)?);
     let disposition = requests.disposition(&paid).await?;
+    let is_paid = matches!(requests.known_state(terms.reference).await, Ok(RequestState::Paid(_)));
     let (pays_request, remark) = match disposition {
+        Disposition::Doubtful if is_paid => (
+            Some(true),
+            "\n  That request is paid, so deliver once for it. No archive says whether this payment is the one that the shop has kept.",
+        ),
         Disposition::Unrequested | Disposition::Doubtful => (None, ""),
         Disposition::Paid => (Some(true), "\n  It pays that request."),
         _ => (
@@ -50,7 +55,8 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
     };
     json["pays_request"] = json!(pays_request);
     json["disposition"] = json!(disposition);
-    common.print(json, format!("{id}\n  {}{remark}", received(network.currency(), terms, disposition)));
+    let shown = if pays_request == Some(true) { Disposition::Paid } else { disposition };
+    common.print(json, format!("{id}\n  {}{remark}", received(network.currency(), terms, shown)));
     Ok(())
 }
 

@@ -24,6 +24,8 @@ use super::{Shared, Shop, Waiting};
 const PAGE: usize = 1000;
 /// An answer that has an event is not kept for longer to give it more.
 const PAGE_WITHIN: Duration = Duration::from_secs(1);
+/// An event that waits longer than this for an archive is left for the next request.
+const JUDGED_WITHIN: Duration = Duration::from_secs(20);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -172,11 +174,8 @@ pub async fn events(
     let (mut events, began) = (Vec::<Event>::new(), Instant::now());
     while events.is_empty() || (takings.waiting() > 0 && events.len() < PAGE && began.elapsed() < PAGE_WITHIN)
     {
-        let taking = match takings.waiting() {
-            0 => timeout_at(began + waiting.or(Duration::ZERO), takings.next()).await,
-            _ => Ok(takings.next().await),
-        };
-        let Ok(taking) = taking else { break };
+        let patience = if takings.waiting() == 0 { waiting.or(Duration::ZERO) } else { JUDGED_WITHIN };
+        let Ok(taking) = timeout_at(began + patience, takings.next()).await else { break };
         let taking = taking.map_err(|error| shop.problem(error))?;
         events.push(Event {
             mark: taking.mark.to_string(),
