@@ -47,7 +47,13 @@ The property test of processes found it too, but only now and then at 256 cases.
 | Cancel up to the limit | Books that lack a credit have too low a limit, and the cancel would kill the holder's first payment. |
 | **An order that names each payment before it goes back** | Chosen. It needs no archive. It rides in the run of the check that a pay-back needed anyway, so it costs one more payment and no round trip. |
 
-An opening waits for the pay-backs that are ordered. One can still be dropped, by a crash just before the opening or by 8 s without votes. Its payment is then in the balance, but is not called credited until the account has paid once.
+An opening waits for the pay-backs that are ordered. One can still be dropped, by a crash just before the opening or by 8 s without votes. Its payment was then in the balance, but was not called credited until the account had paid once.
+Now the bank makes that pay-back after the opening. Validators confirm it only if the bank knew the whole line, so it is the first, and if the holder pays sooner the money stays. Either way the doubt ends in seconds.
+The first version also returned a payment whose order had no check to cover its date, which a till takes without asking. The property test caught that.
+The other way out was a transfer of one unit that the bank signs only to learn the line. That would have put a payment in the customer's history that every audit must then explain.
+
+**A withdrawal that both disks and every archive have lost cannot be made good.** Validators refuse any transfer whose signer does not know it, and they say where it ends only in unsigned refusals.
+The operator closes the account, which takes only a cancel, and deposits the rest to a new one. A test follows that.
 
 **After a skip, the same was true for good,** since the orders are lost too. So holds are back for that case. Unlike format 1's, they leave the limit alone: a pay-back has used up its points of the line,
 so a lower limit would take the amount from the customer twice. The first check after a skip reads every posting once, which has not been timed on large books.

@@ -154,7 +154,8 @@ impl<R: Rows> Books<R> {
         let (amount, treasury) = (u128::from(entry.range.amount().0), self.treasury);
         let standing = self.standing_mut(&entry.payer.key)?;
         standing.settled.insert(entry.range);
-        if entry.generation >= OPENING && standing.first_spent.is_none_or(|start| entry.range.start < start) {
+        let ends_pay_backs = entry.generation >= OPENING && (!entry.by_bank || entry.payee == treasury);
+        if ends_pay_backs && standing.first_spent.is_none_or(|start| entry.range.start < start) {
             standing.first_spent = Some(entry.range.start);
         }
         // A holder may pay the treasury too, and must not be able to use up a withdrawal's name.
@@ -185,7 +186,10 @@ impl<R: Rows> Books<R> {
         }
         self.raise_limit(account, |it| it.received += u128::from(entry.range.amount().0))?;
         self.count_hold(entry.issued_at, &entry.id, posting)?;
-        if self.standing_mut(account)?.was_opened { Ok(()) } else { self.note_unclaimed(entry) }
+        // Feeds may bring a payment after its account's opening, though it came before and has an order to go back.
+        let standing = self.standing_mut(account)?;
+        let is_claimed = standing.was_opened && Some(entry.issued_at) > standing.paid_back_until;
+        if is_claimed { Ok(()) } else { self.note_unclaimed(entry) }
     }
 
     /// A name comes twice only if history that was given up as lost turns up again.

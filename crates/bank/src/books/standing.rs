@@ -57,7 +57,7 @@ pub struct Standing {
     pub(super) last_day: (u64, u128),
     /// Whether any of its deposits has a payment's id for a name.
     pub(super) has_stand_ins: bool,
-    /// Where its lowest confirmed transfer since its opening starts. No pay-back of the bank's can be confirmed above that.
+    /// Where its holder's lowest confirmed transfer, or its lowest withdrawal, starts. No pay-back of the bank's can be confirmed above that.
     pub(super) first_spent: Option<Offset>,
 }
 

@@ -39,8 +39,18 @@ impl<R: Rows> Books<R> {
 
     /// Whether a payment to this account has gone back, or has an order whose pay-back the books could lack.
     pub(super) fn may_go_back(&self, account: &PublicKey, id: &PaymentId) -> Result<bool> {
-        Ok(self.is_returned(id)?
-            || self.is_ordered_back(id)? && !self.standing(account)?.shows_every_pay_back())
+        Ok(self.is_returned(id)? || self.is_due_back(account, id)?)
+    }
+
+    /// Whether a payment's order still stands. The account's first spending ends it. So does an opening, unless its
+    /// `paid_back_until` covers the payment, since a till asks the bank about no other.
+    pub fn is_due_back(&self, account: &PublicKey, id: &PaymentId) -> Result<bool> {
+        if !self.is_ordered_back(id)? {
+            return Ok(false);
+        }
+        let (standing, issued_at) = (self.standing(account)?, self.read::<Timestamp>(&Key::date(id))?);
+        let is_covered = !standing.was_opened || issued_at <= standing.paid_back_until;
+        Ok(is_covered && !standing.shows_every_pay_back())
     }
 
     /// The banks whose customers have made unclaimed payments, in ascending order.

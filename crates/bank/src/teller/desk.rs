@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_payer::Now;
 use tallyline_protocol::{
-    Amount, Generation, MAX_RUN_BILLS, PayBack, PaymentId, PublicKey, REVOKING_FROM, Reference, Timestamp,
+    Account, Amount, Generation, MAX_RUN_BILLS, PayBack, PaymentId, PublicKey, REVOKING_FROM, Reference,
+    Timestamp,
 };
 
 use super::spender::{CANCEL_AGAIN, Draft, Spender};
@@ -49,7 +50,7 @@ impl Desk {
         }
     }
 
-    /// Whether an opening should wait. A pay-back that is ordered and then dropped leaves its payment in doubt.
+    /// Whether an opening should wait. Otherwise its holder would see money that is about to go back.
     pub fn is_paying_back(&self, books: &Books<impl Rows>) -> Result<bool> {
         for (_, errand) in self.errands.values() {
             if let Errand::PayBack { owed, .. } = errand
@@ -141,9 +142,9 @@ impl<R: Rows> Teller<R> {
             Errand::Withdraw(name, amount) => {
                 self.earlier_answer(account, Movement::Withdrawal, name, *amount)?
             }
-            // A superseded process may hear of a change before the opening, and must not pay back under that generation.
             Errand::PayBack { owed, .. } => {
-                (standing.generation >= OPENING || self.books.is_returned(&owed.id)?).then_some(Ok(()))
+                let stays = standing.generation >= OPENING && !self.books.is_due_back(account, &owed.id)?;
+                (stays || self.books.is_returned(&owed.id)?).then_some(Ok(()))
             }
         })
     }
@@ -159,11 +160,12 @@ impl<R: Rows> Teller<R> {
     }
 
     /// The next run. Every point below it is settled, so the books know each name and pay-back that this line has paid.
+    /// It has withdrawals or pay-backs, and never both, since a withdrawal's receipt shows that no pay-back is on its way.
     fn plan_at_desk(&mut self, desk: &mut Desk, standing: &Standing) -> Vec<Draft> {
         let balance = Amount(standing.limit().0.saturating_sub(standing.known().0));
         let (mut drafts, mut references, mut left) = (Vec::new(), BTreeSet::new(), balance);
         desk.errands.retain(|&ticket, (arrival, errand)| {
-            let draft @ (_, reference, amount) = match errand {
+            let draft @ (payee, reference, amount) = match errand {
                 Errand::Withdraw(..) if !standing.was_opened => return true,
                 Errand::Withdraw(_, amount) if *amount > balance && self.is_current(*arrival) => {
                     self.answer(ticket, Err(Refused::Insufficient(balance)));
@@ -181,7 +183,11 @@ impl<R: Rows> Teller<R> {
                 ),
                 _ => return true,
             };
+            let is_withdrawal = |to: Account| to == self.books.treasury();
             if amount <= left
+                && drafts
+                    .first()
+                    .is_none_or(|&(first, ..): &Draft| is_withdrawal(first) == is_withdrawal(payee))
                 && drafts.len() < MAX_RUN_BILLS
                 && references.insert(reference.as_bytes().to_vec())
             {

@@ -1,10 +1,11 @@
-//! Choosing which payments go back. Only one to an account that has never been open does.
+//! Choosing which payments go back. Only one to an account that has never been open is ordered to.
 //!
 //! A pay-back needs a confirmed [`Order::Check`](crate::books::Order::Check) that covers the payment's date. Every later opening
 //! repeats that date as the account's `paid_back_until`, so its till knows which payments to ask the bank about.
 //!
 //! It also needs a confirmed [`Order::PayBack`](crate::books::Order::PayBack) that names the payment. A later process may never hear
-//! of the pay-back, but it cannot start without that order, so it does not call the payment credited.
+//! of the pay-back, but it cannot start without that order, so it does not call the payment credited. It makes the pay-back
+//! itself, even if the account has been opened since. Validators confirm that only if it is the first.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -27,6 +28,7 @@ const LAST_POINT: u64 = 1 << 60;
 #[derive(Clone, Debug, Default)]
 pub(super) struct PayBacks {
     pub failed: u64,
+    /// Whether it gives new orders. Those that were given are carried out anyway.
     is_on: bool,
     /// The payments that have an errand.
     under_way: BTreeSet<PaymentId>,
@@ -56,7 +58,7 @@ impl<R: Rows> Teller<R> {
     pub(super) fn pay_backs_due(&self) -> Option<Timestamp> {
         let (head, pay_backs) = (self.books.head(), &self.pay_backs);
         let may_have_work = pay_backs.none_at != Some(head.unclaimed);
-        (pay_backs.is_on && head.restore.is_none() && may_have_work).then_some(pay_backs.next_round)
+        (head.restore.is_none() && may_have_work).then_some(pay_backs.next_round)
     }
 
     pub(super) fn find_pay_backs(&mut self, now: Now) -> Result<()> {
@@ -82,9 +84,14 @@ impl<R: Rows> Teller<R> {
             for owed in found {
                 let standing = self.books.standing(&owed.payee)?;
                 let is_absurd = owed.amount > MAX_DEPOSIT || standing.known().0 > LAST_POINT;
-                if standing.was_opened || is_absurd || Some(owed.issued_at) <= self.books.head().kept_until {
+                let is_due = self.books.is_due_back(&owed.payee, &owed.id)?;
+                if (standing.was_opened && !is_due)
+                    || is_absurd
+                    || Some(owed.issued_at) <= self.books.head().kept_until
+                {
                     self.books.keep(&owed);
-                } else if !self.treasury.opening.contains(&owed.payee)
+                } else if (self.pay_backs.is_on || is_due)
+                    && !self.treasury.opening.contains(&owed.payee)
                     && self.pay_backs.under_way.insert(owed.id)
                 {
                     let (ticket, arrival) = self.admit(now);

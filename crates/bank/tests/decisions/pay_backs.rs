@@ -1,14 +1,18 @@
 //! A payment to an account that is not open goes back or is that account's, and never both.
 
 use proptest::prelude::*;
-use tallyline_bank::books::OPENING;
-use tallyline_bank::teller::{Phase, Refused, Request};
-use tallyline_protocol::{Account, BankIndex, PayBack, PaymentId, Terms, Timestamp};
+use tallyline_bank::books::{Movement, OPENING};
+use tallyline_bank::teller::{Change, Phase, Refused, Request, State};
+use tallyline_protocol::{Account, Amount, BankIndex, PayBack, PaymentId, Terms, Timestamp};
 
 use crate::world::{CAROL, NOBODY, Process, World, deposit};
 
+fn original_of(terms: &Terms) -> Option<PaymentId> {
+    PayBack::from_reference(&terms.reference).map(|it| it.original)
+}
+
 fn is_pay_back(terms: &Terms) -> bool {
-    PayBack::from_reference(&terms.reference).is_some()
+    original_of(terms).is_some()
 }
 
 fn is_paying_back(process: &Process) -> bool {
@@ -267,6 +271,79 @@ fn a_payment_that_was_ordered_back_in_vain_is_credited_once_its_account_has_paid
 }
 
 #[test]
+fn a_pay_back_that_was_ordered_and_dropped_is_made_after_the_opening() {
+    for pays_back in [true, false] {
+        let mut world = World::new();
+        let mut old = world.start(None);
+        let paid = [7, 5].map(|amount| world.pay(1, CAROL, amount));
+        world.until(&mut old, is_paying_back);
+        world.pays_back = pays_back;
+        let mut new = world.boot(None);
+        world.is_ignored = is_pay_back;
+        world.order(&mut new, CAROL, Request::OPEN).unwrap();
+        let sale = world.pay(1, CAROL, 30);
+        // A withdrawal that is confirmed while a pay-back is on its way must not pass for the end of the pay-backs.
+        world.ask(&mut new, CAROL, Request::Move(Movement::Withdrawal, "fee".to_owned(), Amount(1)));
+        world.is_ignored = |it| is_pay_back(it) && it.amount.0 == 5;
+        for _ in 0..30 {
+            world.deliver(&mut new);
+            world.think(&mut new);
+            let is_sent = |id| new.sending.iter().any(|(_, it)| original_of(it) == Some(id));
+            assert!(!paid.iter().any(|&it| is_carols(&world, &new, it) && is_sent(it.1)));
+        }
+        world.is_ignored = |_| false;
+        world.run(&mut new, 20);
+        let is_back = |id| world.log.iter().any(|it| original_of(it) == Some(id));
+        assert!(paid.iter().all(|&it| is_carols(&world, &new, it) != is_back(it.1)));
+        assert!(is_carols(&world, &new, sale));
+        assert_eq!(
+            world.standing(&new, CAROL).balance(),
+            41 - u128::from(world.paid_to(1).iter().sum::<u64>())
+        );
+    }
+}
+
+#[test]
+fn an_account_that_does_nothing_keeps_no_payment_that_was_ordered_back() {
+    let mut world = World::new();
+    let mut old = world.start(None);
+    let paid = world.pay(1, CAROL, 7);
+    world.until(&mut old, is_paying_back);
+    let mut new = world.boot(None);
+    new.has_feed = false;
+    world.hear_treasury(&mut new);
+    world.order(&mut new, CAROL, Request::OPEN).unwrap();
+    new.has_feed = true;
+    world.run(&mut new, 2);
+    world.deliver(&mut old);
+    let balance = world.standing(&new, CAROL).balance();
+    assert_eq!((is_carols(&world, &new, paid), balance, world.paid_to(1)), (false, 0, vec![7]));
+}
+
+/// Validators confirm nothing from a signer that lacks an earlier payment of its line, and nobody has that one's receipt.
+#[test]
+fn an_account_whose_withdrawal_is_lost_everywhere_can_be_closed_and_its_money_moved() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    let withdrawal = |amount| Request::Move(Movement::Withdrawal, "out".to_owned(), Amount(amount));
+    for request in [Request::OPEN, deposit("in", 10), withdrawal(4)] {
+        world.order(&mut bank, CAROL, request).unwrap();
+    }
+    let mut bank = after_a_skip(&mut world);
+    for request in [Request::OPEN, deposit("in", 10)] {
+        world.order(&mut bank, CAROL, request).unwrap();
+    }
+    assert_eq!(world.order(&mut bank, CAROL, withdrawal(4)), Err(Refused::Undecided));
+    world.order(&mut bank, CAROL, Request::Change(Change::State(State::Closed), None)).unwrap();
+    for request in [Request::OPEN, deposit("moved", 6)] {
+        world.order(&mut bank, NOBODY, request).unwrap();
+    }
+    let limits =
+        [CAROL, NOBODY].map(|it| world.standing(&bank, it).grant(world.now.wall).map(|it| it.limit.0));
+    assert_eq!(limits, [None, Some(6)]);
+}
+
+#[test]
 fn a_hold_ends_with_a_deposit_under_its_id_or_when_its_pay_back_turns_up() {
     let mut world = World::new();
     let mut bank = world.start(None);
@@ -326,11 +403,13 @@ proptest! {
         }
         let mut last = world.start(None);
         world.run(&mut last, 5);
-        for (wallet, (_, id)) in paid {
+        for (wallet, (issued_at, id)) in paid {
             let reference = PayBack { original: id, number: 0 }.reference();
             let pay_backs = world.log.iter().filter(|it| it.reference == reference).count();
             let was_opened = world.standing(&last, wallet).was_opened;
             prop_assert!((usize::from(!was_opened)..=usize::from(!safe.contains(&id))).contains(&pay_backs));
+            let is_credited = last.teller.books.is_credited(&world.sample.account(wallet).key, issued_at, &id).unwrap();
+            prop_assert_eq!(is_credited, pay_backs == 0);
         }
     }
 }

@@ -23,6 +23,8 @@ pub struct World {
     pub is_ignored: fn(&Terms) -> bool,
     /// No archive has the bank's own payments among the first so many of the log.
     pub lost: usize,
+    /// The setting of the processes that boot from now on.
+    pub pays_back: bool,
     draws: u64,
 }
 
@@ -51,7 +53,7 @@ pub fn deposit(name: &str, amount: u64) -> Request {
 impl World {
     pub fn new() -> Self {
         let (sample, now) = (Sample::new(1, 6), Sample::EPOCH.into());
-        Self { sample, log: Vec::new(), now, is_ignored: |_| false, lost: 0, draws: 0 }
+        Self { sample, log: Vec::new(), now, is_ignored: |_| false, lost: 0, pays_back: true, draws: 0 }
     }
 
     /// A process on a copy of another's disks, or on empty ones.
@@ -59,7 +61,8 @@ impl World {
         let network = &self.sample.network;
         let empty = || Books::open(Memory::default(), network.quorum(), BankIndex(0)).unwrap();
         let books = disks.map_or_else(empty, |it| it.teller.books.clone());
-        let teller = Teller::new(Arc::new(network.clone()), self.sample.banks[0].clone(), books, true);
+        let teller =
+            Teller::new(Arc::new(network.clone()), self.sample.banks[0].clone(), books, self.pays_back);
         Process { teller, sending: Vec::new(), answers: BTreeMap::new(), has_feed: true, heard: 0 }
     }
 
@@ -87,6 +90,13 @@ impl World {
                 Action::Withdraw(id) => process.sending.retain(|(other, _)| *other != id),
                 Action::Answer(ticket, answer) => assert_eq!(process.answers.insert(ticket, answer), None),
             }
+        }
+    }
+
+    /// The process hears of the treasury's payments so far, and of no other.
+    pub fn hear_treasury(&self, process: &mut Process) {
+        for terms in self.log.iter().filter(|it| it.payer.is_treasury()) {
+            process.teller.handle_fact(self.now, Fact::Confirmed(entry(&self.sample, terms))).unwrap();
         }
     }
 
