@@ -149,7 +149,11 @@ async function lookUp(network: Network, id: string, last?: Finding): Promise<Fin
     const { proof } = await archive.proof(id, status.state === "dead" ? "death" : "receipt");
     return { ...proved(network, verifyFate(network, id, fromBase64(proof))), timing };
   }
-  const headline = status.state === "contested" ? "A cancel with no receipt" : "Pending";
+  const headlines: Record<string, string> = {
+    contested: "A cancel with no receipt",
+    lapsed: "Lapsed in the upgrade",
+  };
+  const headline = headlines[status.state] ?? "Pending";
   const detail = `The archive holds ${votes.length} yeses and ${status.noes} noes. It takes ${network.quorum.size} of either in one round.`;
   return {
     tone: "warn",

@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use tallyline_protocol::Fate;
+use tallyline_protocol::{Fate, PaymentId};
 
 use crate::error::Error;
 use crate::log::{Entry, Log, PublicEntry, PublicLog};
@@ -27,7 +27,7 @@ pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
         let Entry { id, payer, payee, range, state, round, votes, timestamp, sway, .. } =
             entry.map_err(io::Error::other)?.0;
         let row = json!({
-            "id": id, "state": state, "payer": payer.to_string(), "payee": payee.to_string(),
+            "id": id, "state": name(log, &id, state), "payer": payer.to_string(), "payee": payee.to_string(),
             "offset": range.start, "amount": range.amount(), "votes": votes,
             "timestamp": timestamp, "min": sway.min, "max": sway.max, "round": round,
         });
@@ -45,7 +45,7 @@ pub fn csv(log: &Log, out: &mut impl Write) -> io::Result<()> {
             entry.map_err(io::Error::other)?.0;
         let [timestamp, max] =
             [timestamp, sway.max].map(|time| time.map_or(String::new(), |t| t.to_string()));
-        let (state, offset, amount, min) = (name(state), range.start, range.amount(), sway.min);
+        let (state, offset, amount, min) = (name(log, &id, state), range.start, range.amount(), sway.min);
         writeln!(
             out,
             "{id},{state},{payer},{payee},{offset},{amount},{votes},{timestamp},{min},{max},{}",
@@ -112,8 +112,9 @@ impl Item for InTime {
     }
 }
 
-fn name(state: Fate) -> &'static str {
+fn name(log: &Log, id: &PaymentId, state: Fate) -> &'static str {
     match state {
+        _ if log.lapsed().contains(id) => "lapsed",
         Fate::Confirmed => "confirmed",
         Fate::Pending => "pending",
         Fate::Contested => "contested",

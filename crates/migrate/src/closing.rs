@@ -78,8 +78,7 @@ impl Closing {
             && self.can_reach_a_quorum(quorum, usize::from(entry.votes) + lost_votes)
     }
 
-    /// Every log that is not whole may have a yes, and each liar may have given one that is in no log.
     fn can_reach_a_quorum(&self, quorum: Quorum, yeses: usize) -> bool {
-        yeses + self.not_whole.len() + quorum.byzantine() >= quorum.size()
+        !quorum.has_lapsed(yeses, self.not_whole.len())
     }
 }

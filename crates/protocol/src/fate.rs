@@ -87,6 +87,14 @@ impl Kind {
     }
 }
 
+impl Quorum {
+    /// Whether a payment of format 1 with so many yeses can have no receipt, though it has no proof of death. No validator votes on
+    /// it again. But each log that is not known to be whole up to the upgrade may have a yes, and each liar may have hidden one.
+    pub fn has_lapsed(self, yeses: usize, logs_not_whole: usize) -> bool {
+        yeses + logs_not_whole + self.byzantine() < self.size()
+    }
+}
+
 impl Standing {
     /// Where a payment with these votes stands. There is one count for each round, in any order.
     #[inline]

@@ -187,7 +187,7 @@ impl Client {
             let state_fits = match status.state {
                 State::Confirmed => has_quorum && offer.final_at.get().is_some(),
                 State::Pending => !has_quorum && may_be_unconfirmed(status.caught_up_to),
-                State::Contested | State::Dead => false,
+                State::Contested | State::Dead | State::Lapsed => false,
             };
             state_fits && status.id == id && status.payment.0 == wire::encode(&offer.payment)
         });

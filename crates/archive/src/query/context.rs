@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Bundle, Choice, Fate, Network, Payment, PaymentId, Quorum, Receipt, Record, Terms, Timestamp, wire,
+    Bundle, Choice, Fate, Kind, Network, Payment, PaymentId, Quorum, Receipt, Record, Terms, Timestamp,
+    ValidatorIndex, wire,
 };
 use tallyline_service::api::archive::{PaymentStatus, State};
 use tallyline_service::api::text::Base64;
@@ -222,11 +223,20 @@ impl<'a> QueryContext<'a> {
         &Judgement { fate, round, ref tally, .. }: &Judgement,
     ) -> PaymentStatus {
         let (terms, votes) = (&known.payment.terms, known.first_yeses(self.quorum).timestamps());
-        let sway = self.quorum.sway(&votes, &self.heads_for(known));
+        let (heads, yeses) = (self.heads_for(known), votes.iter().flatten().count());
+        let sway = self.quorum.sway(&votes, &heads);
+        // A log that is level was read from its validator after the upgrade. A head is lower if the log may have lost a vote.
+        let is_whole = |&(validator, _): &(ValidatorIndex, _)| {
+            !self.unheard.logs.contains(validator)
+                && heads[validator.as_usize()] == self.heads[validator.as_usize()]
+        };
+        let not_whole = || self.store.network.validators().filter(|it| !is_whole(it)).count();
+        let has_lapsed = terms.kind() == Kind::Old && self.quorum.has_lapsed(yeses, not_whole());
         PaymentStatus {
             id: known.id,
             state: match fate {
                 Fate::Confirmed => State::Confirmed,
+                Fate::Pending | Fate::Contested if has_lapsed => State::Lapsed,
                 Fate::Pending => State::Pending,
                 Fate::Contested => State::Contested,
                 Fate::Dead => State::Dead,
@@ -236,7 +246,7 @@ impl<'a> QueryContext<'a> {
             payee: terms.payee,
             offset: terms.offset.0,
             amount: terms.amount.0,
-            votes: votes.iter().flatten().count(),
+            votes: yeses,
             round: round.0,
             noes: if fate == Fate::Confirmed { 0 } else { tally.voters(round, Choice::No).len() },
             timestamp: self

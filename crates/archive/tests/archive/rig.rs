@@ -250,7 +250,7 @@ impl Rig {
                 assert!((status.min..=status.max.unwrap()).contains(&confirmation.timestamp()));
             }
             (State::Dead, Err(_), Ok(Verdict::Dead(death))) => assert_eq!(death.id(), id),
-            (State::Pending | State::Contested, Err(receipt), Err(death)) => {
+            (State::Pending | State::Contested | State::Lapsed, Err(receipt), Err(death)) => {
                 assert!(receipt.retry && death.retry)
             }
             other => panic!("the status and the proofs disagree: {other:?}"),

@@ -10,6 +10,7 @@
 mod fate;
 mod frontier;
 mod heads;
+mod lapsed;
 mod line;
 mod offence;
 mod public;
@@ -53,6 +54,7 @@ pub struct Log {
     /// By [`Fate`].
     counts: [u64; 4],
     lost: BTreeSet<PaymentId>,
+    lapsed: BTreeSet<PaymentId>,
     past_perfect: Timestamp,
     gaps: Vec<(ValidatorIndex, Gap)>,
     evidence: Vec<Evidence>,
@@ -135,7 +137,8 @@ impl Log {
             &gaps,
             convictions,
         );
-        Ok(Self { digest: Domain::Audit.hash(&content), entries, counts, lost, past_perfect, gaps, evidence })
+        let (digest, lapsed) = (Domain::Audit.hash(&content), BTreeSet::new());
+        Ok(Self { digest, entries, counts, lost, lapsed, past_perfect, gaps, evidence })
     }
 
     /// The payments that may have a receipt though the logs under `cut` do not show it: those that have long lacked no more votes

@@ -77,6 +77,7 @@ struct Whole {
     pending: u64,
     contested: u64,
     dead: u64,
+    lapsed: usize,
     lost: usize,
 }
 
@@ -184,6 +185,7 @@ impl Audit<'_> {
             }
             None => add_archives_receipts(network, sources, cut, &mut log)?,
         };
+        log.find_lapsed(network, cut)?;
         args.jsonl.iter().try_for_each(|path| list(path, |out| listing::json_lines(&log, out)))?;
         args.csv.iter().try_for_each(|path| list(path, |out| listing::csv(&log, out)))?;
         let [confirmed, pending, contested, dead] =
@@ -197,6 +199,7 @@ impl Audit<'_> {
                 pending,
                 contested,
                 dead,
+                lapsed: log.lapsed().len(),
                 lost: log.lost().len(),
             }),
             order: args.order.first_chunk().map(|[first, second]| log.order(first, second)).transpose()?,
@@ -253,13 +256,18 @@ impl Audit<'_> {
 
 impl Whole {
     fn print(&self, confirmed: u64) {
-        let &Self { digest, by_receipt, pending, contested, dead, lost } = self;
+        let &Self { digest, by_receipt, pending, contested, dead, lapsed, lost } = self;
         println!("Every signature and link under the cut was checked.");
         println!("  digest        {digest}");
         println!("  confirmed     {confirmed} ({pending} pending, {contested} contested, {dead} dead)");
         if by_receipt > 0 {
             println!(
                 "  by_receipt    {by_receipt} (of the confirmed, by receipts with votes that the logs lack)"
+            );
+        }
+        if lapsed > 0 {
+            println!(
+                "  lapsed        {lapsed} (of format 1, with too few votes at the upgrade for a receipt)"
             );
         }
         if lost > 0 {

@@ -18,6 +18,8 @@ pub enum State {
     Contested,
     /// It has a quorum of noes in one round.
     Dead,
+    /// It is of format 1, and had too few votes at the upgrade for anyone to have its receipt. There is no proof of that.
+    Lapsed,
 }
 
 impl State {
