@@ -93,10 +93,12 @@ for (const _ of [1, 2]) {
   for (const it of [lapsed, restored, till, payer, shop]) await it.close();
 }
 equal(paid.size, 2);
+const [paidSince] = paid;
 
 // A till that has lost its journal finds which orders were paid. Bob's "expired" had a late payment, which went back.
 for (const [name, reference, amount, id] of /** @type {const} */ ([
   ["sdk-shop", "sold", 250n, sdk.sale],
+  ["sdk-shop", "open", 60n, paidSince],
   ["bob", "expired", 500n, undefined],
 ])) {
   const wallet = await open(name, []);
@@ -106,4 +108,26 @@ for (const [name, reference, amount, id] of /** @type {const} */ ([
   equal(outcome.state === "paid" ? outcome.id : undefined, id);
   for (const it of [till, wallet]) await it.close();
 }
+
+// Another till asks anew for the order that has been paid since the upgrade. The first till takes no second sale.
+{
+  const [payer, shop] = [await open("sdk-payer"), await open("sdk-shop")];
+  const options = { network, account: shop.account };
+  const other = await Till.open({ ...options, wallet: shop, journal: inMemory([]) });
+  const { uri } = await other.request({ amount: 60n, reference: "open" });
+  await other.close();
+  const { id } = await payer.payRequest(uri);
+  const journal = await FileJournal.open("wallets/sdk-shop/till.journal");
+  const till = await Till.open({ ...options, wallet: shop, journal, from: sdk.mark });
+  const takings = [await till.next(), await till.next()];
+  deepEqual(
+    takings.map((it) => [it.id, it.disposition]),
+    [
+      [paidSince, "paid"],
+      [id, "duplicate"],
+    ],
+  );
+  for (const it of [till, payer, shop]) await it.close();
+}
+
 ok(payerLines.every((line, at) => line === linesOf("sdk-payer/wallet")[at]));

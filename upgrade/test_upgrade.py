@@ -221,6 +221,31 @@ class Devnets(Case):
 
         until("the till has paid back the second payment", it_is_back)
 
+    def test_a_request_that_is_paid_after_the_upgrade_is_one_sale_at_every_till(self) -> None:
+        self.upgrade_and_start()
+        paid = self.net.wallet("cancels", "pay", "--request", FACTS["requests"][2]["uri"])[-1]
+        other = self.from_key("bob")
+        until("the other till knows", lambda: self.request("open", name=other).get("id") == paid["id"])
+        second = self.net.wallet("unsent", "pay", "--request", self.request("open", name=other)["uri"])[-1]
+        for name in ("bob", other):
+            takings = self.net.wallet(name, "wallet", "watch", "--count", 7)
+            self.assertEqual([it["disposition"] for it in takings if it["id"] == second["id"]], ["duplicate"])
+        until("the second payment is back", lambda: self.balance("unsent") == (FACTS["deposit"], 0))
+        self.assertEqual(self.balance("bob"), (FACTS["balances"]["bob"]["spendable"] + 500, 0))
+
+    def test_a_till_returns_no_late_payment_that_another_may_take_for_the_sale(self) -> None:
+        [path] = self.net.folder.glob(f"wallets/bob/till/*/requests/{b'open'.hex()}.request")
+        # Its expiry takes the eight bytes before the empty list of payments, the empty end and the checksum.
+        saved = path.read_bytes()
+        over = saved[:-14] + b"\x80" * 7 + b"\x02" + saved[-6:-4]
+        path.write_bytes(over + zlib.crc32(over).to_bytes(4, "big"))
+        self.upgrade_and_start()
+        late = self.pay("unsent", 500, FACTS["requests"][2]["reference"])
+        self.assertEqual(self.net.wallet("bob", "wallet", "watch", "--count", 6)[-1]["disposition"], "unrequested")
+        self.assertEqual(self.request("open")["state"], "expired")
+        other = self.from_key("bob")
+        until("the other till knows", lambda: self.request("open", name=other).get("id") == late["id"])
+
     def test_lost_disks_are_made_good_from_their_copies(self) -> None:
         for lost in ("data/bank-0", "mirrors/bank-1", "data/validator-1", "data/witness-2", "data/archive-0"):
             shutil.rmtree(self.net.folder / lost)
@@ -229,6 +254,16 @@ class Devnets(Case):
 
     def test_payments_that_had_not_ended_lapse_or_are_held_back(self) -> None:
         self.upgrade_and_start()
+        lapsed, held_back = FACTS["pending"]["id"], FACTS["split"][0]["id"]
+
+        def states() -> list[list[str]]:
+            self.net.run("audit", *NETWORK, "--jsonl", "log.jsonl")
+            rows = {it["id"]: it for it in map(json.loads, (self.net.folder / "log.jsonl").read_text().splitlines())}
+            servers = [f"{archive['http']}/v1/payments" for archive in self.net.of("archive")]
+            shown = ([rows[id], *(ask(f"{url}/{id}") or {} for url in servers)] for id in (lapsed, held_back))
+            return [sorted({str(it.get("state")) for it in each}) for each in shown]
+
+        until("audits and archives tell them apart", lambda: states() == [["lapsed"], ["contested"]])
         for name, reference in (("waits", "pending"), ("unsent", "unsent")):
             self.pay(name, 300, reference)
             self.assertEqual([it["state"] for it in self.net.wallet(name, "wallet", "list")], ["dead", "confirmed"])

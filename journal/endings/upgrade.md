@@ -41,7 +41,11 @@ before it had heard of a payment. Markers play almost no part: a payment went ba
 - **The Python example paid an old bill again.** It now refuses an account that has paid in format 1, which is shorter than a second reader of receipts.
 - **The bank knew which old payments went back only by a date,** so an earlier one that it had credited showed as `doubtful`. The opening orders now name those.
 
+- **A request that was paid after the upgrade was known only to its own till,** so another took a second payment, and the first till called that a sale too. Any till now counts a payment with the old reference.
+  It cannot tell whether that was late, so the holder of the request no longer returns a late one: a payer could have had the goods from one till and the money from the other. Publishing each expiry as a cancel would leave the same race
+  until the shop had upgraded. An honest wallet's deadline keeps it from being late.
+- **Payments that had lapsed were listed as `pending` for ever.** Calling every open payment of format 1 lapsed would have been wrong for those that are held back. Archives and audits now use the closing's sum, over the logs that they know to be whole.
+
 ## What is left
 
-- A request that was open at the upgrade, and is paid after it, is known only to the till that holds it. No other can tell whether that payment was late.
 - The bank pays one deposit of 2⁴⁸ to an account in each round trip, so a balance of 10¹⁸ takes 3,553 of them.

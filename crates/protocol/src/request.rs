@@ -108,6 +108,11 @@ impl<'a> RequestReference<'a> {
         if label.len() <= OLD_STEM { label.to_owned() } else { letters(&Sha256::digest(label)[..OLD_STEM]) }
     }
 
+    /// The same for a long label of which only today's `stem` is known.
+    pub fn old_stem_of_hash(stem: &str) -> Option<&str> {
+        stem.get(..OLD_STEM).filter(|_| stem.len() == Sha256::output_size())
+    }
+
     /// The reference that a till of format 1 gave an order.
     pub fn old(secret: &[u8; 32], amount: Amount, label: &str) -> Reference {
         let hash = Sha256::digest([secret, &amount.0.to_be_bytes()[..], label.as_bytes()].concat());

@@ -239,7 +239,7 @@ impl Visit<'_> {
     }
 
     /// The same for a request of format 1, and whether the archive has come as far as the question needs. No archive signs for such
-    /// a request. Its word will do, since the till pays back whatever is confirmed after all.
+    /// a request. Its word will do, since the till shows whatever is confirmed after all as unrequested.
     async fn find_old(
         &self,
         Question { request, order, is_over, .. }: &Question<'_>,

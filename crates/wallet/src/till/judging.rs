@@ -108,7 +108,7 @@ impl Requests {
             owed: None,
         };
         let is_ours = terms.payee == self.account && !terms.is_self_payment();
-        let Some(key) = Order::key_of(&terms.reference).filter(|_| is_ours) else {
+        let Some(mut key) = Order::key_of(&terms.reference).filter(|_| is_ours) else {
             return Ok(unrequested);
         };
         let fit = match self.secret().await {
@@ -116,6 +116,15 @@ impl Requests {
             secret => Fit::of(&secret?, &self.account, &terms),
         };
         let mut order = self.files.orders.read(&key).await?;
+        // Another till has asked anew for an order whose request of format 1 this one may hold.
+        if fit == Fit::Right && order.latest().is_none() {
+            for old_key in Vec::from_iter(Order::old_keys(&key)) {
+                let old = self.files.orders.read(&old_key).await?;
+                if old.is_old_for(terms.amount) {
+                    (key, order) = (old_key.into(), old);
+                }
+            }
+        }
         let fit = order.old_fit(id, &terms).unwrap_or(fit);
         if (fit == Fit::Right && !order.holds(id)) || returns.iter().any(|it| !order.holds(it.id)) {
             let learn = move |order: &mut Order| {

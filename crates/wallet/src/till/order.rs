@@ -118,7 +118,7 @@ pub struct Order {
     is_given_up: bool,
     /// Present if its one request is of format 1.
     old: Option<Old>,
-    /// The reference that it would have had in format 1, if the till lacks that request and has found no sale under it.
+    /// The reference that it would have had in format 1, until the till has found a sale under it.
     pub(super) former: Option<Reference>,
 }
 
@@ -149,16 +149,29 @@ impl Order {
         self.old.map(|old| old.expires_at)
     }
 
-    /// How a payment to the shop stands to its request, if that is of format 1. Only a till that holds the request can tell.
+    /// The keys that the order with this stem may have had in format 1. A stem of 32 letters may be a label's hash.
+    pub(super) fn old_keys(stem: &str) -> impl Iterator<Item = String> {
+        let of_hash = RequestReference::old_stem_of_hash(stem).map(|old| format!("{OLD}{old}"));
+        [Self::old_key(stem)].into_iter().chain(of_hash)
+    }
+
+    /// Whether it has a request of format 1 for this amount.
+    pub(super) fn is_old_for(&self, amount: Amount) -> bool {
+        self.old.is_some() && self.requests.iter().any(|it| it.amount == amount)
+    }
+
+    /// How a payment to the shop stands to its request, if both references are of format 1. Only a till that holds the request
+    /// knows its expiry. So if it was open at the upgrade, another may take a late payment for the sale, and that must not go back.
     pub(super) fn old_fit(&self, id: PaymentId, terms: &Terms) -> Option<Fit> {
         let (old, request) = self.old.zip(self.requests.first())?;
+        RequestReference::parse_old(&terms.reference)?;
         let latest = if terms.kind() == Kind::Old { terms.issued_at } else { terms.deadline };
         let is_in_time = latest <= old.expires_at && !request.has_expired && !self.was_turned_down(id);
         Some(match (terms.reference == request.reference, terms.amount == request.amount) {
             (true, true) if is_in_time || self.old_sale().is_some() => Fit::Right,
-            (true, true) => Fit::WrongDates,
+            (true, true) if old.end.is_some() || self.was_turned_down(id) => Fit::WrongDates,
             (true, false) => Fit::WrongAmount,
-            (false, _) => Fit::Unrelated,
+            _ => Fit::Unrelated,
         })
     }
 
@@ -191,14 +204,13 @@ impl Order {
         }
     }
 
-    /// A majority of the archives has shown these receipts, whose pay-backs have been handled. A payment of format 1 among them is
-    /// the sale, unless the till of that time turned it down.
+    /// A majority of the archives has shown these receipts, whose pay-backs have been handled. A payment among them with its
+    /// reference of format 1 is the sale, unless that request had expired before the upgrade, or a till has turned the payment down.
     pub(super) fn handle_history(&mut self, shown: &[(PaymentId, Terms)]) {
         let Some(former) = self.former else { return };
-        let mut old = shown.iter().filter(|(_, terms)| terms.kind() == Kind::Old);
         let mark = RequestReference::old_expiry_mark(&former);
-        let has_expired = old.clone().any(|(_, terms)| terms.reference == mark);
-        let sale = old.find(|(id, terms)| terms.reference == former && !self.was_turned_down(*id));
+        let has_expired = shown.iter().any(|(_, terms)| terms.kind() == Kind::Old && terms.reference == mark);
+        let sale = shown.iter().find(|(id, terms)| terms.reference == former && !self.was_turned_down(*id));
         if let Some(&sale) = sale.filter(|_| !has_expired) {
             self.payments.insert(0, sale);
             self.former = None;

@@ -33,13 +33,13 @@ impl OrderFiles {
         stem: &str,
         request: PaymentRequest,
         is_exact: bool,
-        former: Option<Reference>,
+        former: Reference,
     ) -> Result<Reference, Error> {
         let choose = move |order: &Order| order.latest().filter(|_| !is_exact).unwrap_or(request.reference);
         let open = move |order: &mut Order| {
             let reference = choose(order);
             if order.latest().is_none() {
-                order.former = former;
+                order.former = Some(former);
             }
             order.open(&PaymentRequest { reference, ..request }).map_err(Error::RequestTaken)
         };

@@ -273,7 +273,8 @@ impl Requests {
             }
         }
         let secret = self.secret_once_open().await?;
-        let former = held.is_none().then(|| RequestReference::old(&secret, amount, label));
+        let former =
+            held.map_or_else(|| RequestReference::old(&secret, amount, label), |(old, _)| old.reference);
         let label = pasted::label(label);
         let lifetime_s = u32::try_from(lifetime.as_micros().div_ceil(1_000_000).max(1))
             .map_err(|_| RequestError::Malformed("expires_at"))?;

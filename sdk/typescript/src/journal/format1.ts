@@ -45,6 +45,6 @@ export function fromOldTill(
   const sale = keep?.slice(SALE_FROM_DIGIT);
   const request = { request: reference, amount, old: { expiresAt: String(BigInt(expiresAt)) } };
   return sale && /^0+$/.test(sale)
-    ? [request, { expired: reference }]
+    ? [{ ...request, old: { ...request.old, hadExpired: true } }, { expired: reference }]
     : [{ ...request, old: { ...request.old, sale } }];
 }

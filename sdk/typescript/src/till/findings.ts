@@ -109,7 +109,7 @@ export class Inquiry {
     return undefined;
   }
 
-  /** No archive signs for a request of format 1. Its word will do, since the till pays back whatever is confirmed after all. */
+  /** No archive signs for a request of format 1. Its word will do, since the till shows whatever is confirmed after all as unrequested. */
   async #askAboutOld(archive: string, reference: Hex, signal: AbortSignal): Promise<string | undefined> {
     const { payee, amount, expiresAt } = this.request;
     const query = { reference, payee, amount: String(amount) };

@@ -1,4 +1,4 @@
-// Whether an order was paid under format 1, for a till that does not hold that request.
+// Whether an order was paid under its request of format 1, before the upgrade or since.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
@@ -11,7 +11,7 @@ import type { PaymentRequest } from "../protocol/request.js";
 import type { Inquirer } from "./findings.js";
 import type { Received } from "./order.js";
 
-/** The payments of format 1 with this old reference that the shop did not turn down. It is undefined if too few archives answer. */
+/** The payments with this old reference that the shop did not turn down. It is undefined if too few archives answer. */
 export async function findFormerSales(
   { network, archives }: Pick<Inquirer, "network" | "archives">,
   { payee, amount }: PaymentRequest,
@@ -37,14 +37,16 @@ export async function findFormerSales(
       );
       return found;
     };
-    const has = (it: Terms, wanted: Hex) =>
-      it.format === 1 && it.payee === payee && hex.encode(it.reference) === wanted;
+    const has = (it: Terms, wanted: Hex) => it.payee === payee && hex.encode(it.reference) === wanted;
     const paysIt = (it: Terms) => has(it, reference) && it.amount === amount && !isCancel(it);
     for (const payment of await find({ reference, payee, amount: String(amount) }, paysIt)) {
       const returnsIt = (it: Terms) =>
         it.payer === payee && payBackOf(it)?.original === payment.id && payBackOf(it)?.number === AUTOMATIC;
       const refusals = await Promise.all([
-        find({ reference: expiry, cancels_of: payee }, (it) => has(it, expiry) && isCancel(it)),
+        find(
+          { reference: expiry, cancels_of: payee },
+          (it) => it.format === 1 && has(it, expiry) && isCancel(it),
+        ),
         find({ pays_back: payment.id }, returnsIt),
       ]);
       payments.set(payment.id, payment);

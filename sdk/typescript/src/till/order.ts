@@ -32,8 +32,8 @@ export class OrderRecord {
   readonly expired = new Set<string>();
   /** The right payments, in the order in which they came. */
   readonly payments: Received[] = [];
-  /** Set if its one request is of format 1. That may have been paid, for good, by the payment whose id starts with `sale`. */
-  old: { sale?: Hex } | undefined;
+  /** Set if its one request is of format 1. Before the upgrade it may have expired, or been paid by the payment whose id starts with `sale`. */
+  old: { sale?: Hex; hadExpired?: boolean } | undefined;
   /** The reference that the order would have had in format 1, until a sale under it is found. */
   former: string | undefined;
 
@@ -79,14 +79,18 @@ export class OrderRecord {
     return right.find(isKept) ?? right.find(({ id }) => !this.#wasTurnedDown(id)) ?? right[0];
   }
 
-  /** A reference of format 1 has no expiry, so only a till that holds the request can tell how a payment stands to it. */
+  /**
+   * A reference of format 1 has no expiry, which only a till that holds the request knows. So if that was open at the upgrade,
+   * another may take a late payment for the sale, and it must not go back.
+   */
   fitToOld({ id, terms }: Received): Fit {
     const [request] = this.requests;
     if (request?.reference !== referenceText(terms.reference)) return "unrelated";
     if (request?.amount !== terms.amount) return "wrong_amount";
     if (this.old?.sale) return "right";
     const isInTime = (terms.format === 1 ? terms.issuedAt : terms.deadline) <= request.expiresAt;
-    return isInTime && this.expired.size === 0 && !this.#wasTurnedDown(id) ? "right" : "wrong_dates";
+    if (this.old?.hadExpired || this.#wasTurnedDown(id)) return "wrong_dates";
+    return isInTime && this.expired.size === 0 ? "right" : "unrelated";
   }
 
   disposition({ id, terms }: Received, fit: Fit): Disposition {
@@ -99,7 +103,8 @@ export class OrderRecord {
   }
 
   #canPayOld(received: Received): boolean {
-    return received.id.startsWith(this.old?.sale ?? "") && this.fitToOld(received) === "right";
+    const isRight = parseReference(received.terms.reference) || this.fitToOld(received) === "right";
+    return Boolean(isRight) && received.id.startsWith(this.old?.sale ?? "");
   }
 
   #wasTurnedDown(id: Hex): boolean {

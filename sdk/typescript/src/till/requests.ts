@@ -49,7 +49,7 @@ export interface Order {
 }
 
 export type RequestEntry =
-  | { request: string; amount: string; former?: string; old?: { expiresAt: string; sale?: Hex } }
+  | { request: string; amount: string; former?: string; old?: { expiresAt: string } & OrderRecord["old"] }
   | { expired: string }
   | { soldBefore: string; sale: Hex; terms: string };
 
@@ -81,7 +81,7 @@ export class Requests {
     const reference =
       "request" in entry ? entry.request : "expired" in entry ? entry.expired : entry.soldBefore;
     const expiresAt = parseReference(utf8ToBytes(reference))?.expiresAt ?? 0n;
-    this.#change(utf8ToBytes(reference), (order) => {
+    this.#change(stemIn(utf8ToBytes(reference)), (order) => {
       if ("expired" in entry) return void order.expired.add(reference);
       if ("soldBefore" in entry) {
         order.former = undefined;
@@ -140,7 +140,11 @@ export class Requests {
       requestUri(network, makeRequest(secret, account, amount, name)),
     );
     if (this.find(reference)?.reference !== reference) {
-      const former = latest ? undefined : oldReferenceOf(secret, amount, label);
+      const former = order.old
+        ? latest?.reference
+        : latest
+          ? undefined
+          : oldReferenceOf(secret, amount, label);
       this.#record({ request: reference, amount: String(amount), former });
       const scope = new Scope(this.till.signal).endAfter(PATIENCE_MS);
       void this.#recall(this.get(reference), scope.signal).finally(scope.end);
@@ -151,12 +155,17 @@ export class Requests {
   /** The till has saved a payment's receipt. */
   handlePayment(received: Received): void {
     if (this.#fitOf(received) !== "right") return;
-    const order = this.#change(received.terms.reference, ({ payments }) => void payments.push(received));
+    const order = this.#change(this.#keyOf(received.terms), ({ payments }) => void payments.push(received));
     for (const request of order.requests) if (order.sale(request.amount)) this.#endInquiry(request);
   }
 
   dispositionOf(received: Received): Disposition {
-    return this.orderOf(received.terms.reference).disposition(received, this.#fitOf(received));
+    return this.orderPaidBy(received.terms).disposition(received, this.#fitOf(received));
+  }
+
+  /** The order that a payment is judged by. */
+  orderPaidBy(terms: Terms): OrderRecord {
+    return this.#order(this.#keyOf(terms));
   }
 
   /** The order that a reference names, as it is now. It is empty if the till knows nothing of it. */
@@ -216,10 +225,18 @@ export class Requests {
     return new OrderRecord(this.till.payBacksOf, this.till.rows.get(`order ${stem}`));
   }
 
-  #change(reference: Uint8Array, change: (order: OrderRecord) => void): OrderRecord {
-    const order = this.orderOf(reference);
+  /** Another till may have asked anew for an order whose request of format 1 this one holds. A stem of 32 letters may be a hash. */
+  #keyOf({ reference, amount }: Terms): string {
+    const stem = stemIn(reference);
+    if (stem.startsWith(OLD) || this.#order(stem).requests.length > 0) return stem;
+    const old = [oldStemOf(stem), ...(stem.length === 32 ? [stem.slice(0, 22)] : [])].map((it) => OLD + it);
+    return old.find((key) => this.#order(key).requests[0]?.amount === amount) ?? stem;
+  }
+
+  #change(key: string, change: (order: OrderRecord) => void): OrderRecord {
+    const order = this.#order(key);
     change(order);
-    this.till.rows.set(`order ${stemIn(reference)}`, order.toRow());
+    this.till.rows.set(`order ${key}`, order.toRow());
     return order;
   }
 

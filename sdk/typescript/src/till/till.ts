@@ -376,7 +376,7 @@ export class Till {
   /** The other right payments for the same order. */
   #othersLike({ id, terms }: Received): Received[] {
     return this.#requests
-      .orderOf(terms.reference)
+      .orderPaidBy(terms)
       .paymentsOf(terms.amount)
       .filter((it) => it.id !== id);
   }
