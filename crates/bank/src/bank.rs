@@ -13,7 +13,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::books::{Books, Entry, Fact, Key, Rows, Standing};
 use crate::directory::Directory;
-use crate::disk::{Database, Journal};
+use crate::disk::{Database, Journal, JournalReader};
 use crate::teller::{Refused, Request, Teller};
 use crate::writer::{self, Status, Work, Writer};
 use crate::{Config, Error, Result};
@@ -122,6 +122,11 @@ impl Bank {
             Ok(())
         })
         .await
+    }
+
+    /// The journal as it is now.
+    pub async fn journal(&self) -> Result<JournalReader> {
+        self.with(|writer| Ok(writer.journal.reader())).await
     }
 
     /// Where a feed resumes.

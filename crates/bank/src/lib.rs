@@ -3,6 +3,7 @@
 //! - The [`books`] follow from the confirmed payments to and from the bank's accounts, which its feeds bring.
 //! - The [`teller`] turns each order into a payment, so the log holds all that the bank has decided.
 //! - One thread drives both, and journals what they count on two disks before anyone is shown it.
+//! - The operator's own systems read that journal, as `events` or as `statements`.
 //!
 //! The first two do no I/O, and the simulator runs them too.
 
@@ -14,10 +15,12 @@ mod config;
 mod directory;
 mod disk;
 mod error;
+mod events;
 mod feed;
 mod floors;
 mod openings;
 mod sender;
+mod statements;
 pub mod teller;
 mod writer;
 
@@ -96,6 +99,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     if bank.network.file().archives.is_empty() {
         tracing::warn!("the network file lists no archive, so no payment will be credited");
     }
+    let shelf = api::Shelf::new(config.data.join("statements"), shutdown.clone());
     let (follower, mut tasks) = (Follower::new(bank.clone(), http.clone(), monitor.clone()), JoinSet::new());
     let chores = Chores::start()?;
     {
@@ -110,7 +114,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let server = server
         .allowing_bodies_of(Release::max_bytes(bank.network.quorum().validators()))
         .allowing_some_bodies_of(api::MAX_BULK_BYTES, move |headers| token.is_in(headers));
-    let routes = api::router(bank.clone(), follower, token).merge(monitor.router());
+    let routes = api::router(bank.clone(), follower, token, shelf).merge(monitor.router());
     // If the writer stops, so does the sender.
     let outcome = tokio::select! {
         served = server.serve(routes, shutdown) => served.map_err(Error::from),

@@ -51,6 +51,8 @@ pub struct Status {
     pub has_accounts: bool,
     pub calendar: Calendar,
     pub recovery: Recovery,
+    /// How long the journal is.
+    pub journal_entries: u64,
     /// The time of the last write, by the calendar.
     time: Timestamp,
 }
@@ -210,6 +212,7 @@ impl Writer {
             has_accounts: head.accounts > 0,
             calendar,
             recovery: Recovery { restore, missing_accounts: 0, waiting_orders: self.callers.len() },
+            journal_entries: self.journal.count(),
             time: calendar.date(now),
         });
         Ok(())

@@ -7,6 +7,7 @@ use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use tallyline_protocol::Timestamp;
 
+use crate::amounts::is_digits;
 use crate::quoted;
 
 /// Such as `2027-01-08 14:05:09 CET`.
@@ -33,6 +34,33 @@ pub fn day(date: &str) -> Result<Range<Timestamp>, String> {
     let day =
         date.trim().parse::<Date>().ok().and_then(|date| Some(start(date)?..start(date.tomorrow().ok()?)?));
     day.ok_or_else(|| format!("{} is not a date such as 2027-01-31", quoted(date)))
+}
+
+/// A whole [`day`], or one moment: microseconds since 1970, or a time such as `2027-01-31 16:00` or `2027-01-31T16:00:00+01:00`.
+pub fn span(text: &str) -> Result<Range<Timestamp>, String> {
+    let text = text.trim();
+    let moment = |micros: i64| Timestamp(micros.max(0) as u64)..Timestamp(micros.max(0) as u64);
+    let found = match text.rsplit_once(' ') {
+        // Fewer digits would be seconds or a date, which must not pass for a moment in 1970.
+        _ if is_digits(text) => text.parse().ok().filter(|&it| it == 0 || text.len() >= 15).map(moment),
+        _ if !text.contains(':') => day(text).ok(),
+        // A URL turns the sign of an offset into a space.
+        Some((time, offset)) if time.contains(':') => {
+            format!("{time}+{offset}").parse().ok().map(|it: jiff::Timestamp| moment(it.as_microsecond()))
+        }
+        _ => (text.parse::<jiff::Timestamp>().ok())
+            .or_else(|| {
+                let zone = TimeZone::system();
+                zone.to_ambiguous_timestamp(text.parse().ok()?).unambiguous().ok()
+            })
+            .map(|time| moment(time.as_microsecond())),
+    };
+    found.ok_or_else(|| {
+        format!(
+            "{} is not a day such as 2027-01-31, a time such as 2027-01-31T16:00:00+01:00, or microseconds since 1970",
+            quoted(text)
+        )
+    })
 }
 
 /// A payer chooses its payment's date, so that may be beyond any calendar.

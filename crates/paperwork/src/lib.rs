@@ -1,19 +1,23 @@
 //! What offices exchange: spreadsheets and ISO 20022 messages, and amounts and dates as people write them. It does no I/O.
 //!
-//! A [`Batch`] is read from a CSV file or a pain.001, and its [report] is written as CSV or a pain.002.
+//! A [`Batch`] is read from a CSV file or a pain.001, and its [report] is written as CSV or a pain.002. An account's
+//! [statement] is written as CSV or a camt.053.
 
 pub mod amounts;
 mod batch;
 pub mod dates;
 mod directory;
+mod kind;
 mod pain001;
 pub mod report;
 mod respelling;
 pub mod sheet;
+pub mod statement;
 pub mod xml;
 
 pub use batch::{Batch, MAX_BYTES, MAX_TRANSFERS, Transfer};
 pub use directory::Directory;
+pub use kind::Kind;
 
 /// What is wrong with a file, as sentences that each name their row.
 #[derive(Clone, Debug, Default, PartialEq, Eq, thiserror::Error)]

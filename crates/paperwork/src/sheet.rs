@@ -10,6 +10,8 @@ use crate::Faults;
 /// The header is looked for in so many rows, since a title may come first.
 const HEADER_WITHIN: usize = 50;
 const DELIMITERS: [u8; 4] = *b",;\t|";
+/// Without it, some spreadsheets do not take a file for UTF-8.
+pub(crate) const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A table with a header. Only the cells that are asked for need to be UTF-8.
 pub(crate) struct Sheet<'a> {
@@ -41,11 +43,15 @@ pub fn cell(text: &str) -> Cow<'_, str> {
 
 /// A CSV file that spreadsheets and programs both read. It has a byte order mark only if it needs one to be taken for UTF-8.
 pub fn write(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> Vec<u8> {
+    let file = self::rows(std::iter::once(header.iter().map(|&name| name.to_owned()).collect()).chain(rows));
+    if file.is_ascii() { file } else { [BYTE_ORDER_MARK, &file].concat() }
+}
+
+/// Some rows of a CSV file, all of one length.
+pub fn rows(rows: impl IntoIterator<Item = impl IntoIterator<Item = impl AsRef<[u8]>>>) -> Vec<u8> {
     let mut writer = csv::Writer::from_writer(Vec::new());
-    writer.write_record(header).expect("memory takes any write");
-    rows.for_each(|row| writer.write_record(row).expect("each row is as long as the header"));
-    let file = writer.into_inner().expect("memory takes any write");
-    if file.is_ascii() { file } else { ["\u{feff}".as_bytes(), &file].concat() }
+    rows.into_iter().for_each(|row| writer.write_record(row).expect("each row is as long as the first"));
+    writer.into_inner().expect("memory takes any write")
 }
 
 fn needs_apostrophe(text: &str) -> bool {

@@ -1,7 +1,7 @@
 //! Reading and writing ISO 20022's XML.
 
 use std::borrow::Cow;
-use std::fmt::{Display, Write};
+use std::fmt::Display;
 
 use quick_xml::events::Event;
 use quick_xml::name::ResolveResult;
@@ -9,31 +9,62 @@ use quick_xml::{NsReader, Reader};
 
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
 
-/// A message that is being written.
+/// A message that is being written, or a piece of one.
+#[derive(Default)]
 pub struct Xml(String);
 
 impl Xml {
     /// A whole message, such as a `pain.002.001.10`.
     pub fn document(message: &str, content: impl FnOnce(&mut Self)) -> Vec<u8> {
-        let mut xml = Self(format!(
-            "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<Document xmlns=\"{NAMESPACE}{message}\">"
-        ));
+        let mut xml = Self::begin(message);
         content(&mut xml);
-        (xml.0 + "\n</Document>\n").into_bytes()
+        xml.end()
+    }
+
+    /// The first piece of a message.
+    pub fn begin(message: &str) -> Self {
+        Self(format!("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<Document xmlns=\"{NAMESPACE}{message}\">"))
+    }
+
+    /// This as its last piece.
+    pub fn end(self) -> Vec<u8> {
+        (self.0 + "\n</Document>\n").into_bytes()
+    }
+
+    /// This as any other piece.
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.0.into_bytes()
     }
 
     /// An element that holds others.
     pub fn group(&mut self, name: &str, content: impl FnOnce(&mut Self)) {
-        _ = write!(self.0, "\n<{name}>");
+        self.open(name);
         content(self);
-        _ = write!(self.0, "</{name}>");
+        self.close(name);
+    }
+
+    /// The start of such an element.
+    pub fn open(&mut self, name: &str) {
+        self.0.extend(["\n<", name, ">"]);
+    }
+
+    /// Its end.
+    pub fn close(&mut self, name: &str) {
+        self.0.extend(["</", name, ">"]);
+    }
+
+    /// An element that holds a number, in the currency with this code.
+    pub fn amount(&mut self, name: &str, currency: &str, number: &str) {
+        self.0.extend(["<", name, " Ccy=\"", currency, "\">", number]);
+        self.close(name);
     }
 
     /// An element that holds text. A character that XML cannot carry becomes `U+FFFD`.
     pub fn text(&mut self, name: &str, text: impl Display) {
         let text =
             text.to_string().replace(|it| it < ' ' || matches!(it, '\u{fffe}' | '\u{ffff}'), "\u{fffd}");
-        _ = write!(self.0, "<{name}>{}</{name}>", quick_xml::escape::escape(text));
+        self.0.extend(["<", name, ">", &quick_xml::escape::escape(text)]);
+        self.close(name);
     }
 }
 

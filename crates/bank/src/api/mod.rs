@@ -1,11 +1,13 @@
 //! The bank's HTTP API. Orders need the operator's token. On a closed network, an allowance needs the account's pass.
 
 mod accounts;
+mod events;
 pub mod lines;
 mod no_fields;
 mod orders;
 mod passes;
 mod recovery;
+mod statements;
 mod turns;
 
 use std::path::Path;
@@ -24,9 +26,11 @@ use tallyline_protocol::{PublicKey, Retry, Timestamp};
 use tallyline_service::api::bank::{AccountState, State};
 use tallyline_service::{ConfigError, Problem, doors, http, read_private};
 use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, Modify, OpenApi};
 
+pub use self::statements::Shelf;
 use self::turns::Turns;
 use crate::Error;
 use crate::bank::Bank;
@@ -37,6 +41,8 @@ use crate::teller::{Refused, Request};
 const MIN_TOKEN_BYTES: usize = 16;
 /// Anyone may ask about a credit, so only so many such questions go into one turn of the writer.
 const MAX_LOOKUPS: usize = 256;
+/// How many threads may read the journal and the statements at once. The credits keep the other cores.
+const MAX_READERS: usize = 2;
 
 struct Api {
     bank: Arc<Bank>,
@@ -45,6 +51,8 @@ struct Api {
     lookups: Semaphore,
     /// Anyone may hand in votes, so they are checked one request at a time.
     checking: Turns,
+    readers: Arc<Semaphore>,
+    shelf: Shelf,
 }
 
 /// The operator's token. Hashes are compared, so that the time taken says nothing about it.
@@ -61,7 +69,7 @@ struct Address {
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "Tallyline bank", description = "Accounts, orders and allowances."),
+    info(title = "Tallyline bank", description = "Accounts, orders, allowances, events and statements."),
     paths(
         passes::issue, accounts::serving,
         accounts::list, accounts::state, accounts::credit, accounts::release,
@@ -69,6 +77,7 @@ struct Address {
         orders::set_daily_limit, orders::lift_daily_limit,
         orders::deposit, orders::read_deposit, orders::withdraw, orders::read_withdrawal, orders::many,
         recovery::recovery, recovery::complete, recovery::skip,
+        events::read, statements::of_bank, statements::of_account,
     ),
     modifiers(&OperatorToken)
 )]
@@ -83,8 +92,16 @@ impl Modify for OperatorToken {
     }
 }
 
-pub fn router(bank: Arc<Bank>, follower: Follower, token: Token) -> Router {
-    let api = Api { bank, follower, token, lookups: Semaphore::new(MAX_LOOKUPS), checking: Turns::default() };
+pub fn router(bank: Arc<Bank>, follower: Follower, token: Token, shelf: Shelf) -> Router {
+    let api = Api {
+        bank,
+        follower,
+        token,
+        lookups: Semaphore::new(MAX_LOOKUPS),
+        checking: Turns::default(),
+        readers: Arc::new(Semaphore::new(MAX_READERS)),
+        shelf,
+    };
     let authorize = axum::middleware::map_request_with_state(token, authorize);
     let guarded = |methods: MethodRouter<Arc<Api>>| methods.route_layer(authorize.clone());
     let account = |rest: &str| format!("/v1/accounts/{{account}}{rest}");
@@ -105,6 +122,9 @@ pub fn router(bank: Arc<Bank>, follower: Follower, token: Token) -> Router {
         .route(&account("/deposits/{name}"), guarded(put(orders::deposit).get(orders::read_deposit)))
         .route(&account("/withdrawals/{name}"), guarded(put(orders::withdraw).get(orders::read_withdrawal)))
         .route("/v1/orders", guarded(post(orders::many)))
+        .route("/v1/events", guarded(get(events::read)))
+        .route("/v1/statement", guarded(get(statements::of_bank)))
+        .route(&account("/statement"), guarded(get(statements::of_account)))
         .route("/v1/recovery", guarded(get(recovery::recovery)))
         .route("/v1/recovery/complete", guarded(post(recovery::complete)))
         .route("/v1/recovery/skip", guarded(post(recovery::skip)))
@@ -127,6 +147,13 @@ async fn authorize(
 
 fn catching_up(reason: &str) -> Problem {
     Problem::unavailable("catching_up", reason)
+}
+
+fn unreadable(error: Error) -> Problem {
+    match error {
+        Error::Stopping => error.into(),
+        error => Problem::unavailable("unreadable", error),
+    }
 }
 
 impl From<Error> for Problem {
@@ -187,6 +214,16 @@ impl Api {
     async fn carry_out(&self, key: PublicKey, request: Request) -> Result<(), Problem> {
         let doubt = self.doubt();
         self.bank.order(vec![(key, request)]).await?.remove(0).map_err(doubt)
+    }
+
+    /// Reads the disks on a thread that is neither the writer's nor the server's. An error does not stop the bank.
+    async fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> crate::Result<T> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let turn = self.readers.clone().acquire_owned().await;
+        let (outcome, _) = spawn_blocking(|| (work(), turn)).await.or(Err(Error::Stopping))?;
+        outcome.map_err(unreadable)
     }
 
     fn standing(&self, key: PublicKey) -> Result<Standing, Problem> {

@@ -26,6 +26,8 @@ pub enum Fact {
     Skipped(Offset),
     /// The operator has since repeated every order. A payment that was issued by this time is never paid back.
     Complete(Timestamp),
+    /// A statement has been given up to this time, so no later fact is booked before it. No balance depends on this.
+    BookedUntil(Timestamp),
 }
 
 /// As much of a confirmed payment as a bank keeps.
@@ -44,6 +46,8 @@ pub struct Entry {
     pub generation: Generation,
     /// Whether the payer's bank signed it.
     pub by_bank: bool,
+    /// Whether the payee had this money already, under the same name or id. The books set this, for the bank's core system.
+    pub is_repeat: bool,
 }
 
 impl Entry {
@@ -61,6 +65,7 @@ impl Entry {
             reference,
             generation: terms.allowance.generation,
             by_bank: network.bank(payer.bank).is_some_and(|bank| bank.key == terms.signer()),
+            is_repeat: false,
         }
     }
 }

@@ -43,6 +43,8 @@ pub struct Books<R> {
     /// The accounts that have changed since [`Self::handle_saved`].
     changed: HashMap<PublicKey, Standing>,
     unsaved: Vec<Fact>,
+    /// See [`Entry::is_repeat`]. It is about the payment that is being posted.
+    has_met_a_repeat: bool,
 }
 
 /// What the books know of the bank as a whole.
@@ -71,13 +73,22 @@ impl<R: Rows> Books<R> {
     pub fn open(rows: R, quorum: Quorum, bank: BankIndex) -> Result<Self> {
         let head = rows.get(&Key::note(HEAD))?.map(|head| decode(&head)).transpose()?.unwrap_or_default();
         let treasury = Account::treasury(bank);
-        Ok(Self { rows, quorum, treasury, head, changed: HashMap::default(), unsaved: Vec::new() })
+        Ok(Self {
+            rows,
+            quorum,
+            treasury,
+            head,
+            changed: HashMap::default(),
+            unsaved: Vec::new(),
+            has_met_a_repeat: false,
+        })
     }
 
     /// Takes a fact, and says whether the books lacked it. What concerns only other banks is ignored.
-    pub fn handle_fact(&mut self, fact: Fact) -> Result<bool> {
+    pub fn handle_fact(&mut self, mut fact: Fact) -> Result<bool> {
         let is_new = match &fact {
             Fact::Confirmed(entry) => self.post(entry)?,
+            Fact::BookedUntil(_) => true,
             &Fact::Void(Account { bank, key }, range, voters) => {
                 bank == self.treasury.bank && self.count_void(key, range, voters)?
             }
@@ -103,6 +114,9 @@ impl<R: Rows> Books<R> {
                 self.head.restore.take().map(|_| self.head.kept_until = Some(*time)).is_some()
             }
         };
+        if let Fact::Confirmed(entry) = &mut fact {
+            entry.is_repeat = std::mem::take(&mut self.has_met_a_repeat);
+        }
         self.unsaved.extend(is_new.then_some(fact));
         Ok(is_new)
     }

@@ -182,6 +182,7 @@ impl<R: Rows> Books<R> {
         if self.standing_mut(account)?.has_stand_ins
             && self.made(account, Movement::Deposit, &entry.id.to_string())?.is_some()
         {
+            self.has_met_a_repeat = true;
             return Ok(());
         }
         self.raise_limit(account, |it| it.received += u128::from(entry.range.amount().0))?;
@@ -199,6 +200,7 @@ impl<R: Rows> Books<R> {
             self.end_hold(account, &id)?;
         }
         if !self.name(account, Movement::Deposit, name, entry.into())? {
+            self.has_met_a_repeat = true;
             return Ok(());
         }
         for awaited in self.standing_mut(account)?.unsettled.values_mut() {
@@ -207,6 +209,7 @@ impl<R: Rows> Books<R> {
         if let Some(id) = stands_for(name) {
             self.standing_mut(account)?.has_stand_ins = true;
             if self.posting_to(account, &id)?.is_some() {
+                self.has_met_a_repeat = true;
                 return Ok(());
             }
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{BankIndex, NetworkId, wire};
-use tallyline_store::{MirrorError, MirroredLog, Options, Pair, RealDisk, Record, Round};
+use tallyline_store::{MirrorError, MirroredLog, MirroredReader, Options, Pair, RealDisk, Record, Round};
 
 use crate::Error;
 use crate::books::Fact;
@@ -25,9 +25,9 @@ const UNREADABLE: Error = Error::Inconsistent("its journal has an entry that thi
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     /// How many entries come before it.
-    entries: u64,
+    pub entries: u64,
     /// That of the last of them.
-    tag: [u8; 16],
+    pub tag: [u8; 16],
 }
 
 /// Both copies of the journal.
@@ -36,6 +36,38 @@ pub struct Journal {
     log: MirroredLog,
     /// Whether a write has repaired a copy, and the scrubber has yet to count that.
     pub has_uncounted_repair: bool,
+}
+
+/// The entries that were durable in both copies at some moment. Reading them holds up no write.
+pub struct JournalReader {
+    log: MirroredReader,
+    count: u64,
+}
+
+impl JournalReader {
+    /// The entry that ends at a place, if the place is one of this journal's.
+    pub fn ending_at(&self, place: Place) -> Result<Option<Vec<Fact>>, Error> {
+        match place.entries.checked_sub(1) {
+            None => Ok(Some(Vec::new())),
+            Some(entries) if entries >= self.count => Ok(None),
+            Some(entries) => {
+                let (facts, end) = self.read(Place { entries, ..place })?;
+                Ok((end == place).then_some(facts))
+            }
+        }
+    }
+
+    /// Whether no entry follows the place.
+    pub fn ends_at(&self, place: Place) -> bool {
+        place.entries >= self.count
+    }
+
+    /// The entry that follows a place, and the place after that.
+    pub fn read(&self, from: Place) -> Result<(Vec<Fact>, Place), Error> {
+        let record = self.log.read(FIRST_ENTRY + from.entries)?;
+        let (tag, facts) = wire::decode(&record.payload).map_err(|_| UNREADABLE)?;
+        Ok((facts, Place { entries: from.entries + 1, tag }))
+    }
 }
 
 impl Journal {
@@ -50,8 +82,7 @@ impl Journal {
 
     /// Whether the place is one of this journal's.
     pub fn has(&self, place: Place) -> Result<bool, Error> {
-        let Some(entries) = place.entries.checked_sub(1) else { return Ok(true) };
-        Ok(place.entries <= self.count() && self.read(Place { entries, ..place })?.1 == place)
+        Ok(self.reader().ending_at(place)?.is_some())
     }
 
     /// Whether no entry follows the place.
@@ -61,9 +92,12 @@ impl Journal {
 
     /// The entry that follows a place, and the place after that.
     pub fn read(&self, from: Place) -> Result<(Vec<Fact>, Place), Error> {
-        let record = self.log.read(FIRST_ENTRY + from.entries)?;
-        let (tag, facts) = wire::decode(&record.payload).map_err(|_| UNREADABLE)?;
-        Ok((facts, Place { entries: from.entries + 1, tag }))
+        self.reader().read(from)
+    }
+
+    /// The journal as it is now, for another thread.
+    pub fn reader(&self) -> JournalReader {
+        JournalReader { log: self.log.reader(), count: self.count() }
     }
 
     /// Returns the new end, if there were any facts.
@@ -96,7 +130,8 @@ impl Journal {
         self.log.repair(pair).inspect(|()| self.report_repairing(before))
     }
 
-    fn count(&self) -> u64 {
+    /// How many entries it has.
+    pub fn count(&self) -> u64 {
         self.log.next() - FIRST_ENTRY
     }
 

@@ -7,4 +7,4 @@ pub mod scrub;
 mod tests;
 
 pub use database::Database;
-pub use journal::Journal;
+pub use journal::{Journal, JournalReader, Place};

@@ -26,6 +26,7 @@ use tallyline_protocol::{ServiceInfo, Timestamp};
 use tallyline_service::Monitor;
 use tallyline_service::api::archive::{FeedPage, FeedQuery, MAX_CURSOR_BYTES, MAX_FEED_PAGE_BYTES};
 use tallyline_service::api::client::{self, CallError};
+use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
@@ -34,6 +35,7 @@ use self::delivered::Delivered;
 use self::health::{Health, Kind};
 use crate::Error;
 use crate::bank::Bank;
+use crate::statements::Coverage;
 
 /// Enough for the largest page on a slow line.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -45,6 +47,7 @@ pub struct Follower {
     bank: Arc<Bank>,
     http: reqwest::Client,
     health: Arc<Mutex<Health>>,
+    coverage: watch::Sender<Coverage>,
     bad_pages: Counter,
 }
 
@@ -60,7 +63,9 @@ struct Subscription {
 
 impl Follower {
     pub fn new(bank: Arc<Bank>, http: reqwest::Client, monitor: Monitor) -> Self {
+        let archives = bank.network.file().archives.iter().map(|archive| archive.link_key);
         Self {
+            coverage: watch::Sender::new(Coverage::new(archives)),
             bad_pages: monitor.counter("bank_bad_pages", "Pages of a feed with an item that did not verify"),
             health: Arc::new(Mutex::new(Health::new(
                 &bank.network,
@@ -100,6 +105,11 @@ impl Follower {
         health.horizon().max(health.awaits_an_archive().then_some(status.horizon()))
     }
 
+    /// Which periods the feeds have covered.
+    pub fn coverage(&self) -> watch::Receiver<Coverage> {
+        self.coverage.subscribe()
+    }
+
     /// Whether most archives' feeds of payments have been read to their ends since the bank started.
     pub fn has_read_a_majority(&self) -> bool {
         2 * self.health.lock().feeds_read() > self.bank.network.file().archives.len()
@@ -135,6 +145,13 @@ impl Subscription {
         loop {
             let progress = self.turn(saved, true).await?;
             self.follower.health.lock().handle_progress(&self.archive, self.kind, &progress, Instant::now());
+            if let Progress::Ended(reach) = progress {
+                let archive = self.archive.link_key;
+                self.follower.coverage.send_modify(|it| match self.kind {
+                    Kind::Credits => it.handle_credits(archive, reach.caught_up_to, reach.horizon),
+                    Kind::Exceptions => it.handle_exceptions(archive, reach.caught_up_to),
+                });
+            }
             pause(&progress, &mut backoff).await;
             if let Some(reason) = stop(progress) {
                 return Ok(reason);

@@ -43,7 +43,19 @@ pub fn entry(sample: &Sample, terms: &Terms) -> Entry {
     let &Terms { format, issued_at, payer, payee, reference, .. } = terms;
     let (id, range, generation) = (terms.id(&sample.network), terms.range(), terms.allowance.generation);
     let by_bank = terms.signer() == sample.banks[0].public();
-    Entry { id, format, issued_at, timestamp: issued_at, payer, payee, range, reference, generation, by_bank }
+    Entry {
+        id,
+        format,
+        issued_at,
+        timestamp: issued_at,
+        payer,
+        payee,
+        range,
+        reference,
+        generation,
+        by_bank,
+        is_repeat: false,
+    }
 }
 
 pub fn deposit(name: &str, amount: u64) -> Request {

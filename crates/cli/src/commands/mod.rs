@@ -18,6 +18,7 @@ mod settle;
 mod status;
 mod verify;
 mod wallet;
+mod webhook;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -74,6 +75,8 @@ pub enum Command {
     Delivery(node::Args),
     /// Run a bank's service, which keeps its ledger and issues allowances
     Bank(node::Args),
+    /// Post a bank's payments to its core system, as signed webhooks
+    Webhook(webhook::Args),
 }
 
 impl Command {
@@ -101,6 +104,7 @@ impl Command {
             Self::Archive(args) => node::archive(args),
             Self::Delivery(args) => node::delivery(args),
             Self::Bank(args) => node::bank(args),
+            Self::Webhook(args) => block_on(1, webhook::run(args)),
         }
     }
 

@@ -12,6 +12,7 @@ mod bills;
 mod checkout;
 mod client;
 mod configuration;
+mod core_systems;
 mod crashes;
 mod delivery;
 mod devnet;

@@ -3,12 +3,11 @@
 use serde::Serialize;
 use serde_json::{Value, json};
 use tallyline_protocol::{Account, PaymentId, Range};
+use tallyline_service::api::bank::UPGRADE_DEPOSIT;
 use tallyline_service::api::text;
 
 use super::accounts::{OldAccount, Why};
 
-/// The name of an opening deposit. Its further parts, and what the operator may add, have names that begin with this.
-const OPENING: &str = "format-1";
 /// The most that one payment of the treasury can be.
 const MAX_DEPOSIT: u128 = 1 << 48;
 /// Another bank may have paid absurd sums. So this is all that balances beyond their first deposit may take of the treasury's line.
@@ -42,7 +41,7 @@ impl Opened {
     /// Adds an account, and returns its lines of the two files.
     pub(super) fn add(&mut self, account: Account, mut old: OldAccount) -> (Vec<Value>, Vec<Undecided>) {
         // An operator may have used any name, and a deposit under an old one would add nothing.
-        let mut stem = OPENING.to_owned();
+        let mut stem = UPGRADE_DEPOSIT.to_owned();
         while old.deposits.keys().any(|name| name.split('.').next() == Some(&stem)) {
             stem.push('+');
         }

@@ -12,6 +12,7 @@
 //! | `PUT`, `DELETE /v1/accounts/{account}/daily-limit` | the operator | [`Sum`] limits what it pays in a day, or lifts that |
 //! | `PUT /v1/accounts/{account}/deposits/{name}`, `…/withdrawals/{name}` | the operator | [`Sum`] moves money; `GET` gives the [`Transfer`] |
 //! | `POST /v1/orders` | the operator | lines of [`OrderLine`] → lines of [`OrderResult`] |
+//! | `GET /v1/events`, `/v1/statement`, `/v1/accounts/{account}/statement` | the operator | See `docs/bank.md`. |
 //! | `GET /v1/recovery`; `POST …/skip`, `…/complete` | the operator | [`Recovery`], for when every archive has lost some of the treasury's history |
 //!
 //! The operator sends `Authorization: Bearer <token>`. An order is answered with the [`AccountState`] once it is in effect, and
@@ -31,6 +32,9 @@ pub const PARTLY_RESTORED: &str =
     "it was restored, and its operator has not yet said that its accounts are complete";
 /// How the `detail` of `unknown_account` begins if the account is at another bank. The index of the one that answers follows.
 pub const THIS_IS_BANK: &str = "this is bank";
+/// The name of the deposit with which an account begins format 2. Its further parts, and what the operator may add, have names
+/// that begin with this.
+pub const UPGRADE_DEPOSIT: &str = "format-1";
 
 /// All that an account has ever been given, and the bank's signed word for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -16,7 +16,7 @@ pub use self::pair::Pair;
 use crate::name::SegmentId;
 use crate::segment::Segment;
 use crate::watermark::Watermark;
-use crate::{Disk, Error, Log, Options, Record};
+use crate::{Disk, Error, Log, LogReader, Options, Record};
 
 type Result<T> = std::result::Result<T, MirrorError>;
 
@@ -47,6 +47,10 @@ pub struct MirroredLog {
     options: Options,
     repaired: [u64; 2],
 }
+
+/// Reads a [`MirroredLog`] from any thread.
+#[derive(Clone)]
+pub struct MirroredReader([LogReader; 2]);
 
 /// One pass over a log's files. It ends where the log did when it began, so a busy writer cannot keep it from ending.
 #[derive(Clone, Copy, Debug, Default)]
@@ -103,13 +107,12 @@ impl MirroredLog {
 
     /// A record, from a copy that has it whole.
     pub fn read(&self, number: u64) -> Result<Record> {
-        for log in &self.logs {
-            match log.reader().read(number) {
-                Err(Error::Corrupt { .. }) => {}
-                read => return Ok(read?),
-            }
-        }
-        Err(MirrorError::Lost(number))
+        self.reader().read(number)
+    }
+
+    /// A way to read from another thread. After a repair it may fail, so keep it only briefly.
+    pub fn reader(&self) -> MirroredReader {
+        MirroredReader(self.logs.each_ref().map(Log::reader))
     }
 
     /// The next files of a round. They can be checked while the log is being written.
@@ -151,6 +154,19 @@ impl MirroredLog {
 
     fn note_length(&mut self) -> Result<()> {
         Ok(self.logs.iter_mut().try_for_each(Log::note_length)?)
+    }
+}
+
+impl MirroredReader {
+    /// A record, from a copy that has it whole.
+    pub fn read(&self, number: u64) -> Result<Record> {
+        for copy in &self.0 {
+            match copy.read(number) {
+                Err(Error::Corrupt { .. }) => {}
+                read => return Ok(read?),
+            }
+        }
+        Err(MirrorError::Lost(number))
     }
 }
 

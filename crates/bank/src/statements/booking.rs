@@ -1,0 +1,66 @@
+//! When each payment is booked, and what it does to the balances. No I/O.
+//!
+//! Format 1 did not date its deposits, so its balances are worked back from the deposit with which each account began format 2.
+//! That deposit, less all that the account gained by its payments of format 1, is *carried in* before any period.
+
+use tallyline_paperwork::Kind;
+use tallyline_paperwork::statement::{Line, Particulars};
+use tallyline_protocol::{BankIndex, PublicKey, Timestamp};
+use tallyline_service::api::bank::UPGRADE_DEPOSIT;
+
+use crate::books::Fact;
+use crate::events::{Event, Uncounted};
+
+/// What some of the journal adds to the statements.
+#[derive(Debug, Default)]
+pub struct Bookings {
+    /// Nothing is booked before this.
+    pub booked_until: Timestamp,
+    pub lines: Vec<Line>,
+    /// What each account had before the first period.
+    pub carried_in: Vec<(PublicKey, i128)>,
+}
+
+impl Bookings {
+    /// Takes the journal's next fact. `is_old` says whether an account dates from format 1.
+    pub fn handle_fact(&mut self, bank: BankIndex, fact: &Fact, is_old: impl Fn(&PublicKey) -> bool) {
+        match fact {
+            &Fact::BookedUntil(time) => self.booked_until = self.booked_until.max(time),
+            Fact::Confirmed(entry) => Event::of(bank, entry).iter().for_each(|it| self.book(it, &is_old)),
+            _ => {}
+        }
+    }
+
+    fn book(&mut self, event: &Event, is_old: impl Fn(&PublicKey) -> bool) {
+        let (payment, booked_at) = (event.payment, event.payment.timestamp.max(self.booked_until));
+        let line = |is_debit| Line { booked_at, is_debit, payment };
+        // The first statement has fixed what was carried in.
+        let can_carry_in = self.booked_until == Timestamp::ZERO;
+        if event.uncounted == Some(Uncounted::BeforeUpgrade) {
+            let sides = [event.from_customer.then(|| line(true)), event.to_customer.then(|| line(false))];
+            for line in sides.into_iter().flatten().filter(|it| can_carry_in && is_old(&it.parties().0.key)) {
+                self.carried_in.push((line.parties().0.key, -line.change()));
+                self.lines.push(line);
+            }
+        } else if can_carry_in
+            && event.credits()
+            && is_named_as_an_opening(&payment)
+            && is_old(&payment.payee.key)
+        {
+            self.carried_in.push((payment.payee.key, payment.amount.0.into()));
+        } else {
+            self.lines.extend(event.debits().then(|| line(true)));
+            self.lines.extend(event.credits().then(|| line(false)));
+        }
+    }
+}
+
+/// Such as `format-1`, `format-1+` if that name was taken, or `format-1.2` for the next part of a large balance.
+fn is_named_as_an_opening(payment: &Particulars) -> bool {
+    let Some(rest) = payment.reference.as_bytes().strip_prefix(UPGRADE_DEPOSIT.as_bytes()) else {
+        return false;
+    };
+    let part = &rest[rest.iter().take_while(|&&it| it == b'+').count()..];
+    let is_a_part = part.strip_prefix(b".").is_some_and(|number| number.iter().all(u8::is_ascii_digit));
+    payment.kind == Kind::Deposit && (part.is_empty() || is_a_part)
+}

@@ -1,0 +1,232 @@
+//! The statements' lines on disk, by time and by account. It all follows from the journal, so it may be deleted.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use tallyline_paperwork::statement::{Line, Particulars};
+use tallyline_protocol::{BankIndex, PublicKey, Timestamp, wire};
+use tallyline_service::Shutdown;
+use tallyline_store::{Direction, Index, Load, RealDisk, TablesError, View};
+
+use super::booking::Bookings;
+use crate::books::decode;
+use crate::disk::{JournalReader, Place};
+use crate::{Error, Result};
+
+/// Each line, under its [`LineKey`].
+const LINES: u8 = 0;
+/// The same, with the account's key in front. An account's statement is then one scan, and not a search for each line.
+const LINES_BY_ACCOUNT: u8 = 1;
+/// What one load added to a balance in one minute, under the account's key, the minute and the load. A balance is their sum.
+const SUMS: u8 = 2;
+const TABLES: u8 = 3;
+
+/// Stands for all accounts together in [`SUMS`]. No payment can have so weak a key.
+const WHOLE_BANK: PublicKey = PublicKey([0; 32]);
+/// In [`SUMS`], the minute before any time.
+const CARRIED_IN: u64 = 0;
+const MINUTE_MICROS: u64 = 60_000_000;
+/// About 60 MB.
+const LINES_PER_LOAD: usize = 1 << 17;
+
+/// When a line was booked, its payment's id, and its side, the debit first.
+type LineKey = [u8; 41];
+
+pub struct Daybook {
+    index: Index,
+    bank: BankIndex,
+    note: Note,
+}
+
+/// How much of the journal the tables show.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Note {
+    place: Place,
+    booked_until: Timestamp,
+}
+
+/// The lines of one statement.
+pub struct Extract {
+    pub opening: i128,
+    pub closing: i128,
+    view: Arc<View>,
+    account: Option<PublicKey>,
+    /// The keys that are still to be read.
+    unread: Range<LineKey>,
+    balance: i128,
+}
+
+impl Daybook {
+    /// Opens the one in `folder`. If that is missing, damaged or another journal's, it begins a new one.
+    pub fn open(folder: &Path, bank: BankIndex, journal: &JournalReader) -> Result<Self> {
+        let disk = Arc::new(RealDisk::open(folder)?);
+        if let Ok(index) = Index::open(disk.clone(), TABLES)
+            && let Ok(note) = wire::decode::<Note>(index.view().note())
+            && journal.ending_at(note.place)?.is_some()
+        {
+            return Ok(Self { index, bank, note });
+        }
+        Ok(Self { index: Index::create(disk, TABLES)?, bank, note: Note::default() })
+    }
+
+    /// No line can be added before this time.
+    pub fn booked_until(&self) -> Timestamp {
+        self.note.booked_until
+    }
+
+    /// Takes the rest of the journal, unless `shutdown` comes first. `is_old` says whether an account dates from format 1.
+    pub fn catch_up(
+        &mut self,
+        journal: &JournalReader,
+        is_old: impl Fn(&PublicKey) -> bool,
+        shutdown: &Shutdown,
+    ) -> Result<()> {
+        while !journal.ends_at(self.note.place) {
+            let mut bookings = Bookings { booked_until: self.note.booked_until, ..Bookings::default() };
+            let mut place = self.note.place;
+            while !journal.ends_at(place) && bookings.lines.len() + bookings.carried_in.len() < LINES_PER_LOAD
+            {
+                if shutdown.is_triggered() {
+                    return Err(Error::Stopping);
+                }
+                let facts;
+                (facts, place) = journal.read(place)?;
+                facts.iter().for_each(|fact| bookings.handle_fact(self.bank, fact, &is_old));
+            }
+            self.load(&bookings, Note { place, booked_until: bookings.booked_until })?;
+        }
+        Ok(())
+    }
+
+    /// The statement of one account, or of them all, for a period that has been booked.
+    pub fn extract(&self, account: Option<PublicKey>, period: &Range<Timestamp>) -> Result<Extract> {
+        assert!(period.end <= self.booked_until(), "a statement never changes");
+        let view = self.index.view();
+        let (opening, closing) =
+            (balance(&view, account, period.start)?, balance(&view, account, period.end)?);
+        let unread = first_key_at(period.start)..first_key_at(period.end);
+        Ok(Extract { opening, closing, view, account, unread, balance: opening })
+    }
+
+    fn load(&mut self, Bookings { lines, carried_in, .. }: &Bookings, note: Note) -> Result<()> {
+        let rows: Vec<_> = lines.iter().map(|line| (key_of(line), wire::encode(&line.payment))).collect();
+        let accounts = lines.iter().map(|line| line.parties().0.key);
+        let changes =
+            lines.iter().map(|line| (line.parties().0.key, minute_of(line.booked_at), line.change()));
+        let mut sums = HashMap::<_, i128>::default();
+        for (account, minute, change) in changes.chain(carried_in.iter().map(|it| (it.0, CARRIED_IN, it.1))) {
+            for account in [account, WHOLE_BANK] {
+                *sums.entry(sum_key(account, minute, note.place.entries)).or_default() += change;
+            }
+        }
+        let mut load = self.index.load()?;
+        add(&mut load, LINES, rows.iter().map(|(key, value)| (key, value)))?;
+        let by_account =
+            accounts.zip(&rows).map(|(account, (key, value))| (within(Some(account), key), value));
+        add(&mut load, LINES_BY_ACCOUNT, by_account)?;
+        add(&mut load, SUMS, sums.into_iter().map(|(key, sum)| (key, sum.to_be_bytes())))?;
+        load.commit(&wire::encode(&note))?;
+        self.note = note;
+        Ok(())
+    }
+}
+
+impl Extract {
+    /// The next lines, or none at the end.
+    pub fn read(&mut self, most: usize) -> Result<Vec<Line>> {
+        let mut lines = Vec::new();
+        let unread = self.unread.clone();
+        self.unread.start = unread.end;
+        each_line(&self.view, self.account, unread, |line| {
+            if lines.len() == most {
+                self.unread.start = key_of(&line);
+                return false;
+            }
+            lines.push(line);
+            true
+        })?;
+        self.balance += lines.iter().map(Line::change).sum::<i128>();
+        assert!(!self.unread.is_empty() || self.balance == self.closing, "a statement adds up");
+        Ok(lines)
+    }
+}
+
+/// What was booked before `time`.
+fn balance(view: &View, account: Option<PublicKey>, time: Timestamp) -> Result<i128> {
+    let (owner, minute, mut balance) = (account.unwrap_or(WHOLE_BANK), minute_of(time), 0);
+    let (first, last) = (sum_key(owner, CARRIED_IN, 0), sum_key(owner, minute - 1, u64::MAX));
+    for row in view.scan(SUMS, &first[..]..=&last[..], Direction::Ascending) {
+        balance += i128::from_be_bytes(decode(&row?.1)?);
+    }
+    each_line(view, account, first_key_at(start_of(minute))..first_key_at(time), |line| {
+        balance += line.change();
+        true
+    })?;
+    Ok(balance)
+}
+
+/// Gives `take` each line, for as long as it says yes.
+fn each_line(
+    view: &View,
+    account: Option<PublicKey>,
+    keys: Range<LineKey>,
+    mut take: impl FnMut(Line) -> bool,
+) -> Result<()> {
+    let table = if account.is_some() { LINES_BY_ACCOUNT } else { LINES };
+    let (start, end) = (within(account, &keys.start), within(account, &keys.end));
+    for row in view.scan(table, &start[..]..=&end[..], Direction::Ascending) {
+        let (key, value) = row?;
+        let own: &LineKey = key.last_chunk().expect("it is within the range");
+        let booked_at = Timestamp(u64::from_be_bytes(*own.first_chunk().expect("it begins with a time")));
+        let payment: Particulars = decode(&value)?;
+        if key == end || !take(Line { booked_at, is_debit: own[40] == 0, payment }) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn add<K: AsRef<[u8]> + Ord>(
+    load: &mut Load,
+    table: u8,
+    rows: impl Iterator<Item = (K, impl AsRef<[u8]>)>,
+) -> Result<(), TablesError> {
+    let mut rows: Vec<_> = rows.collect();
+    rows.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+    load.add(table, rows.into_iter().map(|(key, value)| Ok((key, Some(value)))))
+}
+
+fn key_of(line: &Line) -> LineKey {
+    let mut key = first_key_at(line.booked_at);
+    key[8..40].copy_from_slice(&line.payment.id.0);
+    key[40] = u8::from(!line.is_debit);
+    key
+}
+
+fn first_key_at(time: Timestamp) -> LineKey {
+    let mut key = [0; _];
+    key[..8].copy_from_slice(&time.0.to_be_bytes());
+    key
+}
+
+fn within(account: Option<PublicKey>, key: &LineKey) -> Vec<u8> {
+    [account.as_ref().map_or(&[][..], |account| &account.0), key].concat()
+}
+
+fn sum_key(account: PublicKey, minute: u64, load: u64) -> [u8; 48] {
+    let mut key = [0; _];
+    key[..32].copy_from_slice(&account.0);
+    key[32..].copy_from_slice([minute, load].map(u64::to_be_bytes).as_flattened());
+    key
+}
+
+fn minute_of(time: Timestamp) -> u64 {
+    CARRIED_IN + 1 + time.0 / MINUTE_MICROS
+}
+
+fn start_of(minute: u64) -> Timestamp {
+    Timestamp((minute - CARRIED_IN - 1) * MINUTE_MICROS)
+}

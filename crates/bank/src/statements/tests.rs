@@ -1,0 +1,214 @@
+//! The stream and the statements, from real books and a real journal.
+
+use std::ops::Range as Period;
+use std::path::Path;
+
+use proptest::prelude::*;
+use tallyline_paperwork::statement::Line;
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{
+    Account, BankIndex, Format, Generation, Offset, PaymentId, PublicKey, Range, Reference, Timestamp,
+};
+use tallyline_service::Shutdown;
+use tempfile::TempDir;
+
+use super::{Coverage, Daybook};
+use crate::Journal;
+use crate::books::{Books, Entry, Fact, Memory};
+use crate::events::{Event, Mark, Page};
+
+const BANK: BankIndex = BankIndex(0);
+const SECOND: u64 = 1_000_000;
+const ANN: Account = Account { bank: BANK, key: PublicKey([1; 32]) };
+const BEN: Account = Account { bank: BANK, key: PublicKey([2; 32]) };
+const ELSEWHERE: Account = Account { bank: BankIndex(1), key: ANN.key };
+
+struct Rig {
+    books: Books<Memory>,
+    journal: Journal,
+    folder: TempDir,
+}
+
+fn journal_in(folder: &Path) -> Journal {
+    Journal::open(["one", "other"].map(|it| folder.join(it)), (Sample::new(1, 6).network.id(), BANK)).unwrap()
+}
+
+fn payment(number: u8, payer: Account, payee: Account, amount: u64, seconds: u64, reference: &str) -> Entry {
+    let (start, timestamp) = (u64::from(number) * 1000, Timestamp(seconds * SECOND));
+    Entry {
+        id: PaymentId([number; 32]),
+        format: Format::Two,
+        issued_at: timestamp,
+        timestamp,
+        payer,
+        payee,
+        range: Range { start: Offset(start), end: Offset(start + amount) },
+        reference: Reference::new(reference.as_bytes()).unwrap(),
+        generation: Generation(1),
+        by_bank: payer.is_treasury() || payee.is_treasury(),
+        is_repeat: false,
+    }
+}
+
+fn seconds(period: Period<u64>) -> Period<Timestamp> {
+    Timestamp(period.start * SECOND)..Timestamp(period.end * SECOND)
+}
+
+impl Rig {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let books = Books::open(Memory::default(), Sample::new(1, 6).network.quorum(), BANK).unwrap();
+        Self { books, journal: journal_in(folder.path()), folder }
+    }
+
+    fn take(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        entries.into_iter().for_each(|entry| _ = self.books.handle_fact(Fact::Confirmed(entry)).unwrap());
+        self.journal.append(&self.books.poll_unsaved()).unwrap();
+    }
+
+    /// The opening balance, the lines and the closing balance.
+    fn statement(&mut self, account: Option<Account>, period: Period<u64>) -> (i128, Vec<Line>, i128) {
+        let period = seconds(period);
+        self.journal.append(&[Fact::BookedUntil(period.end)]).unwrap();
+        let journal = self.journal.reader();
+        let mut daybook = Daybook::open(&self.folder.path().join("daybook"), BANK, &journal).unwrap();
+        daybook.catch_up(&journal, |key| *key == ANN.key, &Shutdown::new()).unwrap();
+        let mut extract = daybook.extract(account.map(|it| it.key), &period).unwrap();
+        let lines = std::iter::repeat_with(|| extract.read(3).unwrap()).take_while(|it| !it.is_empty());
+        let lines = lines.flatten().collect();
+        (extract.opening, lines, extract.closing)
+    }
+
+    fn changes(&mut self, account: Account, period: Period<u64>) -> (i128, Vec<i128>, i128) {
+        let (opening, lines, closing) = self.statement(Some(account), period);
+        (opening, lines.iter().map(Line::change).collect(), closing)
+    }
+
+    fn events(&self, mut after: Mark, page: usize) -> Option<Vec<(Mark, Event)>> {
+        let mut all = Vec::new();
+        loop {
+            let Page { events, next, more } =
+                Page::read(&self.journal.reader(), BANK, after, page).unwrap()?;
+            all.extend(events);
+            after = next.to_string().parse().unwrap();
+            if !more {
+                return Some(all);
+            }
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    /// Payments come in any order and more than once, some deposits stand for payments, and statements are asked for meanwhile.
+    #[test]
+    fn events_and_statements_add_up_to_the_books_and_never_change(
+        drawn in prop::collection::vec((0..4usize, 0..4usize, 1..999u64, 0..200u64, 0..40u8), 1..40),
+        rounds in prop::collection::vec((prop::collection::vec(0..40usize, 0..25), 1..70u64), 1..5),
+    ) {
+        let parties = [ANN, BEN, ELSEWHERE, Account::treasury(BANK)];
+        let entries: Vec<_> = (0..).zip(drawn).map(|(number, (payer, payee, amount, time, name))| {
+            payment(number, parties[payer], parties[payee], amount, time, &PaymentId([name; 32]).to_string())
+        }).collect();
+        let (mut rig, mut from, mut given) = (Rig::new(), 0, Vec::new());
+        for (arrivals, length) in rounds.into_iter().chain([(Vec::new(), 300)]) {
+            rig.take(arrivals.iter().map(|at| entries[at % entries.len()]));
+            let period = from..from + length;
+            from = period.end;
+            given.push((period.clone(), [Some(ANN), Some(BEN), None].map(|it| rig.statement(it, period.clone()))));
+        }
+        let events = rig.events(Mark::default(), 2).unwrap();
+        prop_assert_eq!(&events, &rig.events(Mark::default(), 1000).unwrap());
+        let mut balances = [0; 3];
+        std::fs::remove_dir_all(rig.folder.path().join("daybook")).unwrap();
+        for (period, statements) in given {
+            for (at, account) in [Some(ANN), Some(BEN), None].into_iter().enumerate() {
+                let (opening, lines, closing) = &statements[at];
+                prop_assert_eq!(*opening, balances[at]);
+                prop_assert_eq!(opening + lines.iter().map(Line::change).sum::<i128>(), *closing);
+                prop_assert!(lines.iter().all(|it| seconds(period.clone()).contains(&it.booked_at)));
+                prop_assert_eq!(&rig.statement(account, period.clone()), &statements[at]);
+                balances[at] = *closing;
+            }
+        }
+        prop_assert_eq!(balances[0] + balances[1], balances[2]);
+        for (account, balance) in [ANN, BEN].into_iter().zip(balances) {
+            let it = rig.books.standing(&account.key).unwrap();
+            prop_assert_eq!((it.deposited + it.received) as i128 - (it.paid + it.withdrawn) as i128, balance);
+            let change = |(_, it): &(_, Event)| {
+                let (credit, debit) = (it.credits() && it.payment.payee == account, it.debits() && it.payment.payer == account);
+                i128::from(it.payment.amount.0) * (i128::from(credit) - i128::from(debit))
+            };
+            prop_assert_eq!(events.iter().map(change).sum::<i128>(), balance);
+        }
+    }
+}
+
+#[test]
+fn a_payment_that_ends_after_its_period_has_a_statement_is_booked_in_the_next() {
+    let mut rig = Rig::new();
+    rig.take([payment(1, ELSEWHERE, BEN, 5, 10, "")]);
+    assert_eq!(rig.changes(BEN, 0..100), (0, vec![5], 5));
+    rig.take([payment(2, ELSEWHERE, BEN, 7, 99, "")]);
+    assert_eq!(rig.changes(BEN, 0..100), (0, vec![5], 5));
+    assert_eq!(rig.changes(BEN, 100..200), (5, vec![7], 12));
+}
+
+#[test]
+fn balances_from_before_the_upgrade_are_worked_back_from_its_deposit() {
+    let (mut rig, treasury) = (Rig::new(), Account::treasury(BANK));
+    let old = |entry| Entry { format: Format::One, ..entry };
+    rig.take([
+        payment(1, treasury, ANN, 900, 100, "format-1+"),
+        payment(2, treasury, ANN, 30, 100, "format-1+.2"),
+        payment(3, treasury, ANN, 4, 110, "format-1+.held.7"),
+        payment(4, treasury, BEN, 8, 110, "format-1"),
+        old(payment(5, ANN, ELSEWHERE, 100, 10, "")),
+        old(payment(6, ELSEWHERE, ANN, 30, 20, "")),
+    ]);
+    assert_eq!(rig.changes(ANN, 0..200), (1000, vec![-100, 30, 4], 934));
+    assert_eq!(rig.changes(ANN, 15..105), (900, vec![30], 930));
+    assert_eq!(rig.changes(BEN, 0..200), (0, vec![8], 8), "it was opened afterwards");
+}
+
+#[test]
+fn a_mark_holds_in_every_journal_that_has_all_before_it_and_in_no_other() {
+    let mut rig = Rig::new();
+    let [first, second, third] = [1, 2, 3].map(|number| payment(number, ELSEWHERE, ANN, 5, 10, ""));
+    rig.take([first]);
+    let mut restored = Rig::new();
+    let folder = restored.folder.path().join("backup");
+    assert!(
+        std::process::Command::new("cp")
+            .arg("-a")
+            .args([rig.folder.path(), &folder])
+            .status()
+            .unwrap()
+            .success()
+    );
+    restored.journal = journal_in(&folder);
+    rig.take([second, third]);
+    let marks: Vec<_> = rig.events(Mark::default(), 9).unwrap().into_iter().map(|it| it.0).collect();
+    assert_eq!(restored.events(marks[1], 9), None);
+    restored.take([third, second]);
+    assert_eq!(restored.events(marks[1], 9), None, "the same place now holds another payment");
+    let ids: Vec<_> = restored.events(marks[0], 9).unwrap().iter().map(|it| it.1.payment.id).collect();
+    assert_eq!(ids, [third.id, second.id]);
+}
+
+#[test]
+fn a_period_is_complete_only_on_the_word_of_both_feeds_of_most_archives() {
+    let archives = [1, 2, 3].map(|number| PublicKey([number; 32]));
+    let (mut coverage, late) = (Coverage::new(archives.into_iter()), Timestamp(500 * SECOND));
+    coverage.handle_credits(archives[0], Timestamp(u64::MAX), None);
+    coverage.handle_exceptions(archives[0], Timestamp(u64::MAX));
+    coverage.handle_credits(archives[1], late, None);
+    assert!(coverage.check(&seconds(0..100)).is_err());
+    coverage.handle_exceptions(archives[1], late);
+    assert_eq!(coverage.check(&seconds(0..100)), Ok(()));
+    assert!(coverage.check(&seconds(0..500)).is_err());
+    coverage.handle_credits(archives[1], late, Some(Timestamp(50 * SECOND)));
+    assert!(coverage.check(&seconds(0..100)).is_err());
+    assert_eq!(coverage.check(&seconds(51..100)), Ok(()));
+}

@@ -1,0 +1,207 @@
+//! `tallyline webhook`: posts a bank's events to its core system, signed as Standard Webhooks are.
+//!
+//! It is a process of its own, so a receiver that is slow or down costs the bank nothing. Each post is saved before it is sent, and
+//! the next is made only once it has been accepted. So after a kill it repeats at most the last, with the same id and body.
+
+use std::convert::Infallible;
+use std::io::ErrorKind;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use hmac::{Hmac, KeyInit, Mac};
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Client, Url};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use sha2::Sha256;
+use tallyline_protocol::random;
+use tallyline_service::api::client::{self, CallError};
+use tallyline_service::{Clock, Shutdown, SystemClock, create_private, read_private, write_private};
+use tokio::time::sleep;
+
+use crate::exit::Usage;
+
+const SECRET_PREFIX: &str = "whsec_";
+const MIN_SECRET_BYTES: usize = 24;
+/// For how long the bank may hold a request while it has nothing new.
+const WAIT_S: u64 = 20;
+const PATIENCE: Duration = Duration::from_secs(30);
+const MAX_PAGE_BYTES: usize = 8 << 20;
+const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(10)];
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tallyline webhook --bank http://127.0.0.1:7403 --token bank.token --to https://core.example/tallyline \\
+      --secret webhook.secret --state webhook.json
+
+Each post is a page of the bank's GET /v1/events, with the headers webhook-id, webhook-timestamp and webhook-signature.
+It is repeated until the answer is 2xx, and no later one is sent meanwhile. The command runs until Ctrl-C.")]
+pub struct Args {
+    /// The bank's API
+    #[arg(long, value_name = "URL")]
+    bank: Url,
+    /// The file with its operator's token
+    #[arg(long, value_name = "FILE")]
+    token: PathBuf,
+    /// Where to post
+    #[arg(long, value_name = "URL")]
+    to: Url,
+    /// The file with the secret that signs the posts. It is made if it is missing
+    #[arg(long, value_name = "FILE")]
+    secret: PathBuf,
+    /// The file that keeps the last post. Without one, everything is posted from the first event
+    #[arg(long, value_name = "FILE")]
+    state: PathBuf,
+}
+
+/// As much of a page of events as is needed to pass it on.
+#[derive(Deserialize)]
+struct Page {
+    events: Vec<IgnoredAny>,
+    next: String,
+}
+
+struct Forwarder {
+    args: Args,
+    http: Client,
+    token: String,
+    signer: Hmac<Sha256>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let shutdown = Shutdown::on_signals()?;
+    [&args.bank, &args.to].into_iter().try_for_each(check_private)?;
+    let (token, signer) = (read_private(&args.token)?.trim().to_owned(), signer(&args.secret)?);
+    let forwarder = Forwarder { args, http: client::new()?, token, signer };
+    shutdown.until(forwarder.run()).await.transpose().map(drop)
+}
+
+impl Forwarder {
+    async fn run(&self) -> Result<Infallible> {
+        let (state, mut after) = (&self.args.state, None);
+        match std::fs::read(state) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            saved => {
+                let body = saved.with_context(|| format!("cannot read {}", state.display()))?;
+                let foreign =
+                    |_| Usage(format!("{} is not this command's state; name another file", state.display()));
+                let Page { next, .. } = serde_json::from_slice(&body).map_err(foreign)?;
+                self.post(after.insert(next), body).await?;
+            }
+        }
+        loop {
+            let (page, body) = self.fetch(after.as_deref()).await?;
+            if !page.events.is_empty() {
+                write_private(state, &body).with_context(|| format!("cannot write {}", state.display()))?;
+                self.post(&page.next, body).await?;
+            }
+            after = Some(page.next);
+        }
+    }
+
+    async fn fetch(&self, after: Option<&str>) -> Result<(Page, Vec<u8>)> {
+        let url = format!("{}/v1/events?wait_s={WAIT_S}", self.args.bank.as_str().trim_end_matches('/'));
+        let attempt = async || {
+            let request = self.http.get(&url).query(&[("after", after)]).bearer_auth(&self.token);
+            let answer = client::open(request.timeout(PATIENCE)).await?;
+            let body = client::body(answer, MAX_PAGE_BYTES).await?;
+            let page =
+                serde_json::from_slice(&body).map_err(|error| CallError::Malformed(error.to_string()))?;
+            Ok((page, body))
+        };
+        persist("the bank gave no events", async || match attempt().await {
+            Err(CallError::Refused(problem)) if problem.code == "other_journal" => {
+                bail!("{problem}. To post them all again, remove {}", self.args.state.display())
+            }
+            Err(CallError::Refused(problem)) if !problem.retry => {
+                bail!("the bank gives no events: {problem}")
+            }
+            outcome => Ok(outcome.map_err(|error| error.to_string())),
+        })
+        .await
+    }
+
+    /// No two posts end at the same mark, so that is their id.
+    async fn post(&self, id: &str, body: Vec<u8>) -> Result<()> {
+        persist("a post was not accepted", async || {
+            let time = (SystemClock.now().0 / 1_000_000).to_string();
+            let signed = self.signer.clone().chain_update(format!("{id}.{time}.")).chain_update(&body);
+            let request = (self.http.post(self.args.to.clone()).timeout(PATIENCE))
+                .header(CONTENT_TYPE, "application/json")
+                .header("webhook-id", id)
+                .header("webhook-timestamp", time)
+                .header(
+                    "webhook-signature",
+                    format!("v1,{}", STANDARD.encode(signed.finalize().into_bytes())),
+                );
+            Ok(match request.body(body.clone()).send().await {
+                Ok(answer) if answer.status().is_success() => Ok(()),
+                Ok(answer) => Err(format!("the receiver answered {}", answer.status())),
+                Err(error) => Err(format!("{:#}", anyhow::Error::from(error.without_url()))),
+            })
+        })
+        .await
+    }
+}
+
+/// Tries again, ever more slowly, after an inner error. An outer one is final.
+async fn persist<T>(trouble: &str, attempt: impl AsyncFn() -> Result<Result<T, String>>) -> Result<T> {
+    let [mut pause, longest] = PAUSES;
+    loop {
+        match attempt().await? {
+            Ok(outcome) => return Ok(outcome),
+            Err(why) => tracing::warn!(why, "{trouble}; trying again"),
+        }
+        sleep(pause).await;
+        pause = longest.min(2 * pause);
+    }
+}
+
+/// Refuses a URL over which the token or the payments would leave this machine in the clear.
+fn check_private(url: &Url) -> Result<(), Usage> {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_local = host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
+    match url.scheme() {
+        "https" => Ok(()),
+        "http" if is_local => Ok(()),
+        _ => Err(Usage(format!("{url} must begin with https://, or with http:// if it is on this machine"))),
+    }
+}
+
+fn signer(path: &Path) -> Result<Hmac<Sha256>> {
+    if !path.exists() {
+        create_private(path, format!("{SECRET_PREFIX}{}\n", STANDARD.encode(random::value::<[u8; 32]>())))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let text = read_private(path)?;
+    let secret =
+        text.trim().strip_prefix(SECRET_PREFIX).and_then(|it| STANDARD.decode(it).ok()).unwrap_or_default();
+    ensure!(
+        secret.len() >= MIN_SECRET_BYTES,
+        Usage(format!(
+            "{} must hold `{SECRET_PREFIX}` and at least {MIN_SECRET_BYTES} bytes in base64; name a new file to have one made",
+            path.display()
+        ))
+    );
+    Ok(Hmac::new_from_slice(&secret).expect("a key may have any length"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::check_private;
+
+    #[test]
+    fn only_loopback_may_do_without_tls() {
+        let is_taken = |url: &str| check_private(&url.parse().unwrap()).is_ok();
+        for url in ["https://core.example/in", "http://127.0.0.1:1", "http://[::1]:1", "http://localhost:1"] {
+            assert!(is_taken(url), "{url}");
+        }
+        for url in ["http://core.example/in", "http://localhost.example", "ftp://localhost", "localhost:1"] {
+            assert!(!is_taken(url), "{url}");
+        }
+    }
+}
