@@ -7,8 +7,8 @@ use tallyline_protocol::{NetworkId, Sequence, Timestamp};
 
 use crate::{Entry, EntryHash, Extent};
 
-/// No frame on this link is longer.
-pub const MAX_FRAME_BYTES: usize = 48 << 20;
+/// No frame on this link is longer. The largest entry has a shard that is crowded with both holes and later votes.
+pub const MAX_FRAME_BYTES: usize = 72 << 20;
 
 /// A validator never has more entries than this written but not yet signed. So only that many at the end of
 /// its log can honestly differ from its witness's. At a seal every 5 ms, it covers a disk and a witness that take 80 ms.

@@ -18,8 +18,8 @@ use crate::{Bill, Declined, Entry, Now, Record, Task, Ticket, Topic};
 
 /// Nothing is signed that has less than this left to live.
 pub const LEAST_LIFETIME: Duration = Duration::from_secs(5);
-/// No payment joins a run while so many are open.
-const MAX_OPEN: usize = 65_536;
+/// No payment joins a run while so many are open. All of them may split, and validators keep only so many later votes for an account.
+const MAX_OPEN: usize = 16_384;
 /// A run of more payments than this is signed on every core.
 const SIGNED_ALONE: usize = 64;
 const FIRST_PAUSE: Duration = Duration::from_millis(50);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyline_protocol::Choice::No;
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{LONE_BYTES_PER_S, Timestamp};
-use tallyline_validator::rules::{Client, Sender};
+use tallyline_validator::rules::{Client, Pace, Sender};
 
 use crate::rig::Site;
 use crate::voter::{GATEWAY, NO, Pay, Voter, YES, expired, pay, said};
@@ -70,17 +70,32 @@ fn later_votes_are_bounded_for_each_account_bank_and_archive_and_a_floor_gives_t
     let mut voter = voter(1 << 30, ARCHIVES);
     let banks = voter.site.sample.banks.len() as u64;
     let taken = |voter: &mut Voter, archive, payer| {
-        70 - voter.propose_as(archive, &dead(payer, archive as u64, 70), 1, No).refusals.len()
+        260 - voter.propose_as(archive, &dead(payer, archive as u64, 260), 1, No).refusals.len()
     };
-    let each: Vec<_> = (0..100).map(|account| taken(&mut voter, 0, account * banks)).collect();
-    assert_eq!(each, [&[64; 32][..], &[32; 64], &[0; 4]].concat());
+    let each: Vec<_> = (0..76).map(|account| taken(&mut voter, 0, account * banks)).collect();
+    assert_eq!(each, [&[256; 8][..], &[32; 64], &[0; 4]].concat());
     for heartbeats in [0, 400] {
         voter.restart(heartbeats, false);
         let memory = voter.running.stamper.memory();
         assert_eq!((memory.later_votes(), memory.later_quota_used_percent()), (ARCHIVES / 4, 100));
         assert_eq!(taken(&mut voter, 0, 100 * banks), 0);
     }
-    assert_eq!([taken(&mut voter, 1, 0), taken(&mut voter, 0, 1)], [64; 2], "another archive, another bank");
+    assert_eq!([taken(&mut voter, 1, 0), taken(&mut voter, 0, 1)], [256; 2], "another archive, another bank");
     assert_eq!(voter.offer(Pay { floor: 10, ..pay(10, 20) }), YES);
-    assert_eq!([100, 101, 102].map(|account| taken(&mut voter, 0, account * banks)), [32, 32, 0]);
+    let each: Vec<_> = (100..109).map(|account| taken(&mut voter, 0, account * banks)).collect();
+    assert_eq!(each, [&[32; 8][..], &[0]].concat());
+}
+
+#[test]
+fn one_archive_can_end_65_000_splits_of_one_account_whatever_the_others_have_used() {
+    let mut voter = voter(1 << 30, Pace::default().later_votes);
+    let bundles: Vec<_> = (0..65).map(|batch| voter.bundle(&dead(0, batch, 1000))).collect();
+    for archive in 0..3 {
+        for bundle in &bundles {
+            let proposal = voter.proposal(bundle, 1 + archive as u32, No, &[3, 4, 5]);
+            assert_eq!(voter.send(Sender::Archive(archive), bundle, Some(proposal)).refusals, []);
+        }
+    }
+    voter.restart(0, true);
+    assert_eq!(voter.running.stamper.memory().later_votes(), 195_000);
 }

@@ -11,12 +11,12 @@ use tallyline_protocol::BankIndex;
 pub const LATER_VOTES: usize = 1 << 22;
 
 const BANKS_PART: usize = 4;
-/// That leaves an account 16,384: two rounds of two full runs.
-const ACCOUNTS_PART: usize = 256;
+/// That leaves an account 65,536: two rounds of all that two wallets may have open.
+const ACCOUNTS_PART: usize = 64;
 const FEW: usize = 32;
 
-/// A whole shard must fit in one entry of the log. In one that has this many, an account may have only a few.
-const CROWDED_SHARD: usize = 1 << 16;
+/// A whole shard must fit in one entry of the log, at up to 120 bytes a vote. In one that has this many, an account may have only a few.
+const CROWDED_SHARD: usize = 1 << 18;
 
 pub(super) struct LaterQuota {
     pub(super) most: usize,
