@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Choice, Claim, Fate, PaymentId, Quorum, Standing, Tally};
+use tallyline_protocol::{Account, Choice, Claim, Count, Fate, PaymentId, Quorum, Standing, Tally};
 
 use super::Entry;
 use super::frontier::{Direction, Frontier};
@@ -37,13 +37,14 @@ impl Item for Mark {
     }
 }
 
-/// Gives each unconfirmed payment's finished entry to `decided`, unless it has no yes and is not dead.
+/// Gives each unconfirmed payment's finished entry to `decided`, unless it has no yes and is not dead. Returns those of
+/// them that liars' hidden noes could have killed.
 pub(super) fn sweep(
     quorum: Quorum,
     shard: Merge<Mark>,
     mut decided: impl FnMut(Entry) -> Result<(), Error>,
-) -> Result<(), Error> {
-    let (mut line, mut ahead) = (None, Frontier::new(quorum, Direction::Down));
+) -> Result<Vec<PaymentId>, Error> {
+    let (mut line, mut ahead, mut nearly_dead) = (None, Frontier::new(quorum, Direction::Down), Vec::new());
     for mark in shard {
         let Mark { payer, claim, mut tally, unconfirmed, .. } = mark?;
         if line.replace(payer) != Some(payer) {
@@ -56,9 +57,12 @@ pub(super) fn sweep(
             let Standing { fate, round } = tally.standing(quorum, claim.kind);
             if entry.votes > 0 || fate == Fate::Dead {
                 decided(Entry { state: fate, round, ..entry })?;
+                let could_kill =
+                    |count: Count| count.no + quorum.byzantine() >= claim.kind.deadly_noes(quorum);
+                nearly_dead.extend((!fate.is_final() && tally.counts().any(could_kill)).then_some(entry.id));
             }
         }
         ahead.pass(claim, &tally, ());
     }
-    Ok(())
+    Ok(nearly_dead)
 }

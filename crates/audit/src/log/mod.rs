@@ -25,8 +25,8 @@ use std::time::Duration;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Digest, Domain, Evidence, Fate, Gap, Kind, Network, Order, PaymentId, Quorum, Range, Receipt,
-    Round, Sway, Timestamp, ValidatorIndex, ValidatorSet,
+    Account, Death, Digest, Domain, Evidence, Fate, Gap, Kind, Network, Order, PaymentId, Quorum, Range,
+    Receipt, Round, Sway, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use self::heads::Heads;
@@ -55,6 +55,7 @@ pub struct Log {
     counts: [u64; 4],
     lost: BTreeSet<PaymentId>,
     lapsed: BTreeSet<PaymentId>,
+    nearly_dead: Vec<PaymentId>,
     past_perfect: Timestamp,
     gaps: Vec<(ValidatorIndex, Gap)>,
     evidence: Vec<Evidence>,
@@ -110,7 +111,7 @@ impl Log {
             stamps::read(network, (&Cut::empty(network), cut), source, progress)?;
         let heads = Heads::of(cut);
         let sightings = sightings::read(network, (stamps, &heads), source, progress)?;
-        let (entries, offences) = judge(network.quorum(), &heads, sightings)?;
+        let (entries, offences, nearly_dead) = judge(network.quorum(), &heads, sightings)?;
 
         let mut lost: BTreeSet<_> = heads.lost_ids().collect();
         if !lost.is_empty() {
@@ -138,7 +139,7 @@ impl Log {
             convictions,
         );
         let (digest, lapsed) = (Domain::Audit.hash(&content), BTreeSet::new());
-        Ok(Self { digest, entries, counts, lost, lapsed, past_perfect, gaps, evidence })
+        Ok(Self { digest, entries, counts, lost, lapsed, nearly_dead, past_perfect, gaps, evidence })
     }
 
     /// The payments that may have a receipt though the logs under `cut` do not show it: those that have long lacked no more votes
@@ -196,6 +197,32 @@ impl Log {
         proved.into_values().try_for_each(|entry| entries.push(entry))?;
         self.entries = entries.finish()?;
         Ok(self.count(Fate::Confirmed) - before)
+    }
+
+    /// The payments that may be dead though the logs do not show it: they lack no more noes than liars can hide.
+    pub fn short_of_hidden_noes(&self) -> &[PaymentId] {
+        &self.nearly_dead
+    }
+
+    /// Ends the listed payments that these deaths are of, where the logs do not. Returns how many those are. The digest stays
+    /// that of the cut alone.
+    pub fn add_deaths(&mut self, deaths: impl IntoIterator<Item = Death>) -> Result<u64, Error> {
+        let rounds = BTreeMap::from_iter(deaths.into_iter().map(|death| (death.id(), death.round())));
+        if rounds.is_empty() {
+            return Ok(0);
+        }
+        let (entries, before) = (Sorter::new(), self.count(Fate::Dead));
+        for entry in self.entries.iter() {
+            let mut entry = entry?;
+            if let Some(&round) = rounds.get(&entry.id).filter(|_| !entry.state.is_final()) {
+                self.counts[entry.state as usize] -= 1;
+                self.counts[Fate::Dead as usize] += 1;
+                (entry.state, entry.round) = (Fate::Dead, round);
+            }
+            entries.push(entry)?;
+        }
+        self.entries = entries.finish()?;
+        Ok(self.count(Fate::Dead) - before)
     }
 
     /// A hash of the cut and of all that follows from it. Two audits of one cut agree on it.
@@ -279,13 +306,14 @@ fn judge(
     quorum: Quorum,
     heads: &Heads,
     (sightings, shelf): (Sorted<Sighting>, Spool),
-) -> Result<(Sorted<Entry>, Offences), Error> {
+) -> Result<(Sorted<Entry>, Offences, Vec<PaymentId>), Error> {
     let (entries, marks) = (Sorter::new(), Sorter::new());
     let up = Sweep { quorum, heads, shelf: &shelf, entries: &entries, marks: &marks };
     let mut offences = Offences::default();
     sightings.map_shards(|shard| up.run(shard))?.into_iter().for_each(|found| offences.absorb(found));
-    marks.finish()?.map_shards(|shard| fate::sweep(quorum, shard, |entry| entries.push(entry)))?;
-    Ok((entries.finish()?, offences))
+    let nearly_dead =
+        marks.finish()?.map_shards(|shard| fate::sweep(quorum, shard, |entry| entries.push(entry)))?;
+    Ok((entries.finish()?, offences, nearly_dead.concat()))
 }
 
 /// The hash of each run of entries, and how many are in each state. A shard takes the runs that start in it.

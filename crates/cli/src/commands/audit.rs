@@ -17,7 +17,7 @@ use crate::log_source::{Fetched, LogSource, LogSources, with_progress};
 use crate::overdue::ArchiveLookups;
 use crate::statements::StatementFolder;
 
-const RECEIPTS_AT_ONCE: usize = 1024;
+const PROOFS_AT_ONCE: usize = 1024;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -74,6 +74,7 @@ struct Audit<'a> {
 struct Whole {
     digest: Digest,
     by_receipt: u64,
+    by_death_proof: u64,
     pending: u64,
     contested: u64,
     dead: u64,
@@ -148,14 +149,22 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Confirms the payments whose receipts have a vote that a liar keeps out of its log, and returns how many those are.
-fn add_archives_receipts(network: &Network, sources: &LogSources, cut: &Cut, log: &mut Log) -> Result<u64> {
+/// Ends the payments whose proofs have a vote that a liar keeps out of its log. Returns how many that confirms, and how many it kills.
+fn add_archives_proofs(
+    network: &Network,
+    sources: &LogSources,
+    cut: &Cut,
+    log: &mut Log,
+) -> Result<(u64, u64)> {
     let ids = log.short_of_hidden_votes(network, cut)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let archives = sources.archives(network);
     let mut lookups = ArchiveLookups::new(network, &archives).known_by(sources.membership.identity(network)?);
-    let receipts = ids.chunks(RECEIPTS_AT_ONCE).flat_map(|ids| runtime.block_on(lookups.receipts(ids)));
-    Ok(log.add_receipts(network, receipts.map(Ok))?)
+    let receipts = ids.chunks(PROOFS_AT_ONCE).flat_map(|ids| runtime.block_on(lookups.receipts(ids)));
+    let by_receipt = log.add_receipts(network, receipts.map(Ok))?;
+    let ids = log.short_of_hidden_noes().to_vec();
+    let deaths = ids.chunks(PROOFS_AT_ONCE).flat_map(|ids| runtime.block_on(lookups.deaths(ids)));
+    Ok((by_receipt, log.add_deaths(deaths)?))
 }
 
 fn list(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> Result<()> {
@@ -179,11 +188,11 @@ impl Audit<'_> {
         let mut log = with_progress(|progress| Ok(Log::at(network, cut, &fetched.export, progress)?))?;
         let public_digest = log.public_digest(network, cut)?;
         // Auditors who agree on a cut expect the same result, which what an archive knows would change.
-        let by_receipt = match args.cut {
+        let (by_receipt, by_death_proof) = match args.cut {
             Some(_) => {
-                log.add_receipts(network, statements.into_iter().flat_map(StatementFolder::receipts))?
+                (log.add_receipts(network, statements.into_iter().flat_map(StatementFolder::receipts))?, 0)
             }
-            None => add_archives_receipts(network, sources, cut, &mut log)?,
+            None => add_archives_proofs(network, sources, cut, &mut log)?,
         };
         log.find_lapsed(network, cut)?;
         args.jsonl.iter().try_for_each(|path| list(path, |out| listing::json_lines(&log, out)))?;
@@ -196,6 +205,7 @@ impl Audit<'_> {
             whole: Some(Whole {
                 digest: log.digest(),
                 by_receipt,
+                by_death_proof,
                 pending,
                 contested,
                 dead,
@@ -256,13 +266,18 @@ impl Audit<'_> {
 
 impl Whole {
     fn print(&self, confirmed: u64) {
-        let &Self { digest, by_receipt, pending, contested, dead, lapsed, lost } = self;
+        let &Self { digest, by_receipt, by_death_proof, pending, contested, dead, lapsed, lost } = self;
         println!("Every signature and link under the cut was checked.");
         println!("  digest        {digest}");
         println!("  confirmed     {confirmed} ({pending} pending, {contested} contested, {dead} dead)");
         if by_receipt > 0 {
             println!(
                 "  by_receipt    {by_receipt} (of the confirmed, by receipts with votes that the logs lack)"
+            );
+        }
+        if by_death_proof > 0 {
+            println!(
+                "  by_death_proof {by_death_proof} (of the dead, by proofs with votes that the logs lack)"
             );
         }
         if lapsed > 0 {

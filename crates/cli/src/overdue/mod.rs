@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo};
+use tallyline_protocol::{Death, Network, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo};
 use tallyline_service::Passes;
 use tallyline_service::api::archive::Proof;
 use tallyline_service::api::client::{self, CallError};
@@ -55,6 +55,14 @@ impl<'a> ArchiveLookups<'a> {
     pub async fn receipts(&mut self, ids: &[PaymentId]) -> Vec<Receipt> {
         let proofs = self.ask_for(&["receipt"], ids).await;
         proofs.into_iter().filter_map(|proof| proof.into_receipt(self.network).ok()).collect()
+    }
+
+    /// The verified deaths alone.
+    pub async fn deaths(&mut self, ids: &[PaymentId]) -> Vec<Death> {
+        let proofs = self.ask_for(&["death"], ids).await;
+        let death =
+            |proof| if let ProofFile::Death(proof) = proof { proof.verify(self.network).ok() } else { None };
+        proofs.into_iter().filter_map(death).collect()
     }
 
     async fn ask_for(&mut self, kinds: &[&str], ids: &[PaymentId]) -> Vec<ProofFile> {

@@ -108,3 +108,22 @@ fn an_audit_confirms_by_its_receipt_a_payment_that_the_logs_never_will() {
     });
     assert_eq!(audit("--cut cut.json --from exported"), Some((false, digest)), "the cut alone says no more");
 }
+
+#[test]
+fn an_audit_lists_as_dead_a_double_spend_that_ended_on_the_archives_side_of_a_fork() {
+    let mut rig = Rig::whole();
+    let network = rig.devnet.network().clone();
+    rig.kill(Role::Archive, 0..3);
+    let [loser, winner] = [100, 101].map(|amount| rig.terms(0, amount).sign(&network, &payer()));
+    rig.stamp_at(0..1, loser);
+    rig.stamp_at(1..5, winner);
+    rig.restart(Role::Archive, 0..3);
+    let _liar = Liar::start(&mut rig, &[Bundle::new(&network, vec![winner])], &[]);
+    let id = loser.id(&network).to_string();
+    eventually("an audit calls it dead", || {
+        rig.run("audit --network network.toml --json --jsonl log.jsonl");
+        let log = fs::read_to_string(rig.devnet.dir().join("log.jsonl")).ok()?;
+        let mut rows = log.lines().map(|row| serde_json::from_str::<Value>(row).unwrap());
+        rows.any(|row| row["id"] == id && row["state"] == "dead").then_some(())
+    });
+}
