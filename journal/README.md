@@ -45,6 +45,7 @@ The rest of this page lists every entry.
 - [A wallet as one state machine](endings/wallet.md), [a till with no keeps](endings/till.md), and [the SDK](endings/sdk.md).
 - [Simulating money](endings/simulating-money.md): one judge, and what it found in format 1.
 - [Trying to break it](endings/breaking-format-2.md): a wallet from the protocol alone, and four faults.
+- [Forks and floods](endings/forks-and-floods.md): deaths that rest on a liar's vote, and liars who crowd out honest payments.
 
 ## Wallets and tills
 

@@ -22,3 +22,4 @@ If an archive and then a bank both start while one validator is down or withhold
 
 **What remains.** A validator that forks can show a refilling archive a log without a vote that it showed before. If a death needed that vote, it is not reported again, and no horizon says so.
 No rule at that archive can cover this: what it reads is just what it would read if nobody had lied, so it would have to show a horizon for ever.
+That was wrong, and it is [fixed too](../endings/forks-and-floods.md).

@@ -47,6 +47,8 @@ It missed both of the `…-known-below-the-floor` bugs, and was stopped before i
 
 ## What remains
 
+The first two were [fixed later](forks-and-floods.md).
+
 - Liars can still fill the lanes for reminders and for doubtful payments. That delays the end of an honest payment which at most β validators have seen, and which its payer no longer sends.
 - An account has 16,384 later votes for each archive, and a run without references can have 65,536 payments open. If all of those split at once, some would wait for an operator. This was not tried.
 - The simulator's till and archive are its own shells around the product's `Order`, `Proposer` and `expiry`. The archive's index and its search for rivals do not run there.

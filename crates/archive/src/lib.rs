@@ -39,6 +39,7 @@ mod scrubber;
 mod splits;
 mod store;
 mod tally;
+mod turns;
 mod writer;
 
 pub use config::{Config, DEFAULT_CHECKPOINT_KIB, SkipLostHistory};

@@ -125,6 +125,11 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Answers<'
             let cursor = cursor.parse().unwrap_or_default();
             frontend.read_votes(Pool::Bulk, |context| context.imported(cursor)).await?
         }
+        ToArchive::Branches(validator, cursor) => {
+            frontend
+                .read(Pool::Bulk, |held| held.branches(validator, cursor.parse().unwrap_or_default()))
+                .await?
+        }
         ToArchive::Deaths(ids) => {
             let ids = &ids[..ids.len().min(wire::MAX_RECEIPT_REQUESTS)];
             FromArchive::Deaths(

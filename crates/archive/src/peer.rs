@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyline_link::{Error, Receiver, Result, Sender, connect};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{BundleRoot, Network, SealHeader, SecretKey, ServiceInfo};
+use tallyline_protocol::{Body, BundleRoot, Network, SealHeader, SecretKey, ServiceInfo};
 use tokio::time::timeout;
 
 /// Longer than a question may wait for the other's disk.
@@ -37,8 +37,8 @@ impl Peer {
         timeout(ANSWER_TIMEOUT, exchange).await.map_err(|_| Error::TimedOut)?
     }
 
-    /// Whether it gives a bundle that the record with this header stamps, and whether that record's notice of its loss.
-    pub async fn gives(&mut self, root: BundleRoot, stamper: &SealHeader) -> Result<(bool, bool)> {
+    /// The unchecked body of a bundle that the record with this header stamps, and whether it gives that record's notice of its loss.
+    pub async fn body(&mut self, root: BundleRoot, stamper: &SealHeader) -> Result<(Option<Body>, bool)> {
         let exchange = async {
             self.1.send(&ToArchive::Bodies(vec![root])).await?;
             let mut has_notice = false;
@@ -48,7 +48,7 @@ impl Peer {
                         has_notice |= (notice.lost.validator, notice.lost.sequence)
                             == (stamper.validator, stamper.sequence);
                     }
-                    FromArchive::Body(_, body) => return Ok((body.is_some(), has_notice)),
+                    FromArchive::Body(_, body) => return Ok((body, has_notice)),
                     _ => return Err(wrong_answer()),
                 }
             }

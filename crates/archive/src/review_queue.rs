@@ -5,18 +5,21 @@
 //! uncounted. Between stamps a bundle waits as long as it has been open, since rivals' votes can kill it meanwhile, or
 //! until the proposer wants to see it again.
 //!
+//! Those that are due take [`Turns`], so what liars stamp delays no other bundle for long.
+//!
 //! An outage can leave any number open. They are the *backlog*, and come up in a line of their own, so that no new payment
 //! waits behind them. The review queue is bounded. What does not fit is *parked* on disk, and
 //! reviewed in passes.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tallyline_protocol::{PROMISED, Timestamp};
 
 use crate::address::Address;
+use crate::turns::{Sponsors, Turns};
 
-/// Some ten megabytes.
+/// Some twenty megabytes.
 const ROOM: usize = 1 << 16;
 /// Longer than a healthy bundle takes to gather its stamps.
 const SHORTEST_WAIT: Duration = Duration::from_millis(200);
@@ -36,9 +39,11 @@ pub(crate) struct ReviewQueue {
     sweep: Vec<Address>,
     /// When that was, and the same by the logs. Bundles of payments from before are of the backlog.
     quorum_since: Option<(Duration, Timestamp)>,
-    /// Those of them that are due, in order and as a set.
-    backlog: (VecDeque<Address>, BTreeSet<Address>),
+    /// Those of them that are due, and the other bundles that are.
+    backlog: Turns<Address>,
+    due: Turns<Address>,
     schedules: BTreeMap<Address, Schedule>,
+    /// The bundles that are in neither, by when they are due.
     queue: BTreeSet<(Duration, Address)>,
 }
 
@@ -47,6 +52,7 @@ struct Schedule {
     due: Duration,
     since: Duration,
     issued_at: Timestamp,
+    sponsors: Sponsors,
 }
 
 impl ReviewQueue {
@@ -56,7 +62,8 @@ impl ReviewQueue {
             pass: Default::default(),
             sweep: Vec::new(),
             quorum_since: None,
-            backlog: Default::default(),
+            backlog: Turns::default(),
+            due: Turns::default(),
             schedules: BTreeMap::new(),
             queue: BTreeSet::new(),
         }
@@ -75,9 +82,12 @@ impl ReviewQueue {
         self.len() > self.room.saturating_mul(2)
     }
 
-    /// How long the first bundle in line has been due.
+    /// How long the first bundle in the common line has been due.
     pub fn lag(&self, now: Duration) -> Duration {
-        self.queue.first().map_or(Duration::ZERO, |&(due, _)| now.saturating_sub(due))
+        let first = self.due.first_common().map(|bundle| self.schedules[&bundle].due);
+        first
+            .or(self.queue.first().map(|&(due, _)| due))
+            .map_or(Duration::ZERO, |due| now.saturating_sub(due))
     }
 
     pub fn bundles(&self) -> Vec<Address> {
@@ -85,17 +95,23 @@ impl ReviewQueue {
     }
 
     /// A bundle with open payments, the newest `issued_at` this time, got a stamp.
-    pub fn handle_stamp(&mut self, bundle: Address, issued_at: Timestamp, now: Duration) {
-        if self.holds(bundle) {
-            self.bring_forward(bundle, now + SHORTEST_WAIT);
-        } else {
-            self.schedule(bundle, Schedule { due: now + SHORTEST_WAIT, since: now, issued_at });
+    pub fn handle_stamp(&mut self, bundle: Address, issued_at: Timestamp, sponsors: Sponsors, now: Duration) {
+        let due = now + SHORTEST_WAIT;
+        let Some(schedule) = self.schedules.get_mut(&bundle) else {
+            return self.schedule(bundle, Schedule { due, since: now, issued_at, sponsors });
+        };
+        schedule.sponsors = sponsors;
+        for turns in [&mut self.due, &mut self.backlog].into_iter().filter(|turns| turns.holds(bundle)) {
+            turns.push(bundle, sponsors);
         }
+        self.bring_forward(bundle, due);
     }
 
     /// Has a bundle come up by `due`, if it is held.
     pub fn bring_forward(&mut self, bundle: Address, due: Duration) {
-        if let Some(&schedule) = self.schedules.get(&bundle).filter(|schedule| schedule.due > due) {
+        if let Some(&schedule) = self.schedules.get(&bundle).filter(|schedule| schedule.due > due)
+            && self.queue.contains(&(schedule.due, bundle))
+        {
             self.close(bundle);
             self.schedule(bundle, Schedule { due, ..schedule });
         }
@@ -123,9 +139,7 @@ impl ReviewQueue {
 
     /// The next bundle of the backlog that is due.
     pub fn poll_backlog(&mut self, now: Duration) -> Option<Address> {
-        let (order, all) = &mut self.backlog;
-        let bundle = std::iter::from_fn(|| order.pop_front())
-            .find(|it| all.remove(it) && self.schedules.contains_key(it))?;
+        let bundle = self.backlog.pop(|_| true)?;
         Some(self.come_up(bundle, now))
     }
 
@@ -137,21 +151,24 @@ impl ReviewQueue {
     pub fn close(&mut self, bundle: Address) {
         if let Some(schedule) = self.schedules.remove(&bundle) {
             self.queue.remove(&(schedule.due, bundle));
+            self.due.remove(bundle);
+            self.backlog.remove(bundle);
         }
     }
 
     /// The next bundle that is due, and not of the backlog.
     pub fn poll_due(&mut self, now: Duration) -> Option<Address> {
+        while let Some(&(_, bundle)) = self.queue.first().filter(|&&(due, _)| due <= now) {
+            self.queue.pop_first();
+            self.due.push(bundle, self.schedules[&bundle].sponsors);
+        }
         loop {
-            let &(_, bundle) = self.queue.first().filter(|&&(due, _)| due <= now)?;
-            if self
-                .quorum_since
-                .is_none_or(|(_, since)| self.schedules[&bundle].issued_at + PROMISED >= since)
-            {
+            let bundle = self.due.pop(|_| true)?;
+            let Schedule { issued_at, sponsors, .. } = self.schedules[&bundle];
+            if self.quorum_since.is_none_or(|(_, since)| issued_at + PROMISED >= since) {
                 return Some(self.come_up(bundle, now));
             }
-            self.queue.pop_first();
-            self.backlog.0.extend(self.backlog.1.insert(bundle).then_some(bundle));
+            self.backlog.push(bundle, sponsors);
         }
     }
 

@@ -11,6 +11,7 @@ use tallyline_protocol::{
 };
 
 use crate::address::{Address, Bitmap, without};
+use crate::turns::Sponsors;
 
 /// Turns double, so honest validators reach no higher round for days, and an honest archive ends a payment long before.
 const MAX_ROUND: Round = Round(32);
@@ -180,6 +181,23 @@ impl BundleTally {
         self.ballots.push(ballot);
     }
 
+    /// Whether such a stamp would add a vote on a payment that is not confirmed.
+    pub fn would_gain(&self, validator: ValidatorIndex, said: &Ballot) -> bool {
+        let earlier: Vec<_> = self.ballots.iter().filter(|it| it.validator == validator).collect();
+        let is_new = |index, choice| {
+            !earlier.iter().any(|it| it.round() == said.round() && it.choice(index) == Some(choice))
+        };
+        let mut unconfirmed = (0..self.size).filter(|&index| !self.verdicts.confirmed.contains(index));
+        said.round() <= MAX_ROUND
+            && self.has_room_after(earlier.len())
+            && unconfirmed.any(|index| said.choice(index).is_some_and(|choice| is_new(index, choice)))
+    }
+
+    /// Two stamps for each payment and each round are more than any honest validator can be made to cast.
+    fn has_room_after(&self, stamps: usize) -> bool {
+        stamps < 2 * (self.size + MAX_ROUND.0 as usize)
+    }
+
     /// Also notes where the validator contradicts itself.
     fn drop_repeats(&mut self, ballot: &mut HeldBallot) {
         let earlier: Vec<_> = self.ballots.iter().filter(|it| it.validator == ballot.validator).collect();
@@ -188,8 +206,7 @@ impl BundleTally {
             without_yes.intersect(same_round.exclusions());
             noes.unite(same_round.noes());
         }
-        // Two stamps for each payment and each round are more than any honest validator can be made to cast.
-        let has_room = earlier.len() < 2 * (self.size + MAX_ROUND.0 as usize);
+        let has_room = self.has_room_after(earlier.len());
         ballot.retain(self.size, |index, choice| {
             has_room
                 && if choice == Choice::Yes { without_yes.contains(index) } else { !noes.contains(index) }
@@ -334,6 +351,11 @@ impl BundleTally {
     /// Whether an honest validator has stamped the bundle, so that all its payments are valid.
     pub fn is_vouched_for(&self, quorum: Quorum) -> bool {
         self.voters.iter().count() > quorum.byzantine()
+    }
+
+    /// Those who have stamped it, unless they are so many that one is honest.
+    pub fn sponsors(&self, quorum: Quorum) -> Sponsors {
+        Sponsors::among(quorum, self.voters.iter().map(|it| ValidatorIndex(it as u16)).collect())
     }
 
     /// The payments with votes here that are not accounted for: pending ones, and any that has gained a vote since it was ruled out.

@@ -33,7 +33,8 @@ pub(crate) enum Entry<'a> {
     Awaited(Box<Endorsement>),
     /// It comes before its record, in place of a bundle. If that comes after all, the stamp is counted then.
     Lost(Cow<'a, LossNotice>),
-    /// All that another archive had imported before its `cursor` is confirmed here.
+    /// All that another archive had imported before its `cursor` is confirmed here. Or, if its name is followed by a slash and
+    /// a validator, that validator's votes are counted here.
     Copied {
         archive: String,
         cursor: String,
@@ -47,6 +48,8 @@ pub(crate) enum Entry<'a> {
     Tag(u64),
     /// A release that the logs had not shown, and the points that it releases.
     Release(Cow<'a, ReleaseProof>, Vec<Range>),
+    /// A record from another branch of a forker's log than the one that is held. Its stamps on earlier bundles count.
+    Branch(Cow<'a, Record>),
 }
 
 impl Entry<'static> {

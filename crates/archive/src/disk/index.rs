@@ -25,10 +25,10 @@ use crate::address::{Address, Bitmap, Location, without};
 use crate::error::{Error, Result};
 use crate::tally::{BundleTally, HeldBallot, News, Trust};
 
-pub(crate) const TABLES: u8 = 22;
+pub(crate) const TABLES: u8 = 23;
 /// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
 /// checkpoint, or the rule for which rows exist changes.
-const LAYOUT: &[u8] = b"archive index 6\n";
+const LAYOUT: &[u8] = b"archive index 7\n";
 
 #[cfg(test)]
 thread_local! {
@@ -43,6 +43,8 @@ pub(crate) struct Index {
     tallies: Table<1, BundleTally>,
     /// Validator, sequence number → the record.
     logs: Table<2, Address>,
+    /// Validator, a record from another branch of its log.
+    pub branches: Table<2, ()>,
     /// Id, location in a bundle where it has a vote. A review removes those that only repeat votes.
     voted: Table<2, ()>,
     /// Id, location in a bundle where it was listed before it had a vote. A payer can make any number of these.
@@ -196,6 +198,7 @@ impl Index {
             tallies: Table::new(&disk, 0),
             roots: Table::new(&disk, 1),
             logs: Table::new(&disk, 2),
+            branches: Table::new(&disk, 22),
             voted: Table::new(&disk, 3),
             unvoted: Table::new(&disk, 4),
             deaths: Table::new(&disk, 5),
@@ -304,6 +307,19 @@ impl Index {
         let consecutive =
             rows.into_iter().zip(from.0..=u64::MAX).take_while(|(([_, held], _), next)| held == next);
         Ok(consecutive.map(|((_, address), _)| address).collect())
+    }
+
+    /// The same, across holes.
+    pub fn records_from(
+        &self,
+        validator: ValidatorIndex,
+        from: Sequence,
+        limit: usize,
+    ) -> Result<Vec<Address>> {
+        let validator = u64::from(validator.0);
+        let rows =
+            self.logs.scan([validator, from.0]..=[validator, u64::MAX], Direction::Ascending, limit)?;
+        Ok(rows.into_iter().map(|(_, address)| address).collect())
     }
 
     /// A validator's first record from `from` on. It is a later one if `from` lies in a hole.
@@ -551,7 +567,7 @@ impl Index {
         Ok(bundles)
     }
 
-    /// Counts the stamps of an earlier record on a bundle that its validator had lost.
+    /// Counts a record's stamps on one bundle: one that its validator had lost, or any if the record is of another branch.
     pub fn add_late_stamps(
         &self,
         (bundle, root): (Address, &BundleRoot),
@@ -633,6 +649,7 @@ impl Index {
             lost_votes,
             &self.roots,
             &self.logs,
+            &self.branches,
             &self.voted,
             &self.unvoted,
             &self.deaths,

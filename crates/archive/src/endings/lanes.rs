@@ -2,8 +2,11 @@
 //!
 //! Payments that may only be slow are gathered into a few bundles a second, at a fixed rate. What archives add to an overload
 //! therefore does not grow with the overload. Payments that nobody else can end go by the bundle, as fast as they are answered.
+//!
+//! Liars can fill the two lanes that take payments with few votes. So in those, each validator also has a small share of its own,
+//! for the payments that it has voted for.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tallyline_protocol::wire::ToValidator;
@@ -13,6 +16,7 @@ use tallyline_protocol::{
 };
 
 use super::Transmit;
+use crate::turns::{Line, Sponsors, Turns};
 
 /// A lane that has gathered this many payments takes no other case.
 const GATHERED_PAYMENTS: usize = 256;
@@ -27,6 +31,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Validators log only so many noes for an archive. Doubtful payments may use half of that: 250 a second, and 500,000 at once.
 const DOUBTFUL_PACE: Duration = Duration::from_millis(4);
 const DOUBTFUL_BURST: u32 = 500_000;
+/// The pace of a validator's own share. All the liars' shares together add half to the doubtful payments.
+const SHARE_PACE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Lane {
@@ -56,8 +62,10 @@ pub(super) struct Lanes<K> {
 
 #[derive(Debug)]
 struct Queue<K> {
-    /// The cases that found no room, in order and as a set.
-    waiting: (VecDeque<K>, BTreeSet<K>),
+    /// The cases that found no room.
+    waiting: Turns<K>,
+    /// When each share is whole again.
+    shares: BTreeMap<Line, Duration>,
     /// By offset, since a validator that has voted for a payment says no to a lower one of another run.
     gathered: BTreeMap<(Offset, PaymentId), Payment>,
     gathered_for: ValidatorSet,
@@ -89,13 +97,28 @@ impl Lane {
             Self::Lookups => Some(Duration::from_millis(10)),
         }
     }
+
+    /// How many payments a validator's share holds.
+    fn share(self) -> u32 {
+        match self {
+            Self::Doubtful => MAX_BUNDLE_PAYMENTS as u32,
+            Self::Reminders => 16,
+            Self::Disputes | Self::Overdue | Self::Confirmed | Self::Lookups => 0,
+        }
+    }
+
+    /// Whether a share has room, given when each is whole again.
+    fn has_share(self, shares: &BTreeMap<Line, Duration>, line: Line, now: Duration) -> bool {
+        let spent = shares.get(&line).map_or(Duration::ZERO, |whole_at| whole_at.saturating_sub(now));
+        spent + SHARE_PACE <= SHARE_PACE * self.share()
+    }
 }
 
 impl<K: Copy + Ord> Lanes<K> {
     pub fn new() -> Self {
         let queue = |_| {
-            let (waiting, gathered, gathered_for, send_at, unanswered) = Default::default();
-            Queue { waiting, gathered, gathered_for, send_at, unanswered }
+            let (waiting, shares, gathered, gathered_for, send_at, unanswered) = Default::default();
+            Queue { waiting, shares, gathered, gathered_for, send_at, unanswered }
         };
         let (flights, timeouts, ready, doubtful_debt) = Default::default();
         Self { lanes: Lane::ALL.map(queue), flights, timeouts, ready, doubtful_debt }
@@ -113,18 +136,31 @@ impl<K: Copy + Ord> Lanes<K> {
         self.has_room(lane) && own.count() < GATHERED_PAYMENTS / 4
     }
 
-    pub fn wait_for_room(&mut self, lane: Lane, case: K) {
-        let (order, all) = &mut self.lanes[lane as usize].waiting;
-        order.extend(all.insert(case).then_some(case));
+    /// Finds room for one payment, in the lane or in a share of its sponsors', or else has its case wait.
+    pub fn admit(&mut self, lane: Lane, case: K, sponsors: Sponsors, now: Duration) -> bool {
+        let has_room = self.has_room(lane);
+        let Queue { waiting, shares, gathered, .. } = &mut self.lanes[lane as usize];
+        let line = sponsors.lines().find(|&line| lane.has_share(shares, line, now));
+        if let Some(line) = line.filter(|_| gathered.len() < MAX_BUNDLE_PAYMENTS) {
+            let whole_at = shares.entry(line).or_default();
+            *whole_at = now.max(*whole_at) + SHARE_PACE;
+            return true;
+        }
+        if !has_room {
+            waiting.push(case, sponsors);
+        }
+        has_room
     }
 
-    /// A case whose lane is one of these, and now has room.
+    /// A case whose lane is one of these, and now has room for it.
     pub fn poll_waiting(&mut self, lanes: &[Lane], now: Duration) -> Option<K> {
         self.time_out(now);
         lanes.iter().find_map(|&lane| {
             let has_room = self.has_room(lane);
-            let (order, all) = &mut self.lanes[lane as usize].waiting;
-            order.pop_front_if(|_| has_room).inspect(|case| _ = all.remove(case))
+            let Queue { waiting, shares, gathered, .. } = &mut self.lanes[lane as usize];
+            waiting.pop(|line| {
+                has_room || (gathered.len() < MAX_BUNDLE_PAYMENTS && lane.has_share(shares, line, now))
+            })
         })
     }
 
@@ -220,5 +256,18 @@ mod tests {
             sent
         };
         assert_eq!([0, 1, 11, 100_000].map(&mut sent_at), [500_000, 250, 2500, 500_000]);
+    }
+
+    #[test]
+    fn liars_who_fill_the_doubtful_lane_leave_each_validator_room_for_a_whole_bundle() {
+        let (quorum, mut lanes) = (Sample::new(1, 11).network.quorum(), Lanes::new());
+        lanes.doubtful_debt.0 = 2 * DOUBTFUL_PACE * DOUBTFUL_BURST;
+        let mut admitted = |case, voters: &[u16]| {
+            let sponsors = Sponsors::among(quorum, voters.iter().map(|&it| ValidatorIndex(it)).collect());
+            (0..5000).filter(|_| lanes.admit(Lane::Doubtful, case, sponsors, Duration::ZERO)).count()
+        };
+        assert_eq!([admitted('a', &[9, 10]), admitted('b', &[9]), admitted('c', &[0, 9])], [2048, 0, 1024]);
+        assert_eq!(lanes.poll_waiting(&Lane::ALL, Duration::ZERO), None);
+        assert_eq!(lanes.poll_waiting(&Lane::ALL, SHARE_PACE), Some('c'));
     }
 }

@@ -17,6 +17,7 @@ use super::lanes::{Lane, Lanes};
 use super::proposals::{self, Ask};
 use super::step::{Logs, Step};
 use super::{Case, Open, Transmit, Votes};
+use crate::turns::Sponsors;
 
 /// A step that has brought too few votes is repeated after this, and then after twice as long each time.
 const FIRST_RETRY: Duration = Duration::from_secs(1);
@@ -108,7 +109,8 @@ impl<K: Copy + Ord> Proposer<K> {
             let (step, patience) = Step::next(self.network.quorum(), self.logs, open, holes);
             match self.ask(open, step, case.since + patience, votes, now) {
                 Err(wait) => waits.push(wait),
-                Ok(_) if !self.lanes.has_room(step.lane) => self.lanes.wait_for_room(step.lane, case.key),
+                Ok(_)
+                    if !self.lanes.admit(step.lane, case.key, open.sponsors(self.network.quorum()), now) => {}
                 Ok(ask) => {
                     waits.push(self.remember(&ask, step, now).next_look(now));
                     due.entry(step).or_default().push(ask);
@@ -167,12 +169,8 @@ impl<K: Copy + Ord> Proposer<K> {
     }
 
     /// Whether it is worth looking up a case's confirmed payments. If not, [`Self::poll_waiting`] will say when.
-    pub fn admit_confirmed(&mut self, case: K) -> bool {
-        let has_room = self.lanes.has_room(Lane::Confirmed);
-        if !has_room {
-            self.lanes.wait_for_room(Lane::Confirmed, case);
-        }
-        has_room
+    pub fn admit_confirmed(&mut self, case: K, now: Duration) -> bool {
+        self.lanes.admit(Lane::Confirmed, case, Sponsors::MANY, now)
     }
 
     /// A case that found no room, and is to be considered again now.

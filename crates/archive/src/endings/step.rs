@@ -10,6 +10,7 @@ use tallyline_protocol::{Choice, Kind, PROMISED, PROPOSE_AFTER, Quorum, Round, T
 
 use super::lanes::Lane;
 use super::{Open, Rival};
+use crate::turns::Sponsors;
 
 /// How the validators' logs stand.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +32,18 @@ impl Open {
     /// Those that have voted for or against it in `round`.
     pub fn voted(&self, round: Round) -> ValidatorSet {
         self.tally.voters(round, Choice::Yes) | self.tally.voters(round, Choice::No)
+    }
+
+    /// Those that have voted on this very payment in round 0. A yes for a rival does not show that they have seen it.
+    fn seen_by(&self) -> ValidatorSet {
+        let for_rivals =
+            self.known_rivals().iter().map(|rival| rival.tally.voters(Round::FIRST, Choice::Yes));
+        let noes = for_rivals.fold(self.tally.voters(Round::FIRST, Choice::No), |noes, yeses| noes - yeses);
+        noes | self.tally.voters(Round::FIRST, Choice::Yes)
+    }
+
+    pub(super) fn sponsors(&self, quorum: Quorum) -> Sponsors {
+        Sponsors::among(quorum, self.seen_by())
     }
 
     pub(super) fn known_rivals(&self) -> &[Rival] {
@@ -56,11 +69,13 @@ impl Step {
             );
         }
         // Liars can stamp any number of payments that are overdue or have rivals, so those take no room from the others.
-        let is_vouched_for = open.voted(Round::FIRST).len() > quorum.byzantine();
+        let is_vouched_for = open.seen_by().len() > quorum.byzantine();
+        let is_disputed = is_urgent && open.voted(Round::FIRST).len() > quorum.byzantine();
         let (lane, patience) = match (open.is_confirmed, is_vouched_for) {
             (true, _) => (Lane::Confirmed, PROMISED),
             (false, true) if is_urgent => (lane, PROPOSE_AFTER),
             (false, false) if is_overdue => (Lane::Doubtful, PROPOSE_AFTER),
+            (false, false) if is_disputed => (Lane::Reminders, PROPOSE_AFTER),
             (false, _) => (Lane::Reminders, PROMISED),
         };
         (Self { round: Round::FIRST, lane }, patience)

@@ -17,9 +17,7 @@ use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
 use tallyline_protocol::wire::ToValidator;
-use tallyline_protocol::{
-    Evidence, MAX_ISSUED_AHEAD, Seal, SealOrVote, SecretKey, Sequence, Timestamp, ValidatorSet,
-};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, Seal, SecretKey, Sequence, Timestamp, ValidatorSet};
 use tallyline_reader::{Begin, Followed, Follower, Links, Options, Progress};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::mpsc;
@@ -29,7 +27,7 @@ pub(crate) use self::skipping::Leave;
 use self::skipping::Skipping;
 use self::stalls::Stalls;
 use crate::endings::Transmit;
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::metrics::{Contact, Metrics};
 use crate::store::Store;
 use crate::writer::{Input, Stall};
@@ -157,16 +155,8 @@ impl Following {
 
     /// Finds a fork whose other side went to another archive.
     fn compare_seals(&self, seals: &[Seal], batch: &mut Vec<Followed>) -> Result<()> {
-        for &theirs @ Seal { header, .. } in seals {
-            let ours = match self.store.records(header.validator, header.sequence, 1) {
-                // The scrubber finds and mends that. If the log has stopped, this record is asked for again at every start.
-                Err(Error::DamagedJournal(_)) => continue,
-                read => read?.pop(),
-            };
-            if let Some(ours) = ours.filter(|ours| ours.seal.header != header) {
-                let fork = Evidence::Fork(SealOrVote::Seal(ours.seal), SealOrVote::Seal(theirs));
-                batch.push(Followed::Evidence(Box::new(fork)));
-            }
+        for &theirs in seals {
+            batch.extend(self.store.fork_with(theirs)?.map(|fork| Followed::Evidence(Box::new(fork))));
         }
         Ok(())
     }

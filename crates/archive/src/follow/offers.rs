@@ -67,7 +67,8 @@ impl<'a> Others<'a> {
         takes_notice: bool,
     ) -> Result<Option<&'a ServiceInfo>> {
         for (info, peer) in &mut self.peers {
-            let (has_body, has_notice) = peer.gives(root, stamper).await.map_err(waits_for(info))?;
+            let (body, has_notice) = peer.body(root, stamper).await.map_err(waits_for(info))?;
+            let has_body = body.is_some();
             if has_body || (takes_notice && has_notice) {
                 return Ok(Some(info));
             }

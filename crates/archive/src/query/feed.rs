@@ -74,7 +74,7 @@ impl QueryContext<'_> {
     /// The same for the bank's exceptions.
     pub fn exceptions(&mut self, bank: BankIndex, cursor: Cursor) -> Result<(FeedPage, bool)> {
         self.raise_horizon(bank);
-        self.horizon = self.horizon.max(self.store.recall.read().deaths_horizon);
+        self.horizon = self.horizon.max(self.store.recall.read().exceptions_horizon(bank));
         let ((from, end), bank, mut page) = (self.store.unread(cursor), bank.0.into(), Page::default());
         for row in self.store.index.exceptions.walk([bank, from.0]..=[bank, end.0 - 1]) {
             let location = Location(row?.0[1]);

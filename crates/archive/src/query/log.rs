@@ -9,13 +9,15 @@ use crate::disk::Entry;
 use crate::error::{Error, Result};
 use crate::store::Store;
 
-const MAX_PAGE_RECORDS: usize = 2048;
+pub(super) const MAX_PAGE_RECORDS: usize = 2048;
 /// With the largest possible record on top, a page still fits in a frame.
-const PAGE_BYTES: usize = wire::MAX_FRAME_BYTES / 2;
+pub(super) const PAGE_BYTES: usize = wire::MAX_FRAME_BYTES / 2;
 
 impl Store {
     pub fn record(&self, address: Address) -> Result<Record> {
-        let Entry::Record(record) = self.journal.read(address)? else { return Err(Error::DamagedIndex) };
+        let (Entry::Record(record) | Entry::Branch(record)) = self.journal.read(address)? else {
+            return Err(Error::DamagedIndex);
+        };
         Ok(record.into_owned())
     }
 
@@ -35,6 +37,24 @@ impl Store {
             }
         }
         Ok(records)
+    }
+
+    /// A log's first record from `low` on that lies at `address` or later. A log's addresses rise with its numbers.
+    pub fn first_at(
+        &self,
+        validator: ValidatorIndex,
+        mut low: Sequence,
+        address: Address,
+    ) -> Result<Option<(Sequence, Address)>> {
+        let (mut high, mut found) = (self.summary.read().validators[validator.as_usize()].next(), None);
+        while low < high {
+            let middle = Sequence(low.0.midpoint(high.0));
+            match self.index.record_from(validator, middle)? {
+                Some((sequence, at)) if at < address => low = sequence.next(),
+                record => (high, found) = (middle, record.or(found)),
+            }
+        }
+        Ok(found)
     }
 
     /// The first record from `from` on that reads back.

@@ -1,6 +1,7 @@
 //! Answering questions from the disk. Every call here may block.
 
 mod announced;
+mod branches;
 mod context;
 mod feed;
 mod history;

@@ -1,11 +1,11 @@
 //! Copying from another archive the votes that no validator's log need show.
 //!
-//! Those are in the receipts and releases that it has imported, which are copied for as long as both run, and on its side of a liar's
-//! fork, for which it is asked about each payment that is nearly confirmed here. Its evidence comes with the receipts, and so do
-//! the votes that may yet become evidence.
+//! Those are in the receipts and releases that it has imported, which are copied for as long as both run. Its evidence comes
+//! with them, and so do the votes that may yet become evidence. At the start it is also asked about each payment that is
+//! nearly confirmed here.
 
 use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tallyline_protocol::wire::{FromArchive, MAX_RECEIPT_REQUESTS, ToArchive};
 use tallyline_protocol::{
@@ -14,25 +14,22 @@ use tallyline_protocol::{
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::tracking::open_payments;
 use crate::cursor::Cursor;
 use crate::frontend::Frontend;
 use crate::peer::{Peer, wrong_answer};
 use crate::query::QueryContext;
 use crate::writer::Input;
 
-const POLL: Duration = Duration::from_millis(250);
-/// How often the open payments are asked about again, once a validator is known to have forked.
-const FORK_POLL: Duration = Duration::from_secs(10);
+pub(super) const POLL: Duration = Duration::from_millis(250);
 
 /// The other archive's failure, or this one's. Either way the copying is tried again.
-type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+pub(super) type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 /// How the copying from one archive stands.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Report {
     pub has_given_receipts: bool,
-    /// Whether this archive also holds every log as far as the other did when it was first reached.
+    /// Whether this archive also holds every log as far as the other did when it was first reached, and knows of any fork between them.
     pub is_copied: bool,
     /// Whether the last attempt failed.
     pub has_failed: bool,
@@ -60,20 +57,15 @@ impl Copier<'_> {
         let (store, mut peer) = (&self.frontend.store, Peer::connect(self.info, self.identity).await?);
         let FromArchive::Heads(heads) = peer.ask(&ToArchive::Heads).await? else { Err(wrong_answer())? };
         self.report.update(|report| Report { has_failed: false, ..report });
-        let mut ask_again_at = Instant::now();
         loop {
             self.copy_imported(&mut peer).await?;
             self.ask_about(&mut peer, open).await?;
+            self.report.update(|report| Report { has_given_receipts: true, ..report });
             let lacks = |head: &Seal| store.summary.read().lacks(head);
-            let is_copied = self.report.get().is_copied || !heads.iter().flatten().any(lacks);
-            self.report.set(Report { has_given_receipts: true, is_copied, has_failed: false });
-
-            let began = Instant::now();
-            let has_fork =
-                store.network.validators().any(|(it, _)| store.summary.read().has_evidence(it, "fork"));
-            if has_fork && began >= ask_again_at {
-                *open = open_payments(self.frontend).await?.unwrap_or_default().1;
-                ask_again_at = Instant::now() + FORK_POLL.max(10 * began.elapsed());
+            if !self.report.get().is_copied && !heads.iter().flatten().any(lacks) {
+                let forks = heads.iter().flatten().filter_map(|&head| store.fork_with(head).transpose());
+                self.keep(Vec::new(), forks.collect::<std::result::Result<_, _>>()?).await?;
+                self.report.update(|report| Report { is_copied: true, ..report });
             }
             sleep(POLL).await;
         }

@@ -9,16 +9,22 @@
 //! the payment to the validators again, reads the missing logs from the other archives, and asks those for receipts.
 //! No time-out ends that. One only ends the wait for readiness, which lets it answer about everything else.
 //!
+//! A forker may have shown some votes only to this archive, and so nobody may have them any more. A transfer that β more noes
+//! would kill is therefore not called pending either. It is open, so the validators soon end it again.
+//!
 //! A dead payment's own votes may all be in logs that are not level, and its id then looks like one that never existed. Of
 //! such an id the archive says that it is catching up until it has the other archives' copies of those logs. From then on
 //! it says that it has not seen it, and which logs it lacks, since their validators may never come back.
 
 mod copying;
 mod deaths;
+mod forks;
 mod tracking;
 
-use foldhash::HashMap;
-use tallyline_protocol::{Choice, Count, Fate, Quorum, Round, Standing, Tally, Timestamp, ValidatorSet};
+use foldhash::{HashMap, HashSet};
+use tallyline_protocol::{
+    BankIndex, Choice, Count, Fate, Kind, Quorum, Round, Standing, Tally, Timestamp, ValidatorSet,
+};
 pub(crate) use tracking::run;
 
 use crate::address::Address;
@@ -40,6 +46,8 @@ pub(crate) struct Recall {
     pub horizons: HashMap<u64, Timestamp>,
     /// Any bank's exceptions may lack the void votes of a payment that was issued no later than this.
     pub deaths_horizon: Option<Timestamp>,
+    /// These banks' exceptions may lack a death that needed a hidden vote, until the payment has ended again.
+    pub ending_again: HashSet<BankIndex>,
 }
 
 /// Who may have votes that the archive once held.
@@ -49,11 +57,17 @@ pub(crate) struct Unheard {
     pub logs: ValidatorSet,
     /// Whether some other archive has yet to give its receipts.
     pub archives: bool,
-    /// Whether some other archive has yet to give the logs as far as it had them.
+    /// Whether some other archive has yet to give the logs as far as it had them, with its side of each fork.
     pub copies: bool,
     pub boundary: Address,
     /// No payment that was stamped before the start was issued later than this.
     pub issued_by: Timestamp,
+}
+
+impl Recall {
+    pub fn exceptions_horizon(&self, bank: BankIndex) -> Option<Timestamp> {
+        self.deaths_horizon.or(self.ending_again.contains(&bank).then_some(self.unheard.issued_by))
+    }
 }
 
 impl Unheard {
@@ -69,10 +83,15 @@ impl Unheard {
     }
 
     pub fn could_kill(&self, quorum: Quorum, known: &KnownPayment, judged: &Judgement) -> bool {
-        let feared =
-            |Count { round, .. }| Count { round, yes: 0, no: self.most(&judged.tally, round, Choice::No) };
+        let kind = known.payment.terms.kind();
+        let hidden = if kind == Kind::Transfer { quorum.byzantine() } else { 0 };
+        let feared = |Count { round, no, .. }| Count {
+            round,
+            yes: 0,
+            no: self.most(&judged.tally, round, Choice::No).max(no + hidden),
+        };
         let counts = judged.tally.counts().map(feared);
-        Standing::of(quorum, known.payment.terms.kind(), counts).fate == Fate::Dead
+        Standing::of(quorum, kind, counts).fate == Fate::Dead
             && (self.is_old(known) || judged.rivals.iter().any(|rival| self.is_old(rival)))
     }
 
@@ -86,9 +105,9 @@ impl Unheard {
         !self.logs.is_empty() && self.copies
     }
 
-    /// A payment that was issued no later than this may be only in a log that is not level.
+    /// A payment that was issued no later than this may be only in a log that is not level, or on another archive's side of a fork.
     pub fn horizon(&self) -> Option<Timestamp> {
-        (!self.logs.is_empty()).then_some(self.issued_by)
+        (!self.logs.is_empty() || self.copies).then_some(self.issued_by)
     }
 
     fn is_old(&self, known: &KnownPayment) -> bool {

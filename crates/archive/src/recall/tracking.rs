@@ -5,18 +5,20 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use futures_util::future::join_all;
-use tallyline_protocol::{PaymentId, SecretKey};
+use futures_util::future::{join, join_all};
+use tallyline_protocol::{PaymentId, SecretKey, ValidatorSet};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::Unheard;
 use super::copying::{Copier, Report};
 use super::deaths::{report_the_rest, review_open_bundles};
+use super::forks::ForkCopier;
 use crate::address::Address;
 use crate::disk::{Search, account_tag, search_tag};
 use crate::error::Result;
 use crate::frontend::Frontend;
+use crate::known_payment::KnownPayment;
 use crate::peer;
 use crate::query::QueryContext;
 use crate::store::Store;
@@ -36,22 +38,27 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
         sleep(POLL).await;
     }
     let deadline = Instant::now() + began.elapsed() + PATIENCE;
-    let Some((boundary, open)) = open_payments(&frontend).await? else { return Ok(()) };
+    let Some((boundary, open)) = nearly_confirmed(&frontend).await? else { return Ok(()) };
     {
         let mut recall = store.recall.write();
         (recall.unheard.boundary, recall.unheard.archives) = (boundary, !others.is_empty());
         recall.deaths_horizon = Some(recall.unheard.issued_by);
     }
     let reports = vec![Cell::new(Report::default()); others.len()];
-    let copiers = others.into_iter().zip(&reports).map(|(info, report)| {
-        Copier { frontend: &frontend, identity: &identity, info, report }.run(open.clone())
+    let forks = vec![Cell::new(ValidatorSet::default()); others.len()];
+    let copiers = others.into_iter().zip(&reports).zip(&forks).map(|((info, report), copied)| {
+        let (frontend, identity) = (&frontend, &identity);
+        join(
+            Copier { frontend, identity, info, report }.run(open.clone()),
+            ForkCopier { frontend, identity, info, copied }.run(),
+        )
     });
     let copying = async {
         join_all(copiers).await;
         std::future::pending().await
     };
     tokio::select! {
-        failed = watch(&frontend, open.clone(), &reports, began, deadline) => failed,
+        failed = watch(&frontend, open.clone(), (&reports, &forks), began, deadline) => failed,
         Err(error) = report_the_rest(&frontend) => Err(error),
         never = copying => never,
     }
@@ -69,37 +76,51 @@ pub(super) async fn open_bundles(frontend: &Frontend) -> Result<Option<(Address,
 
 /// Where the journal ends, and the payments before that which votes from elsewhere could confirm. `None` if the writer
 /// has stopped.
-pub(super) async fn open_payments(frontend: &Frontend) -> Result<Option<(Address, Vec<PaymentId>)>> {
-    let store = &frontend.store;
-    let logs = store.recall.read().unheard.logs;
+async fn nearly_confirmed(frontend: &Frontend) -> Result<Option<(Address, Vec<PaymentId>)>> {
+    let logs = frontend.store.recall.read().unheard.logs;
     let Some((boundary, bundles)) = open_bundles(frontend).await? else { return Ok(None) };
-    let (unheard, mut seen, mut open) =
-        (Unheard { logs, archives: true, boundary, ..Unheard::default() }, BTreeSet::new(), Vec::new());
+    let unheard = Unheard { logs, archives: true, boundary, ..Unheard::default() };
+    let could_confirm =
+        |context: &mut QueryContext, known: &_| Ok(unheard.could_confirm(context.quorum, known));
+    Ok(Some((boundary, open_payments(&frontend.store, bundles, could_confirm).await?)))
+}
+
+/// Those of these bundles' open payments that are wanted.
+pub(super) async fn open_payments(
+    store: &Store,
+    bundles: Vec<Address>,
+    is_wanted: impl Fn(&mut QueryContext, &KnownPayment) -> Result<bool>,
+) -> Result<Vec<PaymentId>> {
+    let (mut seen, mut open) = (BTreeSet::new(), Vec::new());
     for bundle in bundles {
         let mut context = QueryContext::new(store);
         for index in store.index.tally(bundle, |tally| Vec::from_iter(tally.open()))? {
             let id = context.contents(bundle)?.id(index, &store.network);
             if seen.insert(id)
-                && context.find(id)?.is_some_and(|known| unheard.could_confirm(context.quorum, &known))
+                && let Some(known) = context.find(id)?
+                && is_wanted(&mut context, &known)?
             {
                 open.push(id);
             }
         }
         tokio::task::yield_now().await;
     }
-    Ok(Some((boundary, open)))
+    Ok(open)
 }
 
 async fn watch(
     frontend: &Frontend,
     mut open: Vec<PaymentId>,
-    reports: &[Cell<Report>],
+    (reports, forks): (&[Cell<Report>], &[Cell<ValidatorSet>]),
     started: Instant,
     deadline: Instant,
 ) -> Result<()> {
     let store = &frontend.store;
     loop {
-        let (began, reports) = (Instant::now(), Vec::from_iter(reports.iter().map(Cell::get)));
+        let (began, forkers) = (Instant::now(), store.summary.read().forkers());
+        let reports = Vec::from_iter(reports.iter().map(Cell::get).zip(forks).map(|(report, forks)| {
+            Report { is_copied: report.is_copied && (forkers - forks.get()).is_empty(), ..report }
+        }));
         store.recall.write().unheard.archives = reports.iter().any(|report| !report.has_given_receipts);
         update_horizons(store, &mut open)?;
         let not_copied = reports.iter().filter(|report| !report.is_copied);

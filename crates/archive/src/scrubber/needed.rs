@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tallyline_link::connect;
 use tallyline_protocol::wire::{FromValidator, Greeting, MAX_FRAME_BYTES, ToValidator};
-use tallyline_protocol::{NetworkId, Sequence, ValidatorIndex, ValidatorInfo};
+use tallyline_protocol::{NetworkId, Sequence, ValidatorInfo};
 use tokio::time::timeout;
 
 use super::{POLL, Scrubber};
@@ -45,24 +45,6 @@ impl Store {
         } else {
             vec![Sequence(0); written.len()]
         }
-    }
-
-    /// A log's first record from `low` on that lies at `address` or later. A log's addresses rise with its numbers.
-    fn first_at(
-        &self,
-        validator: ValidatorIndex,
-        mut low: Sequence,
-        address: Address,
-    ) -> Result<Option<(Sequence, Address)>> {
-        let (mut high, mut found) = (self.summary.read().validators[validator.as_usize()].next(), None);
-        while low < high {
-            let middle = Sequence(low.0.midpoint(high.0));
-            match self.index.record_from(validator, middle)? {
-                Some((sequence, at)) if at < address => low = sequence.next(),
-                record => (high, found) = (middle, record.or(found)),
-            }
-        }
-        Ok(found)
     }
 }
 

@@ -9,6 +9,7 @@
 //!
 //! The rest are left to [`Writer::review`].
 
+mod branches;
 mod case;
 mod contradictions;
 mod doubts;
@@ -48,6 +49,7 @@ use crate::review_queue::ReviewQueue;
 use crate::splits::Splits;
 use crate::store::Store;
 use crate::tally::{BundleTally, HeldBallot, News, Trust};
+use crate::turns::Sponsors;
 
 /// The most ballots that wait in memory for a checkpoint, at 56 bytes each.
 const MAX_CHANGED_BALLOTS: usize = 4 << 20;
@@ -203,6 +205,7 @@ impl Indexer {
                 return Err(Error::DamagedJournal(address.0));
             }
             Entry::Record(record) => self.apply_records(&[(address, record)])?,
+            Entry::Branch(record) => self.apply_branch(address, record)?,
             Entry::Receipt(receipt) => self.apply_receipt(address, receipt),
             Entry::Logged(bundle, logged) => {
                 self.store.index.mark_logged(*bundle, logged)?;
@@ -393,7 +396,12 @@ impl Indexer {
         self.store.index.add_payments(&(source, news), (contents, self.store.network.clone()));
         let place = |part: &Part| Some((part.place.bundle(&id).ok()?, part.place.index()));
         self.store.index.add_imported(source, receipt.0.parts.iter().filter_map(place));
-        self.review_queue.handle_stamp(source, receipt.payment().terms.issued_at, Duration::ZERO);
+        self.review_queue.handle_stamp(
+            source,
+            receipt.payment().terms.issued_at,
+            Sponsors::MANY,
+            Duration::ZERO,
+        );
     }
 
     fn update_review_queue(&mut self, now: Duration) -> Result<()> {
@@ -406,7 +414,8 @@ impl Indexer {
             self.store.index.tally(bundle, |tally| {
                 self.splits.handle_ballots(bundle, tally.ballots(), self.store.network.quorum());
                 if tally.needs_review() {
-                    self.review_queue.handle_stamp(bundle, tally.issued_at, now);
+                    let sponsors = tally.sponsors(self.store.network.quorum());
+                    self.review_queue.handle_stamp(bundle, tally.issued_at, sponsors, now);
                 } else {
                     self.review_queue.close(bundle);
                     self.doubts.clear(bundle);

@@ -282,10 +282,31 @@ impl<'a, 'b> Review<'a, 'b> {
             self.note_doubt(&known, &judged);
             let rivals = (!self.findings.unsearched.contains(index)).then_some(&judged.rivals[..]);
             self.findings.open.push(self.votes.open(known, rivals, ValidatorSet::default()));
+        } else if let Some(open) = self.dead_by_forkers(known, judged)? {
+            self.findings.open.push(open);
         } else {
             self.findings.ruled_out.insert(index);
         }
         Ok(())
+    }
+
+    /// A dead transfer too stays open until logs that never forked show its end.
+    fn dead_by_forkers(&mut self, known: Arc<KnownPayment>, judged: Judgement) -> Result<Option<Open>> {
+        let (quorum, forkers) = (self.context().quorum, self.store().summary.read().forkers());
+        if !(1..=quorum.validators() - quorum.size()).contains(&forkers.len())
+            || known.payment.terms.kind() != Kind::Transfer
+            || !known.tally.has_a_yes()
+            || judged.handed_in.is_some()
+        {
+            return Ok(None);
+        }
+        // The record of its death names only the rivals that it had then.
+        let rivals = match judged.is_recorded.then(|| self.context().search(&known)) {
+            None | Some(Err(Error::LongSearch)) => judged.rivals,
+            Some(found) => found?.rivals,
+        };
+        let open = self.votes.open(known, Some(&rivals), forkers);
+        Ok((open.tally.standing(quorum, Kind::Transfer).fate != Fate::Dead).then_some(open))
     }
 
     /// Marks every copy, so that none can reach a quorum alone and announce the payment again.

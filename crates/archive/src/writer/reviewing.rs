@@ -110,7 +110,7 @@ impl Writer {
         let (store, since) = (self.store.clone(), self.indexer.review_queue.since(bundle));
         let awaits_logs = store.index.tally(bundle, |tally| !tally.verdicts.awaits_logs.is_empty())?;
         let is_early = self.now < since + PROMISED;
-        let is_completing = awaits_logs && !is_early && self.proposer.admit_confirmed(bundle);
+        let is_completing = awaits_logs && !is_early && self.proposer.admit_confirmed(bundle, self.now);
         let review = Review::new(&store, &self.indexer.splits, &self.searches, bundle);
         let (findings, mut votes) = review.with_found(found).completing(is_completing).run(only.as_ref())?;
         let is_whole = only.is_none() && findings.unfinished.is_empty();

@@ -156,6 +156,9 @@ impl Writer {
             {
                 self.import_release(proof, &release)
             }
+            Entry::Branch(record) if record.as_ref().clone().verify(network).is_ok() => {
+                self.take_branch(record)
+            }
             Entry::Evidence(evidence) => self.accuse(evidence),
             Entry::Awaited(votes) if votes.verify(network).is_ok() => self.compare_or_keep(votes),
             _ => Ok(()),

@@ -3,7 +3,9 @@
 use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::{Endorsement, Evidence, Payment, Receipt, Release, ReleaseProof, Tally};
+use tallyline_protocol::{
+    Endorsement, Evidence, Payment, Receipt, Release, ReleaseProof, Tally, VerifiedRecord,
+};
 use tallyline_reader::Followed;
 use tallyline_service::Shutdown;
 use tokio::sync::{mpsc, oneshot};
@@ -39,6 +41,8 @@ pub(crate) enum Input {
     Lookup(Box<(Payment, Tally)>),
     /// Verified votes and evidence from another archive. The reply says that they have been written.
     Findings(Vec<Endorsement>, Vec<Evidence>, oneshot::Sender<()>),
+    /// Records of a forker's other branches. The reply says that they have been written.
+    Branch(Vec<VerifiedRecord>, oneshot::Sender<()>),
     /// Another archive's name, and how far its imported receipts have been copied.
     Copied(String, String),
     /// Asks where the journal ends, and which bundles are in the review queue.
@@ -113,6 +117,10 @@ impl Writer {
                 Ok(Input::Findings(awaited, evidence, reply)) => {
                     awaited.iter().try_for_each(|votes| self.compare_or_keep(votes))?;
                     evidence.iter().try_for_each(|evidence| self.accuse(evidence))?;
+                    _ = reply.send(());
+                }
+                Ok(Input::Branch(records, reply)) => {
+                    records.iter().try_for_each(|record| self.take_branch(record))?;
                     _ = reply.send(());
                 }
                 Ok(Input::Copied(archive, cursor)) => self.commit(&[Entry::Copied { archive, cursor }])?,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tallyline_protocol::{Bundle, Payment, ProofFile, Receipt, Timestamp, wire};
+use tallyline_protocol::{Ballot, Bundle, Payment, ProofFile, Receipt, Round, Stamp, Timestamp, wire};
 use tallyline_service::api::archive::{FeedPage, History, Lookup, PaymentStatus, Positions, Proof, State};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
@@ -353,4 +353,66 @@ async fn no_answer_shows_a_vote_that_a_power_cut_could_take() {
         eventually("it answers", async || rig.request("/v1/status").send().await.ok()).await;
         assert_eq!(said(&rig, &payment).await, Ok(State::Confirmed));
     }
+}
+
+fn say_no(rig: &Rig, payment: Payment, round: u32, voters: std::ops::Range<u16>) {
+    let mut ballot = Ballot::new(Round(round));
+    ballot.say_no(0);
+    let stamp = Stamp { bundle: rig.committee.bundle(vec![payment]).root(), ballot };
+    voters.for_each(|voter| rig.committee.seal(voter, vec![stamp.clone()]));
+}
+
+/// Validator 5 begins its log again, and makes it longer than it was.
+fn hide_votes(rig: &Rig) {
+    let length = std::mem::take(&mut rig.committee.logs[5].lock().log).len();
+    (0..=length).for_each(|_| rig.committee.seal(5, Vec::new()));
+}
+
+#[tokio::test]
+async fn deaths_on_the_other_side_of_a_fork_outlive_the_loss_of_each_archives_disk_in_turn() {
+    let rig = Rig::silent().await;
+    rig.start_heartbeats(0..5);
+    // The forker has cast the deciding no to one, and the only vote on the other.
+    let [refused, lone] = [0, 100].map(|offset| rig.payment(0, 1, offset, 70));
+    rig.stamp(&[refused], [0], &[]);
+    say_no(&rig, refused, 0, 1..6);
+    rig.stamp(&[lone], [5], &[]);
+    rig.stamp(&[rig.payment(0, 1, 100, 71)], 0..5, &[]);
+    let [archive, other] = [rig.start(0).await, rig.start(1).await];
+    eventually("it reports them", async || (deaths_if_whole(&rig).await == Some(2)).then_some(())).await;
+
+    other.stop();
+    hide_votes(&rig);
+    let archive = rig.replace_disk(0, archive).await;
+    assert_eq!(deaths_if_whole(&rig).await, None, "the feed seems whole");
+    let other = rig.spawn(1);
+    assert_eq!(eventually("the horizon ends", async || deaths_if_whole(&rig).await).await, 2);
+    let _other = rig.replace_disk(1, other).await;
+    has_copied(&rig, 1).await;
+    let _archive = rig.replace_disk(0, archive).await;
+    assert_eq!(eventually("the horizon ends", async || deaths_if_whole(&rig).await).await, 2);
+    assert_eq!([rig.state(&refused).await, rig.state(&lone).await], [State::Dead; 2]);
+}
+
+#[tokio::test]
+async fn a_death_that_needed_a_vote_which_nobody_has_any_more_has_a_horizon_until_it_has_ended_again() {
+    let rig = Rig::silent().await;
+    rig.start_heartbeats(0..5);
+    rig.write_off(1);
+    let payment = rig.payment(0, 1, 0, 70);
+    rig.stamp(&[payment], [0], &[]);
+    say_no(&rig, payment, 0, 1..6);
+    let archive = rig.start(0).await;
+    eventually("it reports the death", async || (deaths_if_whole(&rig).await == Some(1)).then_some(())).await;
+
+    hide_votes(&rig);
+    let _archive = rig.replace_disk(0, archive).await;
+    let page = async || rig.get::<FeedPage>("/v1/banks/1/exceptions?wait_ms=0").await.unwrap();
+    eventually("other banks have no horizon", async || page().await.horizon.is_none().then_some(())).await;
+    assert_eq!(deaths_if_whole(&rig).await, None, "the feed seems whole");
+    assert_eq!(said(&rig, &payment).await, Err("catching_up".to_owned()));
+
+    say_no(&rig, payment, 1, 0..5);
+    assert_eq!(eventually("the horizon ends", async || deaths_if_whole(&rig).await).await, 1);
+    assert_eq!(said(&rig, &payment).await, Ok(State::Dead));
 }

@@ -56,6 +56,8 @@ pub enum ToArchive {
     },
     /// Asks for one [`FromArchive::Parcels`], about at most [`MAX_RECEIPT_REQUESTS`] payments.
     Parcels(Vec<PaymentId>),
+    /// Asks for the next page of this validator's records, of whatever branch of its log. An empty cursor is the start.
+    Branches(ValidatorIndex, String),
 }
 
 /// From an archive, which may lie.
@@ -110,4 +112,13 @@ pub enum FromArchive {
     Parcels(Vec<Parcel>),
     /// What a closed network gives a stranger in place of [`Self::Receipts`].
     VeiledReceipts(Vec<VeiledReceipt>, #[serde(deserialize_with = "at_most::<MAX_BODIES, _, _>")] Vec<Body>),
+    /// The answer to [`ToArchive::Branches`].
+    Branches {
+        /// In the order in which the archive took them.
+        records: Vec<Record>,
+        /// Where the next page starts.
+        cursor: String,
+        /// Whether that one is ready now.
+        more: bool,
+    },
 }

@@ -41,6 +41,7 @@ impl FromArchive {
             | Self::Records(_)
             | Self::Lost(_)
             | Self::FirstHeld(_)
+            | Self::Branches { .. }
             | Self::VeiledReceipts(..) => Some(self),
             Self::Imported { .. } | Self::Deaths(..) | Self::Confirmed { .. } | Self::Parcels(_) => None,
         }

@@ -107,6 +107,7 @@ impl Judge {
             }
             // Only another archive asks these.
             ToArchive::Imported(_)
+            | ToArchive::Branches(..)
             | ToArchive::FirstHeld(_)
             | ToArchive::Deaths(_)
             | ToArchive::Confirmed { .. }

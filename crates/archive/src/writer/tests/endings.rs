@@ -8,8 +8,8 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, Answer, Refusal, ToValidator};
 use tallyline_protocol::{
-    Account, Ballot, Bundle, Choice, Fate, OwnYes, Payment, ProofFile, Proposal, Record, Round, Run, Stamp,
-    Terms, Timestamp, ValidatorIndex, ValidatorSet,
+    Account, Ballot, Bundle, Choice, Evidence, Fate, OwnYes, Payment, ProofFile, Proposal, Record, Round,
+    Run, SealOrVote, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorSet,
 };
 use tallyline_reader::Followed;
 use tallyline_store::FaultyDisk;
@@ -522,4 +522,63 @@ fn a_payment_from_late_in_a_long_outage_is_not_taken_for_one_of_the_future() {
     world.down = 0..0;
     world.run_for(1500);
     world.assert_ended(1, 0);
+}
+
+#[test]
+fn a_death_that_needs_a_forker_goes_on_until_the_other_logs_show_it() {
+    let mut world = World::new(11);
+    let [one, other] = [0, 1].map(|us| world.sample.record(10, None, Timestamp(us), Vec::new()).seal);
+    let fork = Evidence::Fork(SealOrVote::Seal(one), SealOrVote::Seal(other));
+    world.archives.iter_mut().flatten().for_each(|it| it.writer.accuse(&fork).unwrap());
+    let terms = Terms { deadline: Sample::EPOCH, ..world.sample.terms(0, 1, 0, 1) };
+    let payment = terms.sign(&world.sample.network, &world.sample.wallet(0));
+    world.submit(0..2, &[payment]);
+    world.tick();
+    world.submit(2..11, &[payment]);
+    world.liars = 10..11;
+    world.run_for(2000);
+    world.assert_ended(0, 1);
+    let store = &world.archives[0].as_ref().unwrap().writer.store;
+    let sound = QueryContext::new(store).with_votes(payment).unwrap().logged(store.summary.read().forkers());
+    assert_eq!(sound.standing(world.sample.network.quorum(), terms.kind()).fate, Fate::Dead);
+}
+
+#[test]
+fn a_payment_that_one_honest_validator_has_seen_waits_behind_nothing_that_liars_stamp() {
+    // They take up the lane for reminders, and then the archives' time for reviews.
+    for (bundles, size, reviews_per_tick) in [(20, 400, usize::MAX), (1000, 1, 4)] {
+        let mut world = World::new(11);
+        world.reviews_per_tick = reviews_per_tick;
+        for bundle in 1..=bundles {
+            let payments = (0..size).map(|it| world.rivals::<1>(bundle * size + it)[0]);
+            world.submit(9..11, &Vec::from_iter(payments));
+        }
+        world.run_for(1500);
+        let [payment] = world.rivals(0);
+        world.submit(0..1, &[payment]);
+        world.run_for(2000);
+        assert_eq!(world.standing(&payment).0, Fate::Confirmed, "{bundles} bundles");
+    }
+}
+
+#[test]
+fn honest_yeses_for_one_payment_do_not_speed_up_the_rivals_that_liars_stamp_for_it() {
+    let mut world = World::new(11);
+    world.submit(0..4, &world.rivals::<1>(0));
+    let flood = Vec::from_iter((1..=2000).map(|amount| world.sample.payment(0, 1, 0, 5 + amount)));
+    for payments in flood.chunks(100) {
+        let bundle = Arc::new(Bundle::new(&world.sample.network, payments.to_vec()));
+        world.validators[10].unsealed.push(Stamp::all(bundle.root()));
+        world.unshown.push(bundle);
+    }
+    // Nothing is answered, so all of them stay open.
+    for _ in 0..20 {
+        world.tick();
+        for (_, archive, Transmit { message, .. }) in world.in_flight.drain(..) {
+            let ToValidator::Submit(_, body) = message else { panic!("{message:?}") };
+            world.sent.push((archive, Round::FIRST, body.claimed_count()));
+        }
+    }
+    let sent: usize = world.sent.iter().filter(|(archive, ..)| *archive == 0).map(|(.., count)| count).sum();
+    assert!((1..=1000).contains(&sent), "{sent}");
 }

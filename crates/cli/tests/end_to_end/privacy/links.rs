@@ -78,6 +78,7 @@ fn no_link_shows_a_payment_to_an_unlisted_key() {
         ToArchive::Deaths(ids.clone()),
         ToArchive::Confirmed { cursor: String::new(), since: Timestamp::ZERO },
         ToArchive::Parcels(ids),
+        ToArchive::Branches(first, String::new()),
     ];
     let variants = Vec::from_iter((0..100).filter(|&number| has_variant::<ToArchive>(number)));
     assert_eq!(
