@@ -103,6 +103,11 @@ groups:
           )
         labels: { severity: page }
         annotations: { summary: 'Bank {{ $labels.bank }} has paid out {{ printf "%.0f" $value }} more than it received, which is over its limit' }
+      - alert: PositionsHidden
+        expr: absent(tallyline_archive_net_position) and on () max(tallyline_archive_confirmed_payments_total) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "No archive shows the banks' positions, so BankOverLimit cannot fire" }
       - alert: BankBehind
         expr: time() - tallyline_bank_caught_up_to_seconds > 60
         for: 1m

@@ -91,7 +91,7 @@ impl Metrics {
             past_perfect_lag_ms: gauge("past_perfect_lag_ms", "The age of the past-perfect point"),
             connected: gauge("connected_validators", "Validators that the archive has a link to"),
             accused: gauge("accused_validators", "Validators that the archive holds evidence against"),
-            net_positions: monitor.register(
+            net_positions: monitor.register_private(
                 "archive_net_position",
                 "What a bank's accounts have ever received from other banks, less what they have paid to them",
                 Family::default(),

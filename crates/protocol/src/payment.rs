@@ -326,7 +326,8 @@ impl Payment {
         for (position, Self { terms, .. }) in payments.iter().enumerate() {
             if let Err(refusal) = network.clears(terms.payer.bank, terms.payee.bank) {
                 refusals.push((position, refusal));
-            } else if !network.is_founder(terms.payer.bank) {
+            }
+            if !network.is_founder(terms.payer.bank) && network.bank(terms.payer.bank).is_some() {
                 match terms.allowance_check(network) {
                     Ok(check) => {
                         checks.push(check);
@@ -338,7 +339,9 @@ impl Payment {
         }
         let forged = SignatureCheck::failures(&checks).into_iter().map(|failed| owners[failed]);
         refusals.extend(forged.map(|position| (position, BankRefusal::ForgedAllowance)));
-        refusals.sort_unstable_by_key(|&(position, _)| position);
+        // A forgery is named as one whatever else is wrong, since its sender may be told nothing about the account.
+        refusals.sort_unstable_by_key(|&(position, why)| (position, why != BankRefusal::ForgedAllowance));
+        refusals.dedup_by_key(|&mut (position, _)| position);
         refusals
     }
 

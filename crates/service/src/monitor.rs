@@ -6,12 +6,15 @@ use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use parking_lot::Mutex;
+use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+use tallyline_protocol::Viewer;
 
 use crate::Problem;
+use crate::doors::Visitor;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -24,6 +27,8 @@ pub const VERSION_HEADER: &str = "tallyline-version";
 #[derive(Debug, Clone)]
 pub struct Monitor {
     registry: Arc<Mutex<Registry>>,
+    /// Metrics that a closed network shows only to its members.
+    private: Arc<Mutex<Registry>>,
     readiness: Arc<Mutex<Result<(), String>>>,
     ready: Gauge,
 }
@@ -33,6 +38,7 @@ impl Monitor {
     pub fn new() -> Self {
         let monitor = Self {
             registry: Arc::new(Mutex::new(Registry::with_prefix("tallyline"))),
+            private: Arc::new(Mutex::new(Registry::with_prefix("tallyline"))),
             readiness: Arc::new(Mutex::new(Err("starting".to_owned()))),
             ready: Gauge::default(),
         };
@@ -43,6 +49,12 @@ impl Monitor {
     /// Registers any metric and hands it back.
     pub fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
         self.registry.lock().register(name, help, metric.clone());
+        metric
+    }
+
+    /// The same for one that is made of amounts. A closed network shows it only to a member's pass.
+    pub fn register_private<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+        self.private.lock().register(name, help, metric.clone());
         metric
     }
 
@@ -78,16 +90,22 @@ impl Monitor {
 
     /// Every metric, in the OpenMetrics text format.
     pub fn encode(&self) -> String {
+        self.encode_for(Viewer::Member)
+    }
+
+    fn encode_for(&self, viewer: Viewer) -> String {
         let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &self.registry.lock())
-            .expect("writing to a string cannot fail");
+        let private = (viewer == Viewer::Member).then_some(&self.private);
+        let written = private.iter().try_for_each(|private| encode_registry(&mut text, &private.lock()));
+        written.and(encode(&mut text, &self.registry.lock())).expect("writing to a string cannot fail");
         text
     }
 
     /// The routes `/metrics` and `/ready`.
     pub fn router(&self) -> Router {
         let (for_metrics, for_ready) = (self.clone(), self.clone());
-        let metrics = async move || ([(CONTENT_TYPE, OPEN_METRICS)], for_metrics.encode());
+        let metrics =
+            async move |visitor: Visitor| ([(CONTENT_TYPE, OPEN_METRICS)], for_metrics.encode_for(visitor.0));
         let ready = async move || {
             let readiness = for_ready.readiness().map_err(|reason| Problem::unavailable("not_ready", reason));
             ([(VERSION_HEADER, VERSION)], readiness.map(|()| "ready\n"))

@@ -2,14 +2,15 @@
 
 use std::time::Instant;
 
-use axum::Json;
 use axum::extract::{Path, Query, State as Shared};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use serde::Serialize;
 use tallyline_protocol::{Fate, Payment, ProofFile, Reference, Retry, Viewer, wire};
 use tallyline_service::Problem;
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{
     Endorsed, History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, StatusQuery, VeiledStatus,
     VoteEntry, Votes, WaitQuery,
@@ -230,6 +231,7 @@ pub(super) async fn death(
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn lookup(
     Shared(frontend): Shared<Frontend>,
+    Extension(amendments): Extension<Amendments>,
     visitor: Visitor,
     Query(query): Query<WaitQuery>,
     Json(lookup): Json<Lookup>,
@@ -239,6 +241,13 @@ pub(super) async fn lookup(
     let wait = Wait::new(query.wait_ms);
     let verdict = frontend.read(Pool::Proofs, |store| Ok(payment.verify(&store.network))).await?;
     verdict.map_err(|invalid| unprocessable("invalid_payment", invalid).with("reason", invalid))?;
+    // Its noes tell how much the payer has spent, and a valid payment of an added bank may be anyone's forgery.
+    let (network, terms) = (amendments.network(), &payment.terms);
+    visitor.require(
+        network.is_founder(terms.payer.bank)
+            || visitor.0.sees_account(&terms.payer)
+            || terms.allowance_check(&network).is_ok_and(|check| check.holds()),
+    )?;
     loop {
         let found = look_up(&frontend, visitor, payment).await;
         if is_final(&found) || !wait.pause().await {

@@ -22,7 +22,7 @@ pub type Table = &'static [(&'static str, &'static str, Access)];
 
 /// What every server has beside its own.
 pub const COMMON: Table =
-    &[("GET", "/ready", Anyone), ("GET", "/metrics", Anyone), ("GET", "/openapi.json", Anyone)];
+    &[("GET", "/ready", Anyone), ("GET", "/metrics", ByPayment), ("GET", "/openapi.json", Anyone)];
 
 /// A gateway has no pass, so archives give it no proof that shows a rival.
 pub const GATEWAY: Table = &[

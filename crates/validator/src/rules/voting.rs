@@ -56,6 +56,10 @@ impl Case<'_> {
         by_bank: bool,
     ) -> Result<Option<Yes>, Refusal> {
         let &Self { ranges, id, facts: &Facts { key, yes, deadline, .. }, now } = self;
+        // Anyone can forge an added bank's allowance, so the answer must not depend on the account. It has never had a yes here.
+        if let Some(forged @ BankRefusal::ForgedAllowance) = bank_refusal {
+            return if now <= deadline { Err(Refusal::Bank(forged)) } else { Ok(None) };
+        }
         let claim = yes.claim;
         let (line, taken) = ranges.look(key, claim.range);
         if claim.range.start < line.floor {

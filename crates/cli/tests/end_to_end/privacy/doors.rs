@@ -5,11 +5,14 @@ use std::collections::BTreeSet;
 use reqwest::Method;
 use serde_json::json;
 use tallyline_devnet::Role;
-use tallyline_protocol::{Account, SecretKey, Terms, wire};
+use tallyline_protocol::{Account, Allowance, BankIndex, Offset, SecretKey, Terms, wire};
+use tallyline_service::NodeKeys;
 use tallyline_service::api::text::Base64;
 use tallyline_service::doors::{self, Access};
 
 use super::{AMOUNT, ARCHIVE, REFERENCE, Scene};
+use crate::amending::enact;
+use crate::client::payer;
 use crate::program::eventually;
 
 impl Scene {
@@ -153,4 +156,49 @@ fn a_proof_of_death_shows_a_rival_only_to_the_payer() {
     assert_eq!([look_up(None).status, look_up(Some(&mallorys)).status], [401, 403]);
     let refusal = rig.submit(0, &rival).unwrap_err();
     assert_eq!((&*refusal.code, refusal.extensions.get("proof")), ("overlaps", None));
+}
+
+#[test]
+fn an_archive_s_metrics_show_the_banks_positions_only_to_members() {
+    let scene = Scene::new();
+    let (mallorys, auditors) = (scene.mallory(), scene.pass("--network network.toml"));
+    let metrics = |pass| String::from_utf8(scene.get(ARCHIVE, "/metrics", pass).body).unwrap();
+    let position = format!("net_position{{bank=\"1\"}} {AMOUNT}.0");
+    eventually("an auditor sees it", || metrics(Some(&auditors)).contains(&position).then_some(()));
+    for shown in [metrics(None), metrics(Some(&mallorys))] {
+        assert!(shown.contains("tallyline_ready 1") && shown.ends_with("# EOF\n"), "{shown}");
+        assert!(!shown.contains("net_position"), "{shown}");
+    }
+}
+
+/// Such a payment is valid whoever signs its allowance, so anyone can send one in any account's name.
+#[test]
+fn a_forged_allowance_of_an_added_bank_does_not_tell_how_much_an_account_has_spent() {
+    let scene = Scene::new();
+    let (rig, network) = (&scene.rig, scene.rig.devnet.network());
+    rig.run("member init --dir west --name west --bank host --one-disk").expect(0);
+    enact(rig, "--add west/public.toml").expect(0);
+    enact(rig, "--resume 2").expect(0);
+    let bank = NodeKeys::load(rig.devnet.dir().join("west/bank.key")).unwrap().signing;
+    let mut terms = rig.terms(0, 100);
+    terms.payer.bank = BankIndex(2);
+    terms.allowance = Allowance::issue(network, &bank, &terms.payer, Offset(1000));
+    let paid = rig.submit(0, &terms.sign(network, &payer())).unwrap().id();
+    let status = || scene.get(ARCHIVE, &format!("/v1/payments/{paid}"), None).json();
+    eventually("every validator has it", || (status()["votes"] == 6).then_some(()));
+
+    let stranger = SecretKey::generate();
+    terms.allowance.signer = Some(stranger.public());
+    for bank in [BankIndex(0), BankIndex(9)] {
+        let told = |offset| {
+            let (offset, payee) = (Offset(offset), Account { bank, ..terms.payee });
+            let forged = Terms { offset, known: offset, payee, ..terms }.sign(network, &stranger);
+            let answer = rig.offer(0, &[forged]).unwrap();
+            let body = json!({"payment": Base64(wire::encode(&forged))});
+            let found = scene.ask(ARCHIVE, Method::POST, "/v1/payments/lookup", None, Some(&body));
+            let by_gateway = rig.submit(0, &forged).unwrap_err().code;
+            (answer.vote.is_some(), answer.refusals, found.status, found.json()["noes"].take(), by_gateway)
+        };
+        assert_eq!([told(0), told(99)], [told(100), told(100)]);
+    }
 }
