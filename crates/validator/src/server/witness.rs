@@ -128,7 +128,8 @@ async fn pass_replies(
     mut receiver: Receiver,
     replied: &mpsc::UnboundedSender<tallyline_link::Result<FromWitness>>,
 ) -> tallyline_link::Result<()> {
-    while replied.send(Ok(receiver.next().await?)).is_ok() {}
+    // A witness is asked something twice a second. A proxy can keep a connection open that leads nowhere, and TCP never notices.
+    while replied.send(Ok(receiver.next_unless_silent(PEER_TIMEOUT).await?)).is_ok() {}
     Ok(())
 }
 
