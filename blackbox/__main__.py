@@ -78,7 +78,7 @@ def _local(options) -> bool:
         return subprocess.run([sys.executable, "-m", "blackbox", "check", out / name]).returncode == 0
 
     names = options.only or list(SCENARIOS)
-    if any({"sdk", "backups"} & set(SCENARIOS[name].extras) for name in names):
+    if any({"sdk", "backups", "delivery", "splits"} & set(SCENARIOS[name].extras) for name in names):
         local.build_sdk()
     for name in names:
         if SCENARIOS[name].alone:

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from ..journal import SECOND
 from .history import History, indexes
 from .liveness import RECOVERY, circumstances, no_archive, outages
+from .privacy import STRANGERS_READER
 from .registry import SLOW, STUCK, check
 
 ENDS_WITHIN = 5 * SECOND
@@ -60,6 +61,8 @@ def every_payment_ends_and_the_archives_have_its_proof(h: History) -> Iterator[s
     yield from (f"{id} is open: {dict(h.ledger.yeses[id])}" for id in due if _ended_at(h, id) == math.inf)
     for name, events in h.readers.items():
         ended, start = {e["id"] for e in events if e["event"] in ("confirmed", "dead")}, h.start(name)
+        if name == STRANGERS_READER:  # It cannot tell which payments are rivals.
+            ended |= {id for id in due if id not in h.confirmed and h.ledger.rivals[id]}
         yield from (f"{name} shows no end of {id}" for id in due.keys() - ended if h.answers_for(start, id))
     for lookup in h.events["lookup"]:
         payment, state = lookup["payment"], lookup["body"].get("state")

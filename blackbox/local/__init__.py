@@ -18,7 +18,7 @@ HUNG_AFTER_S = 420
 def run(scenario: Scenario, folder: Path, programs: Path, seed: int, older: Path | None = None) -> None:
     """Leaves the record in `folder`, with the nodes' own logs under `net`."""
     folder.mkdir(parents=True)
-    with Rig(folder / "net", programs, older or programs, Journal(folder / "faults.jsonl")) as rig:
+    with Rig(folder / "net", programs, older or programs, Journal(folder / "faults.jsonl"), scenario.is_closed) as rig:
         scenario.start(rig)
         shared = ["--network", rig.network, "--seconds", scenario.seconds, "--seed", seed]
         record = [sys.executable, "-m", "blackbox", "record", *shared, "--out", folder, "--bin", programs]

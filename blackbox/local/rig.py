@@ -16,6 +16,8 @@ from pathlib import Path
 
 from ..journal import OVERTIME_S, SECOND, Journal, now
 from ..processes import Pid
+from ..protocol.network import Network
+from ..record.auditor import become_auditor
 
 PATIENCE_S = 60
 BACK_WITHIN_S = 30
@@ -88,13 +90,15 @@ def free_ports(count: int) -> int:
 
 
 class Rig:
-    def __init__(self, folder: Path, programs: Path, older: Path, journal: Journal):
+    def __init__(self, folder: Path, programs: Path, older: Path, journal: Journal, is_closed: bool = False):
         self.folder = folder
         self.network = folder / "network.toml"
         self.tallyline, self.lab = programs / "tallyline", programs / "tallyline-lab"
         self.older = older / "tallyline"
-        self.journal = journal
+        self.journal, self.is_closed = journal, is_closed
         self.nodes: dict[str, Node] = {}
+        # By node, the line through which others reach it, where a scenario has laid one.
+        self.lines: dict = {}
         self.retired: set[str] = set()
         self.environment = dict(os.environ)
         self._children: list[subprocess.Popen] = []
@@ -127,10 +131,12 @@ class Rig:
             return self.spawn(name, [self.lab, "load", *options, "--json"], stdout=report)
 
     def start_devnet(self, validators: int, program: Path | None = None) -> None:
-        self.spawn("devnet", [program or self.tallyline, "devnet", "--dir", self.folder, "--validators", validators])
+        options = ["--dir", self.folder, "--validators", validators, *["--private"] * self.is_closed]
+        self.spawn("devnet", [program or self.tallyline, "devnet", *options])
         manifest = self.folder / "devnet.json"
         if not wait_until(manifest.exists):
             raise RuntimeError(f"the devnet did not start: see {self.folder.parent}/devnet.log")
+        self.become_auditor()
         for entry in json.loads(manifest.read_text())["nodes"]:
             node = Node(**{field: entry[field] for field in Node.__annotations__})
             self.nodes[str(node)] = node
@@ -142,6 +148,9 @@ class Rig:
         self.start(banks)
         if not wait_until(lambda: all(bank.is_ready() for bank in banks)):
             raise RuntimeError(f"a bank did not start again: see {self.folder}/logs")
+
+    def become_auditor(self) -> None:
+        self.environment |= become_auditor(Network.load(self.network), self.folder / "keys")
 
     def named(self, role: str, *indexes: int) -> list[Node]:
         return [node for node in self.nodes.values() if node.role == role and (not indexes or node.index in indexes)]

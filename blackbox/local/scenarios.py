@@ -5,11 +5,11 @@ import shutil
 import subprocess
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from ..journal import SECOND, liars
-from . import amendments, faults, hole_fills, mirrors, privacy, pruning
+from . import amendments, faults, hole_fills, lines, mirrors, privacy, pruning
 from . import disks as bad
 from .rig import Rig, free_ports
 
@@ -37,6 +37,7 @@ class Scenario:
     alone: bool = False
     # Validators that may give a vote which is in no log.
     suspects: tuple[int, ...] = ()
+    is_closed: bool = False
 
 
 def crashes(rig: Rig) -> None:
@@ -280,6 +281,20 @@ def failing_banks(rig: Rig) -> None:
     faults.wipe(rig, named("validator", 2))
 
 
+def failing_delivery(rig: Rig) -> None:
+    """First the tills have only the liars to cope with. Then each true node hangs and dies, and then both do."""
+    time.sleep(14)
+    for fault in (faults.pause, faults.kill):
+        for nodes in (rig.named("delivery", 0), rig.named("delivery", 1), rig.named("delivery")):
+            fault(rig, nodes, 3)
+            time.sleep(2)
+
+
+def start_with_lines(rig: Rig) -> None:
+    rig.start_devnet(VALIDATORS)
+    lines.lay(rig)
+
+
 def floods(rig: Rig) -> None:
     faults.flood(rig, FLOODS, 500, 3)
 
@@ -295,7 +310,9 @@ def hosted(seconds: int, *schedule: dict, validators: int = VALIDATORS, extras: 
     def start(rig: Rig) -> None:
         places = [f"--on={role}=127.0.0.1" for role in ("validator", "gateway", "archive", "bank")]
         plan = [f"--validators={validators}", "--archives=3", "--banks=2", f"--base-port={free_ports(100)}"]
+        plan += ["--private", "--deliveries=2", "--on=delivery=127.0.0.1"] * rig.is_closed
         subprocess.run([rig.lab, "plan", "--dir", rig.folder, *plan, *places], check=True, capture_output=True)
+        rig.become_auditor()
         replaced = [{"at_s": 0, "kind": "kill", "archives": [2]}] * ("turncoat" in extras)
         (rig.folder / "faults.json").write_text(json.dumps([*schedule, *replaced]))
         zero = int(time.time()) + HOST_HEAD_START_S
@@ -374,8 +391,13 @@ SCENARIOS = {
     "hidden-votes": Scenario(14, hidden_votes, start_few, extras=("blinkered",)),
     "strangers": Scenario(9, strangers, start_few, extras=("frames",), afterwards=sicken),
     "holes": Scenario(9, one_crash, start_intolerant, extras=("holes",)),
+    "delivery": Scenario(48, failing_delivery, start_few, extras=("delivery",)),
+    "witness-lines": Scenario(76, partial(lines.run, role="witness"), start_with_lines),
+    "validator-lines": Scenario(76, partial(lines.run, role="validator"), start_with_lines),
     "floods": Scenario(60, floods, start_few, background_rate=30, extras=("afar",), alone=True),
 }
+CLOSED = ("crashes", "disks", "liars", "checkouts", "splits-and-crashes", "splits-and-liars", "amendments", "sdk")
+SCENARIOS |= {f"closed-{name}": replace(SCENARIOS[name], is_closed=True) for name in CLOSED}
 
 # What the self-tests spoil.
 SMALLEST = Scenario(9, one_crash, start_few, extras=("wallets",))

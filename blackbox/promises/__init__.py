@@ -45,7 +45,7 @@ def check(names: list[str], out: Path | None, scale: float | None, jobs: int) ->
     timed = [name for name in names if name.partition("/")[0] in TIMED]
     if PROGRAMS != (ROOT / "target" / "release").resolve() and timed != names:
         raise SystemExit("most scripts run only the programs in target/release, so unset PROGRAMS")
-    if any(word in name for name in names for word in ("sdk", "backups", "storage/", "wallet/")):
+    if any(word in name for name in names for word in ("sdk", "backups", "delivery", "splits", "storage/", "wallet/")):
         local.build_sdk()
     cores = sorted(os.sched_getaffinity(0))
     jobs = min(jobs, len(cores))

@@ -13,6 +13,7 @@ TRIED = {
     "clock-steps": "D14",
     "clocks-and-cuts": "B7 B10 D10 D13 D14",
     "crashes": "B7 B10 B18 D13 D15 D16",
+    "delivery": "B18 D32",
     "disks": "B19 B20 D10 D11 D15 D20 D21 D28",
     "floods": "D41",
     "forgetting": "D4 D9 D17 D19",
@@ -31,6 +32,8 @@ TRIED = {
     "splits-and-turncoat": f"{SPLITS} E4",
     "strangers": "D45 D46",
     "upgrade": "D16 D18",
+    "validator-lines": "B18 D10",
+    "witness-lines": "B18 D10",
     "wallets": "D3 D35 D36 D38 D39 E2",
 }
 
@@ -109,6 +112,7 @@ BY_LABEL = {
     "E2": "E2",
     "E3": "E3",
     "E4": "E4",
+    "E5": "E5",
     "P1": "B2",
     "P2": "B4",
     "P3": "B5",
@@ -146,8 +150,8 @@ def unearned(excused: dict[str, list[str]]):
 
 
 def result(name: str, verdict: dict) -> Result:
-    scenario = name.partition("/")[2]
-    found = Result(name, f"{EVERY_RECORD} {TRIED.get(scenario, '')}".split())
+    scenario = name.partition("/")[2].removeprefix("closed-")
+    found = Result(name, f"{EVERY_RECORD} {TRIED.get(scenario, '')}".split() + ["E5"] * ("/closed-" in name))
     for check, cases in verdict["findings"].items():
         named = BY_NAME.get(check, BY_LABEL.get(CHECKS[check].promise, "")).split()
         promises = named[:1] + [promise for promise in named[1:] if promise in found.tried]

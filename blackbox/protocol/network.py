@@ -23,6 +23,7 @@ class Network:
     founders: int
     archive_keys: list[bytes]
     currency: str
+    is_closed: bool
 
     def add_bank(self, key: bytes) -> int:
         self.bank_keys.append(key)
@@ -39,4 +40,5 @@ class Network:
         content += b"".join(integer(len(group)) + b"".join(group) for group in keys)
         archives = [bytes.fromhex(archive["link_key"]) for archive in file.get("archives", [])]
         currency = file.get("currency", {}).get("code", "XTS")
-        return Network(digest(b"tl/network", content), quorum, *keys, *urls, len(keys[1]), archives, currency)
+        id, is_closed = digest(b"tl/network", content), file.get("closed", False)
+        return Network(id, quorum, *keys, *urls, len(keys[1]), archives, currency, is_closed)

@@ -22,8 +22,10 @@ from .misled import Misled
 from .newcomer import Newcomer
 from .observers import Observers
 from .orders import Orders
+from .outsiders import Outsiders
 from .second_thoughts import SecondThoughts
 from .session import PATIENCE_S, Session
+from .shopfronts import Shopfronts
 from .splits import Splits
 from .stories import Stories
 from .terminals import Terminals
@@ -46,6 +48,7 @@ EXTRAS = {
     "splits": "votes are split, for cheats, for devices that share a key, and for a shop with many terminals",
     "orders": "a bank's operator freezes accounts, replaces keys and withdraws, and thieves try the old keys",
     "turncoat": "the recorder lies in the place of the last archive, so only for a network on this machine",
+    "delivery": "tills hear from delivery nodes that hide, forge or hang, and some clients never read",
     "holes": "at the end, one account makes holes until it is refused",
 }
 
@@ -74,6 +77,8 @@ class Recording:
         self.users += [Blinkered(session, self.observers)] if "blinkered" in extras else []
         self.users += [Turncoat(session)] if "turncoat" in extras else []
         self.users += [Orders(session)] if "orders" in extras else []
+        self.users += [Shopfronts(session)] if "delivery" in extras else []
+        self.users += [Outsiders(session, self.observers)] if session.network.is_closed else []
         if "splits" in extras:
             direct = Direct(session)
             self.users += [Splits(session, direct), Terminals(session, direct)]

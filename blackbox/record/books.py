@@ -41,11 +41,13 @@ async def close(session: Session) -> None:
     )
     (folder / "cut.json").write_text(json.dumps(cuts[-1] | {"losses": losses}))
     sources = ["network", *(f"archive-{i}" for i in range(len(session.network.archives)))]
+    is_closed = session.network.is_closed
     await asyncio.gather(
         run("audit", "--cut", "cut.json", "--from", "books/log", "--jsonl", "audit.jsonl", step="audit"),
         *(run("audit", "--cut", "cut.json", "--from", source, step="same cut") for source in sources),
         *(run("audit", "--from", source, "--evidence", f"evidence/{source}", step="newest") for source in sources),
         *(run("audit", "--cut", "cut.json", "--from", s, "--from", "books/log", step="two sources") for s in sources),
+        *(run("audit", "--cut", "cut.json", "--from", s, step="as a stranger") for s in sources if is_closed),
         run("settle", "--statements", "books", "--check", step="recheck"),
         run("settle", "--statements", "books", "--check", "--from", sources[-1], "--from", "books/log", step="recheck"),
         *(run("verify", new, "--previous", old, step="unspoiled") for old, new in itertools.pairwise(statements)),

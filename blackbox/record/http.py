@@ -9,6 +9,8 @@ from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 STEPS = 20
+# By server, the pass that a request carries unless it is given a token.
+_PASSES: dict[str, str] = {}
 
 
 @dataclass
@@ -40,6 +42,10 @@ async def patience(seconds: float) -> AsyncIterator[None]:
             timer.cancel()
 
 
+def show_pass(text: str, urls: list[str]) -> None:
+    _PASSES.update({urlsplit(url).netloc: text for url in urls})
+
+
 async def call(method: str, url: str, body=None, token: str | None = None, timeout_s: float = 8) -> Answer:
     try:
         # Not `wait_for`, which in Python 3.11 swallows a cancellation that comes together with the answer.
@@ -66,7 +72,38 @@ async def gauge(url: str, name: str) -> float | None:
     return float(found[1]) if found else None
 
 
+async def fetch(method: str, url: str, body: bytes, token: str, listen_s: float) -> tuple[int, bytes]:
+    """The status, and all the content that comes within `listen_s` of it."""
+    status, content = 0, b""
+    with contextlib.suppress(OSError, EOFError):
+        async with asyncio.timeout(8) as limit, _answer_to(method, url, body, token) as reader:
+            status = await _status(reader)
+            limit.reschedule(asyncio.get_running_loop().time() + listen_s)
+            while piece := await reader.read(2**16):
+                content += piece
+    return status, content
+
+
+async def stream(method: str, url: str, token: str) -> AsyncIterator[bytes]:
+    """The content as it comes, if the status is 200."""
+    with contextlib.suppress(OSError, EOFError):
+        async with _answer_to(method, url, None, token) as reader:
+            is_open = await _status(reader) == 200
+            while is_open and (piece := await reader.read(2**16)):
+                yield piece
+
+
+async def _status(reader: asyncio.StreamReader) -> int:
+    return int((await reader.readuntil(b"\r\n\r\n")).split()[1])
+
+
 async def _exchange(method: str, url: str, body, token: str | None) -> bytes:
+    async with _answer_to(method, url, body, token) as reader:
+        return await reader.read()
+
+
+@contextlib.asynccontextmanager
+async def _answer_to(method: str, url: str, body, token: str | None) -> AsyncIterator[asyncio.StreamReader]:
     parts = urlsplit(url)
     secure = parts.scheme == "https"
     content = body if isinstance(body, bytes) else b"" if body is None else json.dumps(body).encode()
@@ -76,11 +113,11 @@ async def _exchange(method: str, url: str, body, token: str | None) -> bytes:
         "Content-Type: application/json",
         f"Content-Length: {len(content)}",
     ]
-    if token:
+    if token := _PASSES.get(parts.netloc) if token is None else token:
         head.append(f"Authorization: Bearer {token}")
     reader, writer = await asyncio.open_connection(parts.hostname, parts.port or (443 if secure else 80), ssl=secure)
     try:
         writer.write("\r\n".join(head).encode() + b"\r\n\r\n" + content)
-        return await reader.read()
+        yield reader
     finally:
         writer.close()

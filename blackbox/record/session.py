@@ -5,6 +5,7 @@ import base64
 import contextlib
 import itertools
 import json
+import os
 import random
 import signal
 import tomllib
@@ -18,6 +19,7 @@ from ..processes import Pid
 from ..protocol.network import Network
 from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
+from .auditor import become_auditor
 from .http import Answer, call
 
 # How long the clients have to open their accounts, and to finish after the recording's end.
@@ -37,6 +39,7 @@ class Session:
         self.network_file = folder / "network.toml"
         self.network = Network.load(self.network_file)
         self.tallyline = tallyline
+        self._as_auditor = become_auditor(self.network, keys)
         self.tokens = tokens
         self.random = random.Random(seed)
         self.journal = Journal(folder / "clients.jsonl")
@@ -180,6 +183,7 @@ class Session:
         arguments = [str(argument) for argument in arguments]
         pipe, asked = asyncio.subprocess.PIPE, now()
         how = {"network": network, "sdk": sdk, "no_room": notes.get("no_room", False)}
+        how["as_stranger"] = notes.get("step") == "as a stranger"
         process = await self.start(*arguments, **how, stdout=pipe, stderr=pipe)
         pid = Pid(process.pid)
         talk = asyncio.ensure_future(process.communicate())
@@ -194,12 +198,19 @@ class Session:
         return result
 
     async def start(
-        self, *arguments, network: Path | None = None, sdk: bool = False, no_room: bool = False, **streams
+        self,
+        *arguments,
+        network: Path | None = None,
+        sdk: bool = False,
+        no_room: bool = False,
+        as_stranger: bool = False,
+        **streams,
     ) -> asyncio.subprocess.Process:
         program = ["node", SDK_CLIENT] if sdk else [self.tallyline]
         program = NO_ROOM * no_room + program
         arguments = [*map(str, arguments), "--network", network or self.network_file, "--json"]
-        return await asyncio.create_subprocess_exec(*program, *arguments, cwd=self.folder, **streams)
+        environment = os.environ | ({"TALLYLINE_KEYS": ""} if as_stranger else self._as_auditor)
+        return await asyncio.create_subprocess_exec(*program, *arguments, cwd=self.folder, env=environment, **streams)
 
     def network_with(self, name: str, **roles: list[dict] | None) -> Path:
         """A copy of the network file, with these changes to each member of a role, or with the role out of reach."""

@@ -9,6 +9,7 @@ import json
 import shutil
 
 from ..journal import SECOND, now
+from ..protocol import passes
 from ..protocol.request import Named, secret_of
 from .direct import Direct
 from .impostors.splitter import Splitter
@@ -29,6 +30,7 @@ class Terminals:
         while (await self.shop.wallet("terminal", "--out", "terminal"))["code"]:
             await asyncio.sleep(0.2)
         secret = {"account": self.shop.account, "requestSecret": secret_of(self.shop.owner.key.seed).hex()}
+        secret["warrant"] = passes.warrant(self.shop.owner.key, self.shop.owner.account).hex()
         (self.session.folder / "terminal" / "terminal.json").write_text(json.dumps(secret))
 
     async def run(self) -> None:

@@ -1,6 +1,6 @@
 """Every check can fail: a real record is spoiled in a different way for each. So can every exemption count.
 
-It records five networks side by side, with the programs in $TALLYLINE_BIN or else target/release.
+It records six networks side by side, with the programs in $TALLYLINE_BIN or else target/release.
 """
 
 import copy
@@ -13,6 +13,7 @@ import traceback
 import unittest
 from collections import ChainMap
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 from .. import local
@@ -21,7 +22,7 @@ from ..local.scenarios import SCENARIOS, SMALLEST
 from .spoilers import SPOILERS
 
 RECORDED = {name: SCENARIOS[name] for name in ("amendments", "splits-and-liars", "checkouts", "orders")}
-RECORDED |= {"smallest": SMALLEST}
+RECORDED |= {"smallest": SMALLEST, "closed": replace(SMALLEST, extras=(), is_closed=True)}
 FINDERS = {name: check.run for name, check in CHECKS.items()} | EXEMPTIONS
 TRUE: dict[str, History] = {}
 AT_ONCE = max(1, os.cpu_count() // 6)

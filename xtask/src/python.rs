@@ -10,21 +10,29 @@ use crate::shell::{command, require_package, root, run, target};
 const CRYPTOGRAPHY: &str = "cryptography==48.0.0";
 const MYPY: &str = "mypy==2.5.0";
 /// The black box's modules that have annotations throughout.
-const TYPED: [&str; 16] = [
+const TYPED: [&str; 24] = [
+    "check/delivery",
     "check/devices",
     "check/endings",
     "check/orders",
+    "check/privacy",
     "heavy/judge/endings",
+    "local/lines",
     "nowhere",
     "protocol/allowance",
     "protocol/ballot",
     "protocol/body",
+    "protocol/passes",
     "protocol/request",
+    "record/auditor",
     "record/direct",
     "record/households",
+    "record/impostors/delivery",
     "record/impostors/splitter",
     "record/impostors/turncoat",
     "record/orders",
+    "record/outsiders",
+    "record/shopfronts",
     "record/splits",
     "record/terminals",
 ];
