@@ -41,6 +41,8 @@ class Outsiders:
     def __init__(self, session: Session, observers: Observers) -> None:
         self.session, self.observers = session, observers
         self.file = tomllib.loads(session.network_file.read_text())
+        # An archive that has turned liar is a member, and may tell anyone anything.
+        self.file["archives"] = self.file["archives"][: len(session.network.archives)]
         self.employer, self.employee = Customer(session, bank=0), Customer(session, bank=1)
         self.neighbour = Customer(session, bank=0)
         self.salaries: list[Payment] = []
