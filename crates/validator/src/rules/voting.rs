@@ -58,7 +58,7 @@ impl Case<'_> {
         let &Self { ranges, id, facts: &Facts { key, yes, deadline, .. }, now } = self;
         // Anyone can forge an added bank's allowance, so the answer must not depend on the account. It has never had a yes here.
         if let Some(forged @ BankRefusal::ForgedAllowance) = bank_refusal {
-            return if now <= deadline { Err(Refusal::Bank(forged)) } else { Ok(None) };
+            return if deadline < now { Ok(None) } else { Err(Refusal::Bank(forged)) };
         }
         let claim = yes.claim;
         let (line, taken) = ranges.look(key, claim.range);
