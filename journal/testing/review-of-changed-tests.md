@@ -9,7 +9,7 @@ The golden vectors, the explorer's tests and most of the black box's recorder we
 
 ## Restored tests that fail
 
-These are faults of the bank, so the tests are not in the tree.
+These were faults of the bank. They were fixed in `4eea2e98`, which put the tests in the tree.
 
 | Story | What happens |
 |---|---|
@@ -67,7 +67,17 @@ sends four copies of its next payment within the second, where it sent two. The 
 | Black box: two findings of `ERR_MODULE_NOT_FOUND` | No check changed. Another step's `npm ci` had emptied `node_modules` during the recording. Steps now install only after the lock file has changed, and the SDK's build writes only what has changed. |
 | Black box: the earliest time of a real wallet's payment through the splitter | One record in four dated a payment 374 ms before a starved recorder had read it, and 970 ms after it was signed. The judge took the reading for the sending. For those payments alone it now starts from the signing. That the payment went by an archive is likely, and was not confirmed. |
 
-## Not checked by a second person
+## The changes that came after that review
 
-The changes that came after this review: the bank's tests of held pay-backs, the tests' rig for closed networks, the upgrade's `direction`, the counts that leave out cancels in
-`amending` and `paying_back`, the set-up of `false_loss_notices…` (which waited for a yes that the rule of runs forbids), three of the explorer's tests, and the exceptions for new routes in `xtask/schemathesis.toml`. In `paying_back` the extra payment was taken for a cancel by reading.
+A third person, who wrote none of them, read each diff. No limit, timing, workload or seed changed.
+
+| Change | Verdict |
+|---|---|
+| The bank's held pay-backs (`4eea2e98`) | Stricter. The three stories above that failed are back in the tree, the random one with its 1,000 runs. `an_account_that_the_operator_leaves_out…` now needs the operator's deposit, and asserts the same sums and the amount held. `a_posted_receipt_brings…` demands a hold and no credit, with a spoiler for each. That a posted receipt is credited is left to `heavy/posted-receipts` and `a_merchant_who_accepts_a_receipt…`. |
+| The rig for closed networks (`a6a161e1`) | As strict. On an open network it adds no pass and no key. On a closed one the tests' own questions are an auditor's, so those runs show that customers can work, and nothing about leaks. |
+| The upgrade's `direction` (`2a0933f2`) | Stricter. The lists must still be equal, with one more field. |
+| The set-up of `false_loss_notices…` (`39d0f320`) | As strict. Only the set-up is repeated, before the liar starts, and it ends in the same state as before. |
+| Three of the explorer's tests (`6f70bc68`) | As strict. The payment is still above 2⁵³, the cancel's row must now also say "no money", and the mock still answers the list under test. |
+| Cancels in `paying_back` (`1030c417`) | As strict about money. Only rows from one of two accounts to itself are left out, so the test fails if the extra payment is anything but a cancel. **The number of those cancels is no longer bounded.** |
+| Cancels in `amending` (`eb8fc44f`) | The same. Transfers are counted exactly, in the wallet too. **It takes the number of cancels from the wallet's own list,** so a wallet that cancelled too often would pass. |
+| `xtask/schemathesis.toml` (`6f70bc68`) | The new routes take signed bytes, so their exceptions are those of the old ones. **Two are wider than they need be.** `wait_ms` is 0 on every route, where it was on two, so no other value is tried. And the two routes that take a list of ids may answer 200 to any bad input, where only a missing body needs that. |
