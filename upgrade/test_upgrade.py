@@ -5,6 +5,7 @@ import json
 import re
 import shutil
 import subprocess
+import time
 import unittest
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -146,6 +147,33 @@ class Devnets(Case):
             while all(list(pool.map(is_killed_at, range(steps + 1, steps + 21)))):
                 steps += 20
         self.assertGreater(steps, 100)
+
+    def test_statements_and_events_add_up_across_the_upgrade(self) -> None:
+        def read(bank: int, path: str) -> Json:
+            token = (self.net.folder / f"keys/bank-{bank}.token").read_text().strip()
+            return until(path, lambda: ask(f"{self.net.of('bank')[bank]['http']}/v1/{path}", token=token))
+
+        def changes(statement: Json) -> dict[str, int]:
+            found = {it["id"]: int(it["change"]) for it in statement["lines"]}
+            self.assertEqual(int(statement["opening_balance"]) + sum(found.values()), int(statement["closing_balance"]))
+            return found
+
+        upgraded = time.time_ns() // 1000
+        self.upgrade_and_start()
+        after = self.pay("alice", 5, "after")["id"]
+        for bank, name, sign in ((0, "alice", -1), (1, "bob", 1)):
+            path, balance = f"accounts/{ACCOUNTS[name]}/statement", FACTS["balances"][name]["spendable"]
+            old, new = read(bank, f"{path}?to={upgraded}"), read(bank, f"{path}?from={upgraded}")
+            self.assertEqual((int(old["opening_balance"]), int(old["closing_balance"])), (1_000_000, balance))
+            self.assertEqual(changes(old)[FACTS["bill"]["id"]], sign * 1000)
+            self.assertEqual((int(new["opening_balance"]), changes(new)), (balance, {after: sign * 5}))
+
+            whole, events = read(bank, "statement"), read(bank, "events")["events"]
+            balances = sum(int(it["balance"]) for it in read(bank, "accounts")["accounts"])
+            self.assertEqual(int(whole["closing_balance"]), balances)
+            self.assertEqual(int(whole["opening_balance"]) + sum(int(it["change"]) for it in whole["lines"]), balances)
+            self.assertEqual(sum(int(it["amount"]) * (it["credit"] - it["debit"]) for it in events), balances)
+            self.assertEqual([it["uncounted"] for it in events if it["id"] == FACTS["bill"]["id"]], ["before_upgrade"])
 
     def test_no_wallet_pays_a_bill_or_a_refund_again(self) -> None:
         self.upgrade_and_start()
