@@ -36,3 +36,4 @@ pub use remote::{Archive, Caller, Validators};
 pub use scratch::{Item, Sorted, Sorter};
 pub use source::{Records, Source, Wanted};
 pub use statement::{Position, Statement};
+pub use tallyline_paperwork::Category;

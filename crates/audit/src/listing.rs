@@ -8,7 +8,7 @@ use std::io::{self, Write};
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-
+use tallyline_paperwork::sheet;
 use tallyline_protocol::{Fate, PaymentId};
 
 use crate::error::Error;
@@ -24,12 +24,14 @@ struct PublicInTime(PublicEntry);
 /// Writes one JSON object for each payment, one to a line, with the same names as the columns of [`csv`].
 pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
     for entry in in_order(log).map_err(io::Error::other)?.iter() {
-        let Entry { id, payer, payee, range, state, round, votes, timestamp, sway, .. } =
-            entry.map_err(io::Error::other)?.0;
+        let Entry {
+            id, payer, payee, range, state, round, votes, timestamp, sway, reference, category, ..
+        } = entry.map_err(io::Error::other)?.0;
         let row = json!({
             "id": id, "state": name(log, &id, state), "payer": payer.to_string(), "payee": payee.to_string(),
             "offset": range.start, "amount": range.amount(), "votes": votes,
             "timestamp": timestamp, "min": sway.min, "max": sway.max, "round": round,
+            "kind": category, "reference": reference.to_string(),
         });
         writeln!(out, "{row}")?;
     }
@@ -37,22 +39,25 @@ pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
     out.flush()
 }
 
-/// Writes a header and one row for each payment. An empty `max` is unbounded. No field needs quoting.
+/// Writes a header and one row for each payment. An empty `max` is unbounded. A reference stays text in a spreadsheet.
 pub fn csv(log: &Log, out: &mut impl Write) -> io::Result<()> {
-    writeln!(out, "id,state,payer,payee,offset,amount,votes,timestamp,min,max,round")?;
+    writeln!(out, "id,state,payer,payee,offset,amount,votes,timestamp,min,max,round,kind,reference")?;
     for entry in in_order(log).map_err(io::Error::other)?.iter() {
-        let Entry { id, payer, payee, range, state, round, votes, timestamp, sway, .. } =
-            entry.map_err(io::Error::other)?.0;
+        let Entry {
+            id, payer, payee, range, state, round, votes, timestamp, sway, reference, category, ..
+        } = entry.map_err(io::Error::other)?.0;
         let [timestamp, max] =
             [timestamp, sway.max].map(|time| time.map_or(String::new(), |t| t.to_string()));
         let (state, offset, amount, min) = (name(log, &id, state), range.start, range.amount(), sway.min);
         writeln!(
             out,
-            "{id},{state},{payer},{payee},{offset},{amount},{votes},{timestamp},{min},{max},{}",
-            round.0
+            "{id},{state},{payer},{payee},{offset},{amount},{votes},{timestamp},{min},{max},{},{},{}",
+            round.0,
+            category.name(),
+            sheet::field(&reference.to_string())
         )?;
     }
-    log.lost().iter().try_for_each(|id| writeln!(out, "{id},lost,,,,,,,,,"))?;
+    log.lost().iter().try_for_each(|id| writeln!(out, "{id},lost,,,,,,,,,,,"))?;
     out.flush()
 }
 

@@ -7,7 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::Serialize;
-use tallyline_paperwork::Kind;
+use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::Particulars;
 use tallyline_protocol::{Account, BankIndex, Format};
 use utoipa::ToSchema;
@@ -59,9 +59,9 @@ impl Event {
     /// `None` for an order or a cancel.
     pub fn of(bank: BankIndex, entry: &Entry) -> Option<Self> {
         let &Entry { id, payer, payee, reference, issued_at, timestamp, .. } = entry;
-        let (kind, amount) = (Kind::of(payer, payee, entry.by_bank), entry.range.amount());
+        let (kind, amount) = (Category::of(payer, payee, entry.by_bank), entry.range.amount());
         let is_customer = |account: Account| account.bank == bank && !account.is_the_banks();
-        (!matches!(kind, Kind::Order | Kind::Cancel)).then(|| Self {
+        (!matches!(kind, Category::Order | Category::Cancel)).then(|| Self {
             payment: Particulars { id, kind, payer, payee, amount, reference, issued_at, timestamp },
             from_customer: is_customer(payer),
             to_customer: is_customer(payee),

@@ -56,6 +56,11 @@ pub fn to_plain(currency: &Currency, minor: u128) -> String {
     if decimals == 0 { minor.to_string() } else { format!("{}.{:0decimals$}", minor / unit, minor % unit) }
 }
 
+/// The same with the currency's code, such as `12.50 EUR`.
+pub fn readable(currency: &Currency, minor: u128) -> String {
+    format!("{} {}", to_plain(currency, minor), currency.code)
+}
+
 /// The name of a column of [`decimal`] amounts, such as `amount_eur`.
 pub fn column(currency: &Currency) -> String {
     format!("amount_{}", currency.code.to_lowercase())

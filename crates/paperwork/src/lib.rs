@@ -5,9 +5,9 @@
 
 pub mod amounts;
 mod batch;
+mod category;
 pub mod dates;
 mod directory;
-mod kind;
 mod pain001;
 pub mod report;
 mod respelling;
@@ -16,8 +16,8 @@ pub mod statement;
 pub mod xml;
 
 pub use batch::{Batch, MAX_BYTES, MAX_TRANSFERS, Transfer};
+pub use category::Category;
 pub use directory::Directory;
-pub use kind::Kind;
 
 /// What is wrong with a file, as sentences that each name their row.
 #[derive(Clone, Debug, Default, PartialEq, Eq, thiserror::Error)]

@@ -41,6 +41,16 @@ pub fn cell(text: &str) -> Cow<'_, str> {
     if needs_apostrophe(text) { format!("'{text}").into() } else { text.into() }
 }
 
+/// A [`cell`] as it stands between commas, for a row whose other cells never need quotation marks.
+pub fn field(text: &str) -> Cow<'_, str> {
+    match cell(text) {
+        cell if cell.contains([',', ';', '"', '\t', '\r', '\n']) => {
+            format!("\"{}\"", cell.replace('"', "\"\"")).into()
+        }
+        cell => cell,
+    }
+}
+
 /// A CSV file that spreadsheets and programs both read. It has a byte order mark only if it needs one to be taken for UTF-8.
 pub fn write(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> Vec<u8> {
     let file = self::rows(std::iter::once(header.iter().map(|&name| name.to_owned()).collect()).chain(rows));

@@ -1,7 +1,7 @@
 //! Batches as offices really save them, and their reports.
 
 use tallyline_paperwork::report::{self, Status};
-use tallyline_paperwork::{Batch, Directory, MAX_TRANSFERS, amounts};
+use tallyline_paperwork::{Batch, Directory, MAX_TRANSFERS, amounts, dates, sheet};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Account, Amount, Currency, PaymentId, Timestamp};
 
@@ -264,6 +264,38 @@ fn a_reference_stays_text_in_a_report_and_the_report_is_the_same_batch() {
     assert_eq!(bills(&read_bytes(&report).unwrap()), bills(&batch));
     let xml = String::from_utf8(report::pain002(&batch, &statuses, &euro(), NOW)).unwrap();
     assert!(xml.contains("<OrgnlEndToEndId>&lt;é&gt;<"), "{xml}");
+}
+
+#[test]
+fn a_field_is_one_cell_of_text() {
+    for (text, read) in [("a,\"b\"", "a,\"b\""), ("=A1;B1", "'=A1;B1"), ("1,5", "'1,5"), ("plain", "plain")] {
+        let row = format!("first,{}", sheet::field(text));
+        let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(row.as_bytes());
+        assert_eq!(reader.records().next().unwrap().unwrap(), vec!["first", read]);
+    }
+}
+
+#[test]
+fn a_moment_has_one_meaning_or_is_refused() {
+    for text in
+        ["1800000000000000", "2027-01-15T08:00Z", "2027-01-15 09:00:00+01:00", "2027-01-15T09:00:00 01:00"]
+    {
+        assert_eq!(dates::span(text), Ok(NOW..NOW), "{text}");
+    }
+    let (day, noon) = (dates::span("2027-01-15").unwrap(), dates::span("2027-01-15 12:00").unwrap());
+    assert_eq!([noon.start.since(day.start), day.end.since(noon.end)].map(|it| it.as_secs()), [12 * 3600; 2]);
+    for text in [
+        "",
+        "1800000000",
+        "1800000000000",
+        "20270115",
+        "15.01.2027",
+        "01/02/2027",
+        "16:00",
+        "2027-01-15 25:00",
+    ] {
+        assert!(dates::span(text).is_err(), "{text}");
+    }
 }
 
 #[test]

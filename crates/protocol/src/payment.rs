@@ -219,6 +219,11 @@ impl Terms {
         self.allowance.signer.filter(|_| self.format == Format::Two).unwrap_or(self.payer.key)
     }
 
+    /// Whether that key is the payer's bank's.
+    pub fn is_signed_by_bank(&self, network: &Network) -> bool {
+        network.bank(self.payer.bank).is_some_and(|bank| bank.key == self.signer())
+    }
+
     /// The bank's signature on its allowance.
     pub fn allowance_check(&self, network: &Network) -> Result<SignatureCheck, Invalid> {
         match self.format {

@@ -23,8 +23,9 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use parking_lot::RwLock;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Body, LossNotice, Network, Sequence, Sight, ValidatorIndex};
+use tallyline_protocol::{Body, LossNotice, Network, Sequence, Sight, Timestamp, ValidatorIndex};
 use tallyline_store::{DataFolder, FolderLock};
 
 use self::bodies::Bodies;
@@ -134,6 +135,30 @@ impl Export {
     /// The newest cut that it holds.
     pub fn cut(&self) -> &Cut {
         &self.manifest.cut
+    }
+
+    /// The cut that ends each log before its first seal of `time` or later, but not before `earlier` does, which it must hold.
+    pub fn cut_before(&self, time: Timestamp, earlier: &Cut) -> Result<Cut, Error> {
+        let (newest, mut cut) = (self.cut(), earlier.clone());
+        cut.heads.par_iter_mut().enumerate().try_for_each(|(validator, head)| {
+            let validator = ValidatorIndex(validator as u16);
+            let from = earlier.end(validator);
+            for stretch in newest.stretches(validator).filter(|stretch| from < stretch.end) {
+                let start = stretch.start.max(from);
+                let records =
+                    self.logs.records(validator, stretch, start).map_err(|it| it.at(validator, start))?;
+                for (sequence, record) in (start.0..).map(Sequence).zip(records) {
+                    match record.map_err(|fault| fault.at(validator, sequence))?.seal {
+                        seal if seal.header.timestamp < time => *head = Some(seal),
+                        _ => return Ok(()),
+                    }
+                }
+            }
+            Ok::<_, Flaw>(())
+        })?;
+        cut.holes = newest.holes.iter().copied().filter(|hole| cut.spans(hole)).collect();
+        cut.losses = newest.losses.iter().filter(|notice| cut.covers(notice)).cloned().collect();
+        Ok(cut)
     }
 
     /// Whether its bodies are whole or veiled.

@@ -24,9 +24,10 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use tallyline_paperwork::Category;
 use tallyline_protocol::{
     Account, Death, Digest, Domain, Evidence, Fate, Gap, Kind, Network, Order, PaymentId, Quorum, Range,
-    Receipt, Round, Sway, Timestamp, ValidatorIndex, ValidatorSet,
+    Receipt, Reference, Round, Sway, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use self::heads::Heads;
@@ -84,9 +85,19 @@ pub struct Entry {
     pub timestamp: Option<Timestamp>,
     /// Where every honest reader's timestamp for it lies.
     pub sway: Sway,
+    /// What it is for.
+    pub reference: Reference,
+    /// Whether it is a customer's payment, or which of a bank's.
+    pub category: Category,
 }
 
 impl Entry {
+    /// What the digest covers. The id stands for the reference, and the category depends on the auditor's amendments.
+    fn digested(self) -> impl Serialize {
+        let Self { id, payer, payee, range, kind, state, round, votes, timestamp, sway, .. } = self;
+        (id, payer, payee, range, kind, state, round, votes, timestamp, sway)
+    }
+
     fn proved_by(network: &Network, receipt: &Receipt) -> Result<Self, Error> {
         let (confirmation, terms) = (verify_receipt(network, receipt)?, receipt.payment().terms);
         Ok(Self {
@@ -100,6 +111,8 @@ impl Entry {
             votes: receipt.0.votes().map(|vote| vote.validator).collect::<ValidatorSet>().len() as u16,
             timestamp: Some(confirmation.timestamp()),
             sway: confirmation.sway(),
+            reference: terms.reference,
+            category: Category::of_terms(network, &terms),
         })
     }
 }
@@ -328,7 +341,7 @@ fn summarise(entries: &Sorted<Entry>) -> Result<(Vec<Digest>, [u64; 4]), Error> 
             for _ in (first..end).step_by(ENTRIES_PER_HASH as usize) {
                 let run = rest.by_ref().take(ENTRIES_PER_HASH as usize).collect::<Result<Vec<_>, _>>()?;
                 run.iter().for_each(|entry| counts[entry.state as usize] += 1);
-                hashes.push(Domain::Audit.hash(&run));
+                hashes.push(Domain::Audit.hash(&Vec::from_iter(run.into_iter().map(Entry::digested))));
             }
         }
         Ok::<_, Error>((hashes, counts))

@@ -2,9 +2,10 @@
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tallyline_paperwork::Category;
 use tallyline_protocol::{
-    Account, Claim, Count, Fate, Network, PaymentId, Round, Sequence, Standing, Timestamp, ValidatorIndex,
-    ValidatorSet,
+    Account, Claim, Count, Fate, Network, PaymentId, Reference, Round, Sequence, Standing, Timestamp,
+    ValidatorIndex, ValidatorSet,
 };
 
 use super::Entry;
@@ -30,6 +31,8 @@ pub(super) struct Sighting {
     pub id: PaymentId,
     pub payee: Account,
     pub issued_at: Timestamp,
+    reference: Reference,
+    category: Category,
     /// Where the bundle's stamps were put aside.
     pub stamped: Address,
     /// The first of them, which puts copies in the same order at every audit.
@@ -76,6 +79,8 @@ impl Sighting {
             votes,
             timestamp,
             sway,
+            reference: self.reference,
+            category: self.category,
         }
     }
 }
@@ -136,6 +141,8 @@ pub(super) fn read(
                 id,
                 payee,
                 issued_at: terms.issued_at,
+                reference: terms.reference,
+                category: Category::of_terms(network, terms),
                 stamped: address,
                 first_stamp: (stamped.casts[0].validator, stamped.casts[0].place()),
                 index,

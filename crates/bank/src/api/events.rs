@@ -7,7 +7,7 @@ use axum::extract::{Json, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use tallyline_paperwork::Kind;
+use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::Particulars;
 use tallyline_protocol::{Account, PaymentId, Reference, Retry, Timestamp};
 use tallyline_service::Problem;
@@ -68,7 +68,7 @@ pub struct Payment {
     id: PaymentId,
     /// A customer's `payment`, or a bank's `deposit`, `withdrawal` or `pay_back`.
     #[schema(value_type = String)]
-    kind: Kind,
+    kind: Category,
     #[schema(value_type = String)]
     payer: Account,
     #[schema(value_type = String)]

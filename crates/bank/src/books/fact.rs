@@ -64,7 +64,7 @@ impl Entry {
             range: terms.range(),
             reference,
             generation: terms.allowance.generation,
-            by_bank: network.bank(payer.bank).is_some_and(|bank| bank.key == terms.signer()),
+            by_bank: terms.is_signed_by_bank(network),
             is_repeat: false,
         }
     }

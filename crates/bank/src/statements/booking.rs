@@ -3,7 +3,7 @@
 //! Format 1 did not date its deposits, so its balances are worked back from the deposit with which each account began format 2.
 //! That deposit, less all that the account gained by its payments of format 1, is *carried in* before any period.
 
-use tallyline_paperwork::Kind;
+use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::{Line, Particulars};
 use tallyline_protocol::{BankIndex, PublicKey, Timestamp};
 use tallyline_service::api::bank::UPGRADE_DEPOSIT;
@@ -62,5 +62,5 @@ fn is_named_as_an_opening(payment: &Particulars) -> bool {
     };
     let part = &rest[rest.iter().take_while(|&&it| it == b'+').count()..];
     let is_a_part = part.strip_prefix(b".").is_some_and(|number| number.iter().all(u8::is_ascii_digit));
-    payment.kind == Kind::Deposit && (part.is_empty() || is_a_part)
+    payment.kind == Category::Deposit && (part.is_empty() || is_a_part)
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use tallyline_audit::{Books, Cut, Flaw, Hole, Log, PublicLog, json, listing};
+use tallyline_paperwork::dates;
 use tallyline_protocol::{
     Digest, Evidence, Fate, Gap, Network, Order, PaymentId, Sequence, Sight, Timestamp, ValidatorIndex,
 };
@@ -303,7 +304,7 @@ impl Report {
             println!("  confirmed     {confirmed}");
         }
         println!("  public_digest {public_digest}");
-        println!("  past_perfect  {past_perfect}");
+        println!("  past_perfect  {past_perfect} ({})", dates::readable(past_perfect));
         println!(
             "  gaps          {} (times in which a validator was starting, down or had no clients)",
             self.gaps.len()

@@ -103,9 +103,10 @@ impl Payroll<'_> {
         if due > available {
             refreshed?;
             let short = explain(wallet.network(), wallet.shortfall(balance.spendable));
-            return Err(
-                short.context(format!("nothing was paid, since the batch needs {}", money(currency, due)))
-            );
+            return Err(short.context(format!(
+                "nothing was paid, since the batch needs {}",
+                amounts::readable(currency, due)
+            )));
         }
         Ok(())
     }
@@ -217,7 +218,7 @@ fn summarise(
         });
         println!("{summary}");
     } else {
-        let (amount, seconds) = (money(currency, amount.into()), began.elapsed().as_secs_f64());
+        let (amount, seconds) = (amounts::readable(currency, amount.into()), began.elapsed().as_secs_f64());
         let earlier =
             if earlier > 0 { format!(" {earlier} of them had been paid before.") } else { String::new() };
         println!(
@@ -252,8 +253,4 @@ fn read(path: &Path) -> Result<Vec<u8>> {
 
 fn refusal(path: &Path, faults: Faults) -> Usage {
     Usage(format!("{} cannot be used, so nothing was paid:\n{faults}", path.display()))
-}
-
-fn money(currency: &Currency, minor: u128) -> String {
-    format!("{} {}", amounts::to_plain(currency, minor), currency.code)
 }

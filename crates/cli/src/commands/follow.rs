@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
+use tallyline_paperwork::dates;
 use tallyline_protocol::{Account, Currency, Network, Payment, Timestamp};
 use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
 use tallyline_service::api::delivery::Audience;
@@ -159,7 +160,7 @@ impl Args {
             return print_json(&Line::from(event), out);
         }
         match event {
-            Event::Start(timestamp) => writeln!(out, "start      {timestamp}"),
+            Event::Start(timestamp) => writeln!(out, "start      {}", dates::readable(*timestamp)),
             Event::Pending { seen, .. } => writeln!(out, "pending    {}", describe(currency, seen)),
             Event::Confirmed(seen, timing) => {
                 writeln!(out, "confirmed  {}  {}", describe(currency, seen), when(timing))
@@ -171,9 +172,12 @@ impl Args {
             Event::Lost(id, validator) => writeln!(out, "lost       {id}  by validator {validator}"),
             Event::Contested(seen) => writeln!(out, "contested  {}", describe(currency, seen)),
             Event::Dead(seen, _) => writeln!(out, "dead       {}", describe(currency, seen)),
-            Event::Horizon(timestamp) => writeln!(out, "horizon    {timestamp}"),
+            Event::Horizon(timestamp) => writeln!(out, "horizon    {}", dates::readable(*timestamp)),
             Event::Gap(validator, gap) => {
-                writeln!(out, "gap        validator {validator} was away from {} to {}", gap.from, gap.to)
+                let (until, ms) = (dates::readable(gap.to), gap.to.since(gap.from).as_millis());
+                let length =
+                    if gap.from == Timestamp::ZERO { String::new() } else { format!(" for {ms} ms") };
+                writeln!(out, "gap        validator {validator} was away{length} until {until}")
             }
             Event::Evidence(evidence) => {
                 writeln!(out, "EVIDENCE   validator {}: {}", evidence.accused(), evidence.kind())
@@ -198,7 +202,7 @@ fn describe(currency: &Currency, seen: &Seen) -> String {
 fn when(timing: &Timing) -> String {
     let max = timing.sway.max.map_or("∞".to_owned(), |max| max.to_string());
     let historical = if timing.historical { ", historical" } else { "" };
-    format!("at {} (sway {} to {max}{historical})", timing.timestamp, timing.sway.min)
+    format!("at {} (sway {} to {max}{historical})", dates::readable(timing.timestamp), timing.sway.min)
 }
 
 impl Summary {
@@ -224,7 +228,7 @@ impl Summary {
         if args.payee.is_some() && !args.summary {
             return Ok(());
         }
-        let point = lag_ms.map_or("not yet known".to_owned(), |lag| format!("{past_perfect}, {lag} ms ago"));
+        let point = lag_ms.map_or("not yet known".to_owned(), |lag| format!("{lag} ms ago"));
         writeln!(out, "second     {pending} seen, {confirmed} confirmed, {dead} dead; past-perfect {point}")
     }
 }

@@ -4,12 +4,14 @@
 //! have pruned or have forked since, and anyone who is handed the folder can recheck it offline.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tallyline_audit::{Books, Cut, Error, Export, Progress, Statement, json};
-use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt};
-use tallyline_service::load_network;
+use tallyline_paperwork::{amounts, dates};
+use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, Timestamp};
+use tallyline_service::{Clock, SystemClock, load_network};
 
 use crate::exit::Usage;
 use crate::log_source::{LogSource, LogSources, with_progress};
@@ -17,9 +19,13 @@ use crate::overdue::ArchiveLookups;
 use crate::statements::StatementFolder;
 use crate::table::{self, Align::Left, Align::Right};
 
+/// A job that starts at its cut-off may find that the clocks differ by a little.
+const CUT_OFF_WAIT: Duration = Duration::from_secs(5);
+
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tallyline settle --network net/network.toml --statements books
+  tallyline settle --network net/network.toml --statements books --until 2027-01-31T16:00
   tallyline settle --network net/network.toml --statements books --receipt late.receipt
   tallyline settle --network net/network.toml --statements books --check
   tallyline settle --network net/network.toml --statements books --check --from archive-0 --from books/log
@@ -34,13 +40,16 @@ pub struct Args {
     #[arg(long, value_name = "FOLDER")]
     statements: PathBuf,
     /// Only recheck the statements, against the folder's own copy of the log unless --from is given
-    #[arg(long, conflicts_with_all = ["cut", "receipt"])]
+    #[arg(long, conflicts_with_all = ["cut", "until", "receipt"])]
     check: bool,
     #[command(flatten)]
     sources: LogSources,
     /// Settle up to this cut instead of the newest
     #[arg(long, value_name = "FILE")]
     cut: Option<PathBuf>,
+    /// Settle only what was final before this cut-off, such as "2027-01-31 16:00", 2027-01-31T15:00Z, or 2027-01-31 for that day's end
+    #[arg(long, visible_alias = "cut-off", value_name = "TIME", conflicts_with = "cut", value_parser = cut_off)]
+    until: Option<Timestamp>,
     /// Also settle this payment, whose votes may lie outside the cut. May be repeated
     #[arg(long, value_name = "FILE")]
     receipt: Vec<PathBuf>,
@@ -72,17 +81,22 @@ pub fn run(args: Args) -> Result<()> {
     if args.check {
         println!("Every statement is right, up to this one.");
     }
+    let (currency, reach) = (network.currency(), dates::readable(cut.quorum_time(&network)));
     println!(
-        "Statement {number}\n  payments  {payments}\n  file      {}\n  hash      {hash}",
+        "Statement {number}\n  up to     {reach}\n  payments  {payments}\n  file      {}\n  hash      {hash}",
         file.display()
     );
     let columns = [("bank", Left), ("paid", Right), ("received", Right), ("net", Right)];
     let rows = positions.iter().map(|position| {
         [
             network.bank(position.bank).map_or(format!("bank {}", position.bank), |bank| bank.name.clone()),
-            position.paid.to_string(),
-            position.received.to_string(),
-            format!("{:+}", position.net),
+            amounts::readable(currency, position.paid),
+            amounts::readable(currency, position.received),
+            format!(
+                "{}{}",
+                if position.net < 0 { '-' } else { '+' },
+                amounts::readable(currency, position.net.unsigned_abs())
+            ),
         ]
     });
     table::lines(columns, rows).iter().for_each(|line| println!("  {line}"));
@@ -104,16 +118,28 @@ fn add_as_told(
     progress: &Progress,
 ) -> Result<Statement> {
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path)).collect::<Result<Vec<_>>>()?;
-    let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
-    add(network, folder, &args.sources, (given, &receipts), progress)
+    let reach = match (&args.cut, args.until) {
+        (Some(file), _) => Reach::Cut(json::read(file)?),
+        (None, Some(time)) => Reach::CutOff(time),
+        (None, None) => Reach::Newest,
+    };
+    add(network, folder, &args.sources, (reach, &receipts), progress)
 }
 
-/// Writes the next statement, up to the `given` cut or else the newest.
+/// How far a statement goes.
+pub enum Reach {
+    Newest,
+    Cut(Cut),
+    /// Each log up to this time.
+    CutOff(Timestamp),
+}
+
+/// Writes the next statement.
 pub fn add(
     network: &Network,
     folder: &StatementFolder,
     sources: &LogSources,
-    (given, receipts): (Option<Cut>, &[Receipt]),
+    (reach, receipts): (Reach, &[Receipt]),
     progress: &Progress,
 ) -> Result<Statement> {
     let (sources, log) = (sources.or(LogSource::Network), folder.log());
@@ -123,16 +149,22 @@ pub fn add(
         // The statements came without their log, which must be fetched along the branches that they name.
         sources.fetch(network, Some(&last), Some(&log), progress)?;
     }
-    let given = given.map(|given| given.following(&last));
+    let (given, cut_off) = match reach {
+        Reach::Newest => (None, None),
+        Reach::Cut(given) => (Some(given.following(&last)), None),
+        Reach::CutOff(time) => (None, Some(time)),
+    };
     if let Some(hole) = given.iter().flat_map(|cut| &cut.holes).find(|hole| !last.spans(hole)) {
         ensure!(
             sources.skip_lost_history,
             "the cut leaves out records ({hole}); if they are gone for good, add --skip-lost-history"
         );
     }
-    let export = sources.fetch(network, given.as_ref(), Some(&log), progress)?.export;
+    let fetch = || Ok(sources.fetch(network, given.as_ref(), Some(&log), progress)?.export);
+    let export = cut_off.map_or_else(fetch, |time| fetch_beyond(network, &last, time, fetch))?;
 
-    let cut = given.as_ref().unwrap_or(export.cut());
+    let shortened = cut_off.map(|time| export.cut_before(time, &last)).transpose()?;
+    let cut = given.as_ref().or(shortened.as_ref()).unwrap_or(export.cut());
     // Banks that agree on a cut expect the same statement, which an archive's choice of votes would change.
     let archives = if given.is_some() { Vec::new() } else { sources.archives(network) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -140,7 +172,13 @@ pub fn add(
     let draw_up = |books: &mut Books| {
         folder.catch_up(books, &export, progress)?;
         let mut overdue = ArchiveLookups::new(network, &archives).known_by(identity.clone());
-        let inquiry = &mut |ids: &[PaymentId]| runtime.block_on(overdue.ask(ids));
+        let is_late = |proof: &ProofFile| match (proof, cut_off) {
+            (ProofFile::Receipt(it), Some(time)) => it.verify(network).is_ok_and(|it| it.timestamp() >= time),
+            _ => false,
+        };
+        let inquiry = &mut |ids: &[PaymentId]| {
+            runtime.block_on(overdue.ask(ids)).into_iter().filter(|proof| !is_late(proof)).collect()
+        };
         books.draw_up((cut, receipts), &export, progress, Some(inquiry)).inspect(|_| overdue.warn())
     };
     let settlement = match draw_up(&mut books) {
@@ -159,6 +197,38 @@ pub fn add(
         tracing::warn!(%error, "the statement is written, and the next settlement will index it");
     }
     Ok(statement)
+}
+
+/// Fetches until a quorum of the logs has passed a cut-off, so that no payment is yet to become final before it.
+fn fetch_beyond(
+    network: &Network,
+    last: &Cut,
+    cut_off: Timestamp,
+    fetch: impl Fn() -> Result<Export>,
+) -> Result<Export> {
+    let (settled, shown, began) = (last.quorum_time(network), dates::readable(cut_off), Instant::now());
+    ensure!(
+        settled < cut_off,
+        Usage(format!("the last statement reaches {}, which is after {shown}", dates::readable(settled)))
+    );
+    ensure!(cut_off.since(SystemClock.now()) < CUT_OFF_WAIT, Usage(format!("{shown} has not come yet")));
+    loop {
+        let export = fetch()?;
+        let reached = export.cut().quorum_time(network);
+        if reached >= cut_off {
+            return Ok(export);
+        }
+        ensure!(
+            began.elapsed() < 2 * CUT_OFF_WAIT,
+            "a quorum of the logs reaches only {}, and not {shown}; try again later, or from another source",
+            dates::readable(reached)
+        );
+        std::thread::sleep(Duration::from_millis(500));
+    }
+}
+
+fn cut_off(text: &str) -> Result<Timestamp, String> {
+    dates::span(text).map(|span| span.end)
 }
 
 fn check(args: &Args, network: &Network, folder: &StatementFolder, progress: &Progress) -> Result<Statement> {

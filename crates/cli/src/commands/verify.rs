@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use serde_json::json;
 use tallyline_audit::Statement;
+use tallyline_paperwork::dates;
 use tallyline_protocol::{Account, Network, ProofFile, Receipt, Reference, Release, Terms, pasted};
 use tallyline_service::load_network;
 
@@ -197,9 +198,11 @@ fn confirmed(network: &Network, receipt: &Receipt) -> Result<Explanation> {
   to         {payee}
   reference  {:?}
   votes      {votes} of {validators}
+  time       {}
   timestamp  {timestamp} (sway {min} to {max})",
         network.currency().format(amount),
-        terms.reference
+        terms.reference,
+        dates::readable(timestamp)
     );
     let json = json!({
         "valid": true, "kind": "receipt", "id": id, "payer": payer, "payee": payee, "amount": amount,

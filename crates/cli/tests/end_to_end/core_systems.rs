@@ -156,6 +156,21 @@ fn every_kind_of_payment_is_labelled_and_only_the_operator_of_a_closed_networks_
         "{sheet}"
     );
 
+    rig.run("audit --network network.toml --csv audited.csv --jsonl audited.jsonl").expect(0);
+    let [table, lines] =
+        ["audited.csv", "audited.jsonl"].map(|it| fs::read_to_string(rig.devnet.dir().join(it)).unwrap());
+    let audited: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    for event in &events {
+        let row = audited.iter().find(|row| row["id"] == event["id"]).unwrap();
+        assert_eq!((&row["kind"], &row["reference"]), (&event["kind"], &event["reference"]));
+    }
+    assert!(
+        [",payment,'=1+1\n", ",withdrawal,fee\n", ",order,0xfe", ",pay_back,0xff"]
+            .iter()
+            .all(|it| table.contains(it)),
+        "{table}"
+    );
+
     let bobs = rig.run("pass --dir . --name bob").expect(0).stdout;
     let others = rig.devnet.operator_token(0).unwrap();
     for path in ["events", "statement", &format!("accounts/{bob}/statement")] {

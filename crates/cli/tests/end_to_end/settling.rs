@@ -6,6 +6,7 @@ use std::time::Instant;
 use serde_json::{Value, json};
 use tallyline_devnet::Role;
 use tallyline_protocol::Bundle;
+use tallyline_service::{Clock, SystemClock};
 
 use crate::liar::Liar;
 use crate::program::{Background, Ran, eventually};
@@ -49,6 +50,36 @@ fn each_payment_is_settled_once_though_settlements_are_killed_at_any_point() {
     settle(&rig, "--check").expect(0);
     let settled: u64 = statements(&rig).iter().map(|it| it["payments"].as_u64().unwrap()).sum();
     assert_eq!(settled, u64::from(ROUNDS));
+}
+
+#[test]
+fn a_cut_off_settles_just_what_had_its_quorum_before_it() {
+    let rig = Rig::bare();
+    let [early, straddling, late] = [0, 1, 2].map(|offset| rig.payment(offset, 1));
+    let moment = || {
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        let now = SystemClock.now();
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        now
+    };
+    let first = moment();
+    rig.stamp_at(0..6, early);
+    rig.stamp_at(0..3, straddling);
+    let second = moment();
+    rig.stamp_at(3..6, straddling);
+    let third = moment();
+    rig.stamp_at(0..6, late);
+    let payments = |options: String| settle(&rig, &options).json()["payments"].as_u64().unwrap();
+    assert_eq!([second, second, third].map(|time| payments(format!("--until {time}"))), [1, 0, 1]);
+    for (time, complaint) in [
+        (&*first.to_string(), "the last statement reaches"),
+        ("2999-01-01T16:00+01:00", "has not come yet"),
+        ("31.01.2027", "is not a day such as"),
+    ] {
+        assert!(settle(&rig, &format!("--until {time}")).expect(2).stderr.contains(complaint), "{time}");
+    }
+    assert_eq!(payments(format!("--until {}", SystemClock.now() + std::time::Duration::from_secs(1))), 1);
+    settle(&rig, "--check").expect(0);
 }
 
 #[test]

@@ -25,6 +25,8 @@ fn id(number: u8) -> PaymentId {
 
 fn logged(number: u8, [payer, payee]: [Account; 2], range: std::ops::Range<u64>, votes: u16) -> Entry {
     Entry {
+        reference: tallyline_protocol::Reference::EMPTY,
+        category: tallyline_audit::Category::Payment,
         id: id(number),
         payer,
         payee,

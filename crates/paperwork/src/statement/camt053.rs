@@ -7,7 +7,7 @@ use tallyline_protocol::{Account, Currency, Timestamp};
 
 use super::{Heading, Layout, Line, Particulars};
 use crate::xml::Xml;
-use crate::{Kind, amounts, dates};
+use crate::{Category, amounts, dates};
 
 const MAX_ID_CHARACTERS: usize = 35;
 const MAX_REMITTANCE_CHARACTERS: usize = 140;
@@ -81,8 +81,8 @@ fn entry(xml: &mut Xml, currency: &Currency, line: &Line) {
     xml.text("AcctSvcrRef", format_args!("{id:.32}-{}", if line.is_debit { 'D' } else { 'C' }));
     xml.group("BkTxCd", |xml| {
         let (family, member) = match kind {
-            Kind::Deposit | Kind::Withdrawal => (if line.is_debit { "MDOP" } else { "MCOP" }, "OTHR"),
-            Kind::PayBack => (if line.is_debit { "RRCT" } else { "IRCT" }, "RRTN"),
+            Category::Deposit | Category::Withdrawal => (if line.is_debit { "MDOP" } else { "MCOP" }, "OTHR"),
+            Category::PayBack => (if line.is_debit { "RRCT" } else { "IRCT" }, "RRTN"),
             _ => (if line.is_debit { "IRCT" } else { "RRCT" }, "DMCT"),
         };
         xml.group("Domn", |xml| {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use spreadsheet::Spreadsheet;
 use tallyline_protocol::{Account, Amount, BankIndex, Currency, PayBack, PaymentId, Reference, Timestamp};
 
-use crate::Kind;
+use crate::Category;
 
 /// What a statement says before its lines.
 #[derive(Clone, Debug)]
@@ -40,7 +40,7 @@ pub struct Heading {
 #[allow(missing_docs, reason = "the others are as in its terms")]
 pub struct Particulars {
     pub id: PaymentId,
-    pub kind: Kind,
+    pub kind: Category,
     pub payer: Account,
     pub payee: Account,
     pub amount: Amount,

@@ -22,7 +22,9 @@ pub fn draw_up(network: &Network, path: &Path, sources: &LogSources) -> Result<C
     }
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let ends = Closing::ask_for_ends(network, &Validators::new(network, runtime.handle().clone()))?;
-    let statement = with_progress(|progress| settle::add(network, &folder, sources, (None, &[]), progress))?;
+    let statement = with_progress(|progress| {
+        settle::add(network, &folder, sources, (settle::Reach::Newest, &[]), progress)
+    })?;
     let closing = Closing::new(network, &statement, &ends);
     ensure!(
         sources.skip_lost_history || !closing.may_miss_payments(network.quorum()),

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use serde_json::json;
 use tallyline_paperwork::dates;
-use tallyline_protocol::{MAX_LIFETIME, Timestamp};
+use tallyline_protocol::{Account, MAX_LIFETIME, Timestamp};
 use tallyline_wallet::{Error, Inquirer, OutgoingPayment, PaymentState, Wallet};
 
 use super::common::{CommonArgs, describe, purpose};
@@ -75,9 +75,15 @@ pub async fn run(Args { common, direction, since, last }: Args) -> Result<()> {
                 String::new(),
                 format!("a cancel of {amount}: {}", json["state"].as_str().unwrap_or_default()),
             ),
+            _ if terms.payer == Account::treasury(account.bank) => {
+                (format!("+{amount}"), format!("deposited by the bank{}", purpose(terms)))
+            }
             _ if !is_out => (format!("+{amount}"), format!("from {}{}", terms.payer, purpose(terms))),
             PaymentState::Dead => {
                 (String::new(), format!("{amount} to {}{}: {state}", terms.payee, purpose(terms)))
+            }
+            _ if terms.payee == Account::treasury(account.bank) => {
+                (format!("-{amount}"), format!("to the bank{}: {state}", purpose(terms)))
             }
             _ => (format!("-{amount}"), format!("to {}{}: {state}", terms.payee, purpose(terms))),
         };

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
+use tallyline_paperwork::dates;
 use tallyline_protocol::{Amount, Currency, Terms};
 use tallyline_wallet::{Disposition, Error, Inbox, Inquirer, Mark, RequestState, Till};
 use tokio::time::timeout;
@@ -102,7 +103,8 @@ pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) 
         common.print(
             json,
             format!(
-                "{id}\n  #{}: {}{remark}{returned}",
+                "{id}  {}\n  #{}: {}{remark}{returned}",
+                dates::readable(taking.paid.confirmation.timestamp()),
                 taking.number,
                 received(network.currency(), terms, taking.disposition)
             ),

@@ -1,12 +1,12 @@
 //! What a payment is for: a customer's own, or one by which a bank keeps its books.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::Account;
+use tallyline_protocol::{Account, Network, Terms};
 
 /// Only the first is a customer's payment to someone else. A shop's refund is one too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Kind {
+pub enum Category {
     /// A customer pays another account.
     Payment,
     /// A treasury pays an account.
@@ -21,7 +21,7 @@ pub enum Kind {
     Cancel,
 }
 
-impl Kind {
+impl Category {
     /// That of a payment, given whether the payer's bank signed it.
     pub fn of(payer: Account, payee: Account, by_bank: bool) -> Self {
         match payer.is_treasury() {
@@ -32,6 +32,11 @@ impl Kind {
             false if payee == Account::treasury(payer.bank) => Self::Withdrawal,
             false => Self::PayBack,
         }
+    }
+
+    /// The same, from its terms.
+    pub fn of_terms(network: &Network, terms: &Terms) -> Self {
+        Self::of(terms.payer, terms.payee, terms.is_signed_by_bank(network))
     }
 
     /// As JSON has it.
