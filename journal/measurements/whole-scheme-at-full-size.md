@@ -32,3 +32,8 @@ The suspects are format 2's bytes, and the validator's new threads: six for chec
 - The same comparison on one machine, with 11 validators at 100,000 a second, ran beside other work and shows nothing: `fb2e9d43` itself ranged from 221 ms to no p99 at all.
   The next step is to time `e3d14f9a`, which has format 2 and the old threads, against both on quiet cores near saturation.
 - The floor program printed nothing within the time that it was given, so there is no ratio to the floor.
+
+## The second question, written before the run
+
+Is the slower tail the new threads' doing, or the bytes'? A validator's load does not depend on how many there are, so 30 on twelve machines of eight cores are as crowded as
+the 150 were. One machine cannot show it: the tail comes from tunnels and other tenants taking turns with the validators' threads.

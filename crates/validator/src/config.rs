@@ -107,14 +107,21 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    pub(crate) fn checking_threads(&self) -> usize {
-        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-        self.verify_threads.unwrap_or_else(|| (cores() * 3 / 4).max(4)).max(1)
+    /// The default of `verify_threads` on so many cores.
+    pub fn threads_for(cores: usize) -> usize {
+        (cores * 3 / 4).max(4)
     }
 
-    /// Moving a payment's bytes costs about an eighth of what checking it does.
+    pub(crate) fn checking_threads(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.verify_threads.unwrap_or_else(|| Self::threads_for(cores())).max(1)
+    }
+
+    /// Moving a payment's bytes costs about an eighth of what checking it does. With fewer than 12 checking threads the stamping
+    /// thread has time for that, and a vote is spared four passages between threads.
     pub(crate) fn link_threads(&self) -> usize {
-        self.checking_threads().div_ceil(8)
+        let checking = self.checking_threads();
+        if checking < 12 { 0 } else { checking.div_ceil(8) }
     }
 
     pub(crate) fn pace(&self) -> Pace {

@@ -37,9 +37,11 @@ const LARGEST_BATCH: usize = 2000;
 /// that came later and went to the other threads. So a batch grows beyond full only to one part in this many of what waits.
 const BATCHES_PER_QUEUE: usize = 8;
 
-/// This many threads take any batch that is due. Each further one waits for [`GATHERED_A_THREAD`] payments for each that is busy, so
-/// that a busier validator has larger batches, which are cheaper.
+/// This many threads take any batch that is due. A further one starts only if a full batch waits for each that is busy. Batches are
+/// also slow when the machine is crowded, and more threads would then only take turns from the links and the disk.
 const EAGER_THREADS: usize = 4;
+
+/// A batch may have this many payments for each busy thread, so a busier validator has larger batches, which are cheaper.
 const GATHERED_A_THREAD: usize = FULL_BATCH / EAGER_THREADS;
 
 /// How long the sender of a bad bundle is not served, and its address comes last among strangers. It makes spoiled
@@ -146,7 +148,7 @@ impl Intake {
 
     /// Whether enough waits to start another batch beside those that are being checked.
     pub fn is_worth_a_thread(&self) -> bool {
-        self.busy < EAGER_THREADS || self.waiting() >= self.full_batch()
+        self.busy < EAGER_THREADS || self.waiting() >= self.busy * FULL_BATCH
     }
 
     /// Whether listed senders' bundles are waiting. Their batch is due within the batch interval.

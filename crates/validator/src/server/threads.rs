@@ -1,29 +1,32 @@
-//! Threads that serve links, so that the thread which stamps does no network I/O.
+//! Threads that serve links, so that on a large machine the thread which stamps does no network I/O.
 
 use std::io;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinSet;
 
-/// A runtime of its own. Dropping it ends its tasks.
-pub(super) struct Threads(Option<Runtime>);
+/// A runtime of its own, or the caller's if no threads are asked for.
+pub(super) struct Threads {
+    own: Option<Runtime>,
+    handle: Handle,
+}
 
 impl Threads {
     pub(super) fn start(name: &str, count: usize) -> io::Result<Self> {
-        Ok(Self(Some(
-            Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build()?,
-        )))
+        let build = || Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build();
+        let own = (count > 0).then(build).transpose()?;
+        Ok(Self { handle: own.as_ref().map_or_else(Handle::current, |own| own.handle().clone()), own })
     }
 
     pub(super) fn handle(&self) -> &Handle {
-        self.0.as_ref().expect("only a drop takes it").handle()
+        &self.handle
     }
 }
 
 impl Drop for Threads {
     fn drop(&mut self) {
         // A plain drop would block the runtime that this one was started from.
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+        self.own.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
