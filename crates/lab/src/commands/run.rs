@@ -118,9 +118,13 @@ fn plan(
         eprintln!("so many validators share one disk that each seals only every {seal_interval_ms} ms");
         network.settings.push(format!("{SEAL_INTERVAL}={seal_interval_ms}"));
     }
-    // Each validator would otherwise take the whole machine for its own. A later `--set` overrides this.
-    let share = std::thread::available_parallelism().map_or(1, usize::from) / usize::from(network.validators.max(1));
-    network.settings.insert(0, format!("validator.tuning.verify_threads={}", tallyline_validator::Tuning::threads_for(share)));
+    // Each validator would otherwise take the whole machine for its own.
+    const THREADS: &str = "validator.tuning.verify_threads";
+    if !network.settings.iter().any(|setting| setting.starts_with(THREADS)) {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = tallyline_validator::Tuning::threads_for(cores / usize::from(network.validators));
+        network.settings.push(format!("{THREADS}={threads}"));
+    }
     let plan = network.plan(|role| match role {
         Role::Gateway => (2 + (workload.rate() / PAYMENTS_A_GATEWAY) as usize).max(faults.needed(role) + 1),
         Role::Delivery if load.whole_scheme => {
