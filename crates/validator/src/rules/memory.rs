@@ -23,6 +23,9 @@ use super::{Identity, Pace};
 /// However quiet the network was, a restart looks no further back than this for recent payments.
 const MAX_RECENT_ENTRIES: u64 = 50_000;
 
+/// So many accounts are fetched from memory together. Those of a whole bundle would be out of the nearest caches again when their turn came.
+const WARMED: usize = 32;
+
 /// The ranges, the recent stamps and the checkpoint's progress, as of the newest entry.
 pub struct Memory {
     /// The newest entry's header.
@@ -181,7 +184,9 @@ impl Memory {
     ) -> (Ballot, Outcome) {
         let casts = Vec::with_capacity(bundle.ids().len());
         let (mut ballot, mut outcome) = (Ballot::default(), Outcome { casts, ..Outcome::default() });
-        for (index, (facts, &id)) in self.warm(checked).iter().zip(bundle.ids()).enumerate() {
+        let all = checked.facts(&self.salt);
+        for (index, (facts, &id)) in all.iter().zip(bundle.ids()).enumerate() {
+            self.warm(all, index);
             let (key, case) = (facts.key, Case { ranges: &self.ranges, id, facts, now });
             match case.first_round(bundle.bank_refusal(index), by_bank.contains(index)) {
                 Ok(Some(yes)) => self.keep(Cast { id, account: key, vote: Kept::Yes(yes) }, &mut outcome),
@@ -211,7 +216,9 @@ impl Memory {
     ) -> (Ballot, Outcome) {
         let (mut ballot, mut outcome, mut search) =
             (Ballot::new(round), Outcome::default(), Search::default());
-        for (index, (facts, asked)) in self.warm(checked).iter().zip(asked).enumerate() {
+        let all = checked.facts(&self.salt);
+        for (index, (facts, asked)) in all.iter().zip(asked).enumerate() {
+            self.warm(all, index);
             let Some(asked) = asked else {
                 ballot.abstain(index);
                 continue;
@@ -240,10 +247,11 @@ impl Memory {
         (ballot, outcome)
     }
 
-    fn warm<'a>(&self, checked: &'a Checked) -> &'a [Facts] {
-        let facts = checked.facts(&self.salt);
-        self.ranges.warm(facts.iter().map(|facts| facts.key));
-        facts
+    /// Fetches the next few accounts, if those fetched before end at `index`.
+    fn warm(&self, facts: &[Facts], index: usize) {
+        if index.is_multiple_of(WARMED) {
+            self.ranges.warm(facts[index..].iter().take(WARMED).map(|facts| facts.key));
+        }
     }
 
     fn keep(&mut self, cast: Cast, outcome: &mut Outcome) {

@@ -13,7 +13,8 @@ pub(super) struct Threads {
 
 impl Threads {
     pub(super) fn start(name: &str, count: usize) -> io::Result<Self> {
-        let build = || Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build();
+        let build =
+            || Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build();
         let own = (count > 0).then(build).transpose()?;
         Ok(Self { handle: own.as_ref().map_or_else(Handle::current, |own| own.handle().clone()), own })
     }

@@ -196,7 +196,7 @@ impl Ranges {
 }
 
 fn touch<'a>(buckets: impl Iterator<Item = &'a [u8]>) {
-    let buckets: Vec<_> = buckets.collect();
+    let buckets: smallvec::SmallVec<[_; 32]> = buckets.collect();
     let lines = buckets.iter().flat_map(|bucket| bucket.iter().step_by(CACHE_LINE).chain(bucket.last()));
     std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
 }

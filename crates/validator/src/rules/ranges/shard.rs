@@ -96,6 +96,8 @@ impl Shard {
     }
 
     pub(super) fn searched(&self, key: AccountKey) -> &[u8] {
+        // A vote reads these too, and they lie on other lines of the cache.
+        std::hint::black_box((self.many.len(), self.later.len()));
         self.few.searched(key)
     }
 
