@@ -42,6 +42,9 @@ At 120,000 a second the median time to a vote went from 207, 307 and 330 ms to 5
 Each is as small as before at 120,000 a second. Larger constants would have cost every validator a gigabyte, even 150 of them on one machine.
 With 15 million new accounts at 337,000 a second, a validator peaked at 1,609 MiB.
 
+**Fetching accounts 32 at a time.** A whole bundle's were fetched together, and the profile still showed misses when their turn came. With IFMA on a busy machine, in turn, the stamping thread took
+1.36, 1.16 and 1.18 µs before, and 1.02, 1.00 and 1.10 after. A quarter of what is left grows the table, since nearly every payer of a short run is new.
+
 ## What failed, and wrong guesses
 
 - That the links were most of the thread's work, and that moving them would give 0.9 to 1.2 million. They were a third.
