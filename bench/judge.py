@@ -150,6 +150,8 @@ def brief(name, report):
         "p50/p99/max": ms(report["p50_ms"], report["p99_ms"], report["max_ms"]),
         "payee p99": ms(*(reader["payee"]["p99_ms"] for reader in readers)),
         "till p99": scenario["banks"] and ms(report.get("till_p99_ms")),
+        "till after votes/own threads p99": scenario["banks"]
+        and ms(*(report.get(stage, {}).get("p99_ms") for stage in ("till_after_votes", "till_lateness"))),
         "credit p99": scenario["banks"] and ms(report.get("credit_p99_ms")),
         "TILLS DISAGREE": scenario["banks"] and not report.get("tills_agree"),
         "BOOKS DIFFER": report.get("books") and report["books"]["differences"][:3],

@@ -3,6 +3,7 @@
 //!
 //! The archive names every confirmed payment, which costs it 32 bytes. Only the missing ones are fetched with their votes.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use tallyline_protocol::{PaymentId, ServiceInfo, Timestamp};
 use tallyline_service::api::archive::MAX_CURSOR_BYTES;
 use tallyline_service::api::delivery::{MAX_WANTED, PATIENCE};
 use tallyline_service::{Clock, SystemClock};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::intake::{Conversation, Intake};
 use crate::metrics::Counted;
@@ -20,10 +21,16 @@ use crate::shelf::RECENT;
 
 /// The pause between two lists.
 const POLL: Duration = Duration::from_millis(40);
-/// How long a gateway has to bring a payment that an archive has named. Each archive waits this much longer than the one before
-/// it, so that a payment is usually fetched once.
-const HEAD_START: Duration = Duration::from_millis(40);
-const MOST_HEAD_STARTS: u32 = 4;
+/// How long a gateway has to bring a payment that an archive has named. A busy gateway is often later than the archives, and
+/// their receipts cost many times as much, so they must not be asked for all that is merely late.
+const HEAD_START: Duration = Duration::from_millis(300);
+/// Each archive waits this much longer than the one before it, so that all nodes ask the same one, which makes a certificate once.
+const STAGGER: Duration = Duration::from_millis(80);
+const MOST_STAGGERS: u32 = 3;
+/// An archive that stalls in a fetch holds up the others only this long.
+const TURN: Duration = Duration::from_millis(250);
+/// No more ids are asked for while so many wait.
+const MAX_WAITING: usize = 1 << 16;
 /// So few payments are fetched without asking whether the node may have had them.
 const FEW: usize = 256;
 
@@ -32,11 +39,14 @@ struct Following<'a> {
     head_start: Duration,
     /// Empty until the first answer.
     cursor: String,
+    /// The payments that were missing when they were named, and when each list's are fetched.
+    waiting: VecDeque<(Instant, Vec<PaymentId>)>,
 }
 
 pub(crate) async fn follow(intake: Intake, archive: ServiceInfo, rank: u32) {
-    let head_start = HEAD_START * MOST_HEAD_STARTS.min(rank + 1);
-    intake.keep_linked(&archive, Following { intake: &intake, head_start, cursor: String::new() }).await;
+    let (head_start, (cursor, waiting)) =
+        (HEAD_START + STAGGER * MOST_STAGGERS.min(rank), Default::default());
+    intake.keep_linked(&archive, Following { intake: &intake, head_start, cursor, waiting }).await;
 }
 
 impl Conversation for Following<'_> {
@@ -53,12 +63,16 @@ impl Conversation for Following<'_> {
             heard.get_or_insert_with(|| Counted::new(&metrics.archives));
             ids.retain(|id| !shelf.holds(id));
             if !ids.is_empty() && (ids.len() <= FEW || !self.may_have_forgotten(issued_at)) {
-                if !more {
-                    sleep(self.head_start).await;
-                }
-                self.fetch(&mut link, ids).await?;
+                self.waiting.push_back((Instant::now() + self.head_start, ids));
             }
             self.cursor = Some(cursor).filter(|it| it.len() <= MAX_CURSOR_BYTES).ok_or_else(wrong_answer)?;
+            if self.waiting.iter().map(|(_, ids)| ids.len()).sum::<usize>() >= MAX_WAITING {
+                sleep(self.head_start).await;
+            }
+            let due = self.waiting.partition_point(|(due, _)| *due <= Instant::now());
+            self.fetch(&mut link, self.waiting.range(..due).flat_map(|(_, ids)| ids).copied().collect())
+                .await?;
+            self.waiting.drain(..due);
             if !more {
                 sleep(POLL).await;
             }
@@ -73,10 +87,12 @@ impl Following<'_> {
         SystemClock.now().since(issued_at) > self.intake.shelf.holdings(Instant::now()).reach
     }
 
-    async fn fetch(&self, link: &mut (Receiver, Sender), ids: Vec<PaymentId>) -> Result<(), Error> {
+    async fn fetch(&self, link: &mut (Receiver, Sender), mut ids: Vec<PaymentId>) -> Result<(), Error> {
+        ids.retain(|id| !self.intake.shelf.holds(id));
         for mut ids in ids.chunks(MAX_WANTED).map(<[_]>::to_vec) {
             let mut asked = usize::MAX;
             loop {
+                let _turn = timeout(TURN, self.intake.fetching.lock()).await;
                 ids.retain(|id| !self.intake.shelf.holds(id));
                 // An archive that has lost its journal's tail no longer has all that it named, and will name it again.
                 if ids.is_empty() || ids.len() == std::mem::replace(&mut asked, ids.len()) {

@@ -7,8 +7,11 @@ use tallyline_link::{Error, Receiver, Sender};
 use tallyline_protocol::ServiceInfo;
 use tallyline_service::api::delivery::PATIENCE;
 
-use crate::intake::{CHECKS_AT_ONCE, Conversation, Intake};
+use crate::intake::{Conversation, Intake};
 use crate::metrics::Counted;
+
+/// A link is read no further while so many of its frames are being checked.
+const CHECKS_AT_ONCE: usize = 16;
 
 struct Listening<'a>(&'a Intake);
 

@@ -19,14 +19,20 @@ use utoipa::OpenApi;
 use crate::metrics::{Counted, Metrics};
 use crate::shelf::{Reading, Shelf};
 
-/// Ids only check another node's work, so a busy account's are gathered for this long.
-const IDS_PAUSE: Duration = Duration::from_millis(250);
+/// Ids only check another node's work, so they are gathered for this long.
+const IDS_GATHERED: Duration = Duration::from_millis(350);
+/// None is sent sooner. Otherwise a short stall of the other node would send all its tills here at once, each with three new connections.
+const IDS_LEAST_AGE: Duration = Duration::from_millis(200);
 /// A node that is short of time holds ids back for so many times its lag. That leaves the time to proofs, and it draws no tills from
 /// another node that is as late as itself.
 const IDS_WAIT_LAGS: u32 = 20;
 const LONGEST_IDS_WAIT: Duration = Duration::from_secs(4);
 /// A lag below this is only the machine's jitter.
 const SLIGHT_LAG: Duration = Duration::from_millis(40);
+/// A busy shop's receipts are gathered, since a write costs more than its bytes.
+const TILL_PAUSE: Duration = Duration::from_millis(10);
+/// One page in so many is timed.
+const TIMED_ONE_IN: u64 = 16;
 /// A bank syncs its disk for each page, so its receipts are gathered too.
 const BANK_PAUSE: Duration = Duration::from_millis(20);
 
@@ -49,9 +55,10 @@ struct Node {
 struct Stream {
     reading: Reading,
     metrics: Arc<Metrics>,
-    /// The least time between two pages, unless the first was full.
+    /// The least time between two pages of proofs, unless the first was full.
     pause: Duration,
     only_ids: bool,
+    is_timed: bool,
     /// When the last page was made, unless the next is due at once.
     level_at: Option<Instant>,
     _open: Counted,
@@ -78,7 +85,7 @@ async fn follow_account(
     Path(account): Path<Account>,
     Query(query): Query<StreamQuery>,
 ) -> Result<Response, Problem> {
-    node.follow(Audience::Account(account), query, Duration::ZERO)
+    node.follow(Audience::Account(account), query, TILL_PAUSE)
 }
 
 /// The same for payments from or to a bank's accounts.
@@ -122,9 +129,11 @@ impl Node {
         let cursor = cursor
             .map_err(|why| Problem::bad_request("malformed", format!("the cursor is malformed: {why}")))?;
         self.metrics.monitor.readiness().map_err(|reason| Problem::unavailable("not_ready", reason))?;
+        self.metrics.streams_opened.inc();
         let stream = Stream {
             reading: self.shelf.read(audience, cursor, query.ids, Instant::now().into_std()),
-            pause: if query.ids { IDS_PAUSE } else { pause },
+            pause,
+            is_timed: !query.ids && matches!(audience, Audience::Account(_)),
             only_ids: query.ids,
             level_at: None,
             _open: Counted::new(&self.metrics.streams),
@@ -134,6 +143,7 @@ impl Node {
     }
 
     fn fetch(self, audience: Audience, ids: &[u8]) -> Result<Page, Problem> {
+        self.metrics.fetches.inc();
         Ok(count(&self.metrics, self.shelf.fetch(audience, &wanted(ids)?)))
     }
 }
@@ -142,25 +152,38 @@ impl Stream {
     /// `None` ends the stream of a node that has stopped hearing, so that its client goes to another.
     async fn next(&mut self) -> Option<Page> {
         let page = loop {
-            let Some(level_at) = self.level_at else { break self.reading.page() };
+            let Some(level_at) = self.level_at else { break self.page() };
             if timeout_at(level_at + KEEP_ALIVE, self.reading.news()).await.is_err() {
                 self.metrics.monitor.readiness().ok()?;
-                break self.reading.page();
+                break self.page();
             }
-            let lag =
-                if self.only_ids { self.metrics.lag().saturating_sub(SLIGHT_LAG) } else { Duration::ZERO };
-            let wait =
-                self.pause.saturating_sub(level_at.elapsed()).max(LONGEST_IDS_WAIT.min(IDS_WAIT_LAGS * lag));
+            let wait = if self.only_ids {
+                let lag = self.metrics.lag().saturating_sub(SLIGHT_LAG);
+                (IDS_WAIT_LAGS * lag).clamp(IDS_GATHERED, LONGEST_IDS_WAIT)
+            } else {
+                self.pause.saturating_sub(level_at.elapsed())
+            };
             if !wait.is_zero() {
                 sleep(wait).await;
             }
-            let page = self.reading.page();
+            let page = self.page();
             if page.gap || !page.is_empty() {
                 break page;
             }
         };
         self.level_at = (!page.more).then(Instant::now);
         Some(count(&self.metrics, page))
+    }
+
+    fn page(&mut self) -> Page {
+        let now = Instant::now().into_std();
+        let (page, heard) = self.reading.page(now.checked_sub(IDS_LEAST_AGE).filter(|_| self.only_ids));
+        if let Some(heard) =
+            heard.filter(|_| self.is_timed && self.metrics.receipts_sent.get().is_multiple_of(TIMED_ONE_IN))
+        {
+            self.metrics.send.observe(now.duration_since(heard).as_secs_f64());
+        }
+        page
     }
 }
 

@@ -6,19 +6,21 @@ use std::time::Instant;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tallyline_link::{Backoff, Error, Receiver, Sender, connect};
-use tallyline_protocol::{Network, Parcel, SecretKey, ServiceInfo};
-use tallyline_service::api::delivery::MAX_PAGE_BYTES;
-use tokio::task::spawn_blocking;
+use tallyline_protocol::{KnownCertificates, Network, Parcel, ParcelError, SecretKey, ServiceInfo};
+use tallyline_service::api::delivery::{BATCHED_AT_ONCE, Batches, MAX_PAGE_BYTES};
+use tallyline_service::{Clock, SystemClock};
 
 use crate::metrics::Metrics;
 use crate::shelf::Shelf;
 
-/// One source may bring more bundles than one core can check.
-pub(crate) const CHECKS_AT_ONCE: usize = 3;
+/// Verifies parcels, each with the time when it came, and shelves them. It says how many payments of each were new.
+type Shelving = Batches<(Parcel, Instant), Result<u64, ParcelError>>;
 
 #[derive(Clone)]
 pub(crate) struct Intake {
-    pub network: Arc<Network>,
+    /// Held while an archive is asked for receipts, so that the others are not asked for the same.
+    pub fetching: Arc<tokio::sync::Mutex<()>>,
+    shelving: Arc<Shelving>,
     pub identity: SecretKey,
     pub shelf: Arc<Shelf>,
     pub metrics: Arc<Metrics>,
@@ -30,6 +32,25 @@ pub(crate) trait Conversation {
 }
 
 impl Intake {
+    pub fn new(network: Arc<Network>, identity: SecretKey, shelf: Arc<Shelf>, metrics: Arc<Metrics>) -> Self {
+        let (known, own) = (KnownCertificates::default(), (shelf.clone(), metrics.clone()));
+        let shelving = Batches::new(move |parcels: Vec<(Parcel, Instant)>| {
+            let ((shelf, metrics), lists) =
+                (&own, Vec::from_iter(parcels.iter().map(|(it, _)| it.certificates.clone())));
+            let shelve = |((parcel, came_at), votes): ((Parcel, Instant), Result<_, ParcelError>)| {
+                let verified = parcel.open(&network)?.verify(&network, votes?)?;
+                let added = shelf.add(parcel, &verified, Instant::now());
+                if let Some((confirmation, _)) = verified.iter().next().filter(|_| added > 0) {
+                    metrics.hear.observe(SystemClock.now().since(confirmation.timestamp()).as_secs_f64());
+                    metrics.check.observe(came_at.elapsed().as_secs_f64());
+                }
+                Ok(added)
+            };
+            parcels.into_iter().zip(known.verify_each(&network, &lists)).map(shelve).collect()
+        });
+        Self { fetching: Arc::default(), shelving, identity, shelf, metrics }
+    }
+
     /// Holds the conversation on one link after another.
     pub async fn keep_linked(&self, source: &ServiceInfo, mut conversation: impl Conversation) {
         let mut backoff = Backoff::new();
@@ -63,17 +84,8 @@ impl Intake {
     ///
     /// Clients verify too. But a false parcel that was passed on would take the true one's place, and turn them from this node.
     pub async fn take(&self, parcels: Vec<Parcel>) -> Result<u64, Error> {
-        let shelve = |parcel: Parcel| async move {
-            let (network, shelf) = (self.network.clone(), self.shelf.clone());
-            let add =
-                move || parcel.verify(&network).map(|verified| shelf.add(parcel, &verified, Instant::now()));
-            spawn_blocking(add)
-                .await
-                .map_err(|_| Error::Closed)?
-                .map_err(|error| Error::Malformed(error.to_string()))
-        };
-        let added: Vec<_> =
-            stream::iter(parcels).map(shelve).buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
-        Ok(added.into_iter().sum())
+        let added = stream::iter(parcels).map(|parcel| self.shelving.run((parcel, Instant::now())));
+        let added: Result<Vec<_>, _> = added.buffer_unordered(BATCHED_AT_ONCE).try_collect().await;
+        Ok(added.map_err(|error| Error::Malformed(error.to_string()))?.into_iter().sum())
     }
 }

@@ -31,9 +31,12 @@ use crate::keeper::AskingArchives;
 use crate::metrics::Metrics;
 use crate::shelf::Shelf;
 
-/// The runtime threads that a node should have. Add nodes to serve more.
-pub const THREADS: usize = 4;
+/// The runtime threads that a node should have. Every node verifies every bundle, so a few large nodes do less work than many small ones.
+pub fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS)
+}
 
+const MAX_THREADS: usize = 16;
 const UPKEEP: Duration = Duration::from_millis(50);
 const LONG_QUEUE: usize = 256;
 
@@ -61,8 +64,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 
     let shelf = Arc::new(Shelf::new(config.memory_mib.get().saturating_mul(1 << 20)));
     let metrics = Arc::new(Metrics::new());
-    let intake =
-        Intake { network: network.clone(), identity, shelf: shelf.clone(), metrics: metrics.clone() };
+    let intake = Intake::new(network.clone(), identity, shelf.clone(), metrics.clone());
     // Hearing has a thread of its own. Behind thousands of streams it would miss bundles, and fetching those costs far more.
     let (hearing, serving) = (Builder::new_current_thread().enable_all().build()?, Handle::current());
     let (_running, stopped) = oneshot::channel::<()>();

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
 use tallyline_service::Monitor;
 
 use crate::shelf::Holdings;
@@ -19,6 +20,11 @@ pub(crate) struct Metrics {
     pub receipts_sent: Counter,
     pub ids_sent: Counter,
     pub gaps: Counter,
+    pub streams_opened: Counter,
+    pub fetches: Counter,
+    pub hear: Histogram,
+    pub check: Histogram,
+    pub send: Histogram,
     lag_ms: Gauge,
     held_bytes: Gauge,
     held_ms: Gauge,
@@ -46,6 +52,15 @@ impl Metrics {
             gaps: monitor.counter(
                 "delivery_gaps",
                 "Times that a client was too far behind, and was sent to the archives",
+            ),
+            streams_opened: monitor.counter("delivery_streams_opened", "Streams that clients have opened"),
+            fetches: monitor.counter("delivery_fetches", "Requests for receipts that no stream had brought"),
+            hear: monitor
+                .histogram("delivery_hear_seconds", "From a bundle's timestamp until its receipts are held"),
+            check: monitor.histogram("delivery_check_seconds", "The part of that from their arrival on"),
+            send: monitor.histogram(
+                "delivery_send_seconds",
+                "From then until a till's page is made, for a sample of the pages",
             ),
             lag_ms: monitor.gauge("delivery_lag_ms", "How long streams have lately waited for a core"),
             held_bytes: monitor.gauge("delivery_held_bytes", "The memory that receipts take"),

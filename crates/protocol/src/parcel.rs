@@ -19,6 +19,7 @@ use crate::network::Network;
 use crate::payment::Payment;
 use crate::proof_error::ProofError;
 use crate::receipt::{Confirmation, Receipt};
+use crate::signature::SignatureCheck;
 
 /// A validator stamps a bundle again only for payments that it had refused, and no gateway keeps more of its votes than this.
 const MAX_VOTES_OF_ONE_VALIDATOR: usize = 8;
@@ -141,6 +142,24 @@ impl OpenParcel {
 impl VerifiedCertificates {
     /// Decodes [`Parcel::certificates`], and checks every signature.
     pub fn verify(network: &Network, encoded: &[u8]) -> Result<Self, ParcelError> {
+        let certificates = Self::decode(network, encoded)?;
+        Certificate::verify_all(network, &certificates)?;
+        Ok(Self(certificates))
+    }
+
+    /// The same for several lists at once, if they all hold. Their votes have the same keys, so this costs far less.
+    fn verify_together(network: &Network, lists: &[&Bytes]) -> Option<Vec<Self>> {
+        let lists = lists.iter().map(|it| Self::decode(network, it).ok()).collect::<Option<Vec<_>>>()?;
+        let mut checks = Vec::new();
+        for Certificate { bundle, votes } in lists.iter().flatten() {
+            for vote in votes.iter() {
+                checks.push(vote.signature_check(network, bundle).ok()?);
+            }
+        }
+        SignatureCheck::all_hold(&checks).then(|| lists.into_iter().map(Self).collect())
+    }
+
+    fn decode(network: &Network, encoded: &[u8]) -> Result<Vec<Certificate>, ParcelError> {
         let certificates: Vec<Certificate> = encoding::decode(encoded)?;
         // Counting takes a pass over a certificate for each place in it, so these bound what a liar's parcel can cost.
         let most_votes = MAX_VOTES_OF_ONE_VALIDATOR * network.quorum().validators();
@@ -149,26 +168,38 @@ impl VerifiedCertificates {
         {
             return Err(DecodeError::Malformed.into());
         }
-        Certificate::verify_all(network, &certificates)?;
-        Ok(Self(certificates))
+        Ok(certificates)
     }
 }
 
 impl KnownCertificates {
-    /// [`VerifiedCertificates::verify`], which only decodes the bytes if they are known to hold.
-    pub fn verify(&self, network: &Network, encoded: &[u8]) -> Result<VerifiedCertificates, ParcelError> {
-        let digest = Domain::Vote.hash_bytes(&[&network.id().0, encoded]);
+    /// [`VerifiedCertificates::verify`] for each list. Those that are known to hold are only decoded, and the signatures of the
+    /// rest are checked in one batch.
+    pub fn verify_each(
+        &self,
+        network: &Network,
+        lists: &[Bytes],
+    ) -> Vec<Result<VerifiedCertificates, ParcelError>> {
         let known = || self.0.lock().expect("nothing panics under this lock");
-        if known().iter().any(|known| known.contains(&digest)) {
-            return Ok(VerifiedCertificates(encoding::decode(encoded)?));
-        }
-        let verified = VerifiedCertificates::verify(network, encoded)?;
-        let [newer, older] = &mut *known();
-        if newer.len() == KNOWN {
-            *older = std::mem::take(newer);
-        }
-        newer.insert(digest);
-        Ok(verified)
+        let if_new = |encoded: &Bytes| {
+            let digest = Domain::Vote.hash_bytes(&[&network.id().0, encoded]);
+            (!known().iter().any(|known| known.contains(&digest))).then_some(digest)
+        };
+        let lists = Vec::from_iter(lists.iter().map(|encoded| (encoded, if_new(encoded))));
+        let new = Vec::from_iter(lists.iter().filter_map(|&(encoded, digest)| digest.map(|_| encoded)));
+        let mut together = VerifiedCertificates::verify_together(network, &new).into_iter().flatten();
+        let verify = |(encoded, digest): (&Bytes, Option<Digest>)| {
+            let Some(digest) = digest else { return Ok(VerifiedCertificates(encoding::decode(encoded)?)) };
+            let verified =
+                together.next().map_or_else(|| VerifiedCertificates::verify(network, encoded), Ok)?;
+            let [newer, older] = &mut *known();
+            if newer.len() == KNOWN {
+                *older = std::mem::take(newer);
+            }
+            newer.insert(digest);
+            Ok(verified)
+        };
+        lists.into_iter().map(verify).collect()
     }
 }
 

@@ -14,7 +14,7 @@ use tallyline_link::Backoff;
 use tallyline_protocol::{Parcel, PaymentId, VerifiedParcel};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::client::CallError;
-use tallyline_service::api::delivery::{Audience, Checker, GRACE, MAX_WANTED, Source, StreamQuery};
+use tallyline_service::api::delivery::{ARCHIVE_GRACE, Audience, Checker, MAX_WANTED, Source, StreamQuery};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -85,7 +85,7 @@ impl Delivered {
     /// Sees to it that the payments which an archive has named are on the bank's disks. It says no if many are missing, since a
     /// whole page is then far cheaper, or if the archive does not prove them. Only `are_new` ones may be on their way from the node.
     pub async fn secure(&self, archive: &str, mut ids: Vec<PaymentId>, are_new: bool) -> bool {
-        let due = Instant::now() + GRACE;
+        let due = Instant::now() + ARCHIVE_GRACE;
         while self.keep_lacking(&mut ids) > 0 && are_new && Instant::now() < due {
             sleep(POLL).await;
         }

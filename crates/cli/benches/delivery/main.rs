@@ -192,8 +192,10 @@ async fn run(options: &Options) {
         let metrics = Probe::new().metrics(&last.http).await.unwrap_or_default();
         println!(
             "last node: {}",
-            Vec::from_iter(metrics.lines().filter_map(|it| it.strip_prefix("tallyline_delivery_")))
-                .join(", ")
+            Vec::from_iter(metrics.lines().filter_map(|it| {
+                it.strip_prefix("tallyline_delivery_").filter(|it| !it.contains("_bucket"))
+            }))
+            .join(", ")
         );
     }
 }

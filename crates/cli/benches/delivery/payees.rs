@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{BankIndex, Parcel, Payment, PaymentId, Timestamp, VerifiedParcel, wire};
 use tallyline_service::api::archive::{FeedPage, FeedQuery};
 use tallyline_service::api::client::{self, CallError};
-use tallyline_service::api::delivery::{Audience, Checker, GRACE, Source, StreamQuery};
+use tallyline_service::api::delivery::{ARCHIVE_GRACE, Audience, Checker, Source, StreamQuery};
 use tallyline_service::{Clock, SystemClock, load_network};
 use tallyline_wallet::{Cursors, Watcher};
 use tokio::sync::Notify;
@@ -132,7 +132,7 @@ impl Bank {
             let Ok(page) = client::call::<FeedPage>(request, Duration::from_secs(20)).await else { continue };
             let ids = self.lacking(page.names().unwrap());
             if !ids.is_empty() {
-                tokio::time::sleep(GRACE).await;
+                tokio::time::sleep(ARCHIVE_GRACE).await;
             }
             let ids = self.lacking(ids);
             if !ids.is_empty() {

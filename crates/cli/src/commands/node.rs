@@ -72,8 +72,8 @@ pub fn archive(args: Args) -> Result<()> {
 }
 
 pub fn delivery(args: Args) -> Result<()> {
-    use tallyline_delivery::{Config, THREADS, run};
-    serve(THREADS, Config::load(&args.config)?, run)
+    use tallyline_delivery::{Config, run, threads};
+    serve(threads(), Config::load(&args.config)?, run)
 }
 
 pub fn bank(args: Args) -> Result<()> {

@@ -29,6 +29,7 @@ const MAX_AGE: Duration = Duration::from_secs(60);
 const OVERHEAD_BYTES: usize = 330;
 /// So many that no table is large enough for its growth to stall a stream.
 const SHARDS: usize = 256;
+const NEAR_END: usize = 256;
 
 pub(crate) struct Shelf {
     /// Tells this process's cursors from those of an earlier one.
@@ -258,18 +259,31 @@ fn fill<'a>(items: impl Iterator<Item = &'a Item>, proofs_from: u64) -> (Page, O
 }
 
 impl Reading {
-    /// The next page, which may be empty.
-    pub fn page(&mut self) -> Page {
-        let end = self.shelf.end.load(Ordering::Acquire);
+    /// The next page, which may be empty. It leaves what was heard after `until` for a later one. Also returns when its first
+    /// payment was heard.
+    pub fn page(&mut self, until: Option<Instant>) -> (Page, Option<Instant>) {
+        let mut end = self.shelf.end.load(Ordering::Acquire);
         let lists = self.shelf.lists.lock(&self.audience);
         let List { items, dropped_to, .. } = &lists[&self.audience];
-        let unread = items.range(items.partition_point(|item| item.number() < self.next)..);
-        let (page, left_over) = fill(unread.take_while(|item| item.number() < end), self.proofs_from);
+        // A stream is usually near the end of its list, and each item that is looked at is a miss of the cache.
+        let near_end = items.len().saturating_sub(NEAR_END);
+        let first = match items.range(near_end..).rposition(|item| item.number() < self.next) {
+            Some(read) => near_end + read + 1,
+            None => items.partition_point(|item| item.number() < self.next),
+        };
+        let is_too_young = |item: &&Item| until.is_some_and(|until| item.0.heard > until);
+        if let Some(young) = items.range(first..).rev().take_while(is_too_young).last() {
+            end = end.min(young.number());
+            self.news.notify_one();
+        }
+        let (page, left_over) =
+            fill(items.range(first..).take_while(|item| item.number() < end), self.proofs_from);
+        let heard = items.get(first).map(|item| item.0.heard);
         let gap = std::mem::take(&mut self.has_gap) || *dropped_to > self.next;
         self.next = left_over.unwrap_or(end).max(*dropped_to);
         drop(lists);
         let cursor = Cursor { run: self.shelf.run, next: self.next }.to_string();
-        Page { cursor, more: left_over.is_some(), gap, ..page }
+        (Page { cursor, more: left_over.is_some(), gap, ..page }, heard)
     }
 
     /// Returns at once if the audience has been paid since the last call.

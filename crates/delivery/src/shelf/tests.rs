@@ -58,23 +58,23 @@ fn each_audience_gets_its_own_payments_once_with_one_certificate_for_a_bundle() 
     let mut readings = audiences.map(|audience| scene.read(audience, None));
     let (ids, _) = scene.add([(1, 0), (2, 1), (1, 2), (3, 3)]);
     assert_eq!(scene.add([(1, 2), (1, 0)]).1, 0);
-    let pages = readings.each_mut().map(Reading::page);
+    let pages = readings.each_mut().map(|reading| reading.page(None).0);
     let expected = [vec![ids[0], ids[2]], vec![ids[1]], ids.clone(), vec![ids[0], ids[2]], vec![]];
     assert_eq!(pages.each_ref().map(|page| scene.proved(page)), expected);
     assert_eq!(pages.map(|page| page.parcels.len()), [1, 1, 1, 1, 0]);
-    assert!(readings.iter_mut().all(|reading| reading.page().is_empty()));
+    assert!(readings.iter_mut().all(|reading| reading.page(None).0.is_empty()));
     assert_eq!(scene.proved(&scene.shelf.fetch(scene.till(2), &ids.repeat(2))), [ids[1]]);
 }
 
 #[test]
 fn a_slow_stream_gets_everything_in_order_in_pages_of_bounded_size() {
     let scene = Scene::new(64 << 20);
-    let mut cursor = scene.read(scene.till(1), None).page().cursor;
+    let mut cursor = scene.read(scene.till(1), None).page(None).0.cursor;
     let sent =
         Vec::from_iter((0..3).flat_map(|bundle| scene.add((0..1000).map(|at| (1, 1000 * bundle + at))).0));
     let (mut heard, mut more) = (Vec::new(), true);
     while more {
-        let page = scene.read(scene.till(1), Some(&cursor)).page();
+        let page = scene.read(scene.till(1), Some(&cursor)).page(None).0;
         assert!(!page.gap && page.encode().len() < FULL_PAGE_BYTES * 11 / 10);
         heard.extend(scene.proved(&page));
         (cursor, more) = (page.cursor, page.more);
@@ -86,17 +86,17 @@ fn a_slow_stream_gets_everything_in_order_in_pages_of_bounded_size() {
 fn a_stream_is_told_of_a_gap_just_when_it_may_have_missed_something() {
     let scene = Scene::new(8 << 10);
     let [mut slow, mut prompt, mut unpaid] = [1, 1, 2].map(|payee| scene.read(scene.till(payee), None));
-    let cursor = slow.page().cursor;
+    let cursor = slow.page(None).0.cursor;
     for offset in 0..20 {
-        let (ids, page) = (scene.add([(1, offset)]).0, prompt.page());
+        let (ids, page) = (scene.add([(1, offset)]).0, prompt.page(None).0);
         assert_eq!((scene.proved(&page), page.gap), (ids, false));
     }
     assert!(scene.shelf.holdings(scene.now).bytes <= 8 << 10);
-    assert_eq!([slow.page().gap, slow.page().gap, unpaid.page().gap], [true, false, false]);
+    assert_eq!([slow.page(None).0.gap, slow.page(None).0.gap, unpaid.page(None).0.gap], [true, false, false]);
     let ahead = Cursor { run: scene.shelf.run, next: 21 }.to_string();
     let of_another_run = Cursor { run: !scene.shelf.run, next: 20 }.to_string();
     for cursor in [cursor, ahead, of_another_run] {
-        assert!(scene.read(scene.till(1), Some(&cursor)).page().gap);
+        assert!(scene.read(scene.till(1), Some(&cursor)).page(None).0.gap);
     }
 }
 
@@ -106,7 +106,7 @@ fn a_new_stream_names_what_is_recent_and_nothing_is_kept_for_ever() {
     scene.add([(1, 0)]);
     scene.now += 2 * RECENT;
     let (recent, mut reading) = (scene.add([(1, 1)]).0, scene.read(scene.till(1), None));
-    let (new, page) = (scene.add([(1, 2)]).0, reading.page());
+    let (new, page) = (scene.add([(1, 2)]).0, reading.page(None).0);
     assert_eq!((scene.proved(&page), page.ids), (new, recent));
 
     drop(reading);
@@ -114,4 +114,17 @@ fn a_new_stream_names_what_is_recent_and_nothing_is_kept_for_ever() {
     assert_eq!(scene.shelf.holdings(scene.now).bytes, 0);
     assert!(scene.shelf.lists.1.iter().all(|it| it.lock().is_empty()));
     assert!(scene.shelf.by_id.1.iter().all(|it| it.lock().is_empty()));
+}
+
+#[test]
+fn what_is_too_young_is_left_for_the_next_page() {
+    let mut scene = Scene::new(1 << 20);
+    let (mut reading, until) = (scene.read(scene.till(1), None), scene.now);
+    let old = scene.add([(1, 0)]).0;
+    scene.now += RECENT;
+    let young = scene.add([(1, 1), (1, 2)]).0;
+    let page = reading.page(Some(until)).0;
+    assert_eq!((scene.proved(&page), page.more), (old, false));
+    assert_eq!(scene.proved(&scene.read(scene.till(1), Some(&page.cursor)).page(None).0), young);
+    assert_eq!(scene.proved(&reading.page(Some(scene.now)).0), young);
 }

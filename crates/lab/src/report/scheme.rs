@@ -35,6 +35,10 @@ pub struct Heard {
     pub requests_paid: u64,
     /// From due time to the till's verified receipt, by the Unix second in which they were due.
     pub waits: BTreeMap<u64, Latencies>,
+    /// The part of those from the payment's timestamp on.
+    pub after_votes: Latencies,
+    /// How long a task waited for one of the tills' threads.
+    pub lateness: Latencies,
 }
 
 /// The times that merchants spent their takings.
@@ -65,6 +69,12 @@ pub struct Scheme {
     /// From due time to the till's verified receipt, for payments to merchants that have tills.
     pub till_p99_ms: Option<f64>,
     pub till_latency: Quantiles,
+    /// The part of that from the payment's timestamp on: the votes' way back, the gateway, a delivery node and the till.
+    pub till_after_votes: Quantiles,
+    /// How long tills waited for the generator's own threads, which real ones would not.
+    pub till_lateness: Quantiles,
+    /// The tills' p99 in each shard, among what they heard of.
+    pub till_p99_ms_by_shard: Vec<Option<f64>>,
     /// The payments that tills verified, those that answered a request, and those that took over a second or for ever.
     pub till_payments: u64,
     pub requests_paid: u64,
@@ -102,6 +112,8 @@ impl Heard {
     pub fn absorb(&mut self, other: &Self) {
         self.payments = self.payments.union(other.payments);
         self.requests_paid += other.requests_paid;
+        self.after_votes.absorb(&other.after_votes);
+        self.lateness.absorb(&other.lateness);
         other.waits.iter().for_each(|(second, waits)| self.waits.entry(*second).or_default().absorb(waits));
     }
 }
@@ -124,6 +136,12 @@ impl Scheme {
             tills: shards.iter().map(|sold| sold.tills).sum(),
             till_p99_ms: till_latency.p99_ms,
             till_latency,
+            till_after_votes: Quantiles::of(&heard.after_votes, 0),
+            till_lateness: Quantiles::of(&heard.lateness, 0),
+            till_p99_ms_by_shard: shards
+                .iter()
+                .map(|it| Latencies::sum(it.heard.waits.values()).quantile_ms(0.99, 0))
+                .collect(),
             till_payments: heard.payments.count,
             requests_paid: heard.requests_paid,
             till_over_1s: waits.count_above(Duration::from_secs(1)) + due.saturating_sub(waits.count()),

@@ -58,6 +58,8 @@ impl Display for Scheme {
         let agreement =
             if self.tills_agree { "" } else { ", which are NOT those that payers have receipts for" };
         writeln!(f, "till          {}; {} took over 1 s", self.till_latency, self.till_over_1s)?;
+        writeln!(f, "  after votes {}", self.till_after_votes)?;
+        writeln!(f, "  own threads {}", self.till_lateness)?;
         writeln!(f, "              {tills} tills verified {till_payments} payments{agreement}")?;
         writeln!(
             f,

@@ -112,6 +112,7 @@ impl Merchants {
             Onward::start(network.clone(), banks, signer.clone(), &customers.suppliers, shard)
         };
         let heard: Vec<Arc<Mutex<Heard>>> = (0..STRIPES).map(|_| Arc::default()).collect();
+        handle.spawn(tills::probe(heard[own.first().map_or(0, |(rank, _)| rank % STRIPES)].clone()));
         let shared = Watcher::new(network.clone())?;
         let connect = async |(rank, &(number, _)): (usize, &(u64, u64))| {
             let is_alone = rank % ALONE_ONE_IN == ALONE_ONE_IN / 2;

@@ -1,6 +1,7 @@
 //! Merchants' tills with a stopwatch. Each follows its account on streams of its own, with the code of the product's till.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
@@ -14,6 +15,7 @@ use crate::workload::Kind;
 
 /// A merchant spends its takings after one in so many of the payments that tills hear of.
 const SPEND_ONE_IN: u64 = 100;
+const PROBE_EVERY: Duration = Duration::from_millis(10);
 
 /// Counts and times the fleet's honest payments to one merchant, for ever. Several tills share `heard`.
 pub async fn serve(mut watch: Watch, takings: Takings, onward: Arc<Onward>, heard: Arc<Mutex<Heard>>) {
@@ -36,12 +38,25 @@ pub async fn serve(mut watch: Watch, takings: Takings, onward: Arc<Onward>, hear
             heard.requests_paid += u64::from(is_right);
             heard.payments.insert(confirmation.id());
             heard.waits.entry(second_of(terms.issued_at)).or_default().record(now.since(terms.issued_at));
+            heard.after_votes.record(now.since(confirmation.timestamp()));
             received += terms.amount.0;
             if heard.payments.count % SPEND_ONE_IN == 1
                 && let Ok(takings) = takings.clone().try_lock_owned()
             {
                 onward.spend(takings, received, terms.issued_at);
             }
+        }
+    }
+}
+
+/// Records how late the tills' threads wake a task, from their first payment on.
+pub async fn probe(heard: Arc<Mutex<Heard>>) {
+    loop {
+        let due = Instant::now() + PROBE_EVERY;
+        tokio::time::sleep_until(due.into()).await;
+        let mut heard = heard.lock();
+        if heard.payments.count > 0 {
+            heard.lateness.record(due.elapsed());
         }
     }
 }

@@ -81,7 +81,7 @@ struct Shared {
     ids: Mutex<HeardIds>,
     roles: watch::Sender<Roles>,
     reachable: watch::Sender<usize>,
-    /// Held for a fetch, so that several sources that name the same payments do not all send them.
+    /// Held for a fetch or a check, so that several sources that name the same payments do not all send them.
     fetching: tokio::sync::Mutex<()>,
     heard: mpsc::Sender<Heard>,
 }

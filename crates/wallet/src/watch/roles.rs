@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyline_service::api::delivery::{ARCHIVE_GRACE, GRACE};
 use tokio::time::Instant;
 
 /// Changing places takes new connections. Overloaded nodes, which are each late in turn, must not get a storm of those.
@@ -78,9 +79,16 @@ impl Roles {
         if self.has_a_node() { Seat::Node(self.nodes.lead) } else { Seat::Archive(self.archives.lead) }
     }
 
-    /// Whether a payment that this source names may be about to come from another.
-    pub fn another_proves(&self, seat: Seat) -> bool {
-        self.lead() != seat && matches!(self.source(self.lead()).state, State::Open | State::Level)
+    /// How long a payment that this source names is left for another to bring.
+    pub fn grace(&self, seat: Seat) -> Duration {
+        match seat {
+            _ if self.lead() == seat => Duration::ZERO,
+            _ if !matches!(self.source(self.lead()).state, State::Open | State::Level) => Duration::ZERO,
+            Seat::Archive(_) if !self.holds_archives() && self.source(seat).read_at.is_some() => {
+                ARCHIVE_GRACE
+            }
+            _ => GRACE,
+        }
     }
 
     /// Whether the archives' streams stay open. They do unless two delivery nodes can check each other.

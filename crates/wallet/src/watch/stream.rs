@@ -1,7 +1,6 @@
 //! One open stream, from a delivery node or an archive: verifying its proofs, and fetching what it names and nobody has proved.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use tallyline_protocol::{Parcel, PaymentId};
 use tallyline_service::api::client::CallError;
@@ -127,9 +126,11 @@ impl<'a> Stream<'a> {
         &mut self,
         Page { parcels, mut ids, cursor, more, gap }: Page,
     ) -> Result<Waiting, CallError> {
-        let grace = if self.shared.roles.borrow().another_proves(self.seat) { GRACE } else { Duration::ZERO };
-        let due = Instant::now() + grace;
+        let due = Instant::now() + self.shared.roles.borrow().grace(self.seat);
+        // What has come, and only waits for a core, is not fetched from another source as well.
+        let turn = self.shared.fetching.try_lock();
         ids.extend(self.take(&parcels).await?);
+        drop(turn);
         if !std::mem::replace(&mut self.has_answered, true) {
             self.set_state(State::Open);
         }

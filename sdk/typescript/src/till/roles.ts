@@ -1,5 +1,9 @@
 // Which of a till's sources sends proofs, and which are read at all. Nothing here does I/O.
 
+/** How long the source of proofs has to bring a payment that another source has named. */
+export const GRACE_MS = 200;
+/** The same if an archive has named it. A delivery node first waits for the gateway, and then fetches it for all its clients. */
+const ARCHIVE_GRACE_MS = 800;
 /** Changing places takes new connections. Overloaded nodes, which are each late in turn, must not get a storm of those. */
 const LEAST_TURN_MS = 2000;
 
@@ -11,6 +15,8 @@ export interface Source {
   cursor: string;
   /** A stream is `level` once it has been read to its end, and `down` from a failure until the next answer. */
   state: "closed" | "open" | "level" | "down";
+  /** Whether some stream of its has been level. */
+  wasRead?: boolean;
 }
 
 export class Roles {
@@ -50,9 +56,10 @@ export class Roles {
     return !this.#hasNode && this.archives.every(({ state }) => state === "down");
   }
 
-  /** Whether a payment that this source names may be about to come from another. */
-  anotherProves(source: Source): boolean {
-    return this.lead !== source && (this.lead?.state === "open" || this.lead?.state === "level");
+  /** How long a payment that this source names is left for another to bring. */
+  graceMs(source: Source): number {
+    if (this.lead === source || (this.lead?.state !== "open" && this.lead?.state !== "level")) return 0;
+    return source.isArchive && source.wasRead && !this.holdsArchives ? ARCHIVE_GRACE_MS : GRACE_MS;
   }
 
   /** This source has proved a payment that the lead had not brought in time. */

@@ -10,10 +10,8 @@ import type { Network } from "../protocol/network.js";
 import { openParcel, Page, type Parcel, verifyParcel } from "../protocol/parcel.js";
 import type { Paid } from "../protocol/proof.js";
 import { quickly } from "../protocol/signature.js";
-import type { Roles, Source } from "./roles.js";
+import { GRACE_MS, type Roles, type Source } from "./roles.js";
 
-/** How long the source of proofs has to bring a payment that another source has named. */
-const GRACE_MS = 200;
 /** A stream is read no further while so many of its pages wait. */
 const MAX_WAITING_PAGES = 256;
 
@@ -80,10 +78,7 @@ export class Stream {
       `${receiptsPath(watch.listener.account)}?${query}`,
       signal,
     )) {
-      const [page, dueAt] = [
-        decode(Page, frame),
-        performance.now() + (watch.roles.anotherProves(source) ? GRACE_MS : 0),
-      ];
+      const [page, dueAt] = [decode(Page, frame), performance.now() + watch.roles.graceMs(source)];
       if (source.state !== "level") source.state = "open";
       watch.roles.summons += Number(page.gap);
       watch.handleChange();
@@ -109,7 +104,7 @@ export class Stream {
     if (wasFirst && source.state === "level") watch.roles.handleOvertaking(source, performance.now());
     source.cursor = cursor;
     if (source.isArchive) watch.handleListed(source, ids);
-    if (!more) source.state = "level";
+    if (!more) [source.state, source.wasRead] = ["level", true];
     watch.handleChange();
   }
 

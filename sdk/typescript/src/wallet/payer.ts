@@ -41,6 +41,8 @@ import type { Wait } from "./wait.js";
 
 /** The protocol allows 4,096. So many fit in one request, and keep this thread for only a moment. */
 export const MAX_RUN_BILLS = 512;
+/** No payment joins a run while so many are open. */
+const MAX_OPEN = 16_384;
 const RANDOM_RUN_MS = 3_600_000;
 /** After this many runs in a row with no receipt, the next waits. */
 const QUICK_RUNS = 2;
@@ -413,7 +415,8 @@ export class Payer {
     if (refusal) return { refusal };
     const subject = draft.reference.length > 0 ? subjectOf(draft) : undefined;
     const left = (this.ledger.allowance?.limit ?? 0n) - plan.end;
-    if (obstacle && (!this.#randomRun || subject || task.isHeld || draft.amount > left)) {
+    const isFull = this.ledger.transfers.size + drafts.size >= MAX_OPEN;
+    if (obstacle && (!this.#randomRun || isFull || subject || task.isHeld || draft.amount > left)) {
       // Otherwise later payments could go on joining the random run, and this task would wait for ever.
       this.#randomRun = undefined;
       this.#queuedAtMs.set(task, now.steadyMs);

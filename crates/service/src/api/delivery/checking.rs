@@ -10,21 +10,22 @@ use tallyline_protocol::{
     KnownCertificates, Network, OpenParcel, ParcelError, VerifiedCertificates, VerifiedParcel,
 };
 use tokio::sync::OnceCell;
-use tokio::task::spawn_blocking;
+
+use super::{BATCHED_AT_ONCE, Batches};
 
 /// A quarter of a second of bundles at the peak. Decoded votes take about four times as much again.
 const MAX_KEPT_BYTES: usize = 4 << 20;
 /// Encoded certificates end in a signature, which tells them apart.
 const KEY_BYTES: usize = 16;
-/// How many certificates of one page are checked at once.
-const CHECKING_THREADS: usize = 4;
+
+type Verdict = Result<VerifiedCertificates, ParcelError>;
 
 /// Verifies parcels. It keeps the last few hundred certificates decoded, and checks no signature twice within about a minute.
 pub struct Checker {
     /// The network.
     pub network: Arc<Network>,
     kept: Mutex<Kept>,
-    known: Arc<KnownCertificates>,
+    signatures: Arc<Batches<Bytes, Verdict>>,
 }
 
 #[derive(Default)]
@@ -36,19 +37,21 @@ struct Kept {
 
 struct Check {
     encoded: Bytes,
-    verdict: OnceCell<Result<VerifiedCertificates, ParcelError>>,
+    verdict: OnceCell<Verdict>,
 }
 
 impl Checker {
     /// One that remembers nothing yet.
     pub fn new(network: Arc<Network>) -> Self {
-        Self { network, kept: Mutex::default(), known: Arc::default() }
+        let (known, own) = (KnownCertificates::default(), network.clone());
+        let signatures = Batches::new(move |lists: Vec<Bytes>| known.verify_each(&own, &lists));
+        Self { network, kept: Mutex::default(), signatures }
     }
 
     /// Verifies the parcels that still have a payment. Signatures are checked on blocking threads.
     pub async fn verify_all(&self, mut parcels: Vec<OpenParcel>) -> Result<Vec<VerifiedParcel>, ParcelError> {
         parcels.retain(|parcel| parcel.payments().len() > 0);
-        stream::iter(parcels).map(|parcel| self.verify(parcel)).buffered(CHECKING_THREADS).try_collect().await
+        stream::iter(parcels).map(|parcel| self.verify(parcel)).buffered(BATCHED_AT_ONCE).try_collect().await
     }
 
     async fn verify(&self, parcel: OpenParcel) -> Result<VerifiedParcel, ParcelError> {
@@ -56,20 +59,10 @@ impl Checker {
         let check = encoded.last_chunk().map(|key| self.kept.lock().find_or_add(*key, encoded));
         // The key only finds a candidate. A verdict is shared only if every byte is the same.
         let certificates = match check.filter(|check| check.encoded == encoded) {
-            Some(check) => check.verdict.get_or_init(|| self.check_signatures(encoded)).await.clone(),
-            None => self.check_signatures(encoded).await,
+            Some(check) => check.verdict.get_or_init(|| self.signatures.run(encoded.clone())).await.clone(),
+            None => self.signatures.run(encoded.clone()).await,
         };
         parcel.verify(&self.network, certificates?)
-    }
-
-    async fn check_signatures(&self, encoded: &Bytes) -> Result<VerifiedCertificates, ParcelError> {
-        let (known, network, encoded) = (self.known.clone(), self.network.clone(), encoded.clone());
-        match spawn_blocking(move || known.verify(&network, &encoded)).await {
-            Ok(verdict) => verdict,
-            // The runtime is stopping.
-            Err(error) if error.is_cancelled() => std::future::pending().await,
-            Err(error) => std::panic::resume_unwind(error.into_panic()),
-        }
     }
 }
 
@@ -87,5 +80,35 @@ impl Kept {
             self.bytes -= oldest.encoded.len();
         }
         check
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tallyline_protocol::sample::Sample;
+    use tallyline_protocol::{Bundle, Parcel};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn in_a_batch_each_certificate_gets_its_own_verdict() {
+        let sample = Sample::new(1, 6);
+        let (checker, is_false) = (Checker::new(Arc::new(sample.network.clone())), |number| number % 23 == 7);
+        let parcel = |number| {
+            let bundle = Bundle::new(&sample.network, vec![sample.payment(0, 1, number, 1)]);
+            let Parcel { certificates, payments } = Parcel::new(&sample.batch(&bundle), bundle.payments());
+            let mut votes = certificates.to_vec();
+            votes[certificates.len() - 9] ^= u8::from(is_false(number));
+            Parcel { certificates: votes.into(), payments }.open(&sample.network).unwrap()
+        };
+        // The second time, some of each batch are known.
+        for numbers in [Vec::from_iter((0..200).step_by(2)), Vec::from_iter(0..200)] {
+            *checker.kept.lock() = Kept::default();
+            let check = async |&number| {
+                assert_eq!(checker.verify_all(vec![parcel(number)]).await.is_err(), is_false(number));
+            };
+            join_all(numbers.iter().map(check)).await;
+        }
     }
 }

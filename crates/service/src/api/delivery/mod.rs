@@ -8,6 +8,7 @@
 //!
 //! A page is a big-endian `u32` length, and then that many bytes in the wire encoding. Cursors belong to the server that gave them.
 
+mod batches;
 mod checking;
 mod source;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 use axum::body::{Body, Bytes};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+pub use batches::{BATCHED_AT_ONCE, Batches};
 pub use checking::Checker;
 use futures_util::{Stream, StreamExt};
 use serde::{Deserialize, Serialize};
@@ -38,6 +40,8 @@ pub const MAX_PAGE_BYTES: usize = 4 << 20;
 pub const PATIENCE: Duration = Duration::from_secs(3);
 /// How long the source of proofs has to bring a payment that another source has named.
 pub const GRACE: Duration = Duration::from_millis(200);
+/// The same if an archive has named it. A delivery node first waits for the gateway, and then fetches it for all its clients.
+pub const ARCHIVE_GRACE: Duration = Duration::from_millis(800);
 
 /// Whose receipts a stream carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
