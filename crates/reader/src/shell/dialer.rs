@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tallyline_link::{Backoff, Error, Outbox, Receiver, connect, outbox};
 use tallyline_protocol::wire::{self, FromValidator, Greeting, MAX_FRAME_BYTES, ToValidator};
@@ -135,24 +135,30 @@ impl Dialer {
         tasks.spawn(drain.run(requests_out));
         tasks.spawn(async { Err(stranded.await) });
         tasks.spawn(async move {
-            this.receive(replies_in, replies, Duration::MAX, |message| this.unpack(message, &owed)).await
+            let is_owed = || owed.load(Ordering::Relaxed) > 0;
+            this.receive(replies_in, replies, is_owed, |message| this.unpack(message, &owed)).await
         });
         let this = self.clone();
-        tasks.spawn(async move { this.receive(log_in, records, IDLE_TIMEOUT, |message| message).await });
+        tasks.spawn(async move { this.receive(log_in, records, || true, |message| message).await });
         tasks.join_next().await.expect("there are five").expect("no link's task panics")
     }
 
+    /// It gives up on a link that stays silent while something `is_due` on it.
     async fn receive<T>(
         &self,
         mut link: Receiver,
         inbox: inbox::Sender<T>,
-        idle_timeout: Duration,
+        is_due: impl Fn() -> bool,
         prepare: impl Fn(FromValidator) -> T + Sync,
     ) -> tallyline_link::Result<()> {
         loop {
             // A log that waits for room in the inbox is silent through no fault of the path.
             link.set_listening(true);
-            let frame = link.frame_unless_silent(idle_timeout).await?;
+            let was_due = is_due();
+            let frame = match link.frame_unless_silent(IDLE_TIMEOUT).await {
+                Err(Error::TimedOut) if !was_due => continue,
+                frame => frame?,
+            };
             link.set_listening(false);
             self.arrivals.bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
             let decode =
