@@ -86,8 +86,12 @@ impl Stamped {
     /// Only the stamps that count or convict by their votes on the payment at `index`.
     pub fn about(&self, index: u16) -> Self {
         let casts = self.casts.chunk_by(|a, b| a.validator == b.validator).flat_map(|own| {
-            let mut said = Said::of(index..index + 1);
-            own.iter().filter(move |cast| said.add(cast))
+            let (mut said, mut round) = (Said::of(index..index + 1), None);
+            // Nearly all say nothing of it, and only the first of a round then counts, towards the number of rounds.
+            own.iter().filter(move |cast| {
+                let is_same_round = round.replace(cast.ballot.round()) == Some(cast.ballot.round());
+                (!is_same_round || cast.ballot.choice(index.into()).is_some()) && said.add(cast)
+            })
         });
         Self { bundle: self.bundle, casts: casts.cloned().collect() }
     }

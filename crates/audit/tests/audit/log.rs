@@ -178,6 +178,35 @@ fn votes_cast_one_stamp_at_a_time_count_and_convict_like_any_others() {
 }
 
 #[test]
+#[ignore = "it judges time, so run it alone"]
+fn votes_cast_one_stamp_at_a_time_cost_little_more_than_any_others() {
+    let processor_s = || {
+        let status = std::fs::read_to_string("/proc/self/stat").unwrap();
+        status.split(' ').nth(13).unwrap().parse::<f64>().unwrap() / 100.0
+    };
+    let [whole, singly] = [false, true].map(|is_singly| {
+        let mut transcript = Transcript::new(6);
+        let padding = Vec::from_iter((0..1023).map(|offset| transcript.sample.payment(0, 1, offset, 1)));
+        for offset in 1023..1053 {
+            let bundle =
+                transcript.bundle(&[&padding[..], &[transcript.sample.payment(0, 1, offset, 1)]].concat());
+            let only = |index| stamp(&bundle, (0..1024).filter(|&other| other != index));
+            for _ in 0..2 {
+                transcript.seal(
+                    5,
+                    if is_singly { (0..1024).map(only).collect() } else { vec![stamp(&bundle, [])] },
+                );
+            }
+        }
+        let before = processor_s();
+        transcript.audit();
+        processor_s() - before
+    });
+    println!("{singly:.2} s against {whole:.2} s");
+    assert!(singly <= 4.0 * whole + 1.0);
+}
+
+#[test]
 fn no_number_of_votes_confirms_a_forgery() {
     let mut transcript = Transcript::new(6);
     let mut forged = transcript.sample.payment(0, 1, 0, 10);
