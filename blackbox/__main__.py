@@ -116,7 +116,7 @@ def main() -> int:
 
     command = commands.add_parser("promises", help="run everything here, and say of each promise whether it held")
     command.set_defaults(run=_promises)
-    command.add_argument("names", nargs="*", help="only these: `heavy/power`, `power`, `heavy`, `local`, `scripts`")
+    command.add_argument("names", nargs="*", help="only these: `heavy/power`, `power`, `heavy`, `local`, `stories`")
     command.add_argument("--out", type=path, help="the folder for the results, which add to those that it has")
     command.add_argument("--scale", type=float, help="of the heavy rates [default: what a run with no fault carries]")
     command.add_argument("--jobs", type=int, default=1, help="runs side by side, each on its share of the cores")

@@ -160,6 +160,8 @@ The rest of this page lists every entry.
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
 - [Fuzzing](testing/fuzzing.md): the targets, their runs and their findings.
 - [Three ways to test the whole](testing/ways-of-testing.md): one scripted validator, one liar and one model of a power cut, and what stays beside them.
+- [Retiring the reproductions](testing/reproductions-retired.md): where the story of each of 258 scripts is now.
+- [A closed network, delivery nodes and bad lines, from outside](testing/closed-networks-from-outside.md): two leaks, and a link that was never dialled again.
 - [What could be deleted](testing/size-and-settings.md): dead code, settings, timers and words, and why the code did not shrink.
 - [The whole scheme](testing/whole-scheme.md): a benchmark with real banks, tills and settlement.
 - [Load](testing/lab-load.md): a generator that cannot flatter.

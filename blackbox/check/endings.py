@@ -61,8 +61,10 @@ def every_payment_ends_and_the_archives_have_its_proof(h: History) -> Iterator[s
     yield from (f"{id} is open: {dict(h.ledger.yeses[id])}" for id in due if _ended_at(h, id) == math.inf)
     for name, events in h.readers.items():
         ended, start = {e["id"] for e in events if e["event"] in ("confirmed", "dead")}, h.start(name)
-        if name == STRANGERS_READER:  # It cannot tell which payments are rivals.
-            ended |= {id for id in due if id not in h.confirmed and h.ledger.rivals[id]}
+        # A stranger cannot tell which payments are rivals, and no reader answers for one from before its start.
+        for id in due.keys() - h.confirmed.keys():
+            if any(name == STRANGERS_READER or not h.answers_for(start, rival) for rival in h.ledger.rivals[id]):
+                ended.add(id)
         yield from (f"{name} shows no end of {id}" for id in due.keys() - ended if h.answers_for(start, id))
     for lookup in h.events["lookup"]:
         payment, state = lookup["payment"], lookup["body"].get("state")

@@ -93,9 +93,11 @@ def a_revoked_pass_opens_no_stream(h: History) -> Iterator[str]:
 
 @check("E5")
 def a_stranger_rebuilds_the_auditors_order(h: History) -> Iterator[str]:
-    """Its reader is held to all that the others are."""
+    """Its reader is held to all that the others are. Like an auditor, it may meet the other side of a fork."""
     auditors = {line.get("public_digest") for command in h.commands("audit") for line in command["lines"]}
     for command in h.commands("as a stranger"):
+        if any(f"validator {forker}" in command["error"] for forker in h.validators_in("equivocate")):
+            continue
         if command["code"] or {line.get("public_digest") for line in command["lines"]} != auditors:
             yield f"{command['arguments']} gives {command['lines']} {command['error']}, and not {auditors}"[:600]
 

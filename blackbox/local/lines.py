@@ -13,6 +13,7 @@ from .rig import Node, Rig, wait_until
 
 OUT, BACK = "out", "back"
 NARROW_BYTES_PER_S = 2000
+GIVEN_UP_WITHIN_S = 30
 
 
 class Line:
@@ -81,6 +82,9 @@ def spoil(rig: Rig, node: Node, harm: str, directions: list[str], seconds: float
     with rig.fault(f"the line to a {node.role} {harm}", pair):
         rig.lines[str(node)].harm = dict.fromkeys(directions, harm)
         time.sleep(seconds)
+        if harm == "forgets":  # New connections work, and the fault lasts until the old ones have been given up.
+            rig.lines[str(node)].harm = {}
+            time.sleep(GIVEN_UP_WITHIN_S)
         victims = rig.named(loses, node.index) if loses else []
         rig.kill(victims)
         rig.wipe(victims)

@@ -130,9 +130,9 @@ class Rig:
         with (self.folder.parent / f"{name}.json").open("w") as report:
             return self.spawn(name, [self.lab, "load", *options, "--json"], stdout=report)
 
-    def start_devnet(self, validators: int, program: Path | None = None) -> None:
-        options = ["--dir", self.folder, "--validators", validators, *["--private"] * self.is_closed]
-        self.spawn("devnet", [program or self.tallyline, "devnet", *options])
+    def start_devnet(self, validators: int, program: Path | None = None, options: tuple[str, ...] = ()) -> None:
+        shape = ["--validators", validators, *options, *["--private"] * self.is_closed]
+        self.spawn("devnet", [program or self.tallyline, "devnet", "--dir", self.folder, *shape])
         manifest = self.folder / "devnet.json"
         if not wait_until(manifest.exists):
             raise RuntimeError(f"the devnet did not start: see {self.folder.parent}/devnet.log")

@@ -1,10 +1,12 @@
 """The local runs. With 11 validators f = 2 and 9 make a quorum; with 6, f = 1 and 5 do."""
 
 import json
+import random
 import shutil
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -281,6 +283,21 @@ def failing_banks(rig: Rig) -> None:
     faults.wipe(rig, named("validator", 2))
 
 
+def by_chance(rig: Rig) -> None:
+    """One gateway, one archive and one bank at a time are struck, for 40 s. Each run has other faults."""
+    until, kill, pause = time.monotonic() + 40, partial(faults.kill, seconds=1), partial(faults.pause, seconds=3)
+    harms = {"gateway": [kill, pause], "archive": [kill, pause, faults.wipe]}
+    harms["bank"] = [kill, pause, faults.wipe, mirrors.lose_both, partial(mirrors.lose_both, backed_up_s_before=2)]
+
+    def strike(role: str) -> None:
+        while time.monotonic() < until:
+            time.sleep(random.uniform(0, 3))
+            random.choice(harms[role])(rig, [random.choice(rig.named(role))])
+
+    with ThreadPoolExecutor(len(harms)) as lanes:
+        list(lanes.map(strike, harms))
+
+
 def failing_delivery(rig: Rig) -> None:
     """First the tills have only the liars to cope with. Then each true node hangs and dies, and then both do."""
     time.sleep(14)
@@ -391,9 +408,10 @@ SCENARIOS = {
     "hidden-votes": Scenario(14, hidden_votes, start_few, extras=("blinkered",)),
     "strangers": Scenario(9, strangers, start_few, extras=("frames",), afterwards=sicken),
     "holes": Scenario(9, one_crash, start_intolerant, extras=("holes",)),
+    "chance": Scenario(56, by_chance, start_few, extras=("backups", "checkouts", "sdk")),
     "delivery": Scenario(48, failing_delivery, start_few, extras=("delivery",)),
-    "witness-lines": Scenario(76, partial(lines.run, role="witness"), start_with_lines),
-    "validator-lines": Scenario(76, partial(lines.run, role="validator"), start_with_lines),
+    "witness-lines": Scenario(90, partial(lines.run, role="witness"), start_with_lines),
+    "validator-lines": Scenario(90, partial(lines.run, role="validator"), start_with_lines),
     "floods": Scenario(60, floods, start_few, background_rate=30, extras=("afar",), alone=True),
 }
 CLOSED = ("crashes", "disks", "liars", "checkouts", "splits-and-crashes", "splits-and-liars", "amendments", "sdk")

@@ -1,4 +1,4 @@
-"""Runs every scenario and every bug's script, and says of each promise in docs/promise-list.md whether it held."""
+"""Makes every run, and says of each promise in docs/promise-list.md whether it held."""
 
 import contextlib
 import itertools
@@ -14,24 +14,22 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .. import heavy, local
-from ..heavy.rig import PROGRAMS
 from ..local.rig import wait_until
 from ..processes import end_group, has_ended, signal_group
 from .results import ROOT, Result, table
-from .runs import EVERY, RECORDED, SCRIPTS
+from .runs import EVERY, RECORDED, UNTIMED
 
 # With a loopback of its own, a run cannot meet another's ports.
 APART = ["unshare", "--user", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-# These judge the clock, so each has its cores to itself. The other scripts share them.
-TIMED, SCRIPTS_FOR_EACH_JOB = ("heavy", "local", "overload", "promises"), 3
+UNTIMED_FOR_EACH_JOB = 3
 HUNG_AFTER_S = 1500
 
 
 def chosen(names: list[str]) -> list[str]:
-    """A name is a run (`heavy/power`), its last part (`power`), its first (`heavy`, `bank`), or `scripts`."""
+    """A name is a run (`heavy/power`), its last part (`power`), or its first (`heavy`)."""
     found = []
     for name in names:
-        runs = SCRIPTS if name == "scripts" else [run for run in EVERY if name in (run, *run.split("/"))]
+        runs = [run for run in EVERY if name in (run, *run.split("/"))]
         if not runs:
             raise SystemExit(f"nothing is named {name}: see --list")
         found += runs
@@ -42,22 +40,20 @@ def check(names: list[str], out: Path | None, scale: float | None, jobs: int) ->
     """The table is of every run in `out`, earlier ones included. True if all were carried out and broke nothing."""
     out = out or Path(tempfile.mkdtemp(prefix="blackbox-"))
     print(f"Results go in {out}", flush=True)
-    timed = [name for name in names if name.partition("/")[0] in TIMED]
-    if PROGRAMS != (ROOT / "target" / "release").resolve() and timed != names:
-        raise SystemExit("most scripts run only the programs in target/release, so unset PROGRAMS")
-    if any(word in name for name in names for word in ("sdk", "backups", "delivery", "splits", "storage/", "wallet/")):
+    timed = [name for name in names if name not in UNTIMED]
+    if any(word in name for name in names for word in ("sdk", "backups", "chance", "delivery", "splits")):
         local.build_sdk()
     cores = sorted(os.sched_getaffinity(0))
     jobs = min(jobs, len(cores))
     shares = [cores[job * len(cores) // jobs : (job + 1) * len(cores) // jobs] for job in range(jobs)]
-    if scale is None and any(name.startswith(("heavy/", "promises/")) for name in names):
+    if scale is None and any(name.startswith("heavy/") for name in names):
         os.sched_setaffinity(0, shares[0])
         scale = heavy.scale_that_fits()
         os.sched_setaffinity(0, cores)
         print(f"The heavy rates are scaled by {scale}", flush=True)
     try:
         _run_all(timed, shares, out, scale or 1)
-        _run_all([name for name in names if name not in timed], shares * SCRIPTS_FOR_EACH_JOB, out, scale or 1)
+        _run_all([name for name in names if name not in timed], shares * UNTIMED_FOR_EACH_JOB, out, scale or 1)
     except KeyboardInterrupt:
         print("Interrupted")
         report(out)

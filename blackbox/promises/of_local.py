@@ -9,6 +9,7 @@ TRIED = {
     "amendments": "D44",
     "backups": "D35 D36 D37 E2",
     "bad-disks": "B13 B21 D17 D18 D45",
+    "chance": "B18 B19 D3 D28 D33 D34 D35 D36 D37 E2",
     "checkouts": "D30 D33 D34",
     "clock-steps": "D14",
     "clocks-and-cuts": "B7 B10 D10 D13 D14",

@@ -52,6 +52,10 @@ class Deceived:
         for gateway in itertools.count():
             if found := (await self.session.submit(payment, gateway)).body.get(proof):
                 return found
+            # A closed network's gateways give no proof that shows a rival.
+            if proof == "proof" and self.session.network.is_closed:
+                if found := (await self.session.look_up(payment, 0)).body.get(proof):
+                    return found
             await asyncio.sleep(RETRY_AFTER_S)
 
     async def _paid(self, payment: Payment) -> Pieces:

@@ -1,7 +1,6 @@
 """The checks of a record made beside a large load can fail too. bench/machines.py makes one on loopback addresses."""
 
 import json
-import os
 import pickle
 import subprocess
 import sys
@@ -13,21 +12,22 @@ from pathlib import Path
 from ..check.beside import BESIDE, SHARED, SLOW, Sample
 from ..journal import SECOND
 from ..local.rig import free_ports
+from . import PROGRAMS
 
 HOSTS = [f"127.0.0.{number}" for number in range(2, 7)]
 LAYOUT = {"validators": 6, "groups": ["127.0.0.2..3"], "gateways": "127.0.0.2..3", "readers": "127.0.0.2"}
 LAYOUT |= {"archives": "127.0.0.3", "recorders": "127.0.0.4..6"}
 FAULTS = [{"kind": "empty_disk", "validators": [0], "at_s": 2, "for_s": 3}]
 # Each wait ends as soon as it can. These only tell late, which is not judged here, from never.
-# reproductions/promises/beside-a-load.py has the usual limits.
+# The run `beside/a-load` has the usual limits.
 PATIENCE = "patience_s=120,catch_up_s=120,overtime_s=90"
 
 
-def record(folder: Path, patience: str = PATIENCE) -> Sample:
+def record(folder: Path, programs: Path, patience: str = PATIENCE) -> Sample:
     (folder / "layout.json").write_text(json.dumps(LAYOUT))
     (folder / "faults.json").write_text(json.dumps(FAULTS))
     command = [sys.executable, "bench/machines.py", f"--layout={folder}/layout.json", f"--out={folder}"]
-    command += [f"--programs={os.environ.get('TALLYLINE_BIN', 'target/release')}", f"--port={free_ports(64)}"]
+    command += [f"--programs={programs}", f"--port={free_ports(64)}"]
     command.append(f"steady,rate=200,seconds=12,record=1,faults={folder}/faults.json,{patience}")
     machines = [subprocess.Popen([*command, f"--host={host}", f"--work={folder / host}"]) for host in HOSTS]
     for machine in machines:
@@ -157,7 +157,7 @@ class EveryCheckCanFail(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         with tempfile.TemporaryDirectory() as folder:
-            cls.saved = pickle.dumps(record(Path(folder)))
+            cls.saved = pickle.dumps(record(Path(folder), PROGRAMS))
 
     def test_no_check_is_left_out(self):
         self.assertEqual({*SPOILERS, *SHARED}, set(BESIDE))

@@ -19,6 +19,7 @@ from pathlib import Path
 from .. import local
 from ..check import CHECKS, EXEMPTIONS, SLOW, History
 from ..local.scenarios import SCENARIOS, SMALLEST
+from . import PROGRAMS
 from .spoilers import SPOILERS
 
 RECORDED = {name: SCENARIOS[name] for name in ("amendments", "splits-and-liars", "checkouts", "orders")}
@@ -41,7 +42,7 @@ def find(scenario: str, names: list[str], spoil=lambda _: None) -> dict[str, set
 def record_and_spoil(scenario: str) -> tuple[dict, dict]:
     """The findings in the true record, and in each spoiled one. The record is kept if it has a wrong answer."""
     folder = Path(tempfile.mkdtemp(prefix="blackbox-")) / scenario
-    local.run(RECORDED[scenario], folder, Path(os.environ.get("TALLYLINE_BIN", "target/release")).resolve(), seed=1)
+    local.run(RECORDED[scenario], folder, PROGRAMS, seed=1)
     TRUE[scenario] = true = History(folder)
     # Only the small record's spoilers change proofs and logs. For it, just the verified signatures are remembered.
     assert (copy.deepcopy(true) if scenario == "smallest" else true).confirmed

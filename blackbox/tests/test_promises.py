@@ -5,6 +5,8 @@ import unittest
 from ..check import CHECKS, EXEMPTIONS
 from ..promises import chosen, of_heavy, of_local
 from ..promises.results import OTHER, PROMISES, Result, row, table
+from ..promises.runs import KINDS, OVERLOADS
+from ..stories import STORIES
 
 
 def local(scenario: str, findings=(), excused=()) -> Result:
@@ -19,6 +21,7 @@ class Table(unittest.TestCase):
 
     def test_the_runs_name_only_promises_of_the_list(self):
         named = [of_local.EVERY_RECORD, *of_local.TRIED.values(), *of_local.BY_NAME.values(), *of_heavy.ALSO]
+        named += [*OVERLOADS.values(), *(story.promises for story in STORIES.values())]
         self.assertLessEqual(set(" ".join([*named, *of_local.BY_LABEL.values()]).split()), set(PROMISES))
 
     def test_one_broken_run_outweighs_a_later_pass(self):
@@ -49,4 +52,4 @@ class Table(unittest.TestCase):
 
     def test_runs_are_chosen_by_either_part_of_their_name(self):
         self.assertEqual(chosen(["liars", "heavy/liars"]), ["heavy/liars", "local/liars"])
-        self.assertEqual(chosen(["heavy", "local", "scripts"]), chosen([]))
+        self.assertEqual(chosen(list(KINDS)), chosen([]))

@@ -1,7 +1,7 @@
 # Bugs
 
 There is one entry for each bug, or for each part of one that had a cause of its own. A fixed bug's entry may end with what the fix leaves.
-The scripts that they name are in [reproductions/](../../reproductions). Most were written for format 1, and have not been ported.
+The scripts that they name are gone, and [a table](../testing/reproductions-retired.md) gives the test that has taken the place of each.
 
 ## Confirmed data was lost
 

@@ -69,7 +69,7 @@ sends four copies of its next payment within the second, where it sent two. The 
 
 ## The changes that came after that review
 
-A third person, who wrote none of them, read each diff. No limit, timing, workload or seed changed.
+Somebody else, who wrote none of them either, read each diff. No limit, timing, workload or seed changed.
 
 | Change | Verdict |
 |---|---|

@@ -33,6 +33,7 @@ const STEPS: &[Step] = &[
     ("upgrade", python::upgrade),
     ("iso20022", python::iso20022),
     ("blackbox", python::blackbox),
+    ("stories", python::stories),
 ];
 
 fn main() -> ExitCode {

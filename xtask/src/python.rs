@@ -70,6 +70,12 @@ pub fn blackbox() -> Result<()> {
     tool(&install(&[CRYPTOGRAPHY])?, "python", "-m unittest discover -s blackbox -t .")
 }
 
+/// Tells those of the black box's stories that judge no time.
+pub fn stories() -> Result<()> {
+    crate::rust::build()?;
+    tool(&install(&[CRYPTOGRAPHY])?, "python", "-B -m blackbox.stories.ci")
+}
+
 /// Upgrades the data of format 1, and uses all of it.
 pub fn upgrade() -> Result<()> {
     crate::node::prepare()?;

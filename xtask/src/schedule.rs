@@ -11,8 +11,8 @@ use crate::Step;
 
 /// These take every core, and Cargo lets only one run at a time.
 const COMPILING: [&str; 4] = ["format", "lint", "fuzz", "build"];
-/// Each of these takes about as long as all the other tests together, which share `node_modules` and so take turns.
-const LONG: [&str; 2] = ["rust", "blackbox"];
+/// Each of these has a lane to itself. The other tests share `node_modules`, and so take turns.
+const LONG: [&str; 3] = ["rust", "blackbox", "stories"];
 
 type Outcome = (&'static str, Result<()>, Duration);
 

@@ -1,0 +1,34 @@
+"""A story is a coroutine that is given a stage. It raises `Broken`, or returns what it saw."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+
+from .stage import Stage
+
+
+@dataclass
+class Story:
+    run: Callable[[Stage], Awaitable[str]]
+    promises: str
+    # It judges times, so it runs alone, and not in CI.
+    is_timed: bool = False
+    shapes_packets: bool = False
+    validators: int = 6
+    # For `tallyline devnet`.
+    options: tuple[str, ...] = ()
+
+
+STORIES: dict[str, Story] = {}
+
+
+def story(promises: str, variants: tuple[str, ...] = (), **how):
+    """Each variant is a story of its own, and is the coroutine's second argument."""
+
+    def register(run):
+        name = run.__name__.replace("_", "-")
+        runs = {f"{name}-{variant}": partial(run, variant=variant) for variant in variants} or {name: run}
+        STORIES.update({name: Story(each, promises, **how) for name, each in runs.items()})
+        return run
+
+    return register
