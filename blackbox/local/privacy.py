@@ -63,7 +63,7 @@ def leaks(secrets: dict[str, str], outputs: list[Path]) -> list[str]:
 
 
 def look_for_secrets(rig: Rig) -> None:
-    """Nodes' keys, banks' tokens and wallets' keys, in all that nodes, wallets, readers and servers said."""
+    """Nodes' keys, banks' tokens, wallets' keys and passes, in all that nodes, wallets, readers and servers said."""
     _spoil_key_files(rig)
     record = rig.folder.parent
     metrics = [asyncio.run(text(f"{node.http}/metrics")) for node in rig.nodes.values()]
@@ -71,4 +71,5 @@ def look_for_secrets(rig: Rig) -> None:
     files = [*rig.folder.glob("keys/*.key"), *rig.folder.glob("keys/*.token"), *record.glob("**/key.toml")]
     secrets = {secret: str(f.relative_to(record)) for f in files for secret in SECRET.findall(f.read_text())}
     outputs = [file for pattern in OUTPUTS for file in record.glob(pattern)]
-    rig.journal.write("secrets", secrets=len(secrets), outputs=len(outputs), leaks=leaks(secrets, outputs))
+    passes = [f"a pass in {file.name}" for file in outputs if b"tlpass." in file.read_bytes()]
+    rig.journal.write("secrets", secrets=len(secrets), outputs=len(outputs), leaks=leaks(secrets, outputs) + passes)

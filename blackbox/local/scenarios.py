@@ -415,6 +415,7 @@ SCENARIOS = {
     "floods": Scenario(60, floods, start_few, background_rate=30, extras=("afar",), alone=True),
 }
 CLOSED = ("crashes", "disks", "liars", "checkouts", "splits-and-crashes", "splits-and-liars", "amendments", "sdk")
+CLOSED += ("bad-disks",)  # for its full logging
 SCENARIOS |= {f"closed-{name}": replace(SCENARIOS[name], is_closed=True) for name in CLOSED}
 
 # What the self-tests spoil.

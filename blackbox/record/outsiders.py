@@ -190,9 +190,10 @@ class Outsiders:
 
     async def _ask_in_turn(self, visitor: str, questions: Iterator[dict[str, Any]]) -> None:
         for question in questions:
-            answers = []
+            answers, in_query = [], self.session.random.random() < 0.5
             for method, url, body, token in question["requests"]:
-                status, content = await fetch(method, url, body, token, LISTEN_S)
+                target, header = (f"{url}&pass={token}", "") if token and in_query else (url, token)
+                status, content = await fetch(method, target, body, header, LISTEN_S)
                 answers.append({"request": _text(url.encode() + body), "status": status, "content": _text(content)})
             self.session.journal.write("outsider", visitor=visitor, route=question["route"], answers=answers)
 

@@ -13,12 +13,12 @@ A stranger asks every question of a link. The judge looks in each answer for the
 | An archive's `/metrics` gave anyone each bank's exact position. With one payment in a second, that is its amount and both banks. | The author's test looked for the amount as a whole word, and the metric has it as `731953.0`. | The metric needs a member's pass. The judge's sums lie in a range that no count or time reaches, so any number there is a leak. |
 | A stranger could learn how much any account of an added bank had spent, and so each payment's amount. | Such a bank's allowance is no part of validity, so anyone can sign a valid payment in its customers' names. Validators, gateways and `lookup` answered by the account's state before they looked at the allowance. A payee at an unknown bank skipped that check altogether. | A forged allowance is answered first, whatever the account. It still gets a no after its deadline, or a liar's stamp on it would stay open for ever. |
 
-Nothing else showed. What a closed network still gives away:
+Nothing else showed, and no log had a pass. What a closed network still gives away:
 
 - A stranger sees each bank's count of credits, so on a quiet network it can tell which bank a payment went to.
 - While no archive answers, a delivery node cannot end the streams of a revoked pass.
 
-Not tried from outside: a suspended bank's pass, and a stranger's `Submit` or `Propose` on a link, except for the forgery above. Nodes' logs were searched for keys and tokens, and not for passes, which an end-to-end test does.
+Not tried from outside: a suspended bank's pass, and a stranger's `Submit` or `Propose` on a link, except for the forgery above.
 
 ## Delivery nodes
 
