@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
 use tallyline_payer::Now;
 use tallyline_protocol::{MAX_ISSUED_AHEAD, PayBack, Timestamp, random};
 use tallyline_service::api::bank::{PARTLY_RESTORED, Recovery};
@@ -59,6 +60,7 @@ pub struct Status {
 
 struct Metrics {
     credited: Counter,
+    credit_delay: Histogram,
     treasury_payments: Counter,
     pay_backs: Counter,
     failed_pay_backs: Counter,
@@ -131,6 +133,8 @@ impl Writer {
     ) -> Self {
         let metrics = Metrics {
             credited: monitor.counter("bank_credited_payments", "Incoming payments credited"),
+            credit_delay: monitor
+                .histogram("bank_credit_seconds", "From a payment's timestamp to its credit"),
             treasury_payments: monitor.counter("bank_treasury_payments", "Deposits and orders confirmed"),
             pay_backs: monitor
                 .counter("bank_pay_backs", "Payments to accounts that were never open, paid back"),
@@ -220,6 +224,7 @@ impl Writer {
 
     fn count(&mut self, facts: &[Fact]) {
         let (bank, age, metrics) = (self.teller.books.treasury().bank, self.age(), &self.metrics);
+        let saved_at = SystemClock.now();
         for fact in facts {
             match fact {
                 Fact::Void(payer, ..) => self.floors.handle_activity(age, payer.key, true),
@@ -232,6 +237,7 @@ impl Writer {
                         metrics.treasury_payments.inc();
                     } else if entry.payee.bank == bank && !entry.payee.is_treasury() {
                         metrics.credited.inc();
+                        metrics.credit_delay.observe(saved_at.since(entry.timestamp).as_secs_f64());
                     }
                     if is_own && PayBack::from_reference(&entry.reference).is_some() {
                         metrics.pay_backs.inc();

@@ -49,6 +49,7 @@ pub struct Follower {
     health: Arc<Mutex<Health>>,
     coverage: watch::Sender<Coverage>,
     bad_pages: Counter,
+    archive_proofs: Counter,
 }
 
 /// One feed of one archive.
@@ -66,6 +67,8 @@ impl Follower {
         let archives = bank.network.file().archives.iter().map(|archive| archive.link_key);
         Self {
             coverage: watch::Sender::new(Coverage::new(archives)),
+            archive_proofs: monitor
+                .counter("bank_archive_proofs", "Payments whose proofs came in an archive's feed"),
             bad_pages: monitor.counter("bank_bad_pages", "Pages of a feed with an item that did not verify"),
             health: Arc::new(Mutex::new(Health::new(
                 &bank.network,
@@ -186,6 +189,7 @@ impl Subscription {
         let resume = (saves_cursor && errors.is_empty()).then(|| (self.name(), page.cursor.clone()));
         self.follower.bank.take_feed(&feed, resume).await?;
         self.delivered.handle_saved(&feed);
+        self.follower.archive_proofs.inc_by(feed.confirmed.len() as u64);
         match (page, errors.first()) {
             (page, None) => Ok(bookmark.handle_page(&page)),
             (FeedPage { cursor, more, .. }, Some(error)) => {
