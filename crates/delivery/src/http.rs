@@ -33,8 +33,8 @@ const SLIGHT_LAG: Duration = Duration::from_millis(40);
 const TILL_PAUSE: Duration = Duration::from_millis(10);
 /// One page in so many is timed.
 const TIMED_ONE_IN: u64 = 16;
-/// A bank syncs its disk for each page, so its receipts are gathered too.
-const BANK_PAUSE: Duration = Duration::from_millis(20);
+/// A bank checks a page's signatures in batches and syncs its disks once for it, so its receipts are gathered for longer.
+const BANK_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(OpenApi)]
 #[openapi(

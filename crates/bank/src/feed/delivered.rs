@@ -1,24 +1,27 @@
-//! Taking the bank's payments from a delivery node, so that the archives need only name them.
+//! Taking each of the bank's payments from one source, so that the archives need only name them. That is a delivery node, or else an
+//! archive that is a [`Prover`].
 //!
-//! The node is not relied on. A cursor in an archive's feed is saved only once every payment that it names is on the bank's
-//! disks, whoever proved it. If an archive proves one that the node has not brought, the bank turns to the next node.
+//! No source is relied on. A cursor in an archive's feed is saved only once every payment that it names is on the bank's disks,
+//! whoever proved it. What the node does not bring is asked of the next node, and only then of the archive, which all banks share.
 
-use std::collections::HashSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use foldhash::HashSet;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tallyline_link::Backoff;
 use tallyline_protocol::{Parcel, PaymentId, VerifiedParcel};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::client::CallError;
-use tallyline_service::api::delivery::{ARCHIVE_GRACE, Audience, Checker, MAX_WANTED, Source, StreamQuery};
+use tallyline_service::api::delivery::{Audience, Checker, GRACE, MAX_WANTED, Source, StreamQuery};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::provers::{Prover, Provers};
 use crate::Error;
 use crate::bank::Bank;
 
@@ -28,6 +31,11 @@ const MAX_UNSAVED: usize = 1024;
 const REMEMBERED: usize = 900_000;
 /// A node is kept for at least this long, so that no archive can have the bank connect again without end.
 const LEAST_TURN: Duration = Duration::from_secs(2);
+/// How long the payments that an archive names may take to come from elsewhere. That lets a node wait for the gateway and fetch them
+/// for all banks, and still leaves time to credit them within the second.
+const WHOLE_GRACE: Duration = Duration::from_millis(600);
+/// The time in which the bank is checking a node's proofs does not count, up to this. Another source would only add to its work.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(20);
 
 pub struct Delivered {
@@ -38,6 +46,13 @@ pub struct Delivered {
     taken: Mutex<RecentIds>,
     unsaved: mpsc::Sender<Unsaved>,
     is_live: AtomicBool,
+    /// Whether proofs from the node's stream are being checked.
+    is_checking: AtomicBool,
+    /// How many nodes the bank has left.
+    turn: AtomicUsize,
+    /// Held while the next node is asked.
+    asking: tokio::sync::Mutex<()>,
+    provers: Provers,
     overtaken: Notify,
 }
 
@@ -58,45 +73,106 @@ impl Delivered {
     pub fn start(
         bank: Arc<Bank>,
         http: reqwest::Client,
+        node_changes: Counter,
         tasks: &mut JoinSet<Result<Infallible, Error>>,
     ) -> Arc<Self> {
         let (checker, (unsaved, queue)) =
             (Arc::new(Checker::new(bank.network.clone())), mpsc::channel(MAX_UNSAVED));
-        let (taken, is_live, overtaken) = Default::default();
-        let delivered = Arc::new(Self { bank, http, checker, taken, unsaved, is_live, overtaken });
+        let (taken, is_live, is_checking, turn, asking, provers, overtaken) = Default::default();
+        let delivered = Arc::new(Self {
+            bank,
+            http,
+            checker,
+            taken,
+            unsaved,
+            is_live,
+            is_checking,
+            turn,
+            asking,
+            provers,
+            overtaken,
+        });
         tasks.spawn(delivered.clone().save(queue));
-        tasks.spawn(delivered.clone().listen());
+        tasks.spawn(delivered.clone().listen(node_changes));
         delivered
     }
 
-    /// Whether a node's stream is open.
+    /// Whether a node's stream is open, or the next node has yet to fail too.
     pub fn is_live(&self) -> bool {
         self.is_live.load(Ordering::Relaxed)
     }
 
-    /// Notes the payments of a whole page that has been saved.
-    pub fn handle_saved(&self, feed: &Feed) {
-        if !self.bank.network.file().delivery.is_empty() {
+    /// A turn as the prover, if there is no source of proofs.
+    pub fn volunteer(&self) -> Option<Prover> {
+        if self.is_live() { None } else { self.provers.join_first() }
+    }
+
+    /// Notes the payments of a page that has been saved, and says whether its prover is spare.
+    pub fn handle_saved(&self, feed: &Feed, prover: Option<&mut Prover>) -> bool {
+        let new = {
             let mut taken = self.taken.lock();
-            feed.confirmed.iter().for_each(|(confirmation, _)| _ = taken.insert(confirmation.id()));
+            feed.confirmed.iter().filter(|(confirmation, _)| taken.insert(confirmation.id())).count()
+        };
+        prover.is_some_and(|prover| {
+            self.keep_lacking(&mut prover.owed);
+            prover.is_spare(new, feed.confirmed.len())
+        })
+    }
+
+    /// Sees to it that the payments which an archive has named are on the bank's disks. If many are missing, or the archive does not
+    /// prove them, it is to send whole pages, which are then far cheaper. Only `are_new` ones may be on their way from the node.
+    pub async fn secure(&self, archive: &str, mut ids: Vec<PaymentId>, are_new: bool) -> Result<(), Prover> {
+        let (named, began, from_node) = (ids.len(), Instant::now(), are_new && self.is_live());
+        if from_node {
+            self.wait_for(&mut ids, GRACE, began).await;
+            self.ask_next_node(&mut ids, named).await;
+            self.wait_for(&mut ids, WHOLE_GRACE - GRACE, began).await;
+        } else {
+            let patience = if are_new { GRACE } else { WHOLE_GRACE };
+            while self.keep_lacking(&mut ids) > 0 && self.provers.exist() && began.elapsed() < patience {
+                sleep(POLL).await;
+            }
+        }
+        if from_node && !ids.is_empty() {
+            self.overtaken.notify_waiters();
+        }
+        let are_few = self.is_live() && ids.len() <= MAX_WANTED / 4;
+        if are_few {
+            let _those_that_it_lacks_stay = self.fetch(archive, &mut ids).await;
+        }
+        let (question, answer) = oneshot::channel();
+        let is_saved = ids.is_empty()
+            && self.unsaved.send(Unsaved::Question(question)).await.is_ok()
+            && answer.await.is_ok();
+        if is_saved { Ok(()) } else { Err(self.provers.join(ids)) }
+    }
+
+    /// Gives the node's stream so much time to bring these payments, and leaves in `ids` what it has not.
+    async fn wait_for(&self, ids: &mut Vec<PaymentId>, mut patience: Duration, began: Instant) {
+        while self.keep_lacking(ids) > 0 && !patience.is_zero() && began.elapsed() < LONGEST_WAIT {
+            sleep(POLL).await;
+            if !self.is_checking.load(Ordering::Relaxed) {
+                patience = patience.saturating_sub(POLL);
+            }
         }
     }
 
-    /// Sees to it that the payments which an archive has named are on the bank's disks. It says no if many are missing, since a
-    /// whole page is then far cheaper, or if the archive does not prove them. Only `are_new` ones may be on their way from the node.
-    pub async fn secure(&self, archive: &str, mut ids: Vec<PaymentId>, are_new: bool) -> bool {
-        let due = Instant::now() + ARCHIVE_GRACE;
-        while self.keep_lacking(&mut ids) > 0 && are_new && Instant::now() < due {
-            sleep(POLL).await;
+    /// A few payments that are late at one node say little, since a slow gateway is late at all of them. So the bank turns to the
+    /// next only if that has half of all that were `named`.
+    async fn ask_next_node(&self, ids: &mut Vec<PaymentId>, named: usize) {
+        let nodes = self.audience().nodes(&self.bank.network);
+        if ids.is_empty() || nodes.len() < 2 {
+            return;
         }
-        if are_new && !ids.is_empty() {
+        let (next, lacking) = (nodes[(self.turn.load(Ordering::Relaxed) + 1) % nodes.len()], ids.len());
+        let ask = async {
+            let _one_at_a_time = self.asking.lock().await;
+            self.fetch(&next.http, ids).await
+        };
+        let _the_archive_has_the_rest = timeout(WHOLE_GRACE - GRACE, ask).await;
+        if 2 * (lacking - self.keep_lacking(ids)) >= named {
             self.overtaken.notify_waiters();
         }
-        if ids.len() > MAX_WANTED / 4 || self.fetch(archive, &mut ids).await.is_err() || !ids.is_empty() {
-            return false;
-        }
-        let (question, answer) = oneshot::channel();
-        self.unsaved.send(Unsaved::Question(question)).await.is_ok() && answer.await.is_ok()
     }
 
     async fn save(self: Arc<Self>, mut queue: mpsc::Receiver<Unsaved>) -> Result<Infallible, Error> {
@@ -118,33 +194,40 @@ impl Delivered {
         }
     }
 
-    async fn listen(self: Arc<Self>) -> Result<Infallible, Error> {
+    async fn listen(self: Arc<Self>, changes: Counter) -> Result<Infallible, Error> {
         let mut backoff = Backoff::new();
         for node in self.audience().nodes(&self.bank.network).into_iter().cycle() {
+            let mut has_answered = false;
             let overtaken = async {
                 sleep(LEAST_TURN).await;
                 backoff.reset();
                 self.overtaken.notified().await;
             };
             tokio::select! {
-                Err(error) = self.follow(&node.http) => match error {
+                Err(error) = self.follow(&node.http, &mut has_answered) => match error {
                     CallError::Malformed(_) => tracing::warn!(node = node.name, %error, "a delivery node lies"),
                     _ => tracing::debug!(node = node.name, %error, "cannot follow a delivery node"),
                 },
                 () = overtaken => tracing::debug!(node = node.name, "a delivery node is late with a payment"),
             }
-            self.is_live.store(false, Ordering::Relaxed);
+            self.is_live.fetch_and(has_answered, Ordering::Relaxed);
+            self.is_checking.store(false, Ordering::Relaxed);
+            self.turn.fetch_add(1, Ordering::Relaxed);
+            changes.inc_by(has_answered.into());
             backoff.wait().await;
         }
         std::future::pending().await
     }
 
-    async fn follow(&self, node: &str) -> Result<Infallible, CallError> {
+    async fn follow(&self, node: &str, has_answered: &mut bool) -> Result<Infallible, CallError> {
         let mut pages = self.source(node).open(&StreamQuery::default()).await?;
         loop {
             let mut page = pages.next().await?;
+            *has_answered = true;
             self.is_live.store(true, Ordering::Relaxed);
+            self.is_checking.store(true, Ordering::Relaxed);
             self.take(&page.parcels).await?;
+            self.is_checking.store(false, Ordering::Relaxed);
             self.fetch(node, &mut page.ids).await?;
         }
     }

@@ -4,7 +4,7 @@
 //! nothing, and what it leaves out comes from another. An item that proves nothing holds up no other: the saved cursor
 //! stays before it until the archive serves it right, and a second cursor reads on meanwhile.
 //!
-//! While a delivery node brings the proofs, the first feed only names its payments: see [`Delivered`].
+//! While a delivery node or another archive brings the proofs, the first feed only names its payments: see [`Delivered`].
 //!
 //! [`Bookmark`] and [`CatchUp`] decide; this file does the I/O.
 
@@ -12,6 +12,8 @@ mod bookmark;
 mod catch_up;
 mod delivered;
 mod health;
+mod pages;
+mod provers;
 #[cfg(test)]
 mod tests;
 
@@ -22,25 +24,27 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_link::Backoff;
-use tallyline_protocol::{ServiceInfo, Timestamp};
+use tallyline_protocol::Timestamp;
 use tallyline_service::Monitor;
-use tallyline_service::api::archive::{FeedPage, FeedQuery, MAX_CURSOR_BYTES, MAX_FEED_PAGE_BYTES};
-use tallyline_service::api::client::{self, CallError};
+use tallyline_service::api::archive::{FeedPage, FeedQuery};
+use tallyline_service::api::client::CallError;
 use tokio::sync::watch;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
 
 use self::bookmark::{Bookmark, Progress};
 use self::delivered::Delivered;
 use self::health::{Health, Kind};
+use self::pages::{Checked, Pages, ReadAhead};
+use self::provers::Prover;
 use crate::Error;
 use crate::bank::Bank;
 use crate::statements::Coverage;
 
-/// Enough for the largest page on a slow line.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// Lets a busy feed gather, since each page costs a quorum of signatures and an fsync however small it is.
 const PAUSE: Duration = Duration::from_millis(50);
+/// Ids only check another source's work, so they are asked for no more often than this.
+const IDS_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct Follower {
@@ -50,16 +54,23 @@ pub struct Follower {
     coverage: watch::Sender<Coverage>,
     bad_pages: Counter,
     archive_proofs: Counter,
+    node_changes: Counter,
 }
 
 /// One feed of one archive.
 struct Subscription {
     follower: Follower,
     delivered: Arc<Delivered>,
-    archive: ServiceInfo,
-    kind: Kind,
-    /// Held while a page is checked. That goes on even if its cursor is dropped, which the archive can bring about.
-    at_work: Arc<tokio::sync::Mutex<()>>,
+    pages: Pages,
+}
+
+/// How one cursor is being read.
+#[derive(Default)]
+struct Reading {
+    prover: Option<Prover>,
+    ahead: Option<ReadAhead>,
+    /// When ids were last asked for.
+    named_at: Option<Instant>,
 }
 
 impl Follower {
@@ -69,6 +80,7 @@ impl Follower {
             coverage: watch::Sender::new(Coverage::new(archives)),
             archive_proofs: monitor
                 .counter("bank_archive_proofs", "Payments whose proofs came in an archive's feed"),
+            node_changes: monitor.counter("bank_node_changes", "Times that the bank left a delivery node"),
             bad_pages: monitor.counter("bank_bad_pages", "Pages of a feed with an item that did not verify"),
             health: Arc::new(Mutex::new(Health::new(
                 &bank.network,
@@ -83,12 +95,13 @@ impl Follower {
 
     /// Each task goes on until the bank's own disk fails.
     pub fn start(&self, tasks: &mut JoinSet<Result<Infallible, Error>>) {
-        let delivered = Delivered::start(self.bank.clone(), self.http.clone(), tasks);
+        let delivered =
+            Delivered::start(self.bank.clone(), self.http.clone(), self.node_changes.clone(), tasks);
         for archive in &self.bank.network.file().archives {
             for kind in [Kind::Credits, Kind::Exceptions] {
-                let (follower, delivered, archive) = (self.clone(), delivered.clone(), archive.clone());
+                let pages = Pages::new(self.bank.clone(), self.http.clone(), archive.clone(), kind);
                 tasks.spawn(
-                    Subscription { follower, delivered, archive, kind, at_work: Arc::default() }.run(),
+                    Subscription { follower: self.clone(), delivered: delivered.clone(), pages }.run(),
                 );
             }
         }
@@ -144,13 +157,14 @@ impl Subscription {
         saved: &mut Bookmark,
         stop: impl Fn(Progress) -> Option<T>,
     ) -> Result<T, Error> {
-        let mut backoff = Backoff::new();
+        let (mut backoff, mut reading) = (Backoff::new(), Reading::default());
+        let Pages { ref archive, kind, .. } = self.pages;
         loop {
-            let progress = self.turn(saved, true).await?;
-            self.follower.health.lock().handle_progress(&self.archive, self.kind, &progress, Instant::now());
+            let progress = self.turn(saved, &mut reading, true).await?;
+            self.follower.health.lock().handle_progress(archive, kind, &progress, Instant::now());
             if let Progress::Ended(reach) = progress {
-                let archive = self.archive.link_key;
-                self.follower.coverage.send_modify(|it| match self.kind {
+                let archive = archive.link_key;
+                self.follower.coverage.send_modify(|it| match kind {
                     Kind::Credits => it.handle_credits(archive, reach.caught_up_to, reach.horizon),
                     Kind::Exceptions => it.handle_exceptions(archive, reach.caught_up_to),
                 });
@@ -164,9 +178,9 @@ impl Subscription {
 
     /// Takes what lies beyond a flawed page, and saves no cursor.
     async fn read_on(&self, mut ahead: Bookmark) -> Result<Infallible, Error> {
-        let mut backoff = Backoff::new();
+        let (mut backoff, mut reading) = (Backoff::new(), Reading::default());
         loop {
-            let progress = match self.turn(&mut ahead, false).await? {
+            let progress = match self.turn(&mut ahead, &mut reading, false).await? {
                 Progress::Flawed { next, more } => ahead.skip_to(next, more),
                 progress => progress,
             };
@@ -174,62 +188,71 @@ impl Subscription {
         }
     }
 
-    /// Asks for one page, and takes it.
-    async fn turn(&self, bookmark: &mut Bookmark, saves_cursor: bool) -> Result<Progress, Error> {
-        let page = match self.fetch_what_is_needed(bookmark).await {
-            Ok(page) => page,
+    /// Gets one page, and takes it.
+    async fn turn(
+        &self,
+        bookmark: &mut Bookmark,
+        reading: &mut Reading,
+        saves_cursor: bool,
+    ) -> Result<Progress, Error> {
+        let archive = &self.pages.archive.name;
+        let Checked { page, feed, errors } = match self.next_page(bookmark, reading).await {
+            Ok(checking) => checking.await.map_err(std::io::Error::other)?,
             Err(error) => {
-                tracing::debug!(archive = self.archive.name, %error, "cannot follow an archive");
+                tracing::debug!(archive, %error, "cannot follow an archive");
+                *reading = Reading::default();
                 return Ok(bookmark.handle_error(&error));
             }
         };
-        let (network, turn) = (self.follower.bank.network.clone(), self.at_work.clone().lock_owned().await);
-        let verify = move || (page.verify_each(&network), page, turn);
-        let ((feed, errors), page, _turn) = spawn_blocking(verify).await.map_err(std::io::Error::other)?;
         let resume = (saves_cursor && errors.is_empty()).then(|| (self.name(), page.cursor.clone()));
         self.follower.bank.take_feed(&feed, resume).await?;
-        self.delivered.handle_saved(&feed);
         self.follower.archive_proofs.inc_by(feed.confirmed.len() as u64);
-        match (page, errors.first()) {
-            (page, None) => Ok(bookmark.handle_page(&page)),
+        let progress = match (page, errors.first()) {
+            (page, None) => bookmark.handle_page(&page),
             (FeedPage { cursor, more, .. }, Some(error)) => {
-                tracing::warn!(archive = self.archive.name, %error, "an item of an archive's feed does not verify");
+                tracing::warn!(archive, %error, "an item of an archive's feed does not verify");
                 self.follower.bad_pages.inc();
-                Ok(Progress::Flawed { next: cursor, more })
+                Progress::Flawed { next: cursor, more }
             }
+        };
+        let is_spare = self.delivered.handle_saved(&feed, reading.prover.as_mut());
+        match progress {
+            Progress::More if !is_spare => {}
+            Progress::Ended(_) if !is_spare && !self.delivered.is_live() => reading.ahead = None,
+            _ => (reading.prover, reading.ahead) = (None, None),
         }
+        Ok(progress)
     }
 
-    /// The next page. It has no payments if the bank has them all on its disks.
-    async fn fetch_what_is_needed(&self, bookmark: &Bookmark) -> Result<FeedPage, CallError> {
-        if self.kind == Kind::Credits && self.delivered.is_live() {
-            let page = self.fetch(FeedQuery { ids: true, ..bookmark.query() }).await?;
+    /// The next page, which is being checked. It has no payments if the bank has them all on its disks.
+    async fn next_page(
+        &self,
+        bookmark: &Bookmark,
+        reading: &mut Reading,
+    ) -> Result<JoinHandle<Checked>, CallError> {
+        if self.pages.kind == Kind::Credits && reading.prover.is_none() {
+            reading.prover = self.delivered.volunteer();
+        }
+        if self.pages.kind == Kind::Credits && reading.prover.is_none() {
+            if let Some(named_at) = reading.named_at.take() {
+                sleep(IDS_EVERY.saturating_sub(named_at.elapsed())).await;
+            }
+            let asked_at = Instant::now();
+            let page = self.pages.fetch(&FeedQuery { ids: true, ..bookmark.query() }).await?;
             let ids = page.names().map_err(|error| CallError::Malformed(error.to_string()))?;
             let are_new = bookmark.has_ended() && !page.more;
-            if self.delivered.secure(&self.archive.http, ids, are_new).await {
-                return Ok(page);
+            reading.named_at = (!page.more).then_some(asked_at);
+            match self.delivered.secure(&self.pages.archive.http, ids, are_new).await {
+                Ok(()) => return Ok(self.pages.check(page).await),
+                Err(prover) => reading.prover = Some(prover),
             }
         }
-        self.fetch(bookmark.query()).await
-    }
-
-    async fn fetch(&self, query: FeedQuery) -> Result<FeedPage, CallError> {
-        let url =
-            format!("{}/v1/banks/{}/{}", self.archive.http, self.follower.bank.index, self.kind.route());
-        let answer = self
-            .follower
-            .bank
-            .passes
-            .open(self.follower.http.get(url).query(&query).timeout(REQUEST_TIMEOUT))
-            .await?;
-        let page: FeedPage = client::read(answer, MAX_FEED_PAGE_BYTES).await?;
-        let too_long = || CallError::Malformed("its cursor is too long".to_owned());
-        (page.cursor.len() <= MAX_CURSOR_BYTES).then_some(page).ok_or_else(too_long)
+        reading.ahead.get_or_insert_with(|| self.pages.read_ahead(bookmark.query())).next().await
     }
 
     /// Under which the cursor is saved.
     fn name(&self) -> String {
-        format!("{}/{}", self.archive.link_key, self.kind.route())
+        format!("{}/{}", self.pages.archive.link_key, self.pages.kind.route())
     }
 }
 
