@@ -62,6 +62,11 @@ pub struct Standing {
 }
 
 impl Standing {
+    /// [`Self::was_opened`] of an encoded one, which is its first field.
+    pub(crate) fn is_of_an_opened_account(row: &[u8]) -> bool {
+        row.first() == Some(&1)
+    }
+
     /// The end of the part of its line that is funded.
     pub fn limit(&self) -> Offset {
         Offset(self.funded().min(HIGHEST_LIMIT.into()) as u64)

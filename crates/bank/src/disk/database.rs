@@ -11,6 +11,7 @@ use tallyline_protocol::{BankIndex, NetworkId, PublicKey, wire};
 use tallyline_store::{Direction, Disk, Index, RealDisk, TablesError};
 
 use super::journal::Place;
+use super::sieve::Sieve;
 use crate::books::{Key, Memory, Rows, Standing, Table, decode};
 use crate::directory::Directory;
 use crate::{Error, Result};
@@ -25,6 +26,7 @@ pub struct Database {
     owner: (NetworkId, BankIndex),
     /// It has the row of every opened account, so those are never read from the disk.
     directory: Arc<Directory>,
+    unopened: Sieve,
     recent: Memory,
     /// The rows of the last checkpoint, which may still be under way.
     older: Arc<Memory>,
@@ -46,10 +48,13 @@ impl Database {
         if found != owner {
             return Err(Error::DamagedBooks("they are another bank's, or another network's".into()));
         }
+        let mut unopened = Sieve::default();
         for row in view.scan(Table::Accounts as u8, &[][..]..=&[0xff; 32][..], Direction::Ascending) {
             let (key, row) = row?;
             if decode::<Standing>(&row)?.was_opened {
                 directory.show(decode(&key)?, &row);
+            } else {
+                unopened.insert(&key);
             }
         }
         let (recent, older, saving) = Default::default();
@@ -57,6 +62,7 @@ impl Database {
             place,
             owner,
             directory,
+            unopened,
             recent,
             older,
             saving,
@@ -118,10 +124,12 @@ impl Drop for Database {
 impl Rows for Database {
     fn get(&self, key: &Key) -> Result<Option<Vec<u8>>> {
         let bytes = key.bytes();
-        if key.table == Table::Accounts
-            && let Some(row) = self.directory.read(&PublicKey(bytes.as_chunks().0[0]), <[u8]>::to_vec)
-        {
-            return Ok(Some(row));
+        if key.table == Table::Accounts {
+            let account = PublicKey(bytes.as_chunks().0[0]);
+            let row = self.directory.read(&account, <[u8]>::to_vec);
+            if row.is_some() || !self.unopened.may_have(&account.0) {
+                return Ok(row);
+            }
         }
         match self.in_memory(key) {
             Some(value) => Ok(value),
@@ -151,6 +159,9 @@ impl Rows for Database {
     }
 
     fn set(&mut self, key: Key, value: Option<&[u8]>) {
+        if key.table == Table::Accounts && !value.is_some_and(Standing::is_of_an_opened_account) {
+            self.unopened.insert(&key.bytes()[..Table::Accounts.key_bytes()]);
+        }
         self.recent.set(key, value);
     }
 }

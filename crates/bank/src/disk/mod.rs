@@ -3,6 +3,7 @@
 mod database;
 mod journal;
 pub mod scrub;
+mod sieve;
 #[cfg(test)]
 mod tests;
 
