@@ -1,7 +1,7 @@
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::Timestamp;
 use tallyline_protocol::sample::key;
+use tallyline_protocol::{PaymentId, Timestamp};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::client::CallError;
@@ -10,6 +10,7 @@ use tallyline_service::api::text::Base64;
 use super::bookmark::{Bookmark, Progress, Reach};
 use super::catch_up::{CatchUp, FeedName};
 use super::health::Kind;
+use super::provers::Provers;
 
 fn page(cursor: &str, more: bool) -> FeedPage {
     let (extract, proofs) = (Base64(Default::default()), Vec::new());
@@ -109,4 +110,17 @@ fn with_no_feed_ended_a_bank_waits_while_any_is_up_and_for_ten_seconds_more() {
     assert!(!catch_up.is_done(at(60)));
     catch_up.handle_failure((archive, Kind::Credits));
     assert_eq!([14, 15].map(|seconds| catch_up.is_done(at(seconds))), [false, true]);
+}
+
+#[test]
+fn a_prover_is_spare_only_if_another_has_brought_its_payments_first() {
+    let provers = Provers::default();
+    let first = provers.join_first().unwrap();
+    assert!(provers.join_first().is_none() && !first.is_spare(0, 10));
+    let mut second = provers.join(vec![PaymentId([1; 32])]);
+    assert_eq!([first.is_spare(6, 10), first.is_spare(5, 10), second.is_spare(0, 10)], [false, true, false]);
+    second.owed.clear();
+    assert!(second.is_spare(0, 10));
+    drop((first, second));
+    assert!(provers.join_first().is_some());
 }

@@ -8,6 +8,7 @@
 //! A delay runs from the moment at which a gateway has a bundle's receipts for its payers, until the payee has verified its
 //! own. Every payment must come exactly once.
 
+mod banks;
 mod load;
 mod payees;
 
@@ -116,10 +117,11 @@ async fn run(options: &Options) {
         processes.start(node).unwrap();
     }
     processes.wait_ready(Duration::from_secs(60)).await.unwrap();
-    // No scripted validator confirms their own payments, so they are never ready. They credit all the same.
     let real_banks =
         Vec::from_iter(options.real_banks.iter().map(|&bank| devnet.node(Role::Bank.node(bank)).unwrap()));
+    banks::prepare(&devnet, &real_banks).await;
     real_banks.iter().for_each(|bank| processes.start(bank).unwrap());
+    processes.wait_ready(Duration::from_secs(60)).await.unwrap();
     for (node, first) in
         (0..options.nodes).filter_map(|node| Some((node, options.pin_from? + options.node_cores * node)))
     {
@@ -191,7 +193,7 @@ async fn run(options: &Options) {
         }
     }
     for bank in real_banks {
-        println!("{}: {}", bank.id, credits_of(&bank.http).await);
+        println!("{}: {}", bank.id, banks::credits_of(&bank.http).await);
     }
     println!("of which the scripted gateways were late: {to_tills}");
     let cores = meters
@@ -238,31 +240,6 @@ impl Drop for Payees {
     fn drop(&mut self) {
         _ = self.0.kill().and_then(|()| self.0.wait());
     }
-}
-
-/// What a real bank has credited, once that has stood still for a second. Its delays run from the payments' dates.
-async fn credits_of(url: &str) -> String {
-    let read = async || {
-        let metrics = Probe::new().metrics(url).await.unwrap_or_default();
-        let of_bank = metrics.lines().filter_map(|it| it.strip_prefix("tallyline_bank_")?.split_once(' '));
-        Vec::from_iter(of_bank.map(|(name, value)| (name.to_owned(), value.parse::<f64>().unwrap())))
-    };
-    let of = |metrics: &[(String, f64)], name| metrics.iter().find(|it| it.0 == name).map_or(0.0, |it| it.1);
-    let (mut metrics, mut count) = (read().await, -1.0);
-    while std::mem::replace(&mut count, of(&metrics, "credit_seconds_count")) != count {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        metrics = read().await;
-    }
-    let buckets = metrics.iter().filter(|(_, below)| *below >= 0.99 * count);
-    let p99 =
-        buckets.filter_map(|it| it.0.strip_prefix("credit_seconds_bucket{le=\"")?.strip_suffix("\"}")).next();
-    format!(
-        "{count} credits, after {:.3} s on average, p99 under {} s; {} proofs from archives, {} changes of node",
-        of(&metrics, "credit_seconds_sum") / count,
-        p99.unwrap_or("?"),
-        of(&metrics, "archive_proofs_total"),
-        of(&metrics, "node_changes_total"),
-    )
 }
 
 fn pin(pid: Pid, cores: std::ops::Range<usize>) {

@@ -127,7 +127,7 @@ impl Bank {
     async fn check(self: Arc<Self>, archive: String) {
         let mut query = FeedQuery { ids: true, wait_ms: Some(2000), cursor: None };
         loop {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
             let request = self.http.get(format!("{archive}/v1/banks/{}/feed", self.index)).query(&query);
             let Ok(page) = client::call::<FeedPage>(request, Duration::from_secs(20)).await else { continue };
             let ids = self.lacking(page.names().unwrap());

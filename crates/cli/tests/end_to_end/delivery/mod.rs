@@ -387,6 +387,19 @@ fn a_bank_credits_what_its_delivery_nodes_hide_or_spoil() {
     assert!(fronts.iter().any(|front| front.parcels.load(SeqCst) > 0));
 }
 
+/// Whichever archive has been sending the proofs, it is paused at least once.
+#[test]
+fn with_no_node_a_bank_credits_from_any_one_archive() {
+    let mut rig = Rig::without_delivery();
+    for awake in 0..3 {
+        let others = Vec::from_iter((0..3).filter(|&it| it != awake).map(|it| Role::Archive.node(it)));
+        others.iter().for_each(|&archive| rig.processes.pause(archive).unwrap());
+        rig.run("pay --dir . --from alice --to bob --amount 1").expect(0);
+        rig.assert_spendable("bob", OPENING_DEPOSIT.0 + 1 + awake as u64);
+        others.iter().for_each(|&archive| rig.processes.resume(archive).unwrap());
+    }
+}
+
 #[test]
 fn a_node_that_can_hold_almost_nothing_says_so_and_no_payment_is_skipped() {
     let tuning = BTreeMap::from([(Role::Delivery, toml::toml! { memory_mib = 1 })]);
