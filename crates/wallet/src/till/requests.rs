@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -41,6 +41,8 @@ pub struct Requests {
     secret: Arc<OnceCell<[u8; 32]>>,
     /// The secret, once it has been found on the disk, which shows that the account is open.
     saved_secret: Arc<Mutex<Option<[u8; 32]>>>,
+    /// See [`Self::paid_back_until`]. Each taking that names no request needs it, so it is read from the disk only once.
+    paid_back_until: Arc<OnceLock<Option<Timestamp>>>,
     /// Wakes those who wait for outcomes when a till in this process has taken payments.
     pub(super) taken: Arc<Notify>,
     /// By the references of the requests that are held up.
@@ -64,6 +66,7 @@ impl Requests {
             started_at: SystemClock.now(),
             secret: Arc::default(),
             saved_secret: Arc::default(),
+            paid_back_until: Arc::default(),
             taken: Arc::default(),
             holdups: Arc::default(),
         }
@@ -238,8 +241,11 @@ impl Requests {
 
     /// The latest `issued_at` of a payment that the bank can have paid back. The bank is asked only until it has once answered.
     pub(super) async fn paid_back_until(&self) -> Result<Option<Timestamp>, Error> {
-        if let Some(until) = self.on_disk(|files| Ok(files.paid_back_until())).await? {
+        if let Some(&until) = self.paid_back_until.get() {
             return Ok(until);
+        }
+        if let Some(until) = self.on_disk(|files| Ok(files.paid_back_until())).await? {
+            return Ok(*self.paid_back_until.get_or_init(|| until));
         }
         let until = self.inquirer.ask_bank(&self.account, "").await?.1.paid_back_until;
         // If it cannot be saved, the bank is asked again.

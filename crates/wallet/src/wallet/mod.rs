@@ -8,6 +8,7 @@ mod sieve;
 pub(crate) mod storage;
 mod turnstile;
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -33,6 +34,9 @@ use crate::{
     Balance, Courier, CourierOptions, Declined, Error, Identity, OutgoingPayment, PASS_FILE, Paid, Route,
     disk,
 };
+
+/// So many entries of the log are looked up together, on several cores.
+const HISTORY_AT_ONCE: u64 = 1024;
 
 /// An account's wallet. Its clones share one state, and may have many payments in flight.
 ///
@@ -251,13 +255,18 @@ impl Wallet {
         self.shared.state.lock().payer.is_behind()
     }
 
-    /// Every payment that it has saved, in the order in which it did, read from the disk one by one. See [`Self::is_behind`].
+    /// Every payment that it has saved, in the order in which it did, read from the disk a few at a time. See [`Self::is_behind`].
     pub fn history(&self) -> impl DoubleEndedIterator<Item = Result<OutgoingPayment, Error>> {
-        let read = |number| {
+        let read = |&number: &u64| {
             let Some(payment) = self.shared.storage.payment(number)? else { return Ok(None) };
             Ok(Some(self.payment(payment.id(self.network()))?).filter(|it| it.entry == number))
         };
-        (0..*self.saved.borrow()).map(read).filter_map(Result::transpose)
+        let saved = *self.saved.borrow();
+        (0..saved.div_ceil(HISTORY_AT_ONCE)).flat_map(move |part| {
+            let numbers = Vec::from_iter(part * HISTORY_AT_ONCE..saved.min((part + 1) * HISTORY_AT_ONCE));
+            let Ok(found) = disk::search(&numbers, |number| Ok::<_, Infallible>(read(number)));
+            found.into_iter().filter_map(Result::transpose)
+        })
     }
 
     /// All of [`Self::history`], in the order of the line.
