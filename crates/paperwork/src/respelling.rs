@@ -9,6 +9,21 @@ use crate::quoted;
 const MONTHS: &str = "jan feb mar apr may jun jul aug sep sept oct nov dec jän mär mrz mai okt dez mrt mei janv févr mars avr \
                       juin juil août déc gen mag giu lug ago set ott dic ene abr fev out";
 
+/// The longer names in English and German.
+const LONG_MONTHS: &str = "january february march april june july august september october november december \
+                           januar februar märz juni juli oktober dezember";
+
+/// Whether a spreadsheet would take this for a number, a sum of money, a date, a time or a truth value.
+pub(crate) fn is_a_value(text: &str) -> bool {
+    let is_month = |word: &str| is_among(MONTHS, word) || is_among(LONG_MONTHS, word);
+    let mut words = text.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty()).peekable();
+    let starts_as_one = text.starts_with(|it: char| it.is_ascii_digit() || ".($€£¥".contains(it))
+        || words.peek().is_some_and(|word| text.starts_with(word) && is_month(word));
+    let has_digits = text.contains(|it: char| it.is_ascii_digit());
+    (starts_as_one && has_digits && words.all(|word| is_among("e am pm", word) || is_month(word)))
+        || is_among("true false wahr falsch", text)
+}
+
 /// Fails if a spreadsheet has probably rewritten this reference, or could do so and leave no sign.
 pub(crate) fn check(text: &str) -> Result<(), String> {
     let is_rounded = text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok();
@@ -38,7 +53,7 @@ fn is_local_date(text: &str) -> bool {
     let is_long_year =
         |part: &str| part.len() == 4 && part.parse().is_ok_and(|it: u16| (1900..2100).contains(&it));
     let is_year = |part: &str| is_long_year(part) || (part.len() == 2 && is_digits(part));
-    let is_month = |part: &str| part.len() <= 5 && MONTHS.split(' ').any(|it| it.eq_ignore_ascii_case(part));
+    let is_month = |part: &str| part.len() <= 5 && is_among(MONTHS, part);
     let is_day_of = |day, month| is_up_to(day, 31) && (is_up_to(month, 12) || is_month(month));
     match std::array::from_fn(|_| parts.next()) {
         [Some(year), Some(month), Some(day), None] if is_long_year(year) => {
@@ -59,4 +74,8 @@ fn may_lose_a_part(text: &str) -> bool {
     text.split_once(['.', ',']).is_some_and(|(whole, rest)| {
         is_digits(whole) && is_digits(rest) && (rest.ends_with('0') || (whole.len() <= 3 && rest.len() == 3))
     })
+}
+
+fn is_among(names: &str, word: &str) -> bool {
+    names.split(' ').any(|name| name.eq_ignore_ascii_case(word))
 }

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use csv::{ByteRecord, Reader, ReaderBuilder};
 use tallyline_protocol::pasted;
 
-use crate::Faults;
+use crate::{Faults, respelling};
 
 /// The header is looked for in so many rows, since a title may come first.
 const HEADER_WITHIN: usize = 50;
@@ -66,11 +66,10 @@ pub fn rows(rows: impl IntoIterator<Item = impl IntoIterator<Item = impl AsRef<[
 
 fn needs_apostrophe(text: &str) -> bool {
     let text = text.trim_start_matches('\'').trim_start();
-    let is_numeric = text.starts_with(|it: char| it.is_ascii_digit() || it == '.')
-        && !text.contains(|it: char| it.is_alphabetic() && !it.eq_ignore_ascii_case(&'e'));
     let keeps_its_digits =
         text.len() <= 11 && !text.starts_with('0') && text.bytes().all(|it| it.is_ascii_digit());
-    text.starts_with(['=', '+', '-', '@']) || (is_numeric && !keeps_its_digits)
+    text.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+        || (respelling::is_a_value(text) && !keeps_its_digits)
 }
 
 impl<'a> Sheet<'a> {

@@ -267,6 +267,18 @@ fn a_reference_stays_text_in_a_report_and_the_report_is_the_same_batch() {
 }
 
 #[test]
+fn what_a_spreadsheet_takes_for_a_date_a_sum_or_a_truth_is_marked_as_text_and_read_back() {
+    for text in ["Jan-27", "2-Jan", "May 2027", "1 März 2027", "9:30 PM", "$5", "(5)", "TRUE", "＝1+1"] {
+        assert_eq!(sheet::cell(text), format!("'{text}"));
+        let batch = read(&format!("address;amount;reference\nANN;1;'{text}")).unwrap();
+        assert_eq!(bills(&batch)[0].2, text);
+    }
+    for text in ["market 5", "wage May 2027", "May", "#17", "e-5", "true north"] {
+        assert_eq!(sheet::cell(text), text);
+    }
+}
+
+#[test]
 fn a_field_is_one_cell_of_text() {
     for (text, read) in [("a,\"b\"", "a,\"b\""), ("=A1;B1", "'=A1;B1"), ("1,5", "'1,5"), ("plain", "plain")] {
         let row = format!("first,{}", sheet::field(text));
