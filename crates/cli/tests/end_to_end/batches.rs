@@ -118,4 +118,10 @@ fn a_wallet_lists_money_in_and_out_with_dates() {
     );
     assert!(rig.wallet("bob", "list --direction all --since 2999-01-01").is_empty());
     assert_eq!(rig.wallet("bob", "list").len(), 1, "programs get only money out, unless they ask");
+
+    let bob = rig.devnet.customers().unwrap()[1].account;
+    rig.carry_out(1, &[serde_json::json!({"withdraw": bob, "name": "fee", "amount": "30"})]);
+    eventually("what the wallet did not sign is listed too", || {
+        list().filter(|it| it.contains("-0.30 EUR to the bank for \"fee\""))
+    });
 }

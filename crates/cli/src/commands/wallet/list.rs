@@ -16,7 +16,7 @@ const SCREENFUL: usize = 50;
 pub struct Args {
     #[command(flatten)]
     common: CommonArgs,
-    /// Money out is in the wallet. Money in comes from the archives, and each receipt is verified [default: all, or out with --json]
+    /// What the wallet lacks comes from the archives, and each receipt is verified [default: all, or out with --json]
     #[arg(long)]
     direction: Option<Direction>,
     /// The first day, such as 2027-01-31
@@ -43,8 +43,10 @@ pub async fn run(Args { common, direction, since, last }: Args) -> Result<()> {
     let mut rows = Vec::new();
     if direction != Direction::In {
         let wallet = common.look().await?;
-        // Whoever sent them may have been killed before their receipts came.
-        if !wallet.open_payments().is_empty() {
+        // Only the archives know of withdrawals, of other devices' payments, and of receipts that came after a kill.
+        // A wallet that is behind is told to restore itself instead.
+        let wants_all = !common.json || direction == Direction::All;
+        if (wants_all && !wallet.is_behind()) || !wallet.open_payments().is_empty() {
             wallet.look().await?;
         }
         for outgoing in latest(&wallet, since).take(most) {
