@@ -151,6 +151,7 @@ The rest of this page lists every entry.
 - [The treasury](banks/treasury.md): deposits and orders as payments, so that the books follow from the log.
 - [Markers](banks/markers.md): how a bank on an old disk learned what it had decided. *Superseded.*
 - [A bank's mirror](banks/bank-mirror.md): why it holds credits too, and how each copy mends the other. *Partly superseded.*
+- [A bank's core system](banks/core-systems.md): the journal as a stream, and statements that never change.
 - [The audit](banks/audit.md): copy first, then compute, so that every source gives one digest.
 - [Statements](banks/statements.md): they keep their own copy of the log, and an index of what is settled.
 - [Statements after a fork](banks/statements-after-a-fork.md): when a source cannot recompute one, and what can be done.
