@@ -39,8 +39,13 @@ const keyFile = readFileSync(`${values.wallet}/key.toml`, "utf8");
 const [bank, key] = [Number(keyFile.match(/bank = (\d+)/)[1]), new SecretKey(keyFile.match(/secret = "(\w+)"/)[1])];
 
 if (action === "watch") {
-  const journal = await FileJournal.open(`${values.wallet}/till`);
-  for await (const taking of watchIncoming({ network, account: accountOf(bank, key.publicKey), journal })) {
+  const till = { network, account: accountOf(bank, key.publicKey) };
+  if (network.isClosed) {
+    const owner = await Wallet.open({ network, key, bank, journal: await FileJournal.open(`${values.wallet}/owner`) });
+    Object.assign(till, { requestSecret: await owner.requestSecret(), warrant: owner.warrant() });
+    await owner.close();
+  }
+  for await (const taking of watchIncoming({ ...till, journal: await FileJournal.open(`${values.wallet}/till`) })) {
     print(describe(taking));
   }
 }

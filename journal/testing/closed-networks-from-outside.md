@@ -12,6 +12,7 @@ A stranger asks every question of a link. The judge looks in each answer for the
 |---|---|---|
 | An archive's `/metrics` gave anyone each bank's exact position. With one payment in a second, that is its amount and both banks. | The author's test looked for the amount as a whole word, and the metric has it as `731953.0`. | The metric needs a member's pass. The judge's sums lie in a range that no count or time reaches, so any number there is a leak. |
 | A stranger could learn how much any account of an added bank had spent, and so each payment's amount. | Such a bank's allowance is no part of validity, so anyone can sign a valid payment in its customers' names. Validators, gateways and `lookup` answered by the account's state before they looked at the allowance. A payee at an unknown bank skipped that check altogether. | A forged allowance is answered first, whatever the account. It still gets a no after its deadline, or a liar's stamp on it would stay open for ever. |
+| An SDK till that was given only an address, as its example was, heard of no payment and raised no error. | It had nothing to get a pass with, and took that for a setback to try again. | `Till.open` refuses it, and the example gives it a warrant. |
 
 Nothing else showed, and no log had a pass. What a closed network still gives away:
 

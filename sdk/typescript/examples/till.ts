@@ -4,7 +4,7 @@
 //   npx tsx examples/till.ts net coffee-1
 
 import { readFileSync } from "node:fs";
-import { accountOf, BankOperator, Network, SecretKey, watchIncoming } from "@tallyline/sdk";
+import { accountOf, BankOperator, Network, SecretKey, Wallet, watchIncoming } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
 
 const PRICE = 350n;
@@ -13,16 +13,20 @@ const [devnet, bill] = process.argv.slice(2);
 if (!devnet || !bill) throw new Error("usage: till.ts DEVNET BILL");
 const network = Network.fromToml(readFileSync(`${devnet}/network.toml`, "utf8"));
 
-// A real till is told its merchant's account. It never needs the secret key.
-const { publicKey } = SecretKey.generate();
-const account = accountOf(1, publicKey);
+const key = SecretKey.generate();
+const [account, path] = [accountOf(1, key.publicKey), `${devnet}/wallets/${key.publicKey}`];
 // On a real network this is the bank's business. It would pay back whatever came before.
 await new BankOperator(network, readFileSync(`${devnet}/keys/bank-1.token`, "utf8")).openAccount(account);
+// A real till is given these two by its merchant, with the account. It never needs the secret key.
+const merchant = await Wallet.open({ network, key, bank: 1, journal: await FileJournal.open(path) });
+const [requestSecret, warrant] = [await merchant.requestSecret(), merchant.warrant()];
+await merchant.close();
 console.log(`pay ${PRICE} to ${account}`);
 
 // A real till also saves each taking's mark with the sale, and starts `from` the last one.
-const journal = await FileJournal.open(`${devnet}/wallets/till-${publicKey}`);
-for await (const { id, payment, disposition, returned } of watchIncoming({ network, account, journal })) {
+const journal = await FileJournal.open(`${path}-till`);
+const takings = watchIncoming({ network, account, requestSecret, warrant, journal });
+for await (const { id, payment, disposition, returned } of takings) {
   if (disposition === "doubtful") console.log(`${id} may have been paid back by the bank`);
   else if (returned) console.log(`${network.format(returned)} of ${id} has been paid back`);
   else if (new TextDecoder().decode(payment.terms.reference) === bill && payment.terms.amount >= PRICE) {

@@ -45,6 +45,12 @@ describe("on a closed network", { timeout: 3 * PATIENCE_MS }, () => {
       requestSecret: await shop.requestSecret(),
       warrant: shop.warrant(),
     };
+    // It would wait for ever, and hear of no payment.
+    const bare = Till.open({ ...terminal, warrant: undefined, journal: inMemory() });
+    await rejects(
+      bare.then((till) => till.close()),
+      { code: "no_warrant" },
+    );
     const [phone, lines] = [await devnet.wallet(key), [] as string[]];
     const sell = async (reference: string) => {
       const till = await Till.open({ ...terminal, journal: inMemory(lines) });

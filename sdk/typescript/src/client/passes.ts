@@ -13,6 +13,8 @@ import { type Credentials, Scope } from "./time.js";
 
 const RENEW_WITH_MS_LEFT = 21 * 86_400_000;
 const EARLY_PAUSE_MS = 600_000;
+export const NO_WARRANT =
+  "this network is closed, so a till needs the wallet, or a requestSecret and a warrant";
 
 /** How a journal keeps a pass. */
 export type PassEntry = { pass: string };
@@ -70,11 +72,7 @@ export class Passes implements Credentials {
   async #obtain(): Promise<string> {
     const [{ network, account, save }, applicant] = [this.#options, this.#options.applicant()];
     const { http, name } = network.bank(parseAccount(account).bank);
-    ensure(
-      applicant,
-      "no_warrant",
-      "this network is closed, so a till needs the wallet, or a requestSecret and a warrant",
-    );
+    ensure(applicant, "no_warrant", NO_WARRANT);
     ensure(http, "no_bank_api", `the network file gives no address for ${name}`);
     const apply = (time: number) =>
       call<{ pass: string }>(http, `/v1/accounts/${account}/pass`, {

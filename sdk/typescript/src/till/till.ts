@@ -8,7 +8,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 import { forward, PATIENCE_MS, type SavedProof } from "../client/archives.js";
 import { fetchCredit, fetchTotals } from "../client/bank.js";
-import { type PassEntry, Passes } from "../client/passes.js";
+import { NO_WARRANT, type PassEntry, Passes } from "../client/passes.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
 import { pause, Scope, until, type Waiting } from "../client/time.js";
 import { ensure } from "../error.js";
@@ -127,6 +127,7 @@ export class Till {
     } = options;
     ensure(!wallet || wallet.account === account, "wrong_account", "the wallet is another account's");
     ensure(archives.length > 0, "no_archive", "there is no archive to watch");
+    ensure(!network.isClosed || wallet || (requestSecret && options.warrant), "no_warrant", NO_WARRANT);
     const { signal } = this.#scope;
     this.#options = options;
     this.#passes = new Passes({
