@@ -99,6 +99,7 @@ The rest of this page lists every entry.
 - [The log on disk](validators/log-on-disk.md): its format, and making syncs cheap.
 - [A validator's CPU](validators/validator-cpu.md): larger batches when behind, and checking no copy twice. *Partly superseded.*
 - [Towards a million a second](validators/a-million-a-second.md): links off the stamping thread, both disks at once, and what still limits it.
+- [Crowded machines](validators/crowded-machines.md): why more threads lengthened the tail, and when they now start.
 - [Room for holes](validators/holes.md): why a validator that misses payments refused busy payers and ran out of memory, and why floors still wait an hour. *Partly superseded.*
 - [Seals in flight](validators/seals-in-flight.md): pacing them over a distant witness's round trip. *Superseded.*
 
