@@ -23,7 +23,7 @@ def run(scenario: Scenario, scale: float = 1, keep: Path | None = None) -> Verdi
     with tempfile.TemporaryDirectory(prefix="blackbox-") as folder:
         sizes = scenario.validators, scenario.gateways, scenario.archives
         try:
-            with Net(Path(folder), *sizes, scenario.settings, scenario.faults) as net:
+            with Net(Path(folder), *sizes, scenario.settings, scenario.faults, scenario.deliveries) as net:
                 record = Record(net, scenario)
                 record.record()
                 return (verdict := judge(record))

@@ -101,7 +101,7 @@ class Fault:
 class Net:
     """`away` has (node, kind, start, restarted, ready again) for every fault that was done."""
 
-    def __init__(self, folder: Path, validators: int, gateways=2, archives=3, settings=(), faults=()):
+    def __init__(self, folder: Path, validators: int, gateways=2, archives=3, settings=(), faults=(), deliveries=0):
         self.folder, self.dir, self.faults = folder, folder / "net", list(faults)
         self.file = self.dir / "network.toml"
         self.hosted = any(fault.kind in HOSTED for fault in self.faults)
@@ -111,12 +111,13 @@ class Net:
         self.gone: dict[tuple[str, int], int] = {}
         # Called with a bank that has lost both its folders, and when, once it has been started again.
         self.on_restore = lambda name, start: None
-        ports = 3 * (2 * validators + gateways + archives + 2)
+        ports = 3 * (2 * validators + gateways + archives + deliveries + 2)
         plan = [LAB, "plan", "--dir", self.dir, "--validators", validators, "--gateways", gateways, "--banks", 2]
         plan += ["--archives", archives, "--base-port", os.environ.get("BASE_PORT") or free_ports(ports)]
-        plan += ["--on=validator=127.0.0.1", *(f"--on={role}=127.0.0.2" for role in ("gateway", "archive", "bank"))]
+        services = ["gateway", "archive", "bank"] + ["delivery"] * bool(deliveries)
+        plan += ["--deliveries", deliveries, "--on=validator=127.0.0.1", *(f"--on={it}=127.0.0.2" for it in services)]
         # No bank has opened the accounts that the lab pays, and all of this machine's clients have one address.
-        always = ["bank.pay_back=false", *(f"{r}.http.requests_per_second=0" for r in ("gateway", "archive", "bank"))]
+        always = ["bank.pay_back=false", *(f"{r}.http.requests_per_second=0" for r in services)]
         done = subprocess.run(
             [
                 *map(str, plan),

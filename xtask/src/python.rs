@@ -70,10 +70,12 @@ pub fn blackbox() -> Result<()> {
     tool(&install(&[CRYPTOGRAPHY])?, "python", "-m unittest discover -s blackbox -t .")
 }
 
-/// Tells those of the black box's stories that judge no time.
+/// Tells those of the black box's stories that judge no time, and makes its shortest heavy run.
 pub fn stories() -> Result<()> {
     crate::rust::build()?;
-    tool(&install(&[CRYPTOGRAPHY])?, "python", "-B -m blackbox.stories.ci")
+    let tools = install(&[CRYPTOGRAPHY])?;
+    tool(&tools, "python", "-B -m blackbox.stories.ci")?;
+    tool(&tools, "python", "-B -m unittest blackbox.tests.heavy_smoke")
 }
 
 /// Upgrades the data of format 1, and uses all of it.
@@ -92,7 +94,10 @@ pub fn iso20022() -> Result<()> {
 
 fn tool(tools: &Path, name: &str, arguments: &str) -> Result<()> {
     let mut tool = Command::new(tools.join(name));
-    run(tool.args(arguments.split(' ')).env("TALLYLINE_BIN", target().join("debug")).current_dir(root()))
+    run(tool
+        .args(arguments.split(' '))
+        .envs(["TALLYLINE_BIN", "PROGRAMS"].map(|name| (name, target().join("debug"))))
+        .current_dir(root()))
 }
 
 /// Installs `packages`, and returns the folder of the environment's programs.

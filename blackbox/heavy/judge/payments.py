@@ -3,6 +3,7 @@
 import base64
 import csv
 import json
+from operator import itemgetter
 
 from ...protocol import proof
 from ...protocol.wire import Refused
@@ -91,15 +92,16 @@ def read_audit(seen: Verdict) -> None:
     """`seen.log` has (payer, payee, offset, amount) for each payment that the last audit confirms."""
     seen.log, seen.unsettled = {}, {}
     if (file := seen.r.folder / "audit.csv").exists():
-        for row in list(csv.reader(file.open()))[1:]:
-            id, state, payer, payee, offset, amount, votes, timestamp, low, high, round = row
+        columns = itemgetter("id", "state", "payer", "payee", "offset", "amount", "timestamp", "min", "max", "round")
+        for row in csv.DictReader(file.open()):
+            id, state, payer, payee, offset, amount, timestamp, low, high, round = columns(row)
             if round not in ("", "0"):
                 seen.in_later_rounds.add(id)
             if state == "confirmed":
                 seen.log[id] = payer, payee, int(offset), int(amount)
                 seen.dated(id, int(timestamp), int(low), int(high) if high else None)
             else:
-                seen.unsettled[id] = f"{state} with {votes} votes"
+                seen.unsettled[id] = f"{state} with {row['votes']} votes"
                 if state == "dead":
                     seen.dead[id] = "the audit"
     seen.looked["audited"], seen.looked["in later rounds"] = len(seen.log), len(seen.in_later_rounds)
