@@ -37,3 +37,9 @@ The suspects are format 2's bytes, and the validator's new threads: six for chec
 
 Is the slower tail the new threads' doing, or the bytes'? A validator's load does not depend on how many there are, so 30 on twelve machines of eight cores are as crowded as
 the 150 were. One machine cannot show it: the tail comes from tunnels and other tenants taking turns with the validators' threads.
+[Crowded machines](../validators/crowded-machines.md) has the answer.
+
+## The third question, written before the run
+
+With the validators' threads put right, and delivery nodes and banks that no longer turn to the archives when a gateway is late, is the peak met for payer, till and credit?
+And is the payer's p99 at full size within 10% of `fb2e9d43`'s again? No machine has more than two validators this time, and wallets and tills have machines of their own.
