@@ -3,16 +3,18 @@
 from collections import defaultdict
 
 from ...check.endings import ENDS_WITHIN
+from ...journal import SECOND
 from .verdict import Verdict
 
 
 def _conflicts(seen: Verdict) -> dict[str, int]:
-    """For each payment of a double spend, when both it and a rival were due."""
-    lines = defaultdict(list)
+    """For each payment of a double spend, when both it and a rival were due. The lab may hold rivals back."""
+    options = dict(option.partition("=")[::2] for option in seen.r.scenario.load)
+    lines, held = defaultdict(list), int(options.get("--rival-after-s", 0)) * SECOND
     for id, (payer, offset, amount) in seen.double_spends.items():
         lines[payer].append((offset, offset + amount, id))
     pairs = ((a[2], b[2]) for line in map(sorted, lines.values()) for a, b in zip(line, line[1:]) if b[0] < a[1])
-    return {id: max(seen.lives[each][0] for each in pair) for pair in pairs for id in pair}
+    return {id: max(seen.lives[each][0] for each in pair) + held for pair in pairs for id in pair}
 
 
 def every_payment_ends(seen: Verdict) -> None:
