@@ -46,8 +46,7 @@ GRACE_S, LAST_STEPS_S = 3, 8
 # No fault strikes this early, so the validators alone can give a cut.
 NO_FAULT_S = 3
 # The retry rule (protocol.md, section 9).
-FIRST_WAIT_S, LONGEST_WAIT_S, LEAST_AGE_S = 0.6, 4, 0.075
-LONGEST_PAUSE_S, BACKLOG_MOVES_S, LAST_CHANCE_S = 30, 4, 0.775
+HEDGES_S, LONGEST_WAIT_S, LONGEST_PAUSE_S = (0.5, 0.6, 0.7), 4, 30
 
 
 class LargeSession(Session):
@@ -64,9 +63,7 @@ class LargeSession(Session):
 
     async def deliver(self, payment: Payment, gateway: int | None = None) -> None:
         gateway = self.random.randrange(len(self.network.gateways)) if gateway is None else gateway
-        began, copies, broken, busy, first = now(), [], False, False, gateway
-
-        unanswered = 0
+        began, copies, awaited, is_as_new = now(), [], None, True
 
         async def send(gateway: int, attempt: str):
             answer = await self.submit(payment, gateway, attempt)
@@ -77,30 +74,27 @@ class LargeSession(Session):
         def age_s() -> float:
             return (now() - began) / SECOND
 
+        def next_hedge_s(otherwise: float) -> float:
+            return next((at - age_s() for at in HEDGES_S if at > age_s() + 0.005), otherwise)
+
         done = asyncio.Event()
         finished = asyncio.create_task(done.wait())
         try:
             while not done.is_set():
-                attempt = "first" if not copies else "retry" if broken or age_s() < 1 else "backlog"
-                if age_s() < 1 and unanswered == len(copies) < len(self.network.gateways):
-                    attempt = "first"
-                if busy and attempt == "backlog":
-                    gateway = first + now() // (BACKLOG_MOVES_S * SECOND)
-                is_early_hedge = copies and not copies[-1].done() and age_s() < LAST_CHANCE_S
-                copies.append(newest := asyncio.create_task(send(gateway, attempt)))
-                gateway, busy = gateway + 1, False
-                wait_s = min(max(age_s(), FIRST_WAIT_S), LONGEST_WAIT_S)
-                if is_early_hedge:
-                    wait_s = LAST_CHANCE_S - age_s()
-                await asyncio.wait([newest, finished], timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
-                if newest.done() and not done.is_set():
-                    answer = newest.result()
-                    unanswered += not answer.status
-                    broken, busy = broken or not answer.status, answer.body.get("code") == "busy"
-                    asked_s, age = answer.body.get("retry_after_ms", 0) / 1000, max(age_s(), LEAST_AGE_S)
-                    pause_s = min(max(asked_s, min(age / 8, LONGEST_WAIT_S)), age, LONGEST_PAUSE_S)
-                    pause_s *= self.random.uniform(0.5, 1)
-                    await asyncio.wait([finished], timeout=0 if attempt == "first" else pause_s)
+                attempt = "backlog" if age_s() >= 1 else "first" if is_as_new else "retry"
+                copies.append(asyncio.create_task(send(gateway + len(copies), attempt)))
+                is_as_new = False
+                if not awaited or attempt == "backlog":
+                    awaited, marked = copies[-1], attempt
+                wait_s = next_hedge_s(LONGEST_WAIT_S)
+                await asyncio.wait([awaited, finished], timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+                if awaited.done() and not done.is_set():
+                    answer, awaited = awaited.result(), None
+                    is_as_new = not answer.status and marked == "first" and len(copies) < len(self.network.gateways)
+                    asked_s = min(max(answer.body.get("retry_after_ms", 0) / 1000, LONGEST_WAIT_S), LONGEST_PAUSE_S)
+                    await asyncio.wait(
+                        [finished], timeout=0 if marked == "first" else next_hedge_s(min(age_s(), asked_s))
+                    )
         finally:
             for task in [*copies, finished]:
                 task.cancel()

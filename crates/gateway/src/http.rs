@@ -26,6 +26,7 @@ use tallyline_service::api::text::Base64;
 use utoipa::OpenApi;
 
 use crate::archives::{Archives, Busy};
+use crate::parking::Parking;
 use crate::refusals::RefusalPace;
 
 #[derive(OpenApi)]
@@ -41,6 +42,7 @@ pub(crate) struct Api {
     pub relay: Relay,
     pub batches: tokio::sync::Semaphore,
     archives: Archives,
+    parking: Parking,
     origins: RandomState,
     refusals: Mutex<RefusalPace>,
 }
@@ -51,7 +53,7 @@ struct Posted {
     accepts_binary: bool,
 }
 
-pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) -> Router {
+pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives, parking: Parking) -> Router {
     Router::new()
         .route("/v1/payments", post(submit))
         .route("/v1/payments/batch", post(crate::batch::submit_batch))
@@ -61,6 +63,7 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) ->
             relay,
             batches: tokio::sync::Semaphore::new(crate::batch::MAX_OPEN),
             archives,
+            parking,
             origins: RandomState::default(),
             refusals: RefusalPace::new(Instant::now()).into(),
         }))
@@ -75,7 +78,7 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) ->
     post,
     path = "/v1/payments",
     params(SubmitQuery),
-    request_body(description = "The payment. As `application/octet-stream`, its bare encoding.",
+    request_body(description = "The payment. As `application/octet-stream`, or with no content type if that is what is accepted, its bare encoding.",
         content((Submission = "application/json"), ("application/octet-stream"))),
     responses(
         (status = 200, description = "The payment is final. With `Accept: application/octet-stream`, the bare proof file.",
@@ -96,7 +99,12 @@ async fn submit(
     Query(SubmitQuery { attempt }): Query<SubmitQuery>,
     Posted { payment, accepts_binary }: Posted,
 ) -> Result<Response, Problem> {
-    let receipt = match api.relay.confirm_from(api.origin(client.ip()), attempt, payment).await {
+    let ending = tokio::select! {
+        biased;
+        () = api.parking.full(attempt) => Err(Failure::BUSY),
+        ending = api.relay.confirm_from(api.origin(client.ip()), attempt, payment) => ending,
+    };
+    let receipt = match ending {
         Ok(Ending::Confirmed(batch)) => batch.receipt_file(&api.network, &batch.entries[0], payment),
         Ok(Ending::Dead(batch)) => {
             return Err(api.dead(batch.proof(api.network.quorum(), &batch.0.entries[0], payment)));
@@ -141,7 +149,8 @@ impl<S: Send + Sync> FromRequest<S> for Posted {
         let [is_binary, accepts_binary] = [CONTENT_TYPE, ACCEPT].map(|header| {
             request.headers().get(header).is_some_and(|value| value.as_bytes().starts_with(BINARY.as_bytes()))
         });
-        let bytes = if is_binary {
+        // A browser posts with no preflight only if it names no content type.
+        let bytes = if is_binary || accepts_binary && !request.headers().contains_key(CONTENT_TYPE) {
             Bytes::from_request(request, state).await.map_err(IntoResponse::into_response)?
         } else {
             let submission = Json::<Submission>::from_request(request, state).await;
@@ -179,9 +188,7 @@ impl Api {
         match self.archives.proof(payment).await {
             Ok(Some(ProofFile::Death(proof))) => Err(self.dead(proof)),
             Ok(Some(receipt)) => Ok(receipt),
-            Err(Busy) if *failure == Failure::NoQuorum => {
-                Err(problem(&Failure::Busy { retry_after_ms: 1000 }))
-            }
+            Err(Busy) if *failure == Failure::NoQuorum => Err(problem(&Failure::BUSY)),
             Ok(None) | Err(Busy) => Err(problem(failure)),
         }
     }

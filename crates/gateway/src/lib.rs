@@ -10,6 +10,7 @@ mod followers;
 mod http;
 mod links;
 mod metrics;
+mod parking;
 mod refusals;
 mod reputation;
 
@@ -27,6 +28,7 @@ use tokio::sync::oneshot;
 
 use crate::archives::Archives;
 use crate::metrics::Metrics;
+use crate::parking::Parking;
 
 /// The runtime threads that a gateway should have, which serve wallets. The relay and signatures have their own.
 pub const THREADS: usize = 3;
@@ -57,6 +59,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let followers = network.file().delivery.iter().map(|node| node.link_key).collect();
     let listener =
         Listener::bind_reserving(followers, config.listen, &identity, links::MAX_FRAME_BYTES).await?;
+    let parking = Parking::new(config.http.max_connections);
     let server = Server::bind(config.http).await?;
     tracing::info!(links = %listener.local_addr(), http = %server.local_addr(), "listening");
 
@@ -66,7 +69,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let (relay, _running) = on_own_thread(|| {
         Relay::start_measured(amendments.watch(), Some(identity), move |it| metrics.take(it))
     })?;
-    let routes = http::routes(network.clone(), relay.clone(), Archives::new(network.clone())?);
+    let routes = http::routes(network.clone(), relay.clone(), Archives::new(network.clone())?, parking);
     let routes = doors::guard(routes.merge(monitor.router()), doors::GATEWAY, network.clone());
     tokio::select! {
         served = server.serve(routes, shutdown) => Ok(served?),

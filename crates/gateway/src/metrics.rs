@@ -17,6 +17,7 @@ pub(crate) struct Metrics {
     confirmed: Counter,
     dead: Counter,
     invalid: Counter,
+    parked: Counter,
     shed: Counter,
     unconfirmed: Counter,
     checked_votes: Counter,
@@ -42,6 +43,10 @@ impl Metrics {
             confirmed: counter("confirmed_payments", "Payments that got a receipt"),
             dead: counter("dead_payments", "Payments that got a proof of death"),
             invalid: counter("invalid_payments", "Payments that were invalid"),
+            parked: counter(
+                "parked_payments",
+                "New payments that found no room in time, and joined the backlog",
+            ),
             shed: counter("shed_payments", "Payments that were told to retry because the gateway was busy"),
             unconfirmed: counter(
                 "unconfirmed_payments",
@@ -66,6 +71,7 @@ impl Metrics {
             Measure::Confirmed(count) => (&self.confirmed, count),
             Measure::Dead(count) => (&self.dead, count),
             Measure::Invalid(count) => (&self.invalid, count),
+            Measure::Parked(count) => (&self.parked, count),
             Measure::Shed(count) => (&self.shed, count),
             Measure::Unconfirmed(count) => (&self.unconfirmed, count),
             Measure::CheckedVotes(count) => (&self.checked_votes, count),

@@ -2,7 +2,7 @@
 //!
 //! A bundle costs the same to send, sign, check and read however few payments are in it, and the whole network
 //! pays. So one that is not worth its votes comes out of a token bucket, which is the relay's share of the network's
-//! budget. The share depends only on how many gateways the network file lists.
+//! budget. The share depends only on how many gateways cut bundles.
 //!
 //! The budget cannot know what a machine, a link or a quota will bear. Those delay every validator's answer alike. So while
 //! even the nearest are slow to answer, bundles are also self-clocked, as in Nagle's algorithm: only so many may be
@@ -12,25 +12,18 @@ use std::time::Duration;
 
 use tallyline_protocol::{LEAST_COST, Timestamp};
 
-/// The least time between two bundles that are worth their votes. Each validator gets 2,000 a second at the peak.
-/// Timeouts are looked at as often, and nothing on the usual path waits for that.
-pub(crate) const INTERVAL: Duration = Duration::from_millis(8);
+use crate::timing::{INTERVAL, LATE, ROUND};
+
 /// How many payments make a bundle worth its votes.
 const ENOUGH: usize = 64;
 /// How many smaller bundles all gateways together may cut in a second.
 const SMALL_BUNDLES_PER_S: u32 = 2000;
 /// The bucket's depth. In a trickle, or after a silence, a payment leaves at once.
 const SAVED_CUTS: u32 = 3;
-/// The nearest validators answer within this, unless there is a queue on the way to all.
-pub(crate) const PROMPT: Duration = Duration::from_millis(60);
-/// How many bundles all gateways together may have unanswered while there is. The peak needs that many on a prompt path.
+/// How many bundles all gateways together may have unanswered while even the nearest validators are slow. The peak needs that many on a prompt path.
 const UNANSWERED_BUNDLES: usize = 300;
 /// Any relay may have so many: one being served, and one on its way.
 const LEAST_UNANSWERED: usize = 2;
-/// Each time this passes with the validators prompt, it may have one more. All at once would bring the queue back.
-const ONE_MORE_AFTER: Duration = Duration::from_millis(500);
-/// The most that waiting for an answer adds to a wait. The bundle leaves before its payments would be shed.
-const LONGEST_HOLD: Duration = Duration::from_millis(80);
 
 /// The bundles that have been cut, and have no answer from a quorum.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +62,7 @@ impl Cadence {
         }
     }
 
+    /// How long a payment may wait for its bundle while the validators are prompt.
     pub fn longest_wait(&self) -> Duration {
         self.price
     }
@@ -83,7 +77,8 @@ impl Cadence {
         let of_tiny = if payments < LEAST_COST { (tiny + 1).saturating_sub(LEAST_UNANSWERED) } else { 0 };
         let held_until = match of_all.max(of_tiny) as u32 {
             0 => Timestamp::ZERO,
-            excess => (self.slow_at + ONE_MORE_AFTER * excess).min(self.last_cut + self.price + LONGEST_HOLD),
+            // While the validators stay prompt, the limit rises one by one. All at once would bring the queue back.
+            excess => (self.slow_at + LATE * excess).min(self.last_cut + self.price + ROUND),
         };
         held_until.max(if payments >= ENOUGH {
             self.last_cut + INTERVAL

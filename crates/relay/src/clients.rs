@@ -1,7 +1,7 @@
 //! Who awaits each payment, and the replies to them.
 //!
 //! Anyone who has seen a payment can send it. So each origin that sends it has a place in its own lane of the intake, and is
-//! shed only from that. The first place to be served admits the payment for all of them. The others are then void, and the
+//! refused only from that. The first place to be served admits the payment for all of them. The others are then void, and the
 //! intake drops them as it comes to them.
 
 use std::collections::hash_map::Entry;
@@ -59,8 +59,6 @@ struct Place {
     origin: Origin,
     attempt: Attempt,
     since: Timestamp,
-    /// Whether the origin has sent a first attempt.
-    has_first: bool,
 }
 
 #[derive(Debug, Default)]
@@ -74,7 +72,7 @@ pub(crate) struct Clients {
 
 impl Place {
     fn of(&Waiting { origin, attempt, since, .. }: &Waiting) -> Self {
-        Self { origin, attempt, since, has_first: attempt == Attempt::First }
+        Self { origin, attempt, since }
     }
 }
 
@@ -133,7 +131,13 @@ impl Clients {
             return Registered::Refused;
         }
         match awaited.places.binary_search_by_key(&client.origin, |place| place.origin) {
-            Ok(at) => awaited.places[at].has_first |= place.has_first,
+            // A first attempt must not wait behind its origin's earlier copy.
+            Ok(at) if place.attempt == Attempt::First && awaited.places[at].attempt != Attempt::First => {
+                if queue(copy) {
+                    awaited.places[at] = place;
+                }
+            }
+            Ok(_) => {}
             Err(_) if awaited.places.is_empty() => {}
             Err(at) => {
                 if !queue(copy) {
@@ -155,24 +159,34 @@ impl Clients {
         awaited.map(|awaited| awaited.places = Vec::new()).is_some()
     }
 
-    /// A copy has waited too long. Returns the sessions that are shed with it, which are all of its own origin.
-    ///
-    /// A first attempt must not be shed with an earlier retry, so then it asks `queue` for a place among the first attempts.
-    pub fn expire(
-        &mut self,
-        now: Timestamp,
-        copy: &Waiting,
-        queue: impl FnOnce(Waiting) -> bool,
-    ) -> Vec<u64> {
+    /// Moves a copy to the backlog, if `queue` has a place for it there and its own is not void.
+    pub fn park(&mut self, now: Timestamp, copy: &Waiting, queue: impl FnOnce(Waiting) -> bool) -> bool {
+        let Some(awaited) = self.awaiting.get_mut(&copy.key()) else { return false };
+        let parked = Waiting { attempt: Attempt::Backlog, since: now, ..*copy };
+        let at = awaited.place_of(copy).filter(|_| queue(parked));
+        at.map(|at| awaited.places[at] = Place::of(&parked)).is_some()
+    }
+
+    /// Forgets a client. If it was its origin's last, the origin's place is void.
+    pub fn withdraw(&mut self, client: Client, key: Key) {
+        let Entry::Occupied(mut entry) = self.awaiting.entry(key) else { return };
+        let awaited = entry.get_mut();
+        self.extra_sessions -= awaited.extra_sessions();
+        awaited.clients.retain(|&other| other != client);
+        self.extra_sessions += awaited.extra_sessions();
+        if !awaited.places.is_empty() && awaited.clients_of(client.origin).is_empty() {
+            awaited.places.retain(|place| place.origin != client.origin);
+            if awaited.places.is_empty() {
+                entry.remove();
+            }
+        }
+    }
+
+    /// A copy has waited too long. Returns the sessions that are refused with it, which are all of its own origin.
+    pub fn expire(&mut self, copy: &Waiting) -> Vec<u64> {
         let Entry::Occupied(mut entry) = self.awaiting.entry(copy.key()) else { return Vec::new() };
         let awaited = entry.get_mut();
         let Some(at) = awaited.place_of(copy) else { return Vec::new() };
-        let first = Waiting { attempt: Attempt::First, since: now, ..*copy };
-        let place = Place::of(&first);
-        if copy.attempt != Attempt::First && awaited.places[at].has_first && queue(first) {
-            awaited.places[at] = place;
-            return Vec::new();
-        }
         awaited.places.remove(at);
         self.extra_sessions -= awaited.extra_sessions();
         let shed = awaited.clients.drain(awaited.clients_of(copy.origin)).map(|it| it.session).collect();

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::wire::{self, Answer, Failure, ToValidator};
@@ -17,21 +16,18 @@ use tallyline_protocol::{
 use crate::budget::{Budgets, Loan};
 use crate::fanout::FanOut;
 use crate::fetch::Fetches;
-use crate::flight::{Ended, Flight, FlightId, HeldVote, Key, OWN, TIMEOUT, voters};
+use crate::flight::{Ended, Flight, FlightId, HeldVote, Key, OWN, voters};
 use crate::intake::Origin;
 use crate::job::{SourceId, Work};
 use crate::output::{Measure, Output, Stage};
 use crate::shelf::Shelf;
-
-/// Links are authenticated, so whoever sends a false signature is a liar, and a quorum needs no liar. Ignoring it for
-/// this long makes the batches that it spoils rare.
-const DISTRUST: Duration = Duration::from_secs(30);
+use crate::timing::{DISTRUST, TIMEOUT};
 
 /// In payments: about 150 MB. Beyond it, flights that only contested payments keep open end early.
 const MAX_WEIGHT: usize = 1 << 18;
 
-/// About 50 ms of work.
-const MAX_QUEUED_EARLIER: usize = 128;
+/// A few milliseconds of work. A new payment that has raced a copy of itself waits in this queue too.
+const MAX_QUEUED_EARLIER: usize = 8;
 
 /// What the rest of the relay must hear of.
 #[derive(Debug)]

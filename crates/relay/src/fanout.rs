@@ -11,7 +11,7 @@
 //! 3. and then finished ones, while they are recent, so that readers get a quorum of honest votes even if every liar hides.
 //!    One that has been down is not sent those: it has a hole anyway.
 //!
-//! The first holds only for two seconds. After that a bundle is stale, and only a few of those go without room, or restarted
+//! The first holds only until a stall counts as an outage. After that a bundle is stale, and only a few of those go without room, or restarted
 //! validators would work through all that the outage held before they saw a new payment.
 //!
 //! So a frozen validator wakes to a fraction of a second of traffic, and to a probe for each second that it slept.
@@ -23,9 +23,9 @@ use bytes::Bytes;
 use tallyline_protocol::{BundleRoot, Quorum, Timestamp, ValidatorIndex};
 
 use crate::flight::FlightId;
-use crate::link::{Link, SLACK};
+use crate::link::Link;
 use crate::output::{Measure, Output};
-use crate::window::{LATE, MEMORY};
+use crate::timing::{LATE, OUTAGE, SLACK};
 
 #[derive(Debug)]
 struct Outgoing {
@@ -124,7 +124,7 @@ impl FanOut {
             self.peers.iter_mut().map(|peer| (peer.forecast(now).unwrap_or(Duration::MAX), peer)).collect();
         // The forecast of one that has just woken is swollen by its sleep, but it is still a better hope than one that sleeps on.
         ranked.sort_by_key(|(forecast, peer)| (*forecast == Duration::MAX || peer.is_down(now), *forecast));
-        let due = now + ranked[self.quorum.size() - 1].0.saturating_add(SLACK).min(LATE);
+        let due = now + ranked[self.quorum.size() - 1].0.saturating_add(SLACK).min(2 * LATE);
         let mut bundle =
             Outgoing { root, frame, cost, made_at: now, due, voters: 0, rejected_by: Vec::new() };
         let mut skipped = 0;
@@ -190,7 +190,7 @@ impl FanOut {
     /// Forgets finished bundles that are no longer recent, and probes silent validators.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         while let Some(oldest) =
-            self.finished.first_entry().filter(|oldest| oldest.get().made_at < now - MEMORY)
+            self.finished.first_entry().filter(|oldest| oldest.get().made_at < now - OUTAGE)
         {
             let (id, _) = oldest.remove_entry();
             self.peers.iter_mut().for_each(|peer| _ = peer.skipped.remove(&id));
@@ -253,7 +253,7 @@ impl FanOut {
 impl Outgoing {
     /// Whether an outage has held it, so that its payments have long lost their second.
     fn is_stale(&self, now: Timestamp) -> bool {
-        now.since(self.made_at) > MEMORY
+        now.since(self.made_at) > OUTAGE
     }
 }
 
@@ -295,7 +295,7 @@ mod tests {
     fn an_answer_that_never_comes_counts_only_while_some_bundle_is_unfinished() {
         let (mut fanout, now) = (FanOut::new(Sample::new(1, 6).network.quorum()), Sample::EPOCH);
         let all = || (0..6).map(ValidatorIndex);
-        let silent = |fanout: &FanOut| all().filter(|&it| fanout.is_silent(now + 10 * MEMORY, it)).count();
+        let silent = |fanout: &FanOut| all().filter(|&it| fanout.is_silent(now + 10 * OUTAGE, it)).count();
         all().for_each(|validator| fanout.handle_link(now, validator, true));
         // Each bundle is rejected by another validator, and gets its quorum from the rest.
         for number in 0..2 {

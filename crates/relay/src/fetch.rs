@@ -13,15 +13,11 @@ use std::time::Duration;
 
 use tallyline_protocol::{BundleRoot, Sequence, Timestamp, ValidatorIndex, Vote};
 
-use crate::flight::TIMEOUT;
+use crate::timing::{OUTAGE, ROUND, TIMEOUT};
 
-/// A little more than the round trip to the furthest validator.
-const ROUND: Duration = Duration::from_millis(120);
 const MAX_FETCHES: usize = 8192;
 /// What asking about one bundle counts for. A quorum's places at this pace take about a core to check.
 const REQUEST: Duration = Duration::from_millis(4);
-/// How much of a validator's budget may be spent ahead.
-const BUDGET: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 struct Fetch {
@@ -109,7 +105,7 @@ impl Fetches {
     /// Whether a validator may be asked now for places in so many bundles. If so, it is charged for them.
     pub fn afford_places(&mut self, now: Timestamp, validator: ValidatorIndex, bundles: usize) -> bool {
         let spent_until = &mut self.holders[validator.as_usize()].budget_spent_until;
-        let is_affordable = *spent_until < now + BUDGET;
+        let is_affordable = *spent_until < now + OUTAGE;
         if is_affordable {
             *spent_until = (*spent_until).max(now) + REQUEST * bundles as u32;
         }

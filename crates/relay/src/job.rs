@@ -78,6 +78,7 @@ pub(crate) struct Packed {
     pub failed: Vec<(Key, Failure)>,
     /// How many of each origin's payments were valid, and how many forged.
     pub conduct: BTreeMap<Origin, (usize, usize)>,
+    /// When the first of its payments came, not counting the backlog.
     pub oldest: Timestamp,
     pub cut_at: Timestamp,
 }
@@ -114,7 +115,8 @@ impl Job {
 
 fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp, time_of_day: Timestamp) -> Packed {
     let payments: Vec<_> = batch.iter().map(|waiting| waiting.payment).collect();
-    let oldest = batch.iter().map(|waiting| waiting.since).fold(cut_at, Timestamp::min);
+    let urgent = batch.iter().filter(|waiting| waiting.attempt != Attempt::Backlog);
+    let oldest = urgent.map(|waiting| waiting.since).fold(cut_at, Timestamp::min);
     let mut packed =
         Packed { bundles: Vec::new(), failed: Vec::new(), conduct: BTreeMap::new(), oldest, cut_at };
     let mut seen = HashSet::with_capacity_and_hasher(batch.len(), Default::default());

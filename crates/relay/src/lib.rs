@@ -4,9 +4,9 @@
 //! The [`Dispatcher`] makes every decision and does no I/O. A payment passes through its parts like this:
 //!
 //! 1. `intake`: it waits for the `cadence` and for room in the congestion `window`. This is the only place in the
-//!    whole network where load is shed. Whatever gets past it is finished.
+//!    whole network where payments are parked or refused. Whatever gets past it is finished.
 //! 2. `job`: it is checked and packed into a bundle, on another thread.
-//! 3. `fanout`: the bundle goes to every validator, at once if that one's own `window` has room and otherwise later.
+//! 3. `fanout`: the bundle goes to every validator, at once if that one's `link` has room and otherwise later.
 //! 4. `collector`: the bundle's `flight` counts votes, and has them checked once they could make a quorum. If some are
 //!    on earlier bundles, `fetch` gets those bodies, which the `shelf` keeps, or only the payments' places in them.
 //! 5. `clients`: whoever awaits it gets the proof.
@@ -31,15 +31,18 @@ mod intake;
 mod job;
 mod link;
 mod output;
+mod race;
 mod shelf;
 mod shell;
+mod timing;
 mod window;
 
 pub use certified::Certified;
 pub use clients::Client;
 pub use dispatcher::Dispatcher;
-pub use flight::TIMEOUT;
 pub use intake::Origin;
 pub use job::{Done, Job};
 pub use output::{Measure, Output, Stage};
+pub use race::Race;
 pub use shell::{Ending, Relay, Replies, Submitter, URGENT_REDIAL};
+pub use timing::{INTERVAL, OUTAGE, PROBE, ROUND, TIMEOUT};

@@ -11,15 +11,8 @@ use std::time::Duration;
 
 use tallyline_protocol::{BundleRoot, Timestamp};
 
-use crate::window::{LATE, MEMORY, WIDEST};
-
-/// An answer is prompt if it has queued no longer than this. It is also the queue that is allowed to a validator which is
-/// being spared, and which the quorum inherits when it comes to need that validator.
-pub(crate) const SLACK: Duration = Duration::from_millis(50);
-
-/// A validator could swallow its queue and never be tried again. So a quiet link has room for one more bundle, at intervals
-/// that double from [`LATE`] up to this. If there is no new one by then, the newest is sent again.
-const RESEND_AFTER: Duration = Duration::from_secs(1);
+use crate::timing::{LATE, OUTAGE, PROBE, ROUND, SLACK};
+use crate::window::WIDEST;
 
 /// About as many bundles as a spared validator has unanswered.
 const FEW_AHEAD: usize = 3;
@@ -84,16 +77,21 @@ impl Link {
     }
 
     /// Whether one more bundle would queue no longer than `slack`, or a probe is due.
+    ///
+    /// A validator could swallow its queue and never be tried again. So a quiet link has room for one more bundle, at intervals
+    /// that double from [`LATE`] up to [`PROBE`]. If there is no new one by then, the newest is sent again.
     pub fn has_room(&self, now: Timestamp, slack: Duration) -> bool {
         let waited = self.unanswered.front().map_or(LATE, |oldest| self.quiet_since.since(oldest.at));
-        let probe_at = self.quiet_since + waited.clamp(LATE, RESEND_AFTER);
+        let probe_at = self.quiet_since + waited.clamp(LATE, PROBE);
         self.forecast(now).is_some_and(|forecast| forecast <= self.path + slack || now >= probe_at)
     }
 
-    /// Whether one more stale bundle may leave. A few always may, so that they drain. More need room, of which a new link knows nothing.
+    /// Whether one more stale bundle may leave. One always may, so that they drain. More need room, of which a new link knows nothing,
+    /// and must delay no new bundle.
     pub fn has_room_for_stale(&self, now: Timestamp) -> bool {
-        let is_few = self.unanswered.iter().filter(|sent| sent.is_stale).count() <= FEW_AHEAD;
-        is_few && self.load < WIDEST || self.served > 0 && self.has_room(now, SLACK / 2)
+        let stale = self.unanswered.iter().filter(|sent| sent.is_stale).count();
+        let is_harmless = stale == self.unanswered.len() || self.delay(now) < ROUND;
+        stale == 0 && self.load < WIDEST || self.served > 0 && is_harmless && self.has_room(now, SLACK / 2)
     }
 
     /// Whether it has given no prompt answer for longer than a stutter explains.
@@ -104,12 +102,12 @@ impl Link {
 
     /// Whether it has been silent for longer than a stall.
     pub fn is_down(&self, now: Timestamp) -> bool {
-        self.unanswered.front().is_some_and(|oldest| self.busy_with(oldest, now) > MEMORY)
+        self.unanswered.front().is_some_and(|oldest| self.busy_with(oldest, now) > OUTAGE)
     }
 
     /// Whether it has answered nothing for longer than a stall, however often it was probed.
     pub fn is_silent(&self, now: Timestamp) -> bool {
-        self.owes_since.is_some_and(|since| now.since(since) > MEMORY)
+        self.owes_since.is_some_and(|since| now.since(since) > OUTAGE)
     }
 
     pub fn handle_sent(&mut self, now: Timestamp, bundle: BundleRoot, cost: usize, is_stale: bool) {
@@ -144,8 +142,7 @@ impl Link {
 
     /// Gives up on the newest bundle if it is time to send that again.
     pub fn poll_probe(&mut self, now: Timestamp) -> Option<BundleRoot> {
-        let newest =
-            self.unanswered.len().checked_sub(1).filter(|_| now >= self.quiet_since + RESEND_AFTER)?;
+        let newest = self.unanswered.len().checked_sub(1).filter(|_| now >= self.quiet_since + PROBE)?;
         self.remove(newest).map(|sent| sent.bundle)
     }
 

@@ -52,6 +52,8 @@ pub enum Measure {
     Dead(usize),
     /// This many payments were invalid.
     Invalid(usize),
+    /// This many first attempts found no room while they were new, and joined the backlog.
+    Parked(usize),
     /// This many payments were answered `Busy`.
     Shed(usize),
     /// This many valid payments were refused by the validators, or left short of votes.

@@ -9,7 +9,7 @@ use tallyline_protocol::{Payment, ValidatorIndex};
 use tallyline_relay::{Client, Dispatcher, Measure, Origin, Output};
 
 /// The validators say nothing, so the window closes. Then a payment comes as each of these attempts, 50 ms apart. Returns when it
-/// is refused, in ms from the first.
+/// is refused, in ms from the first. The stall is an outage by then, so nothing is parked.
 fn refused_at_ms(attempts: &[Attempt]) -> Vec<u64> {
     let sample = Sample::new(1, 6);
     let mut relay = Dispatcher::new(Arc::new(sample.network.clone()));
@@ -38,10 +38,11 @@ fn refused_at_ms(attempts: &[Attempt]) -> Vec<u64> {
 #[test]
 fn a_first_attempt_is_not_shed_with_the_copy_that_it_has_joined() {
     use Attempt::{Backlog, First, Retry};
-    assert_eq!(refused_at_ms(&[Retry, Retry]), [130]);
-    assert_eq!(refused_at_ms(&[First, First]), [330]);
-    assert_eq!(refused_at_ms(&[Retry, First]), [460]);
-    assert_eq!(refused_at_ms(&[Backlog, First, Retry, First, First]), [460]);
+    assert_eq!(refused_at_ms(&[Retry, Retry]), [0, 50]);
+    assert_eq!(refused_at_ms(&[First, First]), [310]);
+    assert_eq!(refused_at_ms(&[Retry, First]), [0, 360]);
+    assert_eq!(refused_at_ms(&[Backlog, First]), [360]);
+    assert_eq!(refused_at_ms(&[Backlog, First, Retry, First, First]), [360]);
 }
 
 /// A forger sends a thousand forgeries whenever its last are shed, with the payment behind them if it `has_payment`. The payer
@@ -98,7 +99,7 @@ fn copies(sent: &[(u64, Client, Attempt)], cuts_from_ms: u64) -> (usize, Vec<(u6
     let mut relay = Dispatcher::new(Arc::new(sample.network.clone()));
     (0..6).for_each(|validator| relay.handle_connected(Sample::EPOCH, ValidatorIndex(validator)));
     let (payment, mut bundled, mut refused) = (sample.payment(0, 1, 0, 1), 0, Vec::new());
-    for at_ms in (0..1000).step_by(10) {
+    for at_ms in (0..4000).step_by(10) {
         let now = Sample::EPOCH + Duration::from_millis(at_ms);
         for &(_, client, attempt) in sent.iter().filter(|it| it.0 == at_ms) {
             relay.handle_submit(now, client, attempt, vec![payment]);
@@ -127,16 +128,14 @@ fn link(session: u64) -> Client {
 #[test]
 fn each_origin_is_shed_only_when_its_own_copy_has_waited_too_long() {
     use Attempt::{Backlog, First, Retry};
-    for (theirs, shed_at_ms) in [(First, 330), (Retry, 130), (Backlog, 130)] {
-        for (ours, patience_ms) in [(First, 330), (Retry, 130), (Backlog, 130)] {
+    for (theirs, shed_at_ms) in [(First, 2520), (Retry, 310), (Backlog, 2210)] {
+        for (ours, patience_ms) in [(First, 2520), (Retry, 310), (Backlog, 2210)] {
             let (_, mut refused) = copies(&[(0, link(1), theirs), (100, link(2), ours)], u64::MAX);
-            // Shedding any trusted first attempt is a sign of overload, which shortens the wait of all the others.
-            let ours_at_ms = if (theirs, ours) == (First, First) { 340 } else { 100 + patience_ms };
             refused.sort_unstable();
-            assert_eq!(refused, [(1, shed_at_ms), (2, ours_at_ms)], "{theirs:?}, then {ours:?}");
+            assert_eq!(refused, [(1, shed_at_ms), (2, 100 + patience_ms)], "{theirs:?}, then {ours:?}");
         }
     }
-    assert_eq!(copies(&[(0, link(1), Retry), (100, link(2), Retry)], 200), (1, vec![(1, 130)]));
+    assert_eq!(copies(&[(0, link(1), Retry), (100, link(2), Retry)], 400), (1, vec![(1, 310)]));
 }
 
 #[test]
@@ -150,5 +149,21 @@ fn a_crowd_around_a_payment_neither_shuts_out_its_payer_nor_has_it_bundled_twice
         let request = |session| (0, Client { session, origin: Origin(0) }, Attempt::First);
         let requests: Vec<_> = (0..65).map(request).chain([payer]).collect();
         assert_eq!(copies(&requests, 0), (1, vec![(64, 0)]));
+    }
+}
+
+#[test]
+fn a_payment_that_its_last_client_has_withdrawn_is_never_bundled() {
+    let sample = Sample::new(1, 6);
+    for (withdrawn, is_bundled) in [(1, true), (2, false)] {
+        let (mut relay, payment) =
+            (Dispatcher::new(Arc::new(sample.network.clone())), sample.payment(0, 1, 0, 1));
+        (0..6).for_each(|validator| relay.handle_connected(Sample::EPOCH, ValidatorIndex(validator)));
+        (0..2).for_each(|it| relay.handle_submit(Sample::EPOCH, link(it), Attempt::First, vec![payment]));
+        (0..withdrawn).for_each(|it| relay.handle_withdrawal(link(it), &payment));
+        assert_eq!(
+            (relay.poll_job(Sample::EPOCH).is_some(), relay.pending()),
+            (is_bundled, is_bundled.into())
+        );
     }
 }

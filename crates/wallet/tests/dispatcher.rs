@@ -127,7 +127,7 @@ fn a_payment_that_the_only_gateway_drops_is_sent_again() {
     let mut bench = Bench::new(1);
     let payment = bench.pay(0);
     bench.dispatcher.handle_alive(0);
-    bench.pass(700);
+    bench.pass(550);
     assert_eq!(bench.sent(), [(0, vec![payment; 2])].into());
 }
 
@@ -135,8 +135,8 @@ fn a_payment_that_the_only_gateway_drops_is_sent_again() {
 fn so_is_one_that_it_drops_with_no_sign_of_life() {
     let mut bench = Bench::new(1);
     bench.pay(0);
-    let copies = bench.watch(2100, |_, _| {});
-    assert_eq!(Vec::from_iter(copies.iter().map(|&(at_ms, ..)| at_ms)), [0, 200, 800, 1600]);
+    let copies = bench.watch(5000, |_, _| {});
+    assert_eq!(Vec::from_iter(copies.iter().map(|&(at_ms, ..)| at_ms)), [0, 200, 500, 600, 700, 4700]);
 }
 
 #[test]
@@ -197,9 +197,9 @@ fn an_unanswered_payment_goes_elsewhere_at_deadlines_that_back_off_and_is_delive
     let payment = bench.pay(0);
     let copies = bench.watch(13_000, |bench, route| bench.dispatcher.handle_alive(route));
     let times: Vec<_> = copies.iter().map(|&(at_ms, ..)| at_ms).collect();
-    assert_eq!(times, [0, 600, 775, 1550, 3100, 6200, 10_200]);
+    assert_eq!(times, [0, 500, 600, 700, 4700, 8700, 12_700]);
     assert_eq!(
-        [0, 1, 2, 3].map(|copy| copies[copy].2),
+        [0, 1, 3, 4].map(|copy| copies[copy].2),
         [Attempt::First, Attempt::Retry, Attempt::Retry, Attempt::Backlog]
     );
     assert!(copies.windows(2).all(|pair| pair[0].1 != pair[1].1));
@@ -214,16 +214,19 @@ fn an_unanswered_payment_goes_elsewhere_at_deadlines_that_back_off_and_is_delive
 }
 
 #[test]
-fn no_third_copy_leaves_early_while_gateways_are_busy() {
-    let mut bench = Bench::new(3);
-    let refused = bench.pay(2);
-    bench.fail(2, &[refused], Failure::Busy { retry_after_ms: 0 });
-    bench.confirm(0, refused);
+fn no_hedge_goes_to_a_gateway_that_has_been_busy_since_the_payment_left() {
+    let mut bench = Bench::new(4);
+    let refused = [1, 3].map(|route| (route, bench.pay(route)));
     bench.sent();
     bench.pay(0);
+    for (route, payment) in refused {
+        bench.fail(route, &[payment], Failure::BUSY);
+        bench.confirm(2, payment);
+    }
     let copies = bench.watch(3000, |bench, route| bench.dispatcher.handle_alive(route));
-    let copies = Vec::from_iter(copies.iter().map(|&(at_ms, route, _)| (at_ms, route)));
-    assert_eq!(copies, [(0, 0), (600, 1), (1200, 2), (2400, 0)]);
+    let later =
+        Vec::from_iter(copies.iter().filter(|copy| copy.0 > 0).map(|&(at_ms, route, _)| (at_ms, route)));
+    assert_eq!(later, [(600, 2)]);
 }
 
 /// Pays by route 0 every 10 ms, with signs of life from every route and no receipt. Returns what went by each of the others.
@@ -236,29 +239,48 @@ fn kept_for(bench: &mut Bench, for_ms: u64) -> BTreeMap<usize, Vec<Payment>> {
     bench.sent().split_off(&1)
 }
 
-#[test]
-fn one_scout_goes_to_every_gateway_and_the_rest_follow_it_to_the_one_that_confirms_it() {
+/// A courier whose route 0 has given one receipt in 100 ms, and then keeps all that it is given, as do routes 1 to 6. Returns the payment
+/// that was tried on route 7, 90 ms ago.
+fn with_a_trial() -> (Bench, Payment) {
     let mut bench = Bench::new(8);
-    assert!(kept_for(&mut bench, 400).is_empty());
-    let scouts = kept_for(&mut bench, 100);
-    let scout = scouts[&1][0];
-    assert_eq!(scouts, (1..8).map(|route| (route, vec![scout])).collect());
-
-    bench.confirm(7, scout);
-    assert_eq!(Vec::from_iter(bench.sent().into_iter().map(|(route, sent)| (route, sent.len()))), [(7, 49)]);
-    bench.pay(0);
-    assert_eq!(bench.routes_used(), [7]);
-    bench.confirm(0, bench.sample.payment(0, 1, 1, 1));
-    bench.pay(0);
-    assert_eq!(bench.routes_used(), [0], "it has given a receipt again");
+    let first = bench.pay(0);
+    bench.pass(100);
+    bench.confirm(0, first);
+    assert!(kept_for(&mut bench, 160).is_empty());
+    let tried = kept_for(&mut bench, 330);
+    assert!(tried.iter().map(|(&route, sent)| (route, sent.len())).eq((1..8).map(|route| (route, 1))));
+    assert_eq!(bench.dispatcher.counts().hedges, 0, "a trial is no copy");
+    bench.now = bench.now + Duration::from_millis(60);
+    (bench, tried[&7][0])
 }
 
-/// Gateways 7 and 0 lie. With no scout, a payment for 0 would reach a sound gateway with its second copy.
 #[test]
-fn a_liar_that_wins_a_scout_does_not_choose_where_the_next_copies_go() {
-    let mut bench = Bench::new(8);
-    let scout = kept_for(&mut bench, 410)[&1][0];
-    bench.confirm(7, scout);
+fn single_payments_try_every_other_gateway_and_the_rest_follow_to_the_one_that_confirms() {
+    let (mut bench, trial) = with_a_trial();
+    bench.confirm(7, trial);
+    // The trials on routes 5 and 6 are too young to tell.
+    assert_eq!(Vec::from_iter(bench.sent().into_iter().map(|(route, sent)| (route, sent.len()))), [(7, 46)]);
+    bench.pay(0);
+    assert_eq!(bench.routes_used(), [7]);
+
+    (1..=bench.made).for_each(|offset| bench.confirm(7, bench.sample.payment(0, 1, offset, 1)));
+    bench.pass(1000);
+    bench.sent();
+    let [trial, next] = [0, 0].map(|via| bench.pay(via));
+    assert_eq!(bench.sent(), [(0, vec![trial]), (7, vec![next])].into(), "it starts over with one");
+    bench.confirm(0, trial);
+    let next = [0, 0].map(|via| bench.pay(via));
+    assert_eq!(bench.sent(), [(0, next.to_vec())].into(), "it has given a receipt again");
+}
+
+/// Gateways 7 and 0 lie. With no trial, a payment for 0 would reach a sound gateway with its second copy.
+#[test]
+fn a_liar_that_wins_a_trial_does_not_choose_where_the_next_copies_go() {
+    let (mut bench, trial) = with_a_trial();
+    (0..=bench.made).for_each(|back| {
+        let payment = if back == 0 { trial } else { bench.sample.payment(0, 1, back, 1) };
+        bench.confirm(7, payment);
+    });
     bench.sent();
     let payment = bench.pay(0);
     let mut copies = Vec::new();
@@ -266,24 +288,31 @@ fn a_liar_that_wins_a_scout_does_not_choose_where_the_next_copies_go() {
         let sent = bench.sent().into_iter().filter(|(_, sent)| sent.contains(&payment));
         copies.extend(sent.map(|(route, _)| (at_ms, route)));
         (0..8).for_each(|route| bench.dispatcher.handle_alive(route));
-        bench.fail(0, &[bench.sample.payment(0, 1, 1, 1)], Failure::Busy { retry_after_ms: 0 });
+        bench.fail(0, &[bench.sample.payment(0, 1, 1, 1)], Failure::BUSY);
         bench.pass(1);
     }
-    assert_eq!(copies, [(0, 7), (600, 1)]);
+    assert_eq!(copies, [(0, 7), (500, 1), (600, 2), (700, 3)]);
 }
 
 #[test]
-fn nobody_follows_a_scout_that_was_slow_or_whose_own_gateway_has_confirmed_meanwhile() {
+fn nothing_is_copied_after_a_trial_that_was_slow_or_whose_own_gateway_has_confirmed_meanwhile() {
     for is_slow in [true, false] {
-        let mut bench = Bench::new(8);
-        let scout = kept_for(&mut bench, 410)[&1][0];
+        let (mut bench, trial) = with_a_trial();
         match is_slow {
             true => bench.now = bench.now + Duration::from_millis(300),
-            false => bench.confirm(0, bench.sample.payment(0, 1, 1, 1)),
+            false => bench.confirm(0, bench.sample.payment(0, 1, 2, 1)),
         }
-        bench.confirm(7, scout);
-        assert!(bench.sent().is_empty());
+        bench.confirm(7, trial);
+        let own = |payment: &&Payment| payment.terms.offset.0 % 5 != 3;
+        assert_eq!(bench.sent().values().flatten().filter(own).count(), 0, "only other trials may be");
     }
+}
+
+#[test]
+fn in_a_stall_that_every_trial_meets_no_hedge_leaves() {
+    let (mut bench, _) = with_a_trial();
+    assert!(kept_for(&mut bench, 2000).is_empty());
+    assert_eq!(bench.dispatcher.counts().hedges, 0);
 }
 
 #[test]
@@ -343,15 +372,15 @@ fn a_silent_gateway_is_left_early_and_avoided_until_it_speaks() {
 }
 
 #[test]
-fn a_payment_whose_copy_was_lost_never_joins_the_backlog() {
+fn a_payment_whose_copy_was_lost_is_new_until_it_is_refused_and_backlog_once_its_second_is_over() {
     let mut bench = Bench::new(3);
     let payment = bench.pay(0);
     bench.sent();
     bench.dispatcher.handle_disconnected(bench.now, 0);
-    let busy = |bench: &mut Bench, route| bench.fail(route, &[payment], Failure::Busy { retry_after_ms: 0 });
-    let copies = bench.watch(5000, busy);
+    let copies = bench.watch(6000, |bench, route| bench.fail(route, &[payment], Failure::BUSY));
     assert_eq!(copies[0], (0, 1, Attempt::First), "nobody has refused it yet");
-    assert!(copies[1..].iter().all(|copy| copy.2 == Attempt::Retry) && copies.last().unwrap().0 > 4000);
+    let expected = |at_ms| if at_ms < 1000 { Attempt::Retry } else { Attempt::Backlog };
+    assert!(copies[1..].iter().all(|copy| copy.2 == expected(copy.0)) && copies.last().unwrap().0 > 4000);
 }
 
 #[test]
@@ -370,7 +399,7 @@ fn a_lost_copy_is_replaced_as_a_first_attempt_only_if_it_was_one_and_its_second_
     bench.dispatcher.handle_disconnected(bench.now, 0);
     bench.pass(1000);
     bench.dispatcher.handle_connected(bench.now, 0);
-    assert_eq!(attempts(&mut bench), [Attempt::Retry]);
+    assert_eq!(attempts(&mut bench), [Attempt::Backlog]);
 }
 
 /// So many payments that an earlier process sent long ago.
@@ -415,20 +444,14 @@ fn a_gateway_that_keeps_the_backlog_s_copies_does_not_stop_the_rest() {
 
 #[test]
 fn a_busy_gateway_is_believed_only_within_bounds() {
-    for (retry_after_ms, in_the_first_second, in_a_minute) in
-        [(u16::MAX, 6..=12, 20..=35), (0, 30..=60, 60..=110)]
-    {
+    for retry_after_ms in [u16::MAX, 0] {
         let mut bench = Bench::new(2);
         let payment = bench.pay(0);
         let copies = bench
             .watch(60_000, |bench, route| bench.fail(route, &[payment], Failure::Busy { retry_after_ms }));
         assert_eq!(copies[1], (0, 1, Attempt::Retry), "one refusal costs no pause");
-        let early = copies.iter().filter(|&&(at_ms, ..)| at_ms < 1000).count();
-        assert!(
-            in_the_first_second.contains(&early) && in_a_minute.contains(&copies.len()),
-            "{early}, {}",
-            copies.len()
-        );
+        let times = Vec::from_iter(copies.iter().map(|&(at_ms, ..)| at_ms));
+        assert_eq!((&times[..9], times.len()), (&[0, 0, 500, 600, 700, 1400, 2800, 5600, 9600][..], 21));
         assert!(copies.windows(2).all(|pair| pair[1].0 - pair[0].0 <= 4000));
     }
 }

@@ -6,7 +6,7 @@ import { hex } from "@scure/base";
 import { Courier, decode, Payment } from "@tallyline/sdk";
 import { cases, network } from "./vectors.js";
 
-test("a third gateway is asked within the second when two hang", async (t) => {
+test("a fourth gateway is asked within the second when three hang", async (t) => {
   let nowMs = 0;
   const copies: string[] = [];
   t.mock.timers.enable({ apis: ["setTimeout"] });
@@ -15,17 +15,36 @@ test("a third gateway is asked within the second when two hang", async (t) => {
     copies.push(`${nowMs} ${url.replace("/v1/payments?attempt=", " ")}`);
     return new Promise(() => {});
   });
-  const courier = new Courier(network, { gateways: ["a", "b", "c"], archives: [] });
+  const courier = new Courier(network, { gateways: ["a", "b", "c", "d"], archives: [] });
   const [payment, stop] = [
     decode(Payment, hex.decode(cases("payments.jsonl")[0].bytes)),
     new AbortController(),
   ];
   const delivery = courier.deliver(payment, { signal: stop.signal });
-  while (nowMs < 2000) {
+  while (nowMs < 5000) {
     nowMs += 25;
     t.mock.timers.tick(25);
   }
   stop.abort();
   await rejects(delivery);
-  deepEqual(copies, ["0 a first", "600 b retry", "775 c retry", "1550 a backlog"]);
+  deepEqual(copies, ["0 a first", "500 b retry", "600 c retry", "700 d retry", "4700 a backlog"]);
+});
+
+test("a payment goes to the gateway that was found ready, with no header that needs a preflight", async (t) => {
+  const requests: [string, unknown][] = [];
+  const stop = new AbortController();
+  t.mock.method(globalThis, "fetch", async (url: string, { headers }: RequestInit) => {
+    requests.push([url, headers]);
+    if (!url.endsWith("/ready")) stop.abort();
+    return new Response("", { status: url === "b/ready" ? 200 : 503 });
+  });
+  const courier = new Courier(network, { gateways: ["a", "b", "c"], archives: [] });
+  await courier.connect();
+  const payment = decode(Payment, hex.decode(cases("payments.jsonl")[0].bytes));
+  await rejects(courier.deliver(payment, { signal: stop.signal }));
+  deepEqual(requests, [
+    ["a/ready", undefined],
+    ["b/ready", undefined],
+    ["b/v1/payments?attempt=first", { accept: "application/octet-stream" }],
+  ]);
 });

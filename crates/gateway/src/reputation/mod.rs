@@ -21,10 +21,9 @@ use std::time::{Duration, Instant};
 
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{BatchEntry, Payment, ReceiptBatch, Timestamp};
+use tallyline_relay::PROBE;
 
-/// Waste is counted over this long, so that one bad bundle does not pass for a flood.
-const WINDOW: Duration = Duration::from_secs(1);
-/// More wasted payments than this in one window are a flood.
+/// More wasted payments than this in a second are a flood. One bad bundle does not pass for that.
 const FLOOD: usize = 200;
 
 /// A receipt is for a replay if even its last vote is this much older than the newest receipt seen.
@@ -81,12 +80,12 @@ impl Alarm {
     }
 
     pub(crate) fn handle_waste(&mut self, now: Instant, count: usize) {
-        if now.duration_since(self.window_start) >= WINDOW {
+        if now.duration_since(self.window_start) >= PROBE {
             (self.window_start, self.waste) = (now, 0);
         }
         self.waste += count;
         if count > 0 && self.waste > FLOOD {
-            self.raised_until = now + 2 * WINDOW;
+            self.raised_until = now + 2 * PROBE;
         }
     }
 

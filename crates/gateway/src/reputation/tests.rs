@@ -8,11 +8,11 @@ fn the_alarm_is_raised_by_a_flood_and_not_by_a_trickle() {
     let start = Instant::now();
     let mut alarm = Alarm::new(start);
     for second in 0..10 {
-        alarm.handle_waste(start + second * WINDOW, FLOOD);
-        assert!(!alarm.is_raised(start + second * WINDOW));
+        alarm.handle_waste(start + second * PROBE, FLOOD);
+        assert!(!alarm.is_raised(start + second * PROBE));
     }
-    alarm.handle_waste(start + 9 * WINDOW, 1);
-    assert!(alarm.is_raised(start + 10 * WINDOW) && !alarm.is_raised(start + 11 * WINDOW));
+    alarm.handle_waste(start + 9 * PROBE, 1);
+    assert!(alarm.is_raised(start + 10 * PROBE) && !alarm.is_raised(start + 11 * PROBE));
 }
 
 #[test]

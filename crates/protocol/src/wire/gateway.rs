@@ -32,13 +32,18 @@ pub enum ToGateway {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Attempt {
-    /// The payment has not been sent before.
+    /// The payment is under a second old, and no gateway holds it or has refused it.
     #[default]
     First,
-    /// It has, less than a second ago, or a copy was lost with its connection.
+    /// It is under a second old, and another gateway may be working on it.
     Retry,
     /// It has already missed its second.
     Backlog,
+}
+
+impl Attempt {
+    /// In the order in which they are served.
+    pub const ALL: [Self; 3] = [Self::First, Self::Retry, Self::Backlog];
 }
 
 /// From a gateway, which may lie.
@@ -77,6 +82,9 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// The usual answer of a gateway that has found no room for a payment.
+    pub const BUSY: Self = Self::Busy { retry_after_ms: crate::PROMISED.as_millis() as u16 };
+
     /// Whether submitting the same payment again may bring a receipt.
     pub fn retry(&self) -> Retry {
         match self {

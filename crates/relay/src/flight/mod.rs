@@ -15,7 +15,6 @@ mod tally;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::HashMap;
 pub(crate) use positions::Positions;
@@ -35,10 +34,6 @@ use crate::budget::{Budget, Budgets, Loan};
 use crate::intake::Origin;
 use crate::shelf::Shelf;
 use crate::window::Sent;
-
-/// How long an answer that may never come is waited for: a liar's, the last vote of a contested payment, or a deaf
-/// wallet's reading of its replies. It is far longer than any queue that the window allows.
-pub const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The source that is the flight's own bundle.
 pub(crate) const OWN: usize = 0;

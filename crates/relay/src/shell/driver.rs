@@ -2,7 +2,8 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use tallyline_link::Outbox;
@@ -14,6 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use super::session::{Sessions, Submission};
 use super::validator_link::{Event, ValidatorLink};
+use crate::timing::PROBE;
 use crate::{Certified, Dispatcher, Done, Measure, Output};
 
 const QUEUED_EVENTS: usize = 512;
@@ -21,9 +23,7 @@ const QUEUED_EVENTS: usize = 512;
 const TURN: usize = 64;
 /// Where the dispatcher's clock starts. It takes zero for long ago.
 const START: Timestamp = Timestamp(1 << 32);
-/// A gateway sends a keepalive on each link that has been quiet for a whole interval.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// A validator that has said nothing for this many is silent.
+/// A gateway sends a keepalive on each link that has been quiet for a whole [`PROBE`]. A validator that has said nothing for this many is silent.
 const SILENT_AFTER_INTERVALS: u8 = 4;
 
 pub(super) struct Driver {
@@ -68,7 +68,12 @@ impl Driver {
         }
     }
 
-    pub async fn run(mut self, identity: Option<SecretKey>, mut submitted: mpsc::Receiver<Submission>) {
+    pub async fn run(
+        mut self,
+        identity: Option<SecretKey>,
+        mut submitted: mpsc::Receiver<Submission>,
+        mut echoed: mpsc::Receiver<Submission>,
+    ) {
         let (report, mut reported) = mpsc::channel(QUEUED_EVENTS);
         let mut links = JoinSet::new();
         let network = self.network.borrow().clone();
@@ -78,16 +83,15 @@ impl Driver {
                     .run(self.connected.subscribe()),
             );
         }
-        let (mut events, mut submissions) = (Vec::new(), Vec::new());
+        let (mut events, mut submissions, mut echoes) = (Vec::new(), Vec::new(), Vec::new());
         let mut timer = pin!(sleep_until(self.epoch));
-        let mut keepalives = interval(KEEPALIVE_INTERVAL);
+        let mut keepalives = interval(PROBE);
         keepalives.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let timeout = self.dispatcher.poll_timeout().map(|at| self.epoch + at.since(START));
             if let Some(at) = timeout.filter(|&at| at != timer.deadline()) {
                 timer.as_mut().reset(at);
             }
-            let mut is_behind = false;
             tokio::select! {
                 Some(done) = self.jobs.join_next() => match done {
                     Ok(done) => self.dispatcher.handle_done(self.now(), done),
@@ -97,25 +101,32 @@ impl Driver {
                 _ = reported.recv_many(&mut events, TURN) => {
                     events.drain(..).for_each(|(validator, event)| self.take(validator, event));
                 }
-                count = submitted.recv_many(&mut submissions, TURN / 8) => {
-                    if count == 0 {
-                        return;
-                    }
-                    self.dispatcher.handle_clock(self.now(), Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default());
-                    for (client, attempt, payments) in submissions.drain(..) {
-                        self.dispatcher.handle_submit(self.now(), client, attempt, payments);
-                    }
-                    is_behind = count == TURN / 8;
-                }
+                count = submitted.recv_many(&mut submissions, TURN / 8) => if count == 0 {
+                    return;
+                },
+                1.. = echoed.recv_many(&mut echoes, TURN / 8) => {}
                 () = &mut timer, if timeout.is_some() => self.dispatcher.handle_timeout(self.now()),
                 // A wallet's idle link must stay idle, so that a validator can give its place to another.
                 _ = keepalives.tick(), if identity.is_some() => self.send_keepalives(),
             }
+            let is_behind = submissions.len() + echoes.len() == TURN / 8;
+            submissions.drain(..).chain(echoes.drain(..)).for_each(|submission| self.submit(submission));
             self.carry_out();
             // The validators' links share this thread, and a queue that never empties would keep it from them.
             if is_behind {
                 yield_now().await;
             }
+        }
+    }
+
+    fn submit(&mut self, submission: Submission) {
+        let now = self.now();
+        self.dispatcher.handle_clock(now, Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default());
+        match submission {
+            Submission::Copies { session, copies, is_echo } => {
+                is_echo.store(self.dispatcher.handle_copies(now, session, copies) == 0, Relaxed);
+            }
+            Submission::Withdrawal(client, payment) => self.dispatcher.handle_withdrawal(client, &payment),
         }
     }
 

@@ -10,7 +10,7 @@ mod validator_link;
 use std::sync::Arc;
 
 use driver::Driver;
-use session::Submission;
+use session::{Doors, Unanswered};
 pub use session::{Replies, Submitter};
 use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
 use tallyline_protocol::{DeathBatch, Network, Payment, ProofFile, ReceiptBatch, SecretKey};
@@ -18,7 +18,7 @@ use tokio::sync::{broadcast, mpsc, watch};
 
 pub use validator_link::URGENT_REDIAL;
 
-use crate::flight::TIMEOUT;
+use crate::timing::TIMEOUT;
 use crate::{Certified, Client, Dispatcher, Measure, Origin};
 
 /// Submissions are taken in microseconds, so this only has to cover a hiccup.
@@ -38,8 +38,7 @@ pub enum Ending {
 /// A running relay. It stops when the last clone and the last [`Submitter`] are dropped.
 #[derive(Clone, Debug)]
 pub struct Relay {
-    network: Arc<Network>,
-    submissions: mpsc::Sender<Submission>,
+    doors: Arc<Doors>,
     sessions: session::Sessions,
     certified: broadcast::Sender<Arc<Certified>>,
     connected: watch::Receiver<usize>,
@@ -59,7 +58,8 @@ impl Relay {
         measured: impl FnMut(Measure) + Send + 'static,
     ) -> Self {
         let network = amended.borrow().clone();
-        let (submissions, submitted) = mpsc::channel(QUEUED_SUBMISSIONS);
+        let [(submissions, submitted), (echoes, echoed)] =
+            [(); 2].map(|()| mpsc::channel(QUEUED_SUBMISSIONS));
         let (count, connected) = watch::channel(0);
         let (count_answering, answering) = watch::channel(0);
         let sessions = session::Sessions::default();
@@ -74,8 +74,14 @@ impl Relay {
             count_answering,
             Box::new(measured),
         );
-        tokio::spawn(driver.run(identity, submitted));
-        Self { network, submissions, sessions, certified, connected, answering }
+        tokio::spawn(driver.run(identity, submitted, echoed));
+        Self {
+            doors: Arc::new(Doors { network, submissions, echoes }),
+            sessions,
+            certified,
+            connected,
+            answering,
+        }
     }
 
     /// A stream of payments in and replies out, which takes its own turn among the relay's clients.
@@ -84,9 +90,9 @@ impl Relay {
     }
 
     /// Submits one payment and waits for its receipt or its proof of death, or for the reason why there is none yet. In an outage
-    /// that is [`Failure::NoQuorum`] after a few seconds, though the relay goes on trying.
+    /// that is [`Failure::Busy`] or [`Failure::NoQuorum`] within a few seconds, though the relay goes on trying with what it has sent.
     pub async fn confirm(&self, payment: Payment) -> Result<ProofFile, Failure> {
-        let quorum = self.network.quorum();
+        let quorum = self.doors.network.quorum();
         Ok(match self.confirm_from(Origin(0), Attempt::First, payment).await? {
             Ending::Confirmed(batch) => ProofFile::Receipt(batch.receipt(quorum, &batch.entries[0], payment)),
             Ending::Dead(batch) => ProofFile::Death(batch.proof(quorum, &batch.0.entries[0], payment)),
@@ -94,7 +100,7 @@ impl Relay {
     }
 
     /// [`Self::confirm`] on behalf of `origin`, with the proof as a batch of one. Sessions count their own origins up
-    /// from 1, so choose it above 2⁶³.
+    /// from 1, so choose it above 2⁶³. If this is cancelled, a payment that is still parked goes no further.
     pub async fn confirm_from(
         &self,
         origin: Origin,
@@ -103,7 +109,10 @@ impl Relay {
     ) -> Result<Ending, Failure> {
         let (submitter, mut replies) = self.session_from(Some(origin));
         submitter.submit(attempt, vec![payment]).await;
-        match tokio::time::timeout(TIMEOUT, replies.next()).await.map_err(|_| Failure::NoQuorum)? {
+        let mut unanswered = Unanswered(&submitter, Some(&payment));
+        let reply = tokio::time::timeout(TIMEOUT, replies.next()).await.map_err(|_| Failure::NoQuorum)?;
+        unanswered.1.take();
+        match reply {
             Some(FromGateway::Receipts(batch)) => Ok(Ending::Confirmed(batch)),
             Some(FromGateway::Deaths(batch)) => Ok(Ending::Dead(batch)),
             Some(FromGateway::Failed(mut failed)) => Err(failed.swap_remove(0).1),
@@ -130,6 +139,6 @@ impl Relay {
     pub fn session_from(&self, origin: Option<Origin>) -> (Submitter, Replies) {
         let (session, replies) = self.sessions.open();
         let client = Client { session, origin: origin.unwrap_or(Origin(session)) };
-        (Submitter { client, submissions: self.submissions.clone() }, replies)
+        (Submitter { client, doors: self.doors.clone(), is_echo: Arc::default() }, replies)
     }
 }

@@ -1,14 +1,16 @@
 //! One client's way in and out. A client that does not take its replies loses its session, and delays nobody.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_protocol::wire::{Attempt, FromGateway};
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Payment};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment};
 use tokio::sync::mpsc;
 
 use crate::Client;
+use crate::intake::Waiting;
 
 /// Several seconds of replies for the busiest client.
 const QUEUED_REPLIES: usize = 2048;
@@ -17,14 +19,35 @@ const QUEUED_REPLIES: usize = 2048;
 const LONG_QUEUE: usize = 32;
 const SHORT_TURN_PAYMENTS: usize = 16;
 
-pub(super) type Submission = (Client, Attempt, Vec<Payment>);
+/// What a session tells the relay's task. Payments are hashed before they get there.
+pub(super) enum Submission {
+    /// The task sets `is_echo` if none of them was new to it, and otherwise clears it.
+    Copies {
+        session: u64,
+        copies: Vec<Waiting>,
+        is_echo: Arc<AtomicBool>,
+    },
+    Withdrawal(Client, Box<Payment>),
+}
+
+/// The ways to the relay's task. Sessions that only echo what others have sent queue apart, so a crowd of them delays nobody else.
+#[derive(Debug)]
+pub(super) struct Doors {
+    pub network: Arc<Network>,
+    pub submissions: mpsc::Sender<Submission>,
+    pub echoes: mpsc::Sender<Submission>,
+}
 
 /// The half of a session that takes payments.
 #[derive(Clone, Debug)]
 pub struct Submitter {
     pub(super) client: Client,
-    pub(super) submissions: mpsc::Sender<Submission>,
+    pub(super) doors: Arc<Doors>,
+    pub(super) is_echo: Arc<AtomicBool>,
 }
+
+/// Withdraws a session's payment when it is dropped, unless that has had its answer.
+pub(super) struct Unanswered<'a>(pub &'a Submitter, pub Option<&'a Payment>);
 
 /// The half of a session that yields a proof or a failure for each payment.
 #[derive(Debug)]
@@ -49,14 +72,31 @@ impl Submitter {
         let mut payments = payments.into_iter();
         while payments.len() > 0 {
             // In pieces, so that one submission never keeps the relay from its validators for long.
-            let queued = self.submissions.max_capacity() - self.submissions.capacity();
-            let turn = if queued < LONG_QUEUE { MAX_BUNDLE_PAYMENTS } else { SHORT_TURN_PAYMENTS };
-            let piece = if payments.len() <= turn {
-                std::mem::take(&mut payments).collect()
-            } else {
-                payments.by_ref().take(turn).collect()
+            let (door, turn) = match self.is_echo.load(Relaxed) {
+                true => (&self.doors.echoes, SHORT_TURN_PAYMENTS),
+                false if self.doors.is_behind() => (&self.doors.submissions, SHORT_TURN_PAYMENTS),
+                false => (&self.doors.submissions, MAX_BUNDLE_PAYMENTS),
             };
-            let _runtime_has_stopped = self.submissions.send((self.client, attempt, piece)).await;
+            let Client { session, origin } = self.client;
+            let copy = |payment| Waiting::new(&self.doors.network, origin, attempt, payment);
+            let copies = payments.by_ref().take(turn).map(copy).collect();
+            let _runtime_has_stopped =
+                door.send(Submission::Copies { session, copies, is_echo: self.is_echo.clone() }).await;
+        }
+    }
+}
+
+impl Doors {
+    fn is_behind(&self) -> bool {
+        self.submissions.max_capacity() - self.submissions.capacity() >= LONG_QUEUE
+    }
+}
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        if let Some(&payment) = self.1 {
+            let _or_it_is_served_in_vain =
+                self.0.doors.submissions.try_send(Submission::Withdrawal(self.0.client, payment.into()));
         }
     }
 }

@@ -29,9 +29,9 @@ impl Path {
                 (answered, longest) =
                     (answered + BUNDLE as u32, longest.max(self.now.since(sent.at).as_millis()));
             }
-            if self.window.room(self.now) > 0 {
+            if self.window.size(self.now, Attempt::Retry) > self.window.load() {
                 let root = BundleRoot(std::array::from_fn(|byte| self.now.0.to_le_bytes()[byte % 8]));
-                self.window.handle_sent(self.now, root, BUNDLE);
+                self.window.handle_sent(self.now, root, BUNDLE, self.now);
                 self.free_at =
                     self.free_at.max(self.now) + Duration::from_secs(BUNDLE as u64) / capacity_per_s;
                 self.returning.push_back((self.free_at + MS * round_trip_ms, root));
@@ -80,14 +80,15 @@ fn a_stall_closes_it_and_it_reopens_within_a_second() {
 fn copies_find_no_room_behind_what_a_stall_has_held() {
     let (mut window, start) = (Window::new(), Timestamp(1 << 40));
     let root = |number| BundleRoot([number; 32]);
-    let burst = window.handle_sent(start, root(0), 256);
+    let burst = window.handle_sent(start, root(0), 256, start);
     window.handle_answered(root(0));
     window.handle_timed(start + 20 * MS, burst);
-    let held = [1, 2, 3].map(|number| window.handle_sent(start + 30 * MS, root(number), BUNDLE));
+    let held = [1, 2, 3].map(|number| window.handle_sent(start + 30 * MS, root(number), BUNDLE, start));
     let back = start + Duration::from_secs(5);
     window.handle_answered(root(1));
     window.handle_timed(back, held[0]);
-    assert_eq!((window.room(back), window.size_for_new(back)), (0, WIDEST));
+    let room = Attempt::ALL.map(|attempt| window.size(back, attempt).saturating_sub(window.load()));
+    assert_eq!(room, [WIDEST - window.load(), 0, 0]);
 }
 
 #[test]

@@ -186,7 +186,11 @@ impl Load {
     }
 
     /// Runs it. A receipt that does not verify, or a process that stops by itself, is a violation.
-    pub fn run(self) -> Result<Figures, Violation> {
+    ///
+    /// `$LOAD_SEED_OFFSET` is added to its seed, so that a change can be judged by the same tests with other luck.
+    pub fn run(mut self) -> Result<Figures, Violation> {
+        self.seed +=
+            std::env::var("LOAD_SEED_OFFSET").map_or(0, |it| it.parse().expect("the offset is a number"));
         World::new(Scenario::under(self), false).run_load()
     }
 

@@ -38,9 +38,7 @@ fn a_crowded_gateway_costs_no_payment_its_second() {
     }
 }
 
-/// A known miss: payers leave a gateway only when it refuses them.
 #[test]
-#[should_panic(expected = "<= limit_ms")]
 fn a_crowded_gateway_is_eased_before_anything_needs_a_second_copy() {
     for (per_ms, cost_us, limit_ms) in [([1, 5], 1200, 160), ([2, 0], 600, 220)] {
         let figures = run(crowded(per_ms, cost_us));
@@ -50,9 +48,7 @@ fn a_crowded_gateway_is_eased_before_anything_needs_a_second_copy() {
     }
 }
 
-/// A known miss: for the same reason.
 #[test]
-#[should_panic(expected = "<= 200")]
 fn a_gateway_with_four_times_what_it_can_send_delays_few() {
     let figures = run(crowded([1, 5], 4000));
     assert!(figures.latency_ms(99, ..) <= 200 && figures.work(..).duplicates < 720);

@@ -74,9 +74,7 @@ fn nor_do_three() {
     assert!(figures.latency_ms(100, ..) < 1000, "three liars cost {} ms", figures.latency_ms(100, ..));
 }
 
-/// With no other payments to compare, the fourth copy leaves after 1.55 s.
 #[test]
-#[should_panic(expected = "three liars cost")]
 fn nor_do_three_when_each_wallet_is_alone() {
     let liars = Trouble::GatewaysLie(vec![0, 1, 2], Conduct::Withholds);
     let load = Load { wallets_are_alone: true, ..Size { gateways: 4, ..SIZE }.steady(2, PEAK / 8) };
@@ -149,9 +147,7 @@ fn nor_do_they_wait_behind_it_when_the_validators_are_far_and_nearly_full() {
     }
 }
 
-/// A known miss: the gateways that are left have nearly no time to spare, and shed new payments.
 #[test]
-#[should_panic(expected = "a new payment was late")]
 fn nor_when_the_gateways_are_nearly_full_and_most_of_the_rebound_is_sent_twice() {
     let cases = Size { validators: 20, gateways: 4, scale: 16 }.cases();
     let (_, mut load) = cases.into_iter().find(|(name, _)| name == "outage-rebound").unwrap();
@@ -179,4 +175,18 @@ fn payers_who_have_little_time_to_spare_catch_up() {
     let mut load = small(6, 4, 4, PEAK, 12_000).with(ms(1000)..ms(1800), Trouble::Frozen(vec![0]));
     load.gateways.iter_mut().for_each(|gateway| gateway.payers_cores = 0.08);
     assert!(run(load).latency_ms(100, 9000..) < 1000);
+}
+
+/// The capacity is 240,000 a second. After an outage of 4 s the load rebounds to 80% of that, and one gateway of four dies.
+#[test]
+fn lone_wallets_keep_their_second_after_an_outage_and_the_backlog_takes_nine_tenths_of_what_is_spare() {
+    for outage in [Trouble::Frozen, Trouble::Killed] {
+        let phases = vec![Phase::new(ms(5000), 128_000), Phase::new(ms(8000), 192_000)];
+        let load = Load { phases, wallets_are_alone: true, ..small(6, 4, 20, 0, 13_000) };
+        let load = load.with(ms(1000)..ms(5000), outage(vec![0, 1]));
+        let figures = load.with(ms(5000)..ms(60_000), Trouble::GatewaysKilled(vec![1])).run().unwrap();
+        println!("{figures}");
+        assert!(figures.unconfirmed() == 0 && figures.latency_ms(100, 5000..) < 1000);
+        assert!(figures.confirmed(7000..13_000) >= 6 * (192_000 + 48_000 * 9 / 10));
+    }
 }

@@ -64,16 +64,12 @@ fn a_longer_pause_of_a_needed_validator_or_its_witness_is_soon_made_up() {
     }
 }
 
-/// A known miss: payments are shed and sent again meanwhile, so the pause costs more than its length.
 #[test]
-#[should_panic(expected = "u64::from(for_ms) + 300")]
 fn a_needed_validator_that_pauses_costs_the_length_of_its_pause() {
     [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::Frozen, for_ms));
 }
 
-/// A known miss: for the same reason.
 #[test]
-#[should_panic(expected = "u64::from(for_ms) + 300")]
 fn so_does_its_witness() {
     [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::WitnessesFrozen, for_ms));
 }
@@ -94,9 +90,7 @@ fn a_gateway_that_is_cut_off_from_its_quorum_costs_no_payment_its_second() {
     is_passed_by(Trouble::Cut { validators: vec![0], gateways: vec![0] }, 1000, 1000);
 }
 
-/// A known miss: the gateway still gives signs of life, so payers wait out their 600 ms.
 #[test]
-#[should_panic(expected = "< p99_ms")]
 fn a_gateway_that_is_cut_off_from_its_quorum_is_soon_passed_by() {
     is_passed_by(Trouble::Cut { validators: vec![0], gateways: vec![0] }, 300, 400);
 }
@@ -186,9 +180,7 @@ fn a_dead_gateway_s_payments_get_a_quorum_even_if_their_first_votes_are_forgotte
     assert_eq!(figures.unconfirmed(), 0);
 }
 
-/// A known miss: new payments alone fill the network, so some receipts have to come from an archive.
 #[test]
-#[should_panic(expected = "left: (0, ")]
 fn a_dead_gateway_s_payments_are_retried_before_their_votes_are_forgotten() {
     assert!(run(with_a_dead_gateway()).work(..).busy > 0);
 }

@@ -107,9 +107,7 @@ fn a_needed_validator_that_is_only_slow_is_not_sent_its_queue_again() {
     }
 }
 
-/// A known miss: a stall closes the window after 350 ms, and the door holds a payment for less than the stall lasts.
 #[test]
-#[should_panic(expected = "failed, the first with Busy")]
 fn nothing_is_shed_in_the_first_400_ms_of_a_stall() {
     for earlier in [0, 1000] {
         needing_a_stalled_validator(earlier).expect_confirmed(earlier + 400, 1600);

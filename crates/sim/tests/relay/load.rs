@@ -38,9 +38,10 @@ fn overloaded_validators_keep_confirming_at_capacity_and_a_modest_client_is_not_
     let (confirmed, shed): (Vec<_>, Vec<_>) = replies.iter().partition(|reply| reply.failure.is_none());
     assert!(confirmed.len() >= 9500, "{} of the 10,000 that the validators can do", confirmed.len());
     assert!(confirmed.iter().all(|reply| reply.after_ms < 1000));
-    assert!(
-        shed.iter().all(|reply| matches!(reply.failure, Some(Failure::Busy { .. })) && reply.after_ms <= 160)
-    );
+    // Each is parked first, and is refused before its wallet would send a backlog copy.
+    assert!(!shed.is_empty());
+    assert!(shed.iter().all(|reply| matches!(reply.failure, Some(Failure::Busy { .. }))
+        && (2500..=2520).contains(&reply.after_ms)));
     assert!(shed.iter().all(|reply| reply.session == 1));
 }
 

@@ -4,19 +4,14 @@
 //! the gateway cannot see. So the backlog has a congestion window, timed from a copy's departure to its verified receipt.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::{PaymentId, Timestamp};
 
-use crate::retry::PROMISED;
+use crate::retry::{FIRST_DEADLINE, PROMISED};
 
 /// The window never closes further than this, so the backlog drains on any path.
 const NARROWEST: f64 = 512.0;
-/// It grows while receipts come within this, and otherwise shrinks. A new payment then has half its deadline to spare.
-const PROMPT: Duration = Duration::from_millis(300);
-/// How long a copy counts after it was refused for want of a quorum. It is about what a refusal for want of room takes.
-const AFTER_NO_QUORUM: Duration = Duration::from_millis(125);
 
 #[derive(Debug)]
 pub(super) struct BacklogWindow {
@@ -25,30 +20,19 @@ pub(super) struct BacklogWindow {
     open: HashMap<PaymentId, Timestamp>,
     /// The same, oldest first, among some that no longer count.
     departures: VecDeque<(Timestamp, PaymentId)>,
-    /// When each copy that met no quorum stops counting, soonest first.
-    resting: VecDeque<Timestamp>,
 }
 
 impl BacklogWindow {
     pub fn new() -> Self {
-        Self {
-            size: NARROWEST,
-            open: HashMap::default(),
-            departures: VecDeque::new(),
-            resting: VecDeque::new(),
-        }
+        Self { size: NARROWEST, open: HashMap::default(), departures: VecDeque::new() }
     }
 
     /// When there will be room, if there is none now. A copy counts for a second at most, since a liar may keep it for ever.
     pub fn full_until(&self) -> Option<Timestamp> {
-        let next_to_end = self
-            .departures
+        self.departures
             .front()
             .map(|&(at, _)| at + PROMISED)
-            .into_iter()
-            .chain(self.resting.front().copied())
-            .min();
-        next_to_end.filter(|_| self.open.len() + self.resting.len() >= self.size as usize)
+            .filter(|_| self.open.len() >= self.size as usize)
     }
 
     pub fn handle_sent(&mut self, now: Timestamp, id: PaymentId) {
@@ -56,27 +40,22 @@ impl BacklogWindow {
         self.departures.push_back((now, id));
     }
 
-    pub fn handle_no_quorum(&mut self, now: Timestamp, id: PaymentId) {
-        self.resting.extend(self.open.remove(&id).map(|_| now + AFTER_NO_QUORUM));
-    }
-
     /// The copy was refused, lost or withdrawn.
     pub fn handle_closed(&mut self, id: PaymentId) {
         self.open.remove(&id);
     }
 
-    /// In a round trip the window grows by a quarter, if it is in use, or shrinks by half.
+    /// In a round trip the window doubles if it is in use, or halves if a new payment would have had a second copy by then.
     pub fn handle_proof(&mut self, now: Timestamp, id: PaymentId) {
         let Some(sent) = self.open.remove(&id) else { return };
-        if now.since(sent) > PROMPT {
+        if now.since(sent) > FIRST_DEADLINE {
             self.size = NARROWEST.max(self.size - 0.5);
         } else if self.open.len() as f64 >= self.size / 2.0 {
-            self.size += 0.25;
+            self.size += 1.0;
         }
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        while self.resting.pop_front_if(|until| *until <= now).is_some() {}
         while let Some((at, id)) = self.departures.pop_front_if(|(at, _)| *at + PROMISED <= now) {
             if self.open.get(&id) == Some(&at) {
                 self.open.remove(&id);

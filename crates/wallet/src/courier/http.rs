@@ -1,7 +1,6 @@
 //! Reaching a gateway over HTTP while its link is out of reach, as behind a firewall that lets only the web through.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::Client;
@@ -9,6 +8,7 @@ use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use tallyline_link::Backoff;
 use tallyline_protocol::wire::{self, Attempt, FromGateway, MAX_FRAME_BYTES};
 use tallyline_protocol::{Payment, ProofFile, ReceiptBatch, ServiceInfo};
+use tallyline_relay::TIMEOUT;
 use tallyline_service::api::BINARY;
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::gateway::{SubmitQuery, failure, proof_of_death};
@@ -20,8 +20,6 @@ use crate::retry;
 
 /// Each takes a connection.
 const MAX_REQUESTS: usize = 64;
-/// A gateway answers within its relay's time-out, even in an outage.
-const PATIENCE: Duration = tallyline_relay::TIMEOUT.saturating_mul(2);
 
 /// Carries the route's payments whenever the gateway answers over HTTP. The link gets a head start, and ends this once it is up.
 pub(super) async fn carry(
@@ -47,7 +45,7 @@ async fn carry_until_failure(
     shared: &Shared,
 ) -> Result<(), CallError> {
     let client = shared.http.get_or_try_init(async || client::new()).await?;
-    client::open(client.head(format!("{}/v1/network", gateway.http)).timeout(PATIENCE)).await?;
+    client::open(client.head(format!("{}/v1/network", gateway.http)).timeout(2 * TIMEOUT)).await?;
     tracing::info!(
         gateway = gateway.name,
         "a gateway's link is out of reach, so payments go to it over HTTP"
@@ -74,7 +72,7 @@ async fn post(
     let (network, id) = (&shared.network, payment.id(&shared.network));
     let request = client.post(format!("{}/v1/payments", gateway.http)).query(&SubmitQuery { attempt });
     let request = request.header(CONTENT_TYPE, BINARY).header(ACCEPT, BINARY).body(wire::encode(payment));
-    let proof = match client::open(request.timeout(PATIENCE)).await {
+    let proof = match client::open(request.timeout(2 * TIMEOUT)).await {
         Ok(answer) => client::body(answer, MAX_FRAME_BYTES).await?.into(),
         Err(CallError::Refused(problem)) => match proof_of_death(&problem) {
             Some(proof) => proof.0,

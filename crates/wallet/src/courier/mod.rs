@@ -10,12 +10,11 @@ mod dispatcher;
 mod http;
 mod route;
 mod routes;
-mod scout;
 mod timers;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 pub use delivery::{Confirmed, Counts, CourierOptions, Dead, Delivery, Outcome, Submission, VerifiedDeaths};
 pub use dispatcher::Dispatcher;
@@ -26,9 +25,6 @@ use tallyline_protocol::{Network, Payment, PaymentId, Timestamp};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::task::JoinSet;
 
-/// Timers are looked at this often, and only while there are any. It is short beside every deadline, and wakes a busy
-/// courier once for many timers.
-const TICK: Duration = Duration::from_millis(5);
 /// How many frames may wait for one route.
 const MAX_QUEUED_FRAMES: usize = 4096;
 
@@ -180,6 +176,7 @@ impl Shared {
         });
     }
 
+    /// Looks at the timers at intervals while there are any, which wakes a busy courier once for many.
     async fn keep_time(self: Arc<Self>) {
         loop {
             self.has_timers.notified().await;
@@ -189,7 +186,11 @@ impl Shared {
                     dispatcher.handle_timeout(now);
                     is_behind = dispatcher.poll_timeout().is_some_and(|due| due <= now);
                 });
-                if is_behind { tokio::task::yield_now().await } else { tokio::time::sleep(TICK).await }
+                if is_behind {
+                    tokio::task::yield_now().await
+                } else {
+                    tokio::time::sleep(tallyline_relay::INTERVAL).await
+                }
             }
         }
     }

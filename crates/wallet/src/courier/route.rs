@@ -1,13 +1,12 @@
 //! Keeping one route connected, and verifying what comes back by it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use tallyline_link::{Backoff, Link, Receiver, Sender};
 use tallyline_protocol::wire::{self, Attempt, FromGateway, LONGEST_BACKOFF, MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, ProofError, ReceiptBatch, ServiceInfo};
-use tallyline_relay::{Relay, Replies};
+use tallyline_relay::{OUTAGE, Relay, Replies};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -15,9 +14,6 @@ use super::{Shared, VerifiedDeaths, http};
 
 /// Receipts that have already arrived are verified together, up to this many bundles.
 const MAX_POOLED_CERTIFICATES: usize = 8;
-/// A gateway that runs gives a sign of life within a round trip. One that was paused has had its kernel drop our bytes, and TCP
-/// would go on backing off for as long again as the pause. What is queued on that link is stale by then anyway.
-const REDIAL_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) type Queue = mpsc::Receiver<(Attempt, Vec<Payment>)>;
 
@@ -86,7 +82,8 @@ async fn through_gateway(gateway: ServiceInfo, index: usize, mut queue: Queue, s
             link = dial(&gateway, &mut backoff) => link,
             never = http::carry(&gateway, index, &mut queue, shared) => match never {},
         };
-        let (silent, (receiver, sender)) = (link.unanswered_for(REDIAL_AFTER), link.split());
+        // A gateway that was paused has had its kernel drop our bytes, and TCP would back off for as long again. So it is dialled afresh.
+        let (silent, (receiver, sender)) = (link.unanswered_for(OUTAGE), link.split());
         let connected = Connected::new(index, &mut queue, shared);
         let Err(error) = tokio::select! {
             biased;

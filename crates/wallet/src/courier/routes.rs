@@ -3,15 +3,10 @@
 //! Payments that travel together stay together, for they then share a frame, a bundle and a quorum of votes. If copies
 //! scattered, the courier would have to verify the votes on nearly every bundle of every gateway.
 
-use std::time::Duration;
-
-use tallyline_protocol::Timestamp;
 use tallyline_protocol::wire::LONGEST_BACKOFF;
+use tallyline_protocol::{LEAST_COST, Timestamp};
 
 use crate::retry;
-
-/// Lost payments that are about this near in age have probably shared a bundle, and go on together.
-const TOGETHER: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Link {
@@ -19,8 +14,6 @@ struct Link {
     /// When it counts as silent, unless it is heard from first.
     heard_by: Option<Timestamp>,
     silent: bool,
-    /// Until then, its new payments go by that other route.
-    detour: Option<(Timestamp, usize)>,
 }
 
 #[derive(Debug)]
@@ -62,22 +55,6 @@ impl Routes {
         }
     }
 
-    /// New payments leave a route for a `better` one, for a while or until it gives a receipt.
-    pub fn handle_kept(&mut self, now: Timestamp, route: usize, better: usize) {
-        self.links[route].detour = Some((now + LONGEST_BACKOFF, better));
-    }
-
-    pub fn handle_proof(&mut self, route: usize) {
-        if let Some(link) = self.links.get_mut(route) {
-            link.detour = None;
-        }
-    }
-
-    /// The usable routes besides this one.
-    pub fn others(&self, route: usize) -> impl Iterator<Item = usize> {
-        (0..self.links.len()).filter(move |&other| other != route && self.is_usable(other))
-    }
-
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         self.links.iter().filter(|link| !link.silent).filter_map(|link| link.heard_by).min()
     }
@@ -98,25 +75,20 @@ impl Routes {
         usable.or_else(|| self.spread(0, turn))
     }
 
-    /// The route that takes a new payment in place of this one, which is usually itself.
-    pub fn detour(&self, now: Timestamp, route: usize) -> usize {
-        let detour = self.links[route].detour.filter(|&(until, by)| now < until && self.is_usable(by));
-        detour.map_or(route, |(_, by)| by)
-    }
-
     /// The route after the one that a copy was `meant_for`. It is the one that the copy `took` only if there is no other.
     pub fn after(&self, meant_for: usize, took: usize) -> Option<usize> {
         self.starting_at(meant_for + 1, Some(took))
     }
 
-    /// The route for a first attempt of this `age` that was lost with the link of `dead`.
-    pub fn instead_of(&self, dead: usize, age: Duration) -> Option<usize> {
-        self.spread(dead + 1, (age.as_micros() / TOGETHER.as_micros()) as usize)
+    /// The route for one of so many `lost` first attempts, by its `rank` in age. Those that have probably shared a bundle go on together.
+    pub fn instead_of(&self, dead: usize, rank: usize, lost: usize) -> Option<usize> {
+        let usable = (0..self.links.len()).filter(|&route| self.is_usable(route)).count();
+        self.spread(dead + 1, rank * usable.min(lost.div_ceil(LEAST_COST)) / lost)
     }
 
-    /// The route for the backlog of those that `first` went by one route.
+    /// The route for the refused backlog of those that `first` went by one route. It moves on by the clock, whatever each payment's age.
     pub fn for_backlog(&self, now: Timestamp, first: usize) -> Option<usize> {
-        self.starting_at(retry::backlog_gateway(first, now), None)
+        self.starting_at(first + (now.0 / LONGEST_BACKOFF.as_micros() as u64) as usize, None)
     }
 
     /// The usable routes take equal turns. If a dead one's payments all went to its neighbour, that one would fall behind, since

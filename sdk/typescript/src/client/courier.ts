@@ -13,8 +13,8 @@ import { Payment, verifyPayment } from "../protocol/payment.js";
 import { checkFate, type Fate, type Paid } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
 import { quickly } from "../protocol/signature.js";
-import { call, fromBase64, post } from "./http.js";
-import { type Attempt, attemptAt, backlogGateway, FIRST_DEADLINE_MS, patienceMs, pauseMs } from "./retry.js";
+import { call, fromBase64, post, touch } from "./http.js";
+import { type Attempt, attemptAt, FIRST_DEADLINE_MS, patienceMs, pauseMs } from "./retry.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
 
 export interface CourierOptions {
@@ -69,6 +69,8 @@ const LONG_POLL_MS = 1000;
 const RUN_PATIENCE_MS = 1000;
 /** No honest refusal names more. */
 const MAX_HOLES = 16;
+/** As many gateways as a payment tries within its second. */
+const MAX_CONNECTED = 4;
 
 export class Courier {
   readonly archives: readonly string[];
@@ -83,6 +85,22 @@ export class Courier {
     this.#gateways = options.gateways ?? [...listed.slice(first), ...listed.slice(0, first)];
     this.archives = options.archives ?? network.archives.map(({ http }) => http);
     ensure(this.#gateways.length > 0, "no_gateway", "there is no gateway to pay through");
+  }
+
+  /**
+   * Opens a connection to the gateway that the next payment will use, so that the payment does not wait for the handshakes. If that
+   * gateway is out of reach or not ready, the next in the list takes its place. It never throws. A gateway keeps an idle connection for 30 s.
+   */
+  async connect(signal?: AbortSignal): Promise<void> {
+    for (const gateway of this.#gateways.slice(0, MAX_CONNECTED)) {
+      try {
+        await touch(gateway, "/ready", signal);
+        return this.#prefer(gateway);
+      } catch (error) {
+        if (signal?.aborted) return;
+        this.options.onSetback?.(gateway, error);
+      }
+    }
   }
 
   /** Tries until there is a proof or the signal aborts. Every payment to another account gets one. A cancel may not. */
@@ -129,8 +147,7 @@ export class Courier {
         if (!signal.aborted) onReceipts(receipts, batch);
       }
       if (!signal.aborted) onOverdue();
-      else if (verified.length > 0)
-        this.#gateways = [gateway, ...gateways.filter((other) => other !== gateway)];
+      else if (verified.length > 0) this.#prefer(gateway);
     };
     return new Promise((resolve, reject) => {
       const send = (copy: number) => {
@@ -149,7 +166,7 @@ export class Courier {
 
   /** Sends a payment once, for the sake of validators that missed it. */
   async repeat(payment: Payment, gateway: string, signal?: AbortSignal): Promise<void> {
-    const sent = post(gateway, "/v1/payments?attempt=retry", encode(Payment, payment), signal);
+    const sent = post(gateway, "/v1/payments", encode(Payment, payment), signal);
     await sent.catch((error) => this.options.onSetback?.(gateway, error));
   }
 
@@ -158,7 +175,8 @@ export class Courier {
     const [gateways, started] = [this.#gateways, performance.now() - (delivery.ageMs ?? 0)];
     const age = () => performance.now() - started;
     let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
-    let [turn, cutOff, wasBusy, wasLost, isUnanswered] = [-1, 0, false, false, false];
+    // The unanswered copy that is no hedge. A hedge's failure changes nothing.
+    let [awaited, isAsNew] = [undefined as number | undefined, true];
     delivery.signal.addEventListener("abort", () => clearTimeout(timer));
     return new Promise((resolve) => {
       const schedule = (ms: number) => {
@@ -166,28 +184,23 @@ export class Courier {
         if (!delivery.signal.aborted) timer = setTimeout(send, ms);
       };
       const send = async () => {
-        schedule(patienceMs(age(), isUnanswered));
+        schedule(patienceMs(age()));
         if (delivery.withheld?.()) return;
         const copy = copies++;
-        isUnanswered = true;
-        const isAsNew = cutOff === copy && copy < gateways.length;
-        const attempt = copy === 0 && delivery.isOld ? "first" : attemptAt(age(), wasLost, isAsNew);
-        [turn, wasBusy] = [attempt === "backlog" && wasBusy ? backlogGateway() : turn + 1, false];
-        const gateway = gateways[turn % gateways.length] ?? "";
+        const attempt = copy === 0 && delivery.isOld ? "first" : attemptAt(age(), isAsNew);
+        if (awaited === undefined || attempt === "backlog") awaited = copy;
+        isAsNew = false;
+        const gateway = gateways[copy % gateways.length] ?? "";
         try {
           resolve(await checkFate(this.network, delivery.id, await this.#submit(delivery, gateway, attempt)));
-          this.#gateways = [gateway, ...this.#gateways.filter((other) => other !== gateway)];
+          this.#prefer(gateway);
         } catch (error) {
           this.#setback(delivery, gateway, error);
-          if (error instanceof TallylineError && error.code === "unreachable") {
-            cutOff++;
-            wasLost ||= !error.members.unsent;
-          }
-          const askedMs = error instanceof TallylineError ? error.members.retry_after_ms : undefined;
-          if (copy !== copies - 1) return;
-          isUnanswered = false;
-          wasBusy = error instanceof TallylineError && error.code === "busy";
-          schedule(pauseMs(attempt, age(), askedMs));
+          if (copy !== awaited) return;
+          const failure = error instanceof TallylineError ? error : undefined;
+          awaited = undefined;
+          isAsNew = failure?.code === "unreachable" && attempt === "first" && copies < gateways.length;
+          schedule(pauseMs(attempt, age(), failure?.members.retry_after_ms));
         }
       };
       if (delivery.isOld) schedule(FIRST_DEADLINE_MS);
@@ -237,6 +250,10 @@ export class Courier {
       }
       await paused;
     }
+  }
+
+  #prefer(gateway: string): void {
+    this.#gateways = [gateway, ...this.#gateways.filter((other) => other !== gateway)];
   }
 
   #setback({ signal }: Delivery, server: string, error: unknown): void {

@@ -43,6 +43,11 @@ export function call<T>(base: string, path: string, request: Request = {}): Prom
   return exchange(base, path, { method, headers, body: JSON.stringify(body) }, request, parse);
 }
 
+/** Makes a request for the sake of its connection, and throws unless the answer is a good one. */
+export function touch(base: string, path: string, signal?: AbortSignal): Promise<void> {
+  return exchange(base, path, {}, { signal }, () => {});
+}
+
 /** Posts bytes and returns the bytes of the answer, with no JSON around either. */
 export function post(
   base: string,
@@ -50,7 +55,8 @@ export function post(
   body: Uint8Array,
   signal?: AbortSignal,
 ): Promise<Uint8Array> {
-  const headers = { "content-type": BINARY, accept: BINARY };
+  // With a content type, a browser would first spend a round trip on asking for permission.
+  const headers = { accept: BINARY };
   return exchange(
     base,
     path,
@@ -72,10 +78,7 @@ async function exchange<T>(
     return read(await whole(await reach(base, path, { ...init, signal: scope.signal })));
   } catch (error) {
     if (error instanceof TallylineError) throw error;
-    // A browser does not say whether the request left.
-    const unsent = (error as { cause?: { code?: string } } | undefined)?.cause?.code === "ECONNREFUSED";
     throw new TallylineError("unreachable", `no answer from ${base || "the server"}: ${error}`, true, {
-      unsent,
       isLate: scope.signal.aborted && !signal?.aborted,
     });
   } finally {

@@ -197,6 +197,10 @@ export class Driver {
     return heard;
   }
 
+  connect(signal?: AbortSignal): Promise<void> {
+    return this.#courier.connect(signal);
+  }
+
   async askBank(signal?: AbortSignal): Promise<void> {
     const tasks = [...this.#waiters].flatMap(({ task }) => task ?? []);
     const { allowance, released, horizon, opening, dailyLimit } = await this.store.passes.showFor(

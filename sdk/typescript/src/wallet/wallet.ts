@@ -89,6 +89,11 @@ export class Wallet {
     return this.#driver.horizon;
   }
 
+  /** Call it when the payer opens the screen for paying, so that `pay` finds a connection open. It never throws. */
+  connect({ signal }: Waiting = {}): Promise<void> {
+    return this.#driver.connect(signal);
+  }
+
   /**
    * What is left to spend. It signs nothing. Any journal may be an old copy, or one of several devices', so it throws
    * `no_archive` unless at least half of the archives say what the account has paid. With a `horizon` it may be too low.

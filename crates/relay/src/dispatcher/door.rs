@@ -1,0 +1,155 @@
+//! The door: which payments are taken, which leave next, and which are parked or refused.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallyline_protocol::wire::{Attempt, Failure};
+use tallyline_protocol::{LEAST_COST, Payment, Timestamp};
+
+use super::Dispatcher;
+use crate::cadence::Unanswered;
+use crate::clients::{Client, Registered};
+use crate::intake::{Line, Waiting};
+use crate::job::{Kind, Work};
+use crate::output::Measure;
+
+/// A full window is spent in about this many bundles, if the cadence allows: few enough to be cheap, and enough to keep the
+/// pipe full.
+const BUNDLES_PER_WINDOW: usize = 8;
+/// How many payments a bundle may take beyond the window. It is the additive increase that brings competing relays
+/// to equal shares. A small window gets less, or this alone would keep its bundles late.
+const OVERDRAFT: usize = 32;
+/// With no quorum, a payment that has less than this left is not passed on. The yeses that it got meanwhile could have it confirmed
+/// when the others return, long after its payer and its payee have stopped waiting.
+const LEAST_LIFE_WITHOUT_QUORUM: Duration = Duration::from_secs(60);
+
+impl Dispatcher {
+    /// Takes payments. The session gets one reply for each, however often it submits it meanwhile.
+    pub fn handle_submit(
+        &mut self,
+        now: Timestamp,
+        client: Client,
+        attempt: Attempt,
+        payments: Vec<Payment>,
+    ) {
+        let copy = |payment| Waiting::new(&self.network, client.origin, attempt, payment);
+        self.handle_copies(now, client.session, payments.into_iter().map(copy).collect());
+    }
+
+    /// [`Self::handle_submit`] for payments that have been hashed. Returns how many of them were not in hand before.
+    pub(crate) fn handle_copies(&mut self, now: Timestamp, session: u64, copies: Vec<Waiting>) -> usize {
+        let (mut refused, mut new, mut joined, mut shed) = (Vec::new(), 0, 0, 0);
+        let (time_of_day, mut is_served) = (self.time_of_day(now), None);
+        for copy in copies {
+            if self.is_short_lived(now, &copy) && !*is_served.get_or_insert_with(|| self.has_quorum(now)) {
+                refused.push((copy.id, Failure::NoQuorum));
+                continue;
+            }
+            // It can only die, and that is in no hurry.
+            let attempt =
+                if copy.payment.terms.deadline < time_of_day { Attempt::Backlog } else { copy.attempt };
+            let copy = Waiting { attempt, since: now, ..copy };
+            let is_needless = attempt == Attempt::Retry && self.window.is_slow(now);
+            match self.clients.register(session, copy, |copy| !is_needless && self.intake.push(copy)) {
+                Registered::New => new += 1,
+                Registered::Joined => joined += 1,
+                Registered::Refused => {
+                    shed += 1;
+                    refused.push((copy.id, Failure::BUSY));
+                }
+            }
+        }
+        self.clients.refuse(session, &refused);
+        self.count(Measure::Unconfirmed, refused.len() - shed);
+        self.count(Measure::Joined, joined);
+        self.count(Measure::Shed, shed);
+        new
+    }
+
+    /// A client no longer waits for a payment. If nobody else does and it has not left, it never will.
+    pub fn handle_withdrawal(&mut self, client: Client, payment: &Payment) {
+        self.clients.withdraw(client, (payment.id(&self.network), payment.signature));
+    }
+
+    fn is_short_lived(&self, now: Timestamp, copy: &Waiting) -> bool {
+        copy.payment.terms.deadline < self.time_of_day(now) + LEAST_LIFE_WITHOUT_QUORUM
+    }
+
+    /// Parks the first attempts that are no longer new, and answers `Busy` for whatever else has waited too long.
+    pub(super) fn sweep_door(&mut self, now: Timestamp) {
+        let (mut by_session, mut parked, mut shed) = (BTreeMap::<u64, Vec<_>>::new(), 0, 0);
+        let may_park = self.has_quorum(now);
+        for copy in self.intake.expire(now, may_park) {
+            let is_new = copy.attempt == Attempt::First && self.intake.line_of(copy.origin) == Line::Trusted;
+            if is_new && may_park && self.clients.park(now, &copy, |copy| self.intake.push(copy)) {
+                parked += 1;
+                continue;
+            }
+            let sessions = self.clients.expire(&copy);
+            shed += usize::from(!sessions.is_empty());
+            if is_new && !sessions.is_empty() {
+                self.window.handle_new_parked(now);
+            }
+            for session in sessions {
+                by_session.entry(session).or_default().push((copy.id, Failure::BUSY));
+            }
+        }
+        if parked > 0 {
+            self.window.handle_new_parked(now);
+        }
+        by_session.into_iter().for_each(|(session, refused)| self.clients.refuse(session, &refused));
+        self.count(Measure::Parked, parked);
+        self.count(Measure::Shed, shed);
+    }
+
+    /// Cuts a line's next bundle, if it is due and the window has room.
+    pub(super) fn admit(&mut self, now: Timestamp, line: Line) -> Option<Work> {
+        let due = self.dues(now, line).filter(|&(_, due)| due <= now);
+        let size = due.filter_map(|(last, _)| self.bundle_size(now, line, last)).max()?.max(LEAST_COST);
+        let is_overloaded = self.window.is_overloaded(now);
+        let batch = self.intake.cut(now, line, size, is_overloaded, |copy| self.clients.admit(copy));
+        self.packing += batch.len();
+        (!batch.is_empty()).then_some(Work::Pack { batch, cut_at: now, time_of_day: self.time_of_day(now) })
+    }
+
+    /// When a bundle is due of the attempts up to each kind. A kind for which there is no room hurries no other.
+    pub(super) fn dues(
+        &self,
+        now: Timestamp,
+        line: Line,
+    ) -> impl Iterator<Item = (Attempt, Timestamp)> + use<> {
+        let mut dues = [None; 3];
+        if self.intake.waiting(line, Attempt::Backlog) > 0 {
+            let (unanswered, served) = (self.unanswered(), self.last_served(now));
+            dues =
+                Attempt::ALL.map(|last| (last <= served).then(|| self.intake.due(line, last, unanswered))?);
+        }
+        Attempt::ALL.into_iter().zip(dues).filter_map(|(last, due)| Some((last, due?)))
+    }
+
+    fn unanswered(&self) -> Unanswered {
+        let packing = self.running[Kind::Payments as usize];
+        let tiny = self.window.costs().filter(|&cost| cost == LEAST_COST).count();
+        Unanswered { all: packing + self.window.costs().count(), tiny: packing + tiny }
+    }
+
+    /// How many more attempts of this kind may leave.
+    fn room(&self, now: Timestamp, attempt: Attempt) -> usize {
+        self.window.size(now, attempt).saturating_sub(self.window.load() + self.packing)
+    }
+
+    /// The size of a bundle of the attempts up to `last`, if the window has room for one that is worth cutting.
+    fn bundle_size(&self, now: Timestamp, line: Line, last: Attempt) -> Option<usize> {
+        let (waiting, room) = (self.intake.waiting(line, last), self.room(now, last));
+        let share =
+            self.window.size(now, last).div_ceil(BUNDLES_PER_WINDOW.min(self.intake.most_unanswered()));
+        (waiting > 0 && room >= share.min(waiting).clamp(1, line.full_bundle()))
+            .then(|| waiting.min(share.min(room) + share.min(OVERDRAFT)))
+    }
+
+    /// The last kind of attempt for which a bundle is cut.
+    fn last_served(&self, now: Timestamp) -> Attempt {
+        let has_room = |&copy: &Attempt| !self.collector.is_behind_with_copies() && self.room(now, copy) > 0;
+        [Attempt::Backlog, Attempt::Retry].into_iter().find(has_room).unwrap_or(Attempt::First)
+    }
+}
