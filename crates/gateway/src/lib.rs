@@ -6,6 +6,7 @@
 mod archives;
 mod batch;
 mod config;
+mod edges;
 mod followers;
 mod http;
 mod links;
@@ -18,12 +19,12 @@ use std::sync::Arc;
 
 pub use config::Config;
 use tallyline_link::Listener;
-use tallyline_relay::Relay;
+use tallyline_relay::{BUNDLERS, Listed, Relay};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::client::CallError;
 use tallyline_service::http::Server;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, doors, load_network};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::archives::Archives;
@@ -32,6 +33,8 @@ use crate::parking::Parking;
 
 /// The runtime threads that a gateway should have, which serve wallets. The relay and signatures have their own.
 pub const THREADS: usize = 3;
+/// A bundler encrypts and sends every bundle once for each validator, and has a thread for each so many of those.
+const VALIDATORS_PER_WRITER: usize = 32;
 
 /// Why a gateway cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -51,14 +54,15 @@ pub enum Error {
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let network = Arc::new(load_network(&config.network)?);
     let identity = NodeKeys::load(&config.keys)?.link;
-    if !network.file().gateways.iter().any(|gateway| gateway.link_key == identity.public()) {
+    let place = network.gateway_place(&identity.public());
+    if place.is_none() {
         tracing::warn!(
             "the network file does not list this gateway, so validators will serve it as a stranger"
         );
     }
-    let followers = network.file().delivery.iter().map(|node| node.link_key).collect();
-    let listener =
-        Listener::bind_reserving(followers, config.listen, &identity, links::MAX_FRAME_BYTES).await?;
+    let (followers, edges) = (network.file().delivery.iter(), network.file().gateways.iter());
+    let listed = followers.map(|node| node.link_key).chain(edges.map(|edge| edge.link_key)).collect();
+    let listener = Listener::bind_reserving(listed, config.listen, &identity, links::MAX_FRAME_BYTES).await?;
     let parking = Parking::new(config.http.max_connections);
     let server = Server::bind(config.http).await?;
     tracing::info!(links = %listener.local_addr(), http = %server.local_addr(), "listening");
@@ -66,8 +70,12 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let monitor = Monitor::new();
     let metrics = Metrics::new(&monitor);
     let amendments = Amendments::new(network.clone());
-    let (relay, _running) = on_own_thread(|| {
-        Relay::start_measured(amendments.watch(), Some(identity), move |it| metrics.take(it))
+    let is_edge = place.is_some_and(|place| place >= BUNDLERS);
+    let writers = if is_edge { 0 } else { network.quorum().validators() / VALIDATORS_PER_WRITER };
+    let (relay, _running) = on_own_threads(writers, |writers| {
+        Relay::start_measured(amendments.watch(), Some(Listed { identity, writers }), move |it| {
+            metrics.take(it)
+        })
     })?;
     let routes = http::routes(network.clone(), relay.clone(), Archives::new(network.clone())?, parking);
     let routes = doors::guard(routes.merge(monitor.router()), doors::GATEWAY, network.clone());
@@ -79,15 +87,23 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     }
 }
 
-/// Starts the relay on a thread of its own, which runs until the sender is dropped. A bundle brings an answer from every
-/// validator, and passing each between threads would cost more than reading it. Nor can wallets then crowd them out.
-fn on_own_thread(start: impl FnOnce() -> Relay) -> std::io::Result<(Relay, oneshot::Sender<()>)> {
+/// Starts the relay on a thread of its own, so that wallets cannot crowd out the validators' answers, and with so many `writers`.
+/// They run until the sender is dropped.
+fn on_own_threads(
+    writers: usize,
+    start: impl FnOnce(Option<Handle>) -> Relay,
+) -> std::io::Result<(Relay, oneshot::Sender<()>)> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
+    let build =
+        || Builder::new_multi_thread().worker_threads(writers).thread_name("writer").enable_time().build();
+    let writers = (writers > 0).then(build).transpose()?;
     let relay = {
         let _entered = runtime.enter();
-        start()
+        start(writers.as_ref().map(|writers| writers.handle().clone()))
     };
     let (running, stopped) = oneshot::channel();
-    std::thread::Builder::new().name("relay".into()).spawn(move || _ = runtime.block_on(stopped))?;
+    std::thread::Builder::new().name("relay".into()).spawn(move || {
+        let _dropped_here = (runtime.block_on(stopped), writers);
+    })?;
     Ok((relay, running))
 }

@@ -19,8 +19,8 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::followers;
 use crate::reputation::{Alarm, POINTS, Reputation, is_waste, price, repeats};
+use crate::{edges, followers};
 
 /// The largest submission, with its variant number.
 pub(crate) const MAX_FRAME_BYTES: usize = MAX_BODY_BYTES + 1;
@@ -54,16 +54,19 @@ pub(crate) async fn serve(listener: Listener, network: &Network, relay: &Relay, 
         throttled: monitor
             .counter("gateway_throttled_reads", "Times that a wallet's link was made to wait during a flood"),
     };
-    let mut links = JoinSet::new();
+    let (mut links, mut listed) = (JoinSet::new(), JoinSet::new());
     loop {
         tokio::select! {
             link = listener.accept() => if link.peer().is_some_and(|key| network.is_delivery_node(&key)) {
-                links.spawn(followers::serve(link, relay.certified()));
+                listed.spawn(followers::serve(link, relay.certified()));
+            } else if let Some(edge) = link.peer().and_then(|key| network.gateway_place(&key)) {
+                listed.spawn(edges::serve(link, edge, relay.session()));
             } else {
                 let (reputation, submitted, judged) = Default::default();
                 let wallet = Wallet { alarm: alarm.clone(), reputation, submitted, judged, awaited: link.awaited() };
                 links.spawn(wallet.serve(link, relay.session(), rates.clone()));
             },
+            Some(_ended) = listed.join_next() => {}
             Some(_ended) = links.join_next() => {}
         }
         open.set(links.len() as i64);
@@ -152,7 +155,7 @@ impl Wallet {
             }
             FromGateway::Receipts(batch) => {
                 self.awaited.remove(batch.entries.len());
-                let new = self.alarm.lock().handle_receipts(Instant::now(), batch);
+                let new = self.alarm.lock().handle_receipts(Instant::now(), SystemClock.now(), batch);
                 self.reputation.lock().handle_receipts(new);
             }
             FromGateway::Failed(failed) => {

@@ -17,6 +17,8 @@ pub(crate) struct Metrics {
     confirmed: Counter,
     dead: Counter,
     invalid: Counter,
+    forwarded: Counter,
+    moved: Counter,
     parked: Counter,
     shed: Counter,
     unconfirmed: Counter,
@@ -43,6 +45,8 @@ impl Metrics {
             confirmed: counter("confirmed_payments", "Payments that got a receipt"),
             dead: counter("dead_payments", "Payments that got a proof of death"),
             invalid: counter("invalid_payments", "Payments that were invalid"),
+            forwarded: counter("forwarded_payments", "Payments that went to another gateway to be bundled"),
+            moved: counter("moved_payments", "Payments that were taken from a bundler that had stopped"),
             parked: counter(
                 "parked_payments",
                 "New payments that found no room in time, and joined the backlog",
@@ -59,7 +63,10 @@ impl Metrics {
             ),
             sent_late: counter("late_bundles", "Bundles sent to a validator that had been skipped"),
             fetched: counter("body_requests", "Requests for an earlier bundle that holds a retried payment"),
-            distrusted: counter("false_answers", "False votes and bodies from validators"),
+            distrusted: counter(
+                "false_answers",
+                "False votes and bodies from validators, and false proofs from bundlers",
+            ),
         }
     }
 
@@ -71,6 +78,8 @@ impl Metrics {
             Measure::Confirmed(count) => (&self.confirmed, count),
             Measure::Dead(count) => (&self.dead, count),
             Measure::Invalid(count) => (&self.invalid, count),
+            Measure::Forwarded(count) => (&self.forwarded, count),
+            Measure::Moved(count) => (&self.moved, count),
             Measure::Parked(count) => (&self.parked, count),
             Measure::Shed(count) => (&self.shed, count),
             Measure::Unconfirmed(count) => (&self.unconfirmed, count),
@@ -78,7 +87,7 @@ impl Metrics {
             Measure::Skipped(count) => (&self.skipped, count),
             Measure::SentLate => (&self.sent_late, 1),
             Measure::Fetched => (&self.fetched, 1),
-            Measure::Distrusted(_) => (&self.distrusted, 1),
+            Measure::Distrusted(_) | Measure::DistrustedBundler(_) => (&self.distrusted, 1),
         };
         counter.inc_by(count as u64);
     }

@@ -281,6 +281,11 @@ impl Network {
         self.file.delivery.iter().any(|node| node.link_key == *link_key)
     }
 
+    /// Where the gateway with this link key is in the list.
+    pub fn gateway_place(&self, link_key: &PublicKey) -> Option<usize> {
+        self.file.gateways.iter().position(|gateway| gateway.link_key == *link_key)
+    }
+
     /// Whether payments are shown only to their parties and to members.
     pub fn is_closed(&self) -> bool {
         self.file.closed

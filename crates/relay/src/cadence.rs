@@ -12,10 +12,13 @@ use std::time::Duration;
 
 use tallyline_protocol::{LEAST_COST, Timestamp};
 
+use crate::edge::BUNDLERS;
 use crate::timing::{INTERVAL, LATE, ROUND};
 
 /// How many payments make a bundle worth its votes.
 const ENOUGH: usize = 64;
+/// How many of those all bundlers together cut in a second, unless they are full.
+const BUNDLES_PER_S: u32 = 1000;
 /// How many smaller bundles all gateways together may cut in a second.
 const SMALL_BUNDLES_PER_S: u32 = 2000;
 /// The bucket's depth. In a trickle, or after a silence, a payment leaves at once.
@@ -26,7 +29,7 @@ const UNANSWERED_BUNDLES: usize = 300;
 const LEAST_UNANSWERED: usize = 2;
 
 /// The bundles that have been cut, and have no answer from a quorum.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Unanswered {
     pub all: usize,
     /// Those of no more than [`LEAST_COST`] payments, which validators count as that many.
@@ -37,6 +40,8 @@ pub(crate) struct Unanswered {
 pub(crate) struct Cadence {
     /// What one cut takes out of the bucket, which is also the longest wait for one.
     price: Duration,
+    /// The least time between two bundles that are worth their votes.
+    interval: Duration,
     most_unanswered: usize,
     slow_at: Timestamp,
     last_cut: Timestamp,
@@ -50,16 +55,31 @@ impl Cadence {
     pub fn new(gateways: usize) -> Self {
         let share = Duration::from_secs(gateways as u64) / SMALL_BUNDLES_PER_S;
         let price = share.clamp(3 * INTERVAL, 12 * INTERVAL);
+        // More gateways than there are bundlers are small ones, which seldom fill a bundle.
+        let busy = if gateways <= BUNDLERS { gateways as u64 } else { 1 };
+        let interval = INTERVAL.max(Duration::from_secs(busy) / BUNDLES_PER_S);
         let most_unanswered = (UNANSWERED_BUNDLES / gateways.max(1)).max(LEAST_UNANSWERED);
         let never = Timestamp::ZERO;
         Self {
             price,
+            interval,
             most_unanswered,
             slow_at: never,
             last_cut: never,
             last_worthy_cut: never,
             paid_until: never,
         }
+    }
+
+    /// For an edge's messages to its bundlers. Each is only one, so payments wait just to be checked together.
+    pub fn for_forwarding() -> Self {
+        Self { price: Duration::ZERO, interval: INTERVAL / 2, ..Self::new(1) }
+    }
+
+    /// From now on it is one of so many gateways.
+    pub fn share_among(&mut self, gateways: usize) {
+        let Self { price, interval, most_unanswered, .. } = Self::new(gateways);
+        (self.price, self.interval, self.most_unanswered) = (price, interval, most_unanswered);
     }
 
     /// How long a payment may wait for its bundle while the validators are prompt.
@@ -81,7 +101,7 @@ impl Cadence {
             excess => (self.slow_at + LATE * excess).min(self.last_cut + self.price + ROUND),
         };
         held_until.max(if payments >= ENOUGH {
-            self.last_cut + INTERVAL
+            self.last_cut + self.interval
         } else {
             (self.paid_until - self.price * SAVED_CUTS)
                 .min(oldest + self.price)

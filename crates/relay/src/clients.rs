@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
-use tallyline_protocol::{Choice, DeathBatch, PaymentId, Timestamp};
+use tallyline_protocol::{Choice, DeathBatch, PaymentId, ReceiptBatch, Timestamp};
 
 use crate::Certified;
 use crate::flight::{Ended, Flight, Key, Positions};
@@ -159,6 +159,11 @@ impl Clients {
         awaited.map(|awaited| awaited.places = Vec::new()).is_some()
     }
 
+    /// Whether a copy's place is not void.
+    pub fn has_place(&self, copy: &Waiting) -> bool {
+        self.awaiting.get(&copy.key()).is_some_and(|awaited| awaited.place_of(copy).is_some())
+    }
+
     /// Moves a copy to the backlog, if `queue` has a place for it there and its own is not void.
     pub fn park(&mut self, now: Timestamp, copy: &Waiting, queue: impl FnOnce(Waiting) -> bool) -> bool {
         let Some(awaited) = self.awaiting.get_mut(&copy.key()) else { return false };
@@ -182,8 +187,22 @@ impl Clients {
         }
     }
 
-    /// A copy has waited too long. Returns the sessions that are refused with it, which are all of its own origin.
-    pub fn expire(&mut self, copy: &Waiting) -> Vec<u64> {
+    /// Answers `Busy` for copies that have waited too long.
+    pub fn shed(&mut self, copies: Vec<Waiting>) {
+        let (mut by_session, mut shed) = (BTreeMap::<u64, Vec<_>>::new(), 0);
+        for copy in copies {
+            let sessions = self.expire(&copy);
+            shed += usize::from(!sessions.is_empty());
+            sessions
+                .into_iter()
+                .for_each(|session| by_session.entry(session).or_default().push((copy.id, Failure::BUSY)));
+        }
+        by_session.into_iter().for_each(|(session, refused)| self.refuse(session, &refused));
+        self.outputs.extend((shed > 0).then_some(Output::Measure(Measure::Shed(shed))));
+    }
+
+    /// Returns the sessions that are refused with a copy, which are all of its own origin.
+    fn expire(&mut self, copy: &Waiting) -> Vec<u64> {
         let Entry::Occupied(mut entry) = self.awaiting.entry(copy.key()) else { return Vec::new() };
         let awaited = entry.get_mut();
         let Some(at) = awaited.place_of(copy) else { return Vec::new() };
@@ -217,19 +236,36 @@ impl Clients {
             }
         }
         let proofs = flight.proofs(choice, ended);
-        let reply = |batch| match choice {
-            Choice::Yes => FromGateway::Receipts(batch),
-            Choice::No => FromGateway::Deaths(DeathBatch(batch)),
-        };
         for (session, positions) in by_session {
-            self.outputs
-                .extend(proofs.of(&positions).into_iter().map(|batch| Output::Reply(session, reply(batch))));
+            self.outputs.extend(
+                proofs.of(&positions).into_iter().map(|batch| Output::Reply(session, reply(choice, batch))),
+            );
         }
         if self.is_followed && choice == Choice::Yes {
             let positions = Vec::from_iter(ended.iter());
             let batches = proofs.of(&positions);
             let certified = Certified::new(flight.bundle().clone(), positions, batches);
             self.outputs.push_back(Output::Certified(Arc::new(certified)));
+        }
+    }
+
+    /// Shares out a bundler's proofs. `keys` says which payment each entry is for.
+    pub fn pass_on(&mut self, choice: Choice, batch: &ReceiptBatch, keys: &[Key]) {
+        let mut by_session: BTreeMap<u64, Vec<_>> = BTreeMap::new();
+        for (entry, key) in batch.entries.iter().zip(keys) {
+            self.finish(key).for_each(|session| by_session.entry(session).or_default().push(entry.clone()));
+        }
+        for (session, mut entries) in by_session {
+            // A client is sent only the votes that its own payments need.
+            let (mut certificates, mut numbers) = (Vec::new(), BTreeMap::new());
+            for placed in entries.iter_mut().flat_map(|entry| &mut entry.places) {
+                placed.certificate = *numbers.entry(placed.certificate).or_insert_with(|| {
+                    certificates.push(batch.certificates[usize::from(placed.certificate)].clone());
+                    (certificates.len() - 1) as u16
+                });
+            }
+            self.outputs
+                .push_back(Output::Reply(session, reply(choice, ReceiptBatch { certificates, entries })));
         }
     }
 
@@ -267,5 +303,12 @@ impl Clients {
         let awaited = self.awaiting.remove(key).expect("an admitted payment is awaited until its one reply");
         self.extra_sessions -= awaited.extra_sessions();
         awaited.clients.into_iter().map(|client| client.session)
+    }
+}
+
+fn reply(choice: Choice, batch: ReceiptBatch) -> FromGateway {
+    match choice {
+        Choice::Yes => FromGateway::Receipts(batch),
+        Choice::No => FromGateway::Deaths(DeathBatch(batch)),
     }
 }

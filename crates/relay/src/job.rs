@@ -1,19 +1,18 @@
 //! The work that takes a millisecond or more: signatures and hashing. A job is a pure function, so a shell
 //! runs it on any thread and a simulator runs it in place.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashSet;
 use tallyline_protocol::wire::{self, Attempt, Failure, ToValidator};
 use tallyline_protocol::{
-    BankRefusal, Body, Bundle, BundleRoot, Invalid, Network, Payment, SignatureCheck, Timestamp,
-    ValidatorIndex,
+    BankRefusal, Body, Bundle, BundleRoot, Choice, DeathBatch, Invalid, Network, Payment, ReceiptBatch,
+    SignatureCheck, Timestamp, ValidatorIndex,
 };
 
 use crate::flight::{FlightId, HeldVote, Key};
-use crate::intake::{Origin, Waiting};
+use crate::intake::{Conduct, Origin, Waiting};
 
 /// Work for another thread. Its [`Done`] must go back to [`crate::Dispatcher::handle_done`].
 #[derive(Debug)]
@@ -57,16 +56,46 @@ pub(crate) struct SourceId {
 
 #[derive(Debug)]
 pub(crate) enum Work {
-    Pack { batch: Vec<Waiting>, cut_at: Timestamp, time_of_day: Timestamp },
-    Check { id: SourceId, root: BundleRoot, known_good: Vec<HeldVote>, unknown: Vec<HeldVote> },
-    Decode { from: ValidatorIndex, root: BundleRoot, body: Body },
+    /// An edge checks payments, and bundles none.
+    Screen(Vec<Waiting>),
+    Audit {
+        bundler: usize,
+        choice: Choice,
+        batch: ReceiptBatch,
+    },
+    Pack {
+        batch: Vec<Waiting>,
+        cut_at: Timestamp,
+        time_of_day: Timestamp,
+    },
+    Check {
+        id: SourceId,
+        root: BundleRoot,
+        known_good: Vec<HeldVote>,
+        unknown: Vec<HeldVote>,
+    },
+    Decode {
+        from: ValidatorIndex,
+        root: BundleRoot,
+        body: Body,
+    },
 }
 
 #[derive(Debug)]
 pub(crate) enum Outcome {
+    Screened(Screened),
+    Audited { liar: Option<usize> },
     Packed(Packed),
     Checked { id: SourceId, root: BundleRoot, good: Vec<HeldVote>, liars: Vec<ValidatorIndex> },
     Decoded { from: ValidatorIndex, bundle: Option<Arc<Bundle>> },
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Screened {
+    /// Each with whether validators should refuse it for its bank.
+    pub valid: Vec<(Waiting, bool)>,
+    pub failed: Vec<(Key, Failure)>,
+    pub conduct: Conduct,
 }
 
 #[derive(Debug)]
@@ -76,8 +105,7 @@ pub(crate) struct Packed {
     /// nothing, and a bundle is kept whole and for ever if a single payment of it gets a yes.
     pub bundles: Vec<(Arc<Bundle>, Bytes, Vec<Origin>)>,
     pub failed: Vec<(Key, Failure)>,
-    /// How many of each origin's payments were valid, and how many forged.
-    pub conduct: BTreeMap<Origin, (usize, usize)>,
+    pub conduct: Conduct,
     /// When the first of its payments came, not counting the backlog.
     pub oldest: Timestamp,
     pub cut_at: Timestamp,
@@ -87,15 +115,29 @@ impl Job {
     /// How many payments and how many votes it checks, which is nearly all of its cost.
     pub fn size(&self) -> (usize, usize) {
         match &self.work {
-            Work::Pack { batch, .. } => (batch.len(), 0),
+            Work::Audit { batch, .. } => (0, batch.certificates.iter().map(|it| it.votes.len()).sum()),
+            Work::Pack { batch, .. } | Work::Screen(batch) => (batch.len(), 0),
             Work::Check { unknown, .. } => (0, unknown.len()),
             Work::Decode { .. } => (0, 0),
         }
     }
 
+    /// Whether it takes less than waking another thread and being woken again.
+    pub fn is_quick(&self) -> bool {
+        matches!(self.size(), (1..=4, 0))
+    }
+
     /// Does the work.
     pub fn run(self, network: &Network) -> Done {
         let outcome = match self.work {
+            Work::Screen(batch) => Outcome::Screened(screen(network, &batch)),
+            Work::Audit { bundler, choice, batch } => {
+                let holds = match choice {
+                    Choice::Yes => batch.verify(network).is_ok(),
+                    Choice::No => DeathBatch(batch).verify(network).is_ok(),
+                };
+                Outcome::Audited { liar: (!holds).then_some(bundler) }
+            }
             Work::Pack { batch, cut_at, time_of_day } => {
                 Outcome::Packed(pack(network, &batch, cut_at, time_of_day))
             }
@@ -114,13 +156,28 @@ impl Job {
 }
 
 fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp, time_of_day: Timestamp) -> Packed {
-    let payments: Vec<_> = batch.iter().map(|waiting| waiting.payment).collect();
     let urgent = batch.iter().filter(|waiting| waiting.attempt != Attempt::Backlog);
     let oldest = urgent.map(|waiting| waiting.since).fold(cut_at, Timestamp::min);
-    let mut packed =
-        Packed { bundles: Vec::new(), failed: Vec::new(), conduct: BTreeMap::new(), oldest, cut_at };
+    let Screened { valid, failed, conduct } = screen(network, batch);
+    // Those that are cleared, those that are doubtful, and those that have expired.
+    let mut apart: [(Vec<_>, Vec<_>); 3] = Default::default();
+    for (Waiting { payment, origin, .. }, is_doubtful) in valid {
+        let group = if payment.terms.deadline < time_of_day { 2 } else { usize::from(is_doubtful) };
+        apart[group].extend([(payment, origin)]);
+    }
+    let bundle = |(payments, origins)| {
+        let bundle = Bundle::new(network, payments);
+        let frame = wire::encode(&ToValidator::Submit(bundle.root(), bundle.body().clone()));
+        (Arc::new(bundle), frame, origins)
+    };
+    let bundles = apart.into_iter().filter(|(payments, _)| !payments.is_empty()).map(bundle).collect();
+    Packed { bundles, failed, conduct, oldest, cut_at }
+}
+
+fn screen(network: &Network, batch: &[Waiting]) -> Screened {
+    let payments: Vec<_> = batch.iter().map(|waiting| waiting.payment).collect();
+    let mut screened = Screened { valid: Vec::with_capacity(batch.len()), ..Screened::default() };
     let mut seen = HashSet::with_capacity_and_hasher(batch.len(), Default::default());
-    let (mut cleared, mut doubtful, mut expired) = (Vec::with_capacity(batch.len()), Vec::new(), Vec::new());
     let mut is_doubtful = vec![false; batch.len()];
     let mut verdicts: Vec<_> = Payment::verify_each(network, &payments)
         .into_iter()
@@ -141,37 +198,25 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp, time_of_day: Ti
         verdicts[position] = verdicts[position].clone().and(Err(failure));
     }
     for ((waiting, verdict), is_doubtful) in batch.iter().zip(verdicts).zip(is_doubtful) {
-        let conduct = packed.conduct.entry(waiting.origin).or_default();
+        let conduct = screened.conduct.entry(waiting.origin).or_default();
         let key = waiting.key();
         match verdict {
             Ok(id) if seen.insert(id) => {
                 conduct.0 += 1;
-                if waiting.payment.terms.deadline < time_of_day {
-                    expired.push(waiting);
-                } else if is_doubtful {
-                    doubtful.push(waiting);
-                } else {
-                    cleared.push(waiting);
-                }
+                screened.valid.push((*waiting, is_doubtful));
             }
             // Its payer has signed it in two ways, and a bundle holds an id once. The retry will find its votes.
-            Ok(_) => packed.failed.push((key, Failure::Busy { retry_after_ms: 0 })),
+            Ok(_) => screened.failed.push((key, Failure::Busy { retry_after_ms: 0 })),
             Err(failure) => {
                 conduct.1 += usize::from(matches!(
                     failure,
                     Failure::Invalid(Invalid::ForgedPayment | Invalid::ForgedAllowance)
                 ));
-                packed.failed.push((key, failure));
+                screened.failed.push((key, failure));
             }
         }
     }
-    for valid in [cleared, doubtful, expired].into_iter().filter(|valid| !valid.is_empty()) {
-        let (payments, origins) = valid.iter().map(|waiting| (waiting.payment, waiting.origin)).unzip();
-        let bundle = Bundle::new(network, payments);
-        let frame = wire::encode(&ToValidator::Submit(bundle.root(), bundle.body().clone()));
-        packed.bundles.push((Arc::new(bundle), frame, origins));
-    }
-    packed
+    screened
 }
 
 /// Adds the true votes to `good`, and returns who sent the others.

@@ -11,6 +11,8 @@
 //!    on earlier bundles, `fetch` gets those bodies, which the `shelf` keeps, or only the payments' places in them.
 //! 5. `clients`: whoever awaits it gets the proof.
 //!
+//! At an `edge`, a payment is only checked, and another gateway takes it through these steps.
+//!
 //! A relay knows only round 0. If that can end a payment neither way, it says so, and the archives take it from there.
 //!
 //! [`Relay`] drives a dispatcher with real links, threads and time.
@@ -24,6 +26,7 @@ mod certified;
 mod clients;
 mod collector;
 mod dispatcher;
+mod edge;
 mod fanout;
 mod fetch;
 mod flight;
@@ -40,9 +43,10 @@ mod window;
 pub use certified::Certified;
 pub use clients::Client;
 pub use dispatcher::Dispatcher;
+pub use edge::{BUNDLERS, bundlers_of};
 pub use intake::Origin;
 pub use job::{Done, Job};
 pub use output::{Measure, Output, Stage};
 pub use race::Race;
-pub use shell::{Ending, Relay, Replies, Submitter, URGENT_REDIAL};
+pub use shell::{Ending, Listed, Relay, Replies, Submitter, URGENT_REDIAL};
 pub use timing::{INTERVAL, OUTAGE, PROBE, ROUND, TIMEOUT};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tallyline_protocol::ValidatorIndex;
-use tallyline_protocol::wire::FromGateway;
+use tallyline_protocol::wire::{Forwarded, FromGateway};
 
 use crate::Certified;
 
@@ -16,6 +16,8 @@ pub enum Output {
     Send(ValidatorIndex, Bytes),
     /// Pass this to a session, if it is still there.
     Reply(u64, FromGateway),
+    /// Send these to the bundler at this place in the network file, or else end the link and say so.
+    Forward(usize, Vec<Forwarded>),
     /// Pass this to every delivery node. It comes only if the network lists any.
     Certified(Arc<Certified>),
     /// Count this, or not. Nothing depends on it.
@@ -52,6 +54,12 @@ pub enum Measure {
     Dead(usize),
     /// This many payments were invalid.
     Invalid(usize),
+    /// This many payments went to a bundler.
+    Forwarded(usize),
+    /// This many payments were taken from a bundler that had stopped, and went another way.
+    Moved(usize),
+    /// The bundler at this place in the network file sent a false proof, and is no longer used.
+    DistrustedBundler(usize),
     /// This many first attempts found no room while they were new, and joined the backlog.
     Parked(usize),
     /// This many payments were answered `Busy`.

@@ -24,6 +24,7 @@ pub struct Race {
     ways: Vec<Way>,
     /// How long a payment may wait for its bundle on any of them.
     wait: Duration,
+    spare: Option<usize>,
     quickest: Quickest,
     next_trial_at: Timestamp,
 }
@@ -74,18 +75,38 @@ impl Way {
 }
 
 impl Race {
-    /// Among so many `ways`, each of which leads to one of so many gateways that cut `bundles`.
+    /// Among so many `ways`, each of which leads to one of so many `bundlers`.
     pub fn new(ways: usize, bundlers: usize) -> Self {
         Self {
             ways: vec![Way::default(); ways],
             wait: Cadence::new(bundlers).longest_wait(),
+            spare: None,
             quickest: Quickest::default(),
             next_trial_at: Timestamp::ZERO,
         }
     }
 
-    /// The way for a new payment that is meant for `home`, which is usually that one. [`Self::handle_sent`] must follow.
-    pub fn choose(&mut self, now: Timestamp, home: usize, is_usable: impl Fn(usize) -> bool) -> usize {
+    /// Makes one way the spare. It is tried only when all the others are overdue, and must beat them by a whole round trip.
+    pub(crate) fn with_spare(self, way: usize) -> Self {
+        Self { spare: Some(way), ..self }
+    }
+
+    /// Chooses the way for a first attempt that is meant for `home`, which is usually that one, and notes its departure.
+    pub fn send(&mut self, now: Timestamp, home: usize, is_usable: impl Fn(usize) -> bool) -> usize {
+        let mut way = self.follow(now, home, &is_usable);
+        if now >= self.next_trial_at && self.is_late(now, way) {
+            self.next_trial_at = now + SLACK;
+            way = self.trial(now, home, is_usable).unwrap_or(way);
+        }
+        let Way { unproved, load, .. } = &mut self.ways[way];
+        *load += 1;
+        let earlier = unproved.pop_back_if(|newest| newest.at == now).map_or(0, |newest| newest.payments);
+        unproved.push_back(Departure { at: now, payments: earlier + 1, load: *load });
+        way
+    }
+
+    /// The way that takes payments in place of `home` now.
+    pub(crate) fn follow(&mut self, now: Timestamp, home: usize, is_usable: impl Fn(usize) -> bool) -> usize {
         let (ways, mut way) = (self.ways.len(), home);
         for _ in 1..ways {
             let is_full = self.ways[way].is_full(now);
@@ -96,12 +117,12 @@ impl Race {
             let Some(detour) = detour.as_mut().filter(|it| is_full && it.by != home) else { break };
             (way, detour.taken_at) = (detour.by, now);
         }
-        if now < self.next_trial_at || !self.is_late(now, way) {
-            return way;
-        }
-        self.next_trial_at = now + SLACK;
-        let is_free = |&it: &usize| self.ways[it].load == 0 && !self.ways[it].is_full(now) && is_usable(it);
-        (1..ways).map(|step| (home + step) % ways).find(is_free).unwrap_or(way)
+        way
+    }
+
+    /// Whether any way takes so long that wallets send second copies.
+    pub(crate) fn is_slow(&self, now: Timestamp) -> bool {
+        self.ways.iter().any(|way| way.delay(now, self.wait) > LATE.max(self.usual() * 3 / 2) + LATE / 2)
     }
 
     /// Whether a way has been short of room or of a quorum at any time `since`. A copy there would not help a payment that left then.
@@ -109,15 +130,7 @@ impl Race {
         self.ways[way].slow_at >= since || self.ways[way].waited(now) > LATE
     }
 
-    /// A first attempt has left by this way.
-    pub fn handle_sent(&mut self, now: Timestamp, way: usize) {
-        let Way { unproved, load, .. } = &mut self.ways[way];
-        *load += 1;
-        let earlier = unproved.pop_back_if(|newest| newest.at == now).map_or(0, |newest| newest.payments);
-        unproved.push_back(Departure { at: now, payments: earlier + 1, load: *load });
-    }
-
-    /// One that left at `sent` is no longer expected from there.
+    /// A first attempt that left at `sent` is no longer expected from there.
     pub fn handle_closed(&mut self, way: usize, sent: Timestamp) {
         let Way { unproved, load, .. } = &mut self.ways[way];
         let Ok(at) = unproved.binary_search_by_key(&sent, |it| it.at) else { return };
@@ -144,15 +157,17 @@ impl Race {
         let Some((sent, took)) = sent.map(|sent| (sent, now.since(sent))) else { return Vec::new() };
         let proved = way.unproved.drain(..way.unproved.partition_point(|it| it.at <= sent));
         let Some(newest) = proved.inspect(|it| way.load -= it.payments).last() else { return Vec::new() };
-        way.took = took;
+        let counted = if self.spare == Some(winner) { took + ROUND } else { took };
+        way.took = counted;
         if took > LATE {
             way.slow_at = now;
         }
         if let Some(detour) = self.ways[winner].detour {
-            let limit = detour.limit.max(1 + scaled(newest.load, self.ways[detour.by].took + MARGIN, took));
+            let limit =
+                detour.limit.max(1 + scaled(newest.load, self.ways[detour.by].took + MARGIN, counted));
             self.ways[winner].detour = Some(Detour { limit, rests_until: now, ..detour });
         }
-        self.quickest.add(now, took, OUTAGE);
+        self.quickest.add(now, counted, OUTAGE);
         // A slow winner shows a slow network more than a better way.
         if took > LATE.max(self.usual() * 3 / 2) {
             return Vec::new();
@@ -161,16 +176,25 @@ impl Race {
         let (well_for, mut stopped) = (now.since(self.ways[winner].slow_at), Vec::new());
         for (loser, way) in self.ways.iter_mut().enumerate().filter(|&(it, _)| it != winner) {
             let delay = way.delay(now, self.wait).min(well_for);
-            let Some(oldest) = way.unproved.front().filter(|_| delay > took + MARGIN) else { continue };
-            let limit = scaled(oldest.load, took + MARGIN, delay).max(1);
+            let Some(oldest) = way.unproved.front().filter(|_| delay > counted + MARGIN) else { continue };
+            let limit = scaled(oldest.load, counted + MARGIN, delay).max(1);
             let detour = way.detour.insert(Detour { by: winner, limit, rests_until: now, taken_at: now });
-            if way.proved_at < sent && delay > 2 * took {
+            if way.proved_at < sent && delay > 2 * counted {
                 (detour.limit, detour.rests_until) = (1, now + PROBE);
                 (way.unproved, way.load) = Default::default();
                 stopped.push(loser);
             }
         }
         stopped
+    }
+
+    /// The next way after `home` that has nothing to show yet.
+    fn trial(&self, now: Timestamp, home: usize, is_usable: impl Fn(usize) -> bool) -> Option<usize> {
+        let in_turn = (1..self.ways.len()).map(|step| (home + step) % self.ways.len());
+        let mut open = in_turn.filter(|&it| is_usable(it) && !self.ways[it].is_full(now));
+        let is_overdue = |it: usize| self.spare == Some(it) || self.ways[it].delay(now, self.wait) > LATE;
+        let needs_spare = open.clone().all(is_overdue) && (is_overdue(home) || self.ways[home].is_full(now));
+        open.find(|&it| self.ways[it].load == 0 && (needs_spare || self.spare != Some(it)))
     }
 
     fn is_late(&self, now: Timestamp, way: usize) -> bool {

@@ -9,6 +9,7 @@ import {
   type Codec,
   decode,
   encode,
+  fixed,
   hash,
   list,
   optional,
@@ -91,6 +92,7 @@ const proposalError = variants({
   Unsupported: { index: u16 },
   NoLaterRounds: { index: u16 },
 });
+const attempt = variants({ first: {}, retry: {}, backlog: {} });
 
 const types: Record<string, Codec<unknown>> = {
   ToValidator: variants({
@@ -131,8 +133,9 @@ const types: Record<string, Codec<unknown>> = {
     Declined: { root: hash, round: u32, error: proposalError },
   }),
   ToGateway: variants({
-    Submit: { attempt: variants({ first: {}, retry: {}, backlog: {} }), payments: list(Payment) },
+    Submit: { attempt, payments: list(Payment) },
   }),
+  Forwarded: struct({ attempt, lane: fixed(1), payment: Payment }),
   FromGateway: variants({
     Receipts: batch,
     Failed: { failures: list(struct({ id: hash, failure })) },

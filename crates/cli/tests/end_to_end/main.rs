@@ -19,6 +19,7 @@ mod devnet;
 mod disks;
 mod disputes;
 mod drafts;
+mod edges;
 mod examples;
 mod folder_formats;
 mod following;

@@ -64,15 +64,19 @@ impl Alarm {
     }
 
     /// Returns how many of the receipts are for new payments.
-    pub(crate) fn handle_receipts(&mut self, now: Instant, batch: &ReceiptBatch) -> usize {
+    pub(crate) fn handle_receipts(
+        &mut self,
+        now: Instant,
+        time_of_day: Timestamp,
+        batch: &ReceiptBatch,
+    ) -> usize {
         let Some(first) = batch.entries.first() else { return 0 };
         let times = |entry| vote_times(batch, entry);
-        // The median of a quorum is beyond the reach of liars.
+        // The median of a quorum is beyond the reach of lying validators. A bundler can forge one, so no time in the future is believed.
         let mut sample: Vec<_> = times(first).collect();
         sample.sort_unstable();
-        self.newest_receipt = sample
-            .get(sample.len() / 2)
-            .map_or(self.newest_receipt, |&median| median.max(self.newest_receipt));
+        let median = sample.get(sample.len() / 2).copied().unwrap_or_default();
+        self.newest_receipt = self.newest_receipt.max(median.min(time_of_day));
         let stale = self.newest_receipt - STALE;
         let new = batch.entries.iter().filter(|entry| times(entry).any(|time| time >= stale)).count();
         self.handle_waste(now, batch.entries.len() - new);

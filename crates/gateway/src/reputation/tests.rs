@@ -48,7 +48,11 @@ fn a_receipt_is_new_if_any_of_its_votes_is_and_one_liar_cannot_age_the_rest() {
         };
         let places = vec![BatchPlace { certificate: 0, place: bundle.place(0) }];
         let entries = vec![BatchEntry { id: bundle.ids()[0], places }];
-        alarm.handle_receipts(Instant::now(), &ReceiptBatch { certificates: vec![certificate], entries }) == 1
+        alarm.handle_receipts(
+            Instant::now(),
+            Timestamp(u64::MAX),
+            &ReceiptBatch { certificates: vec![certificate], entries },
+        ) == 1
     };
     assert!(is_new([10, 10, 10, 10, 9999]) && is_new([10; 5]));
     assert!(!is_new([9; 5]));

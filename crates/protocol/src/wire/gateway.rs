@@ -46,6 +46,18 @@ impl Attempt {
     pub const ALL: [Self; 3] = [Self::First, Self::Retry, Self::Backlog];
 }
 
+/// A payment that one listed gateway, the edge, hands to another to bundle. Each message is a list of these, and an empty list asks for
+/// [`FromGateway::Alive`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forwarded {
+    /// How it is to be queued.
+    pub attempt: Attempt,
+    /// The edge spreads its clients over lanes, which take turns at the bundler.
+    pub lane: u8,
+    /// The payment.
+    pub payment: Payment,
+}
+
 /// From a gateway, which may lie.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromGateway {

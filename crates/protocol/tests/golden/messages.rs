@@ -167,6 +167,7 @@ fn messages() {
                 .map(|attempt| ToGateway::Submit(attempt, bundle.payments().to_vec())),
         ),
         from_gateway(&bundle),
+        cases(&[wire::Forwarded { attempt: Attempt::Retry, lane: 5, payment: bundle.payments()[0] }]),
         cases(&[
             ToArchive::NewestSeal(ValidatorIndex(3)),
             ToArchive::Heads,

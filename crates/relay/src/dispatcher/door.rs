@@ -1,6 +1,5 @@
 //! The door: which payments are taken, which leave next, and which are parked or refused.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{Attempt, Failure};
@@ -9,6 +8,7 @@ use tallyline_protocol::{LEAST_COST, Payment, Timestamp};
 use super::Dispatcher;
 use crate::cadence::Unanswered;
 use crate::clients::{Client, Registered};
+use crate::edge::Edge;
 use crate::intake::{Line, Waiting};
 use crate::job::{Kind, Work};
 use crate::output::Measure;
@@ -38,10 +38,26 @@ impl Dispatcher {
 
     /// [`Self::handle_submit`] for payments that have been hashed. Returns how many of them were not in hand before.
     pub(crate) fn handle_copies(&mut self, now: Timestamp, session: u64, copies: Vec<Waiting>) -> usize {
+        let forwards = self.edge.as_ref().is_some_and(Edge::has_bundler);
+        self.take_copies(now, session, copies, forwards)
+    }
+
+    /// An edge that `forwards` still bundles retries itself. They show that the usual way has failed, and every bundler may be a liar.
+    pub(super) fn take_copies(
+        &mut self,
+        now: Timestamp,
+        session: u64,
+        copies: Vec<Waiting>,
+        forwards: bool,
+    ) -> usize {
         let (mut refused, mut new, mut joined, mut shed) = (Vec::new(), 0, 0, 0);
         let (time_of_day, mut is_served) = (self.time_of_day(now), None);
         for copy in copies {
-            if self.is_short_lived(now, &copy) && !*is_served.get_or_insert_with(|| self.has_quorum(now)) {
+            let is_forwarded = forwards && copy.attempt != Attempt::Retry;
+            if !is_forwarded
+                && self.is_short_lived(now, &copy)
+                && !*is_served.get_or_insert_with(|| self.has_quorum(now))
+            {
                 refused.push((copy.id, Failure::NoQuorum));
                 continue;
             }
@@ -49,8 +65,14 @@ impl Dispatcher {
             let attempt =
                 if copy.payment.terms.deadline < time_of_day { Attempt::Backlog } else { copy.attempt };
             let copy = Waiting { attempt, since: now, ..copy };
-            let is_needless = attempt == Attempt::Retry && self.window.is_slow(now);
-            match self.clients.register(session, copy, |copy| !is_needless && self.intake.push(copy)) {
+            let is_slow =
+                || self.window.is_slow(now) || self.edge.as_ref().is_some_and(|edge| edge.is_slow(now));
+            let is_needless = attempt == Attempt::Retry && is_slow();
+            let registered = match self.edge.as_mut().filter(|_| is_forwarded) {
+                Some(edge) => edge.register(session, copy),
+                None => self.clients.register(session, copy, |copy| !is_needless && self.intake.push(copy)),
+            };
+            match registered {
                 Registered::New => new += 1,
                 Registered::Joined => joined += 1,
                 Registered::Refused => {
@@ -68,7 +90,9 @@ impl Dispatcher {
 
     /// A client no longer waits for a payment. If nobody else does and it has not left, it never will.
     pub fn handle_withdrawal(&mut self, client: Client, payment: &Payment) {
-        self.clients.withdraw(client, (payment.id(&self.network), payment.signature));
+        let key = (payment.id(&self.network), payment.signature);
+        self.clients.withdraw(client, key);
+        self.edge.iter_mut().for_each(|edge| edge.clients.withdraw(client, key));
     }
 
     fn is_short_lived(&self, now: Timestamp, copy: &Waiting) -> bool {
@@ -77,29 +101,22 @@ impl Dispatcher {
 
     /// Parks the first attempts that are no longer new, and answers `Busy` for whatever else has waited too long.
     pub(super) fn sweep_door(&mut self, now: Timestamp) {
-        let (mut by_session, mut parked, mut shed) = (BTreeMap::<u64, Vec<_>>::new(), 0, 0);
-        let may_park = self.has_quorum(now);
-        for copy in self.intake.expire(now, may_park) {
+        let (may_park, mut parked, mut has_shed_new) = (self.has_quorum(now), 0, false);
+        let mut expired = self.intake.expire(now, may_park);
+        expired.retain(|copy| {
             let is_new = copy.attempt == Attempt::First && self.intake.line_of(copy.origin) == Line::Trusted;
-            if is_new && may_park && self.clients.park(now, &copy, |copy| self.intake.push(copy)) {
-                parked += 1;
-                continue;
+            if !is_new || !self.clients.has_place(copy) {
+                return true;
             }
-            let sessions = self.clients.expire(&copy);
-            shed += usize::from(!sessions.is_empty());
-            if is_new && !sessions.is_empty() {
-                self.window.handle_new_parked(now);
-            }
-            for session in sessions {
-                by_session.entry(session).or_default().push((copy.id, Failure::BUSY));
-            }
-        }
-        if parked > 0 {
+            let is_parked = may_park && self.clients.park(now, copy, |copy| self.intake.push(copy));
+            (parked, has_shed_new) = (parked + usize::from(is_parked), has_shed_new || !is_parked);
+            !is_parked
+        });
+        if parked > 0 || has_shed_new {
             self.window.handle_new_parked(now);
         }
-        by_session.into_iter().for_each(|(session, refused)| self.clients.refuse(session, &refused));
+        self.clients.shed(expired);
         self.count(Measure::Parked, parked);
-        self.count(Measure::Shed, shed);
     }
 
     /// Cuts a line's next bundle, if it is due and the window has room.

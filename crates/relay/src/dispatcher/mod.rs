@@ -7,6 +7,7 @@
 //! clients have had one reply, and each of those stages has a bound on its size.
 
 mod door;
+mod forwarding;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,10 +18,11 @@ use tallyline_protocol::{Network, Timestamp, ValidatorIndex, ValidatorSet};
 use crate::cadence::Cadence;
 use crate::clients::Clients;
 use crate::collector::{Collector, Progress};
+use crate::edge::Edge;
 use crate::fanout::FanOut;
 use crate::flight::Flight;
 use crate::intake::{Intake, Line};
-use crate::job::{Done, Job, Kind, Outcome, Packed};
+use crate::job::{Done, Job, Kind, Outcome, Packed, Work};
 use crate::output::{Measure, Output, Stage};
 use crate::timing::{INTERVAL, SLACK};
 use crate::window::Window;
@@ -29,6 +31,8 @@ use crate::window::Window;
 #[derive(Debug)]
 pub struct Dispatcher {
     network: Arc<Network>,
+    /// If it is an edge, most payments go no further than this.
+    edge: Option<Edge>,
     clients: Clients,
     intake: Intake,
     /// For the quorum as a whole.
@@ -53,6 +57,7 @@ impl Dispatcher {
     pub fn new(network: Arc<Network>) -> Self {
         let cadence = Cadence::new(network.file().gateways.len());
         Self {
+            edge: None,
             clients: Clients::new(!network.file().delivery.is_empty()),
             intake: Intake::new(cadence),
             window: Window::new(),
@@ -69,6 +74,11 @@ impl Dispatcher {
         }
     }
 
+    /// The same for the gateway at this `place` in the network file, which may have [bundlers](crate::bundlers_of).
+    pub fn at(network: Arc<Network>, place: usize) -> Self {
+        Self { edge: Edge::at(place), ..Self::new(network) }
+    }
+
     /// How many validators have a link.
     pub fn connected(&self) -> usize {
         self.fanout.connected()
@@ -81,7 +91,7 @@ impl Dispatcher {
 
     /// How many payments have been submitted and have had no reply.
     pub fn pending(&self) -> usize {
-        self.clients.payments_awaited()
+        self.clients.payments_awaited() + self.edge.as_ref().map_or(0, |edge| edge.clients.payments_awaited())
     }
 
     /// Sets the time of day, by which it judges deadlines. Until this is called, it takes `now` for that.
@@ -129,13 +139,19 @@ impl Dispatcher {
             }
             _ => {}
         }
-        self.take_progress();
+        self.take_progress(now);
     }
 
     /// Takes the result of a job.
     pub fn handle_done(&mut self, now: Timestamp, done: Done) {
         self.running[done.kind as usize] -= 1;
         match done.outcome {
+            Outcome::Screened(screened) => {
+                self.edge.as_mut().expect("only an edge screens").handle_screened(now, screened)
+            }
+            Outcome::Audited { liar } => {
+                self.edge.iter_mut().zip(liar).for_each(|(edge, liar)| edge.handle_lie(now, liar))
+            }
             Outcome::Packed(packed) => self.launch(now, packed),
             Outcome::Checked { id, root, good, liars } => {
                 liars.into_iter().for_each(|liar| self.collector.distrust(now, liar));
@@ -154,7 +170,7 @@ impl Dispatcher {
                 self.collector.handle_decoded(now, from, bundle, &self.fanout)
             }
         }
-        self.take_progress();
+        self.take_progress(now);
     }
 
     /// Lets time pass. Calling it early or often is harmless.
@@ -167,9 +183,10 @@ impl Dispatcher {
             self.intake.handle_slow(now);
         }
         self.sweep_door(now);
+        self.edge.iter_mut().for_each(|edge| edge.handle_timeout(now));
         self.fanout.handle_timeout(now);
         self.collector.handle_timeout(now, &self.fanout);
-        self.take_progress();
+        self.take_progress(now);
     }
 
     /// When to call [`Self::handle_timeout`], if nothing else happens first.
@@ -178,6 +195,7 @@ impl Dispatcher {
         // A cut that was due at the last poll is waiting for a worker or the window, not for time.
         let cuts =
             Line::BOTH.into_iter().flat_map(|line| self.dues(self.polled_at, line)).map(|(_, due)| due);
+        let cuts = cuts.chain(Line::BOTH.into_iter().filter_map(|line| self.edge.as_ref()?.due(line)));
         Some(cuts.filter(|&due| due > self.polled_at).fold(sweep, Ord::min))
     }
 
@@ -190,19 +208,25 @@ impl Dispatcher {
             }
             let work = match kind {
                 Kind::OwnVotes => self.collector.poll_own_work(),
-                Kind::Payments => self.admit(now, Line::Trusted),
-                Kind::EarlierVotes => self.collector.poll_earlier_work(),
-                Kind::SuspectPayments => self.admit(now, Line::Suspect),
+                Kind::Payments => self.take_payments(now, Line::Trusted),
+                Kind::EarlierVotes => {
+                    self.collector.poll_earlier_work().or_else(|| self.edge.as_mut()?.poll_audit())
+                }
+                Kind::SuspectPayments => self.take_payments(now, Line::Suspect),
             }?;
             self.running[kind as usize] += 1;
-            self.take_progress();
+            self.take_progress(now);
             Some(Job { kind, work })
         })
     }
 
     /// The next thing to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.clients.poll_output().or_else(|| self.fanout.poll_output()).or_else(|| self.outputs.pop_front())
+        let of_edge = self.edge.as_mut().and_then(Edge::poll_output);
+        of_edge
+            .or_else(|| self.clients.poll_output())
+            .or_else(|| self.fanout.poll_output())
+            .or_else(|| self.outputs.pop_front())
     }
 
     fn time_of_day(&self, now: Timestamp) -> Timestamp {
@@ -214,11 +238,13 @@ impl Dispatcher {
         answering.count() >= self.network.quorum().size()
     }
 
+    fn take_payments(&mut self, now: Timestamp, line: Line) -> Option<Work> {
+        self.admit(now, line).or_else(|| self.edge.as_mut()?.poll_screening(now, line))
+    }
+
     fn launch(&mut self, now: Timestamp, packed: Packed) {
         self.packing -= packed.failed.len();
-        for (origin, (valid, forged)) in packed.conduct {
-            self.intake.handle_checked(now, origin, valid, forged);
-        }
+        self.intake.handle_checked(now, &packed.conduct);
         self.clients.fail(packed.failed);
         for (bundle, frame, origins) in packed.bundles {
             let (root, cost, payments) = (bundle.root(), bundle.body().cost(), bundle.ids().len());
@@ -244,7 +270,7 @@ impl Dispatcher {
         self.collector.handle_answer(now, from, answer, &self.fanout);
     }
 
-    fn take_progress(&mut self) {
+    fn take_progress(&mut self, now: Timestamp) {
         while let Some(progress) = self.collector.poll_progress() {
             match progress {
                 Progress::Answered(root) => _ = self.window.handle_answered(root),
@@ -253,6 +279,7 @@ impl Dispatcher {
                 Progress::Output(output) => self.outputs.push_back(output),
             }
         }
+        self.serve_own_edge(now);
     }
 
     fn count(&mut self, measure: fn(usize) -> Measure, count: usize) {

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 pub(crate) use positions::Positions;
 use proofs::Proofs;
+pub(crate) use refusals::MAX_HOLES;
 use refusals::{Refusals, Turnout};
 pub(crate) use source::HeldVote;
 use source::Source;

@@ -13,7 +13,7 @@ use super::tally::{Tally, fate};
 
 /// Each validator has holes of its own, so a wallet is told a few of each: the liars' cannot crowd out the rest.
 const HOLES_FROM_ONE_VALIDATOR: usize = 16;
-const MAX_HOLES: usize = 512;
+pub(crate) const MAX_HOLES: usize = 512;
 
 /// How far the validators have come with a bundle.
 #[derive(Clone, Copy, Debug)]

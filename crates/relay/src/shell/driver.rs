@@ -1,5 +1,6 @@
 //! The task that owns the dispatcher: it feeds it events and carries out what it says.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,11 +9,13 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use tallyline_link::Outbox;
 use tallyline_protocol::wire::{self, PlacesWanted, ToValidator};
-use tallyline_protocol::{BundleRoot, Network, SecretKey, Timestamp, ValidatorIndex};
+use tallyline_protocol::{BundleRoot, Network, Timestamp, ValidatorIndex};
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
+use super::Listed;
+use super::bundler_link::{self, BundlerLink};
 use super::session::{Sessions, Submission};
 use super::validator_link::{Event, ValidatorLink};
 use crate::timing::PROBE;
@@ -38,6 +41,8 @@ pub(super) struct Driver {
     measured: Box<dyn FnMut(Measure) + Send>,
     /// By validator. Dropping one ends its link.
     outboxes: Vec<Option<Outbox>>,
+    /// The same for bundlers, by their places in the network file.
+    bundlers: BTreeMap<usize, Outbox>,
     jobs: JoinSet<Done>,
     epoch: Instant,
 }
@@ -63,6 +68,7 @@ impl Driver {
             quiet_for: vec![0; outboxes.len()],
             measured,
             outboxes,
+            bundlers: BTreeMap::new(),
             jobs: JoinSet::new(),
             epoch: Instant::now(),
         }
@@ -70,18 +76,24 @@ impl Driver {
 
     pub async fn run(
         mut self,
-        identity: Option<SecretKey>,
+        gateway: Option<Listed>,
+        bundlers: Vec<usize>,
         mut submitted: mpsc::Receiver<Submission>,
         mut echoed: mpsc::Receiver<Submission>,
     ) {
         let (report, mut reported) = mpsc::channel(QUEUED_EVENTS);
         let mut links = JoinSet::new();
         let network = self.network.borrow().clone();
+        let (identity, writers) = gateway.map_or((None, None), |it| (Some(it.identity), it.writers));
         for (validator, _) in network.validators() {
-            links.spawn(
-                ValidatorLink::new(network.clone(), validator, identity.clone(), report.clone())
-                    .run(self.connected.subscribe()),
-            );
+            let mut link = ValidatorLink::new(network.clone(), validator, identity.clone(), report.clone());
+            (link.writers, link.reassures) = (writers.clone(), bundlers.is_empty());
+            links.spawn(link.run(self.connected.subscribe()));
+        }
+        let (tell, mut heard) = mpsc::channel(QUEUED_EVENTS);
+        for (gateway, identity) in bundlers.into_iter().filter_map(|it| Some((it, identity.clone()?))) {
+            let info = network.file().gateways[gateway].clone();
+            links.spawn(BundlerLink { gateway, info, identity, events: tell.clone() }.run());
         }
         let (mut events, mut submissions, mut echoes) = (Vec::new(), Vec::new(), Vec::new());
         let mut timer = pin!(sleep_until(self.epoch));
@@ -101,6 +113,7 @@ impl Driver {
                 _ = reported.recv_many(&mut events, TURN) => {
                     events.drain(..).for_each(|(validator, event)| self.take(validator, event));
                 }
+                Some((bundler, event)) = heard.recv() => self.take_from_bundler(bundler, event),
                 count = submitted.recv_many(&mut submissions, TURN / 8) => if count == 0 {
                     return;
                 },
@@ -126,8 +139,22 @@ impl Driver {
             Submission::Copies { session, copies, is_echo } => {
                 is_echo.store(self.dispatcher.handle_copies(now, session, copies) == 0, Relaxed);
             }
+            Submission::Forwarded { session, copies } => {
+                self.dispatcher.handle_edge_copies(now, session, copies)
+            }
             Submission::Withdrawal(client, payment) => self.dispatcher.handle_withdrawal(client, &payment),
         }
+    }
+
+    fn take_from_bundler(&mut self, bundler: usize, event: bundler_link::Event) {
+        match event {
+            bundler_link::Event::Message(reply) => {
+                return self.dispatcher.handle_bundler(self.now(), bundler, reply);
+            }
+            bundler_link::Event::Up(outbox) => self.bundlers.insert(bundler, outbox),
+            bundler_link::Event::Down => self.bundlers.remove(&bundler),
+        };
+        self.dispatcher.handle_bundler_link(self.now(), bundler, self.bundlers.contains_key(&bundler));
     }
 
     fn take(&mut self, validator: ValidatorIndex, event: Event) {
@@ -173,16 +200,35 @@ impl Driver {
     fn carry_out(&mut self) {
         while let Some(job) = self.dispatcher.poll_job(self.now()) {
             let network = self.network.borrow().clone();
-            self.jobs.spawn_blocking(move || job.run(&network));
+            if job.is_quick() {
+                let done = job.run(&network);
+                self.dispatcher.handle_done(self.now(), done);
+            } else {
+                self.jobs.spawn_blocking(move || job.run(&network));
+            }
         }
         while let Some(output) = self.dispatcher.poll_output() {
             match output {
                 Output::Send(validator, frame) => self.send(validator, frame),
+                Output::Forward(bundler, payments) => {
+                    if self
+                        .bundlers
+                        .get(&bundler)
+                        .is_some_and(|it| it.try_push(wire::encode(&payments)).is_err())
+                    {
+                        self.take_from_bundler(bundler, bundler_link::Event::Down);
+                    }
+                }
                 Output::Reply(session, reply) => self.sessions.reply(session, reply),
                 Output::Certified(certified) => _ = self.certified.send(certified),
                 Output::Measure(measure) => {
                     if let Measure::Distrusted(validator) = measure {
                         tracing::warn!(%validator, "a validator sent a false vote or body, and is ignored for now");
+                    } else if let Measure::DistrustedBundler(gateway) = measure {
+                        tracing::warn!(
+                            gateway,
+                            "a bundler sent a false proof, and is not used again until this gateway restarts"
+                        );
                     }
                     (self.measured)(measure);
                 }

@@ -1,8 +1,10 @@
 //! A [`Dispatcher`] with real links, threads and time.
 //!
 //! One task owns the dispatcher and never waits for a socket. Each validator's link has a task of its own, which
-//! does its encryption and decoding, and jobs run on the runtime's blocking threads.
+//! reads it on the same thread: a bundle brings an answer from every validator, and passing each between threads would cost more than reading it.
+//! Encrypting and sending a bundle for each may be left to other threads, and jobs run on the runtime's blocking ones.
 
+mod bundler_link;
 mod driver;
 mod session;
 mod validator_link;
@@ -14,12 +16,13 @@ use session::{Doors, Unanswered};
 pub use session::{Replies, Submitter};
 use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
 use tallyline_protocol::{DeathBatch, Network, Payment, ProofFile, ReceiptBatch, SecretKey};
+use tokio::runtime::Handle;
 use tokio::sync::{broadcast, mpsc, watch};
 
 pub use validator_link::URGENT_REDIAL;
 
 use crate::timing::TIMEOUT;
-use crate::{Certified, Client, Dispatcher, Measure, Origin};
+use crate::{Certified, Client, Dispatcher, Measure, Origin, bundlers_of};
 
 /// Submissions are taken in microseconds, so this only has to cover a hiccup.
 const QUEUED_SUBMISSIONS: usize = 256;
@@ -35,6 +38,15 @@ pub enum Ending {
     Dead(DeathBatch),
 }
 
+/// What a gateway's relay has, and a wallet's has not.
+#[derive(Debug)]
+pub struct Listed {
+    /// Its link key. If the network file lists that after all the bundlers, the relay is an edge.
+    pub identity: SecretKey,
+    /// The runtime that writes to the validators, if not the relay's own.
+    pub writers: Option<Handle>,
+}
+
 /// A running relay. It stops when the last clone and the last [`Submitter`] are dropped.
 #[derive(Clone, Debug)]
 pub struct Relay {
@@ -46,15 +58,15 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// Starts connecting to every validator, as `identity` if given. Needs a Tokio runtime.
-    pub fn start(network: Arc<Network>, identity: Option<SecretKey>) -> Self {
-        Self::start_measured(watch::channel(network).1, identity, |_| {})
+    /// Starts connecting to every validator, as a `gateway` if given. Needs a Tokio runtime.
+    pub fn start(network: Arc<Network>, gateway: Option<Listed>) -> Self {
+        Self::start_measured(watch::channel(network).1, gateway, |_| {})
     }
 
     /// [`Self::start`], with each [`Measure`] passed to `measured`, which must be quick. It follows the network's amendments.
     pub fn start_measured(
         amended: watch::Receiver<Arc<Network>>,
-        identity: Option<SecretKey>,
+        gateway: Option<Listed>,
         measured: impl FnMut(Measure) + Send + 'static,
     ) -> Self {
         let network = amended.borrow().clone();
@@ -63,7 +75,9 @@ impl Relay {
         let (count, connected) = watch::channel(0);
         let (count_answering, answering) = watch::channel(0);
         let sessions = session::Sessions::default();
-        let dispatcher = Dispatcher::new(network.clone());
+        let place = gateway.as_ref().and_then(|it| network.gateway_place(&it.identity.public()));
+        let dispatcher =
+            place.map_or_else(|| Dispatcher::new(network.clone()), |it| Dispatcher::at(network.clone(), it));
         let certified = broadcast::Sender::new(QUEUED_CERTIFIED);
         let driver = Driver::new(
             amended,
@@ -74,7 +88,7 @@ impl Relay {
             count_answering,
             Box::new(measured),
         );
-        tokio::spawn(driver.run(identity, submitted, echoed));
+        tokio::spawn(driver.run(gateway, place.map(bundlers_of).unwrap_or_default(), submitted, echoed));
         Self {
             doors: Arc::new(Doors { network, submissions, echoes }),
             sessions,

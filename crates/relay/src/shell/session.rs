@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tallyline_protocol::wire::{Attempt, FromGateway};
+use tallyline_protocol::wire::{Attempt, Forwarded, FromGateway};
 use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment};
 use tokio::sync::mpsc;
 
@@ -26,6 +26,10 @@ pub(super) enum Submission {
         session: u64,
         copies: Vec<Waiting>,
         is_echo: Arc<AtomicBool>,
+    },
+    Forwarded {
+        session: u64,
+        copies: Vec<Waiting>,
     },
     Withdrawal(Client, Box<Payment>),
 }
@@ -83,6 +87,14 @@ impl Submitter {
             let _runtime_has_stopped =
                 door.send(Submission::Copies { session, copies, is_echo: self.is_echo.clone() }).await;
         }
+    }
+
+    /// The same for one message of the gateway at place `edge` in the network file.
+    pub async fn forward(&self, edge: usize, payments: Vec<Forwarded>) {
+        let copies =
+            payments.into_iter().map(|it| Waiting::forwarded(&self.doors.network, edge, it)).collect();
+        let _runtime_has_stopped =
+            self.doors.submissions.send(Submission::Forwarded { session: self.client.session, copies }).await;
     }
 }
 

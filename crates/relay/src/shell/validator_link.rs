@@ -1,6 +1,6 @@
 //! Keeping one link to one validator for ever.
 //!
-//! All links share a thread, and a liar may send whatever it likes. So each link is read at a bounded rate, such that all the
+//! All links are read on one thread, and a liar may send whatever it likes. So each link is read at a bounded rate, such that all the
 //! liars together take only a part of the thread. That never holds back an honest validator: a quorum has over four times as many
 //! links, and at that rate they would be more than the thread can read.
 
@@ -13,8 +13,9 @@ use tallyline_protocol::wire::{self, FromValidator, Greeting, LISTED_CREDIT, MAX
 use tallyline_protocol::{
     BundleRoot, MAX_BUNDLE_PAYMENTS, MAX_PAYMENT_BYTES, Network, STILL_HERE, SecretKey, ValidatorIndex, Vote,
 };
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 /// How soon a gateway that has too few links for a quorum dials again where nothing listens. New payments wait at its door from
@@ -22,12 +23,12 @@ use tokio::time::sleep;
 pub const URGENT_REDIAL: Duration = Duration::from_millis(30);
 
 /// The window keeps the queue to half of this, unless the validator answers without reading.
-const OUTBOX_BYTES: usize = 2 * LISTED_CREDIT * MAX_PAYMENT_BYTES;
+pub(super) const OUTBOX_BYTES: usize = 2 * LISTED_CREDIT * MAX_PAYMENT_BYTES;
 
 /// What all the liars together may send. The dearest bytes take about 10 ns each to decode.
-const LIARS_BYTES_PER_S: u32 = 40_000_000;
+pub(super) const LIARS_BYTES_PER_S: u32 = 40_000_000;
 /// What a frame costs besides its bytes.
-const BYTES_PER_FRAME: usize = 256;
+pub(super) const BYTES_PER_FRAME: usize = 256;
 /// And what a connection does. It is within what the rate lets through at once.
 const BYTES_PER_HANDSHAKE: usize = 25_000;
 /// A body is only copied, so its bytes cost this many times less.
@@ -45,6 +46,10 @@ pub(super) struct ValidatorLink {
     network: Arc<Network>,
     validator: ValidatorIndex,
     identity: Option<SecretKey>,
+    /// Where it is written to, if not on the thread that reads it.
+    pub writers: Option<Handle>,
+    /// Whether the validator is to be told that the line works. Bundlers do that for their edges.
+    pub reassures: bool,
     events: mpsc::Sender<(ValidatorIndex, Event)>,
     /// Shown in each greeting, so that a validator whose disks have both gone back finds out.
     newest_vote: Option<(BundleRoot, Vote)>,
@@ -60,7 +65,7 @@ impl ValidatorLink {
         events: mpsc::Sender<(ValidatorIndex, Event)>,
     ) -> Self {
         let rate = SharedRate::new(LIARS_BYTES_PER_S / network.quorum().byzantine().max(1) as u32);
-        Self { network, validator, identity, events, newest_vote: None, rate }
+        Self { network, validator, identity, writers: None, reassures: true, events, newest_vote: None, rate }
     }
 
     /// `connected` is how many links the relay has.
@@ -98,12 +103,16 @@ impl ValidatorLink {
             return Err(Error::Malformed("a validator must begin with its welcome".to_owned()));
         }
 
-        let (outbox, drain) = outbox(OUTBOX_BYTES);
-        // It lets the validator tell a quiet network from a line that has stalled.
-        let drain = drain.repeating(wire::encode(&ToValidator::STILL_HERE), STILL_HERE);
+        let (outbox, mut drain) = outbox(OUTBOX_BYTES);
+        if self.reassures {
+            // It lets the validator tell a quiet network from a line that has stalled.
+            drain = drain.repeating(wire::encode(&ToValidator::STILL_HERE), STILL_HERE);
+        }
+        let mut writing = JoinSet::new();
+        writing.spawn_on(drain.run(sender), &self.writers.clone().unwrap_or_else(Handle::current));
         self.report(Event::Up(outbox)).await;
         let ended = tokio::select! {
-            written = drain.run(sender) => written.err().unwrap_or(Error::Closed),
+            Some(written) = writing.join_next() => written.ok().and_then(Result::err).unwrap_or(Error::Closed),
             error = self.read(receiver, backoff) => error,
             error = stranded => error,
         };

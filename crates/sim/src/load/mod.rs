@@ -199,6 +199,10 @@ impl Load {
         self.phases.iter().map(|phase| phase.lasts).sum()
     }
 
+    pub(crate) fn has_forging_gateway(&self) -> bool {
+        self.troubles.iter().any(|(_, it)| matches!(it, Trouble::GatewaysLie(_, Conduct::FalseSignatures)))
+    }
+
     pub(crate) fn faults(&self) -> Vec<(Duration, Fault)> {
         let mut faults = Vec::new();
         for (span, trouble) in &self.troubles {

@@ -19,7 +19,7 @@ impl Context<'_> {
                 let answers = Liar::new(self.signer(index)).intercept(conduct, &decode(bytes), self.wall());
                 answers.map(|answers| answers.iter().for_each(|answer| self.send(*link, answer))).is_some()
             }
-            (Address::Gateway(_), Address::Fleet(_)) => *conduct == Conduct::Silent,
+            (Address::Gateway(_), Address::Fleet(_) | Address::Gateway(_)) => *conduct == Conduct::Silent,
             _ => false,
         }
     }
@@ -30,10 +30,22 @@ impl Context<'_> {
             (Address::Validator(index), Address::Gateway(_), _) => {
                 wire::encode(&Liar::new(self.signer(index)).tell(conduct, decode(&bytes))?)
             }
-            (Address::Gateway(_), Address::Fleet(_), Conduct::Withholds) => wire::encode(&FromGateway::Alive),
-            (Address::Gateway(_), Address::Fleet(_), _) => bytes,
+            (Address::Gateway(_), Address::Fleet(_) | Address::Gateway(_), _) => match conduct {
+                Conduct::Withholds => wire::encode(&FromGateway::Alive),
+                Conduct::FalseSignatures => wire::encode(&forged(decode(&bytes))),
+                _ => bytes,
+            },
             _ => return Some((bytes, Duration::ZERO)),
         };
         Some((bytes, if let Conduct::Late(delay) = *conduct { delay } else { Duration::ZERO }))
     }
+}
+
+fn forged(mut reply: FromGateway) -> FromGateway {
+    if let FromGateway::Receipts(batch) = &mut reply {
+        let mut votes = batch.certificates[0].votes.to_vec();
+        votes[0].timestamp.0 += 1;
+        batch.certificates[0].votes = votes.into();
+    }
+    reply
 }

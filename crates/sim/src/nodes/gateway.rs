@@ -4,20 +4,23 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::{FromGateway, FromValidator, SIGN_OF_LIFE_AFTER, ToGateway};
+use tallyline_protocol::wire::{self, Forwarded, FromGateway, FromValidator, SIGN_OF_LIFE_AFTER, ToGateway};
 use tallyline_protocol::{BundleRoot, ValidatorIndex, Vote};
-use tallyline_relay::{Client, Dispatcher, Job, Origin, Output};
+use tallyline_relay::{Client, Dispatcher, Job, Origin, Output, bundlers_of};
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode};
 use crate::context::Context;
 use crate::dice::ms;
+use crate::host::Address;
 use crate::links::LinkId;
 use crate::load::Costs;
 
 pub(super) struct Gateway {
     relay: Dispatcher,
     validators: Dialer,
+    /// The links to its bundlers, and their places in the network file.
+    bundlers: (Dialer, Vec<usize>),
     newest_votes: BTreeMap<usize, (BundleRoot, Vote)>,
     jobs: Vec<(Duration, Job)>,
     /// When each link that has had no word since a submission gets a sign of life.
@@ -25,13 +28,29 @@ pub(super) struct Gateway {
 }
 
 impl Gateway {
-    pub fn start(context: &mut Context) -> Self {
+    pub fn start(context: &mut Context, place: usize) -> Self {
+        let bundlers = bundlers_of(place);
         Self {
-            relay: Dispatcher::new(context.scenario.network.clone()),
+            relay: Dispatcher::at(context.scenario.network.clone(), place),
+            bundlers: (Dialer::new(context, bundlers.iter().copied().map(Address::Gateway)), bundlers),
             validators: Dialer::to_validators(context),
             newest_votes: BTreeMap::new(),
             jobs: Vec::new(),
             signs_of_life: BTreeMap::new(),
+        }
+    }
+
+    fn handle_gateway(&mut self, context: &mut Context, other: usize, input: Input) {
+        let now = context.steady();
+        match self.bundlers.0.handle(context, input) {
+            News::Up(_) => self.relay.handle_bundler_link(now, other, true),
+            News::Down(_) => self.relay.handle_bundler_link(now, other, false),
+            News::From(_, bytes) => self.relay.handle_bundler(now, other, decode(&bytes)),
+            News::Other(link, bytes) => {
+                let payments: Vec<Forwarded> = decode(&bytes);
+                self.relay.handle_forwarded(now, other, link.0, payments);
+            }
+            News::Nothing => {}
         }
     }
 
@@ -65,6 +84,11 @@ fn done_at(context: &mut Context, job: &Job) -> Duration {
 
 impl Node for Gateway {
     fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
+        let (Input::Opened(link, _) | Input::Message(link, _) | Input::Closed(link)) = input;
+        if let Address::Gateway(other) = context.peer(link) {
+            self.handle_gateway(context, other, input);
+            return Ok(());
+        }
         match self.validators.handle(context, input) {
             News::Up(peer) => self.validators.greet(context, peer, self.newest_votes.get(&peer).cloned()),
             News::Down(peer) => self.relay.handle_disconnected(context.steady(), ValidatorIndex(peer as u16)),
@@ -101,8 +125,19 @@ impl Node for Gateway {
                         context.send_payments(link, bytes.clone(), bytes.len());
                     }
                 }
+                Output::Forward(bundler, payments) => {
+                    let (dialer, places) = &self.bundlers;
+                    if let Some(link) =
+                        places.iter().position(|&it| it == bundler).and_then(|it| dialer.link(it))
+                    {
+                        let bytes = wire::encode(&payments);
+                        context.send_payments(link, bytes.clone(), bytes.len());
+                    }
+                }
                 Output::Reply(session, reply) => {
-                    if let FromGateway::Receipts(batch) = &reply {
+                    if let FromGateway::Receipts(batch) = &reply
+                        && !matches!(context.peer(LinkId(session)), Address::Gateway(_))
+                    {
                         charge(context, batch.entries.len(), |costs| costs.receipt);
                     }
                     self.signs_of_life.remove(&LinkId(session));

@@ -75,7 +75,7 @@ pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
             Box::new(validator::Validator::start(context, index)?)
         }
         Address::Witness(_) => Box::new(witness::Witness::start(context)?),
-        Address::Gateway(_) => Box::new(gateway::Gateway::start(context)),
+        Address::Gateway(number) => Box::new(gateway::Gateway::start(context, number)),
         Address::Auditor => unreachable!("the judge runs the audit"),
         Address::Rogue => Box::new(rogue::Rogue::start(context)),
         Address::Archive(number) if number < context.scenario.setting.honest_archives => {
