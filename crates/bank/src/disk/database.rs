@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tallyline_protocol::{BankIndex, NetworkId, PublicKey, wire};
-use tallyline_store::{Direction, Disk, Index, RealDisk, TablesError};
+use tallyline_store::{Direction, Disk, Index, RealDisk, TablesError, View};
 
 use super::journal::Place;
 use super::sieve::Sieve;
@@ -19,6 +20,8 @@ use crate::{Error, Result};
 /// A checkpoint begins at whichever of these comes first. They bound the memory, and the work of a start after a crash.
 const CHECKPOINT_ROWS: usize = 1 << 19;
 const CHECKPOINT_AFTER: Duration = Duration::from_secs(10);
+/// One thread loads the accounts whose keys begin with any of so many bytes.
+const PART: u8 = 64;
 
 pub struct Database {
     /// How much of the journal the rows show.
@@ -48,15 +51,7 @@ impl Database {
         if found != owner {
             return Err(Error::DamagedBooks("they are another bank's, or another network's".into()));
         }
-        let mut unopened = Sieve::default();
-        for row in view.scan(Table::Accounts as u8, &[][..]..=&[0xff; 32][..], Direction::Ascending) {
-            let (key, row) = row?;
-            if decode::<Standing>(&row)?.was_opened {
-                directory.show(decode(&key)?, &row);
-            } else {
-                unopened.insert(&key);
-            }
-        }
+        let unopened = load_accounts(&view, &directory)?;
         let (recent, older, saving) = Default::default();
         Ok(Self {
             place,
@@ -112,6 +107,29 @@ impl Database {
     fn in_memory(&self, key: &Key) -> Option<Option<Vec<u8>>> {
         self.recent.0.get(key).or_else(|| self.older.0.get(key)).map(|value| value.as_deref().map(Vec::from))
     }
+}
+
+/// Shows the opened accounts in the directory, and returns the others. That is most of a large bank's start, so threads share it.
+fn load_accounts(view: &View, directory: &Directory) -> Result<Sieve> {
+    let unopened = Mutex::new(Sieve::default());
+    let load = |part: u8| {
+        let (first, mut last) = ([part * PART], [0xff; 32]);
+        last[0] = first[0] + (PART - 1);
+        for row in view.scan(Table::Accounts as u8, &first[..]..=&last[..], Direction::Ascending) {
+            let (key, row) = row?;
+            if decode::<Standing>(&row)?.was_opened {
+                directory.show(decode(&key)?, &row);
+            } else {
+                unopened.lock().insert(&key);
+            }
+        }
+        Ok::<_, Error>(())
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..=u8::MAX / PART).map(|part| scope.spawn(move || load(part))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("loading does not panic"))
+    })?;
+    Ok(unopened.into_inner())
 }
 
 impl Drop for Database {

@@ -1,12 +1,12 @@
 //! The books' rows across checkpoints, and after damage.
 
 use proptest::prelude::*;
-use tallyline_protocol::{BankIndex, NetworkId};
+use tallyline_protocol::{BankIndex, NetworkId, wire};
 use tallyline_store::drill::{Snapshot, scratch};
 
 use super::Database;
 use crate::Result;
-use crate::books::{Key, Memory, Rows, Table};
+use crate::books::{Key, Memory, Rows, Standing, Table};
 
 fn open(folder: &std::path::Path) -> Result<Database> {
     Database::open(folder, (NetworkId([3; 32]), BankIndex(0)), Default::default())
@@ -33,6 +33,26 @@ fn damaged_books_are_refused_or_show_every_row() {
     }
     files.restore(&[]);
     assert_eq!(open(&folder).and_then(read).unwrap(), truth);
+}
+
+#[test]
+fn every_account_is_found_again_whether_or_not_it_was_opened() {
+    let scratch = scratch();
+    let (folder, mut rows) = (scratch.path().join("books"), Vec::new());
+    for (first, rest, was_opened) in
+        (0..=u8::MAX).flat_map(|it| [(it, 0, true), (it, 7, false), (it, 0xff, true)])
+    {
+        let mut standing = Standing::default();
+        (standing.was_opened, standing.paid) = (was_opened, first.into());
+        rows.push((Table::Accounts.key(&[&[first], &[rest; 31]]), wire::encode(&standing).to_vec()));
+    }
+    let mut books = open(&folder).unwrap();
+    rows.iter().for_each(|(key, row)| books.set(*key, Some(row)));
+    assert_eq!(books.get(&rows[1].0).unwrap().as_ref(), Some(&rows[1].1));
+    books.checkpoint().unwrap();
+    drop(books);
+    let books = open(&folder).unwrap();
+    assert!(rows.iter().all(|(key, row)| books.get(key).unwrap().as_ref() == Some(row)));
 }
 
 proptest! {

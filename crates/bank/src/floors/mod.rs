@@ -9,7 +9,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::Client;
 use tallyline_protocol::{Account, Claim, Kind, Network, Offset, ProofFile, Receipt, Run, ServiceInfo};
 use tallyline_service::api::archive::Settled;
@@ -24,6 +25,8 @@ use crate::error::Error;
 
 /// So the archives get at most this many new surveys a second.
 const PER_ROUND: usize = 128;
+/// Each has an archive build two receipts. With more at once, all banks together would queue more than it serves before they time out.
+const AT_ONCE: usize = 8;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 /// Bounds what a liar can cost. The next survey goes on from the new floor.
 const LONGEST_SURVEY: Duration = Duration::from_secs(5);
@@ -39,7 +42,8 @@ pub async fn run(bank: Arc<Bank>, http: Client, monitor: Monitor) -> Result<Infa
             Ok(std::iter::from_fn(|| writer.floors.poll(age)).take(PER_ROUND).collect::<Vec<_>>())
         });
         let steps = steps.await?;
-        try_join_all(steps.iter().map(|&step| take_step(&bank, &http, step))).await?;
+        let taken = stream::iter(steps.clone()).map(|step| take_step(&bank, &http, step));
+        taken.buffer_unordered(AT_ONCE).try_collect::<()>().await?;
         raised.inc_by(steps.iter().filter(|step| step.raise_to.is_some()).count() as u64);
     }
 }
