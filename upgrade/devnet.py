@@ -86,6 +86,13 @@ class Devnet:
             os.kill(node["pid"], signal.SIGKILL)
         until("the nodes are gone", lambda: not any(ask(f"{node['http']}/metrics") for node in nodes))
 
+    def terminate(self, node: Json) -> None:
+        """Stops a node that `start_nodes` or `restart` began."""
+        [process] = [it for it in self.started if it.pid == node["pid"]]
+        process.terminate()
+        if process.wait(PATIENCE_S) != 0:
+            raise RuntimeError(f"{node['argv']} ended with {process.returncode}")
+
     def restart(self, nodes: list[Json]) -> None:
         for node in nodes:
             node["pid"] = self._start(node["argv"])
@@ -106,11 +113,12 @@ class Devnet:
     def wallet(self, name: str, *words: object, expect: int = 0) -> list[Json]:
         return self.run(*words, "--network", "network.toml", "--wallet", f"wallets/{name}", expect=expect)
 
-    def order(self, bank: int, path: str, body: Json | None = None) -> Json:
+    def order(self, bank: int, path: str, body: Json | None = None, method: str = "PUT") -> Json:
         token = (self.folder / f"keys/bank-{bank}.token").read_text().strip()
         url = f"{self.of('bank')[bank]['http']}/v1/accounts/{path}"
-        return until(f"the bank takes {path}", lambda: ask(url, "PUT", body, token))
+        return until(f"the bank takes {path}", lambda: ask(url, method, body, token))
 
     def _start(self, argv: list[str]) -> int:
-        self.started.append(subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        with (self.folder / "nodes.log").open("a") as log:
+            self.started.append(subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=log))
         return self.started[-1].pid

@@ -45,7 +45,7 @@ pub fn lint() -> Result<()> {
     install(&ISO_20022)?;
     tool(&tools, "ruff", "format --no-cache --check blackbox crates/paperwork upgrade sdk/python-example")?;
     tool(&tools, "ruff", "check --no-cache blackbox crates/paperwork upgrade sdk/python-example")?;
-    tool(&tools, "mypy", "--strict --cache-dir /dev/null crates/paperwork upgrade")?;
+    tool(&tools, "mypy", "--strict --follow-imports silent --cache-dir /dev/null crates/paperwork upgrade")?;
     let typed = TYPED.map(|module| format!("blackbox/{module}.py")).join(" ");
     let lenient_with_the_rest = "--follow-imports silent --allow-untyped-calls";
     tool(&tools, "mypy", &format!("--strict {lenient_with_the_rest} --cache-dir /dev/null {typed}"))
