@@ -19,7 +19,7 @@ from . import of_heavy, of_local
 from .results import ROOT, Result
 
 RECORDED = "recorded"
-OVERLOAD = ROOT / "reproductions" / "overload"
+OVERLOAD = ROOT / "bench" / "overload"
 OVERLOADS = {
     "courier-timers-starve": "D40",
     "garbage-from-validators": "B6",

@@ -13,7 +13,7 @@ gateway's door, in its HTTP server, where an attempt has no priority.
 Letting only 512 backlog requests in at once was tried, in one run each
 way on a quiet machine, and left out. The slowest new payment took 1,437 ms and not 1,615, but refusals doubled, later seconds were slower, and the backlog took 4 s longer to drain.
 
-**Tests.** `lab: a_new_payment_that_finds_no_socket_does_not_queue_behind_the_backlog`. `reproductions/overload/stand-alone-rebound.py` shows the rest.
+**Tests.** `lab: a_new_payment_that_finds_no_socket_does_not_queue_behind_the_backlog`. `bench/overload/stand-alone-rebound.py` shows the rest.
 
 **Cost.** None.
 

@@ -18,7 +18,7 @@ The verdicts are model-labelled, and have not been checked a second time.
 | counted | 41 | The script measured a real process's time or memory under attack. The test sets up that attack on the part that was at fault, and bounds its work, bytes or virtual time. **It would miss a new cost in another part.** |
 | ported | 30 | The same faults, workload and limits on time and memory, unless a note says otherwise. Waits that only tell late from never are now two minutes. Scripts' `--control` cases are dropped. |
 | gone | 12 | The mechanism that is named no longer exists. The test shows what happens in its place. |
-| moved | 7 | These time the lab on pinned cores, and are unchanged in [bench/overload](../../bench/overload). |
+| moved | 7 | These time the lab on pinned cores, and are in [bench/overload](../../bench/overload), on their own small rig. Only `splitting-gateway` changed, to sign format 2. |
 
 A name with a slash is a run of `python3 -m blackbox promises`. One in quotes is a test of the SDK or the explorer. Any other is a Rust test, or a check of the black box.
 
