@@ -34,8 +34,38 @@ All runs were on 32 cores without IFMA. [The current figures](../../docs/perform
    so each node missed different bundles, and every till found its lead late. Now hearing has its own thread, a node with a queue holds its ids back, and a process bounds its fetches. The same run
    then delivered everything in 15 s, with 5 cores at the tills. The three were measured only together.
 
+## Lateness that made more work
+
+At full size and 120,000 a second the tills' median was 1.8 s behind the payers', and nodes fetched 3% of all payments from the archives, though no gateway hid any. On one machine the collapse showed as
+connections: 12% of the tills' CPU was in `connect`, and a node sent two and a half times the ids that were due. Three loops fed it.
+
+| Loop | Change |
+|---|---|
+| A node that stalled for 200 ms lost its tills to the other, at three new connections each. | Ids are gathered for 350 ms and none is sent under 200 ms old. What only waits for its check is not fetched as well. |
+| A busy gateway is often over 40 ms behind the archives, so nodes fetched sealed votes for what was about to come. | Gateways get 300 ms, lists go on being read meanwhile, and one archive is asked at a time. |
+| Banks and visiting tills did the same after 200 ms, 150 times over. | They wait 800 ms for what an archive names. |
+
+With those, certificates that wait together are checked in one batch, a busy till's pages are 10 ms apart, and a node uses up to 16 cores. **They were timed only together,** in turn with `c85fe0e4`, on 32 quiet cores:
+
+| Tills' p99 in ms, with three nodes and 150 banks | Before | After |
+|---|---|---|
+| 120,000 a second, 18,000 tills | 7,113 with a third missing, 2,898, 3,431; banks never caught up | 60, 113, 60 |
+| The archive's cores meanwhile | 4.1, 3.8, 3.7 | 2.3, 2.5, 2.3 |
+| 60,000 a second, with 5% of the bundles hidden | 149, 161, 154 | 413, 419, 420 |
+| The median, and a node's cores, in those runs | 9 to 10; 3.5 | 15 to 16; 2.9 |
+| 60,000 a second, with a node killed | 2,896, 2,203, 1,991 | 1,560, 1,724, 1,528 |
+
+So a hidden payment now comes 260 ms later, and the median 6 ms later. The 6.5 s that hidden bundles once cost did not come back on quiet cores, even with the old build. On starved cores both builds fall behind.
+
+| Tried or considered | Why not |
+|---|---|
+| A blocking task for each parcel | 250 threads queued for the shelf's lock. |
+| Two permits for those tasks | Each parcel then waited for two threads to be woken, and on contended cores a node shelved about 300 a second. Now up to four threads empty one queue. |
+| Nodes check no signatures, or a sample | It would save 0.6 cores with IFMA. But one false parcel from a gateway would turn tills from every node at once. Not built. |
+| Tills keep the archives' id streams open, so that two hiding nodes cost under a second | Any one archive may lie too, so all three would need 60,000 streams and about 35,000 reads a second. Places for a few hundred tills would help only small networks. Not built, and listed as a limit. |
+
 ## Still open
 
-- When the whole machine is full, work still grows with lateness: the tills went from 8 cores to 11, and the archive from 2 to 3. Streams are then late by seconds until the load falls.
-- A node's own check of signatures is what more bundles cost: 500 a second in place of 250 took 0.9 cores more.
+- A killed node costs its tills up to 3 s in the benchmark. The two that remain then have 15,000 connections each from one address, and in another run with as many, a quarter of the tills' CPU was the kernel's search for a free port.
+  That may be all of it, but no quiet run has shown so.
 - The SDK fetches for one page at a time, where Rust joins the pages that are due.

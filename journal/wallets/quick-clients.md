@@ -33,6 +33,10 @@ A run of 4,096 took 100 ms before the second change: 40 to check and save receip
 I expected 70 ms after it, and the noise hides whether it gained anything near that. A run cannot begin before the last has ended, so these stages add up. What is left to try is
 signing the next run ahead without saving it, and checking a link's batches on several cores.
 
+Two more changes gained nothing, and are kept as [a patch](fewer-wakes.patch). In turn on 8 quiet cores, handing over the next run before telling the last one's callers, with encoding on two cores, gave
+42,500, 43,000 and 46,000 bills a second against 45,100, 42,400 and 43,700. The deciding thread's profile is flat, at 15 µs a bill. Judging 32 takings in one task gave 19,400, 15,100 and 15,100 sales a second
+against 18,400, 15,500 and 15,400, although 17% of the till's CPU had gone to waking threads. One earlier run had shown 30,000 against 21,000, and did not repeat. The till may be waiting for its syncs, which were not timed.
+
 ## What went wrong
 
 - A till that was 2 s behind asked the archives about every payment, and so could only fall further behind. It now reads the account's own latest payments once a second.
