@@ -40,7 +40,8 @@ async def request(network: Network, reader: asyncio.StreamReader) -> tuple[str, 
     """Its path, and the payment that it posts, if any."""
     head, content = await raw_request(reader)
     content = content if head.split()[1].startswith("/v1/payments") else b""
-    if content and not re.search(f"content-type: *{BINARY}", head, re.IGNORECASE):
+    # The SDK sends the bare encoding with no content type.
+    if content and re.search("content-type: *application/json", head, re.IGNORECASE):
         content = base64.b64decode(json.loads(content).get("payment", ""))
     return head.split()[1], decode(content, lambda d: Payment.decode(network, d)) if content else None
 
