@@ -18,14 +18,14 @@ const SHORT: usize = 16;
 pub trait Rows {
     /// A row's value.
     fn get(&self, key: &Key) -> Result<Option<Vec<u8>>>;
-    /// The first row in a range of one table.
+    /// The first row in a range of one table, which must be one that is scanned.
     fn first(&self, keys: RangeInclusive<Key>) -> Result<Option<(Key, Vec<u8>)>>;
     /// Sets a row, or removes it.
     fn set(&mut self, key: Key, value: Option<&[u8]>);
 }
 
 /// What a row is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Table {
     /// The books' head, and the feeds' cursors.
     Notes,
@@ -52,7 +52,7 @@ pub(crate) enum Table {
 }
 
 /// Names a row. Its words are big-endian, so keys sort as their bytes do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key {
     pub(crate) table: Table,
     words: [u64; KEY_BYTES / 8],
@@ -76,6 +76,11 @@ impl Table {
         Self::Unrevoked,
         Self::Returning,
     ];
+
+    /// Whether its rows are ever read in order.
+    pub fn is_scanned(self) -> bool {
+        matches!(self, Self::Postings | Self::Stretches | Self::Edges | Self::Unclaimed | Self::Unrevoked)
+    }
 
     /// How many bytes of its keys are used.
     pub fn key_bytes(self) -> usize {
@@ -178,6 +183,7 @@ impl Rows for Memory {
     }
 
     fn first(&self, keys: RangeInclusive<Key>) -> Result<Option<(Key, Vec<u8>)>> {
+        assert!(keys.start().table.is_scanned());
         Ok(self.0.range(keys).find_map(|(key, value)| Some((*key, value.as_deref()?.into()))))
     }
 

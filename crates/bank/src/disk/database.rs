@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_protocol::{BankIndex, NetworkId, PublicKey, wire};
 use tallyline_store::{Direction, Disk, Index, RealDisk, TablesError, View};
@@ -30,12 +31,38 @@ pub struct Database {
     /// It has the row of every opened account, so those are never read from the disk.
     directory: Arc<Directory>,
     unopened: Sieve,
-    recent: Memory,
+    recent: Layer,
     /// The rows of the last checkpoint, which may still be under way.
-    older: Arc<Memory>,
+    older: Arc<Layer>,
     saving: Option<JoinHandle<Result<(), TablesError>>>,
     saved_at: Instant,
     index: Arc<Index>,
+}
+
+/// Rows that have yet to reach the index. `None` stands for one that was removed.
+#[derive(Default)]
+struct Layer {
+    scanned: Memory,
+    /// Keeping these in order too would take a third of the writer's time, so the checkpoint's thread sorts them.
+    others: HashMap<Key, Option<Box<[u8]>>>,
+}
+
+impl Layer {
+    fn len(&self) -> usize {
+        self.scanned.0.len() + self.others.len()
+    }
+
+    fn get(&self, key: &Key) -> Option<&Option<Box<[u8]>>> {
+        if key.table.is_scanned() { self.scanned.0.get(key) } else { self.others.get(key) }
+    }
+
+    fn sorted(&self, table: Table) -> Vec<(Key, Option<&[u8]>)> {
+        let others = self.others.iter().filter(|(key, _)| key.table == table);
+        let rows = self.scanned.0.range(table.keys(&[])).chain(others);
+        let mut rows = Vec::from_iter(rows.map(|(key, value)| (*key, value.as_deref())));
+        rows.sort_unstable_by_key(|&(key, _)| key);
+        rows
+    }
 }
 
 impl Database {
@@ -68,7 +95,7 @@ impl Database {
 
     /// Begins a checkpoint, if one is due. The rows must show just what the journal has up to [`Self::place`].
     pub fn checkpoint_if_due(&mut self) -> Result<()> {
-        let is_due = self.recent.0.len() >= CHECKPOINT_ROWS || self.saved_at.elapsed() >= CHECKPOINT_AFTER;
+        let is_due = self.recent.len() >= CHECKPOINT_ROWS || self.saved_at.elapsed() >= CHECKPOINT_AFTER;
         if is_due { self.begin_checkpoint() } else { Ok(()) }
     }
 
@@ -86,11 +113,10 @@ impl Database {
             drop(saved);
             let mut load = index.load()?;
             for table in Table::ALL {
-                let rows = rows.0.range(table.keys(&[]));
-                let row = |(key, value): (&Key, _)| {
+                let row = |(key, value): (Key, _)| {
                     Ok::<_, TablesError>((key.bytes()[..table.key_bytes()].to_vec(), value))
                 };
-                load.add(table as u8, rows.map(|(key, value)| (key, value.as_deref())).map(row))?;
+                load.add(table as u8, rows.sorted(table).into_iter().map(row))?;
             }
             load.commit(&note)
         };
@@ -105,7 +131,7 @@ impl Database {
 
     /// `Some(None)` if the row has lately been removed.
     fn in_memory(&self, key: &Key) -> Option<Option<Vec<u8>>> {
-        self.recent.0.get(key).or_else(|| self.older.0.get(key)).map(|value| value.as_deref().map(Vec::from))
+        self.recent.get(key).or_else(|| self.older.get(key)).map(|value| value.as_deref().map(Vec::from))
     }
 }
 
@@ -157,10 +183,11 @@ impl Rows for Database {
 
     fn first(&self, keys: RangeInclusive<Key>) -> Result<Option<(Key, Vec<u8>)>> {
         let (from, mut to, mut found) = (*keys.start(), *keys.end(), None);
+        assert!(from.table.is_scanned());
         // Each layer is read only up to what the one before has found, however many removed rows lie beyond that.
         for layer in [&self.recent, &self.older] {
             if let Some(row) =
-                layer.0.range(from..=to).find_map(|(key, _)| Some((*key, self.in_memory(key)??)))
+                layer.scanned.0.range(from..=to).find_map(|(key, _)| Some((*key, self.in_memory(key)??)))
             {
                 (to, found) = (row.0, Some(row));
             }
@@ -180,6 +207,10 @@ impl Rows for Database {
         if key.table == Table::Accounts && !value.is_some_and(Standing::is_of_an_opened_account) {
             self.unopened.insert(&key.bytes()[..Table::Accounts.key_bytes()]);
         }
-        self.recent.set(key, value);
+        if key.table.is_scanned() {
+            self.recent.scanned.set(key, value);
+        } else {
+            self.recent.others.insert(key, value.map(Box::from));
+        }
     }
 }
