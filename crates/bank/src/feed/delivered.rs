@@ -25,6 +25,8 @@ use super::provers::{Prover, Provers};
 use crate::Error;
 use crate::bank::Bank;
 
+/// How many of a node's pages may wait to be checked.
+const MAX_UNCHECKED: usize = 8;
 /// How many parcels may wait for the disk.
 const MAX_UNSAVED: usize = 1024;
 /// At least so many ids are remembered, which is 15 s of the largest bank's peak. An archive that is further behind sends whole pages.
@@ -125,7 +127,9 @@ impl Delivered {
         let (named, began, from_node) = (ids.len(), Instant::now(), are_new && self.is_live());
         if from_node {
             self.wait_for(&mut ids, GRACE, began).await;
-            self.ask_next_node(&mut ids, named).await;
+            if began.elapsed() < LONGEST_WAIT {
+                self.ask_next_node(&mut ids, named).await;
+            }
             self.wait_for(&mut ids, WHOLE_GRACE - GRACE, began).await;
         } else {
             let patience = if are_new { GRACE } else { WHOLE_GRACE };
@@ -133,7 +137,8 @@ impl Delivered {
                 sleep(POLL).await;
             }
         }
-        if from_node && !ids.is_empty() {
+        // A bank that is itself behind would gain nothing at another node.
+        if from_node && !ids.is_empty() && began.elapsed() < LONGEST_WAIT {
             self.overtaken.notify_waiters();
         }
         let are_few = self.is_live() && ids.len() <= MAX_WANTED / 4;
@@ -219,17 +224,43 @@ impl Delivered {
         std::future::pending().await
     }
 
+    /// Pages are read while earlier ones are checked, and all that wait are checked together. So each costs less when time is short.
     async fn follow(&self, node: &str, has_answered: &mut bool) -> Result<Infallible, CallError> {
         let mut pages = self.source(node).open(&StreamQuery::default()).await?;
-        loop {
-            let mut page = pages.next().await?;
-            *has_answered = true;
-            self.is_live.store(true, Ordering::Relaxed);
-            self.is_checking.store(true, Ordering::Relaxed);
-            self.take(&page.parcels).await?;
-            self.is_checking.store(false, Ordering::Relaxed);
-            self.fetch(node, &mut page.ids).await?;
-        }
+        let (read, mut unchecked) = mpsc::channel(MAX_UNCHECKED);
+        // An error ends the stream only after the pages before it.
+        let reading = async {
+            while let Ok(place) = read.reserve().await {
+                let page = pages.next().await;
+                let has_failed = page.is_err();
+                place.send(page);
+                if has_failed {
+                    break;
+                }
+            }
+            std::future::pending().await
+        };
+        let checking = async {
+            loop {
+                let (mut waiting, mut parcels, mut ids, mut end) =
+                    (Vec::new(), Vec::new(), Vec::new(), Ok(()));
+                unchecked.recv_many(&mut waiting, MAX_UNCHECKED).await;
+                for page in waiting {
+                    end = page.map(|page| {
+                        *has_answered = true;
+                        parcels.extend(page.parcels);
+                        ids.extend(page.ids);
+                    });
+                }
+                self.is_live.fetch_or(*has_answered, Ordering::Relaxed);
+                self.is_checking.store(true, Ordering::Relaxed);
+                self.take(&parcels).await?;
+                self.is_checking.store(false, Ordering::Relaxed);
+                end?;
+                self.fetch(node, &mut ids).await?;
+            }
+        };
+        tokio::select! { ended = checking => ended, never = reading => never }
     }
 
     /// Asks until the server gives no more, and leaves in `ids` what is still missing.
