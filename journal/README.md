@@ -150,6 +150,7 @@ The rest of this page lists every entry.
 - [A bounded ledger](banks/bounded-ledger.md): void points beyond a limit, payments that would fill a line, and stuck payments in a settlement. *Partly superseded.*
 - [Paying back](banks/paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember. *Partly superseded.*
 - [The treasury](banks/treasury.md): deposits and orders as payments, so that the books follow from the log.
+- [Following at the peak](banks/following-at-the-peak.md): one source of proofs, and why a bank's cost follows the bundles.
 - [Markers](banks/markers.md): how a bank on an old disk learned what it had decided. *Superseded.*
 - [A bank's mirror](banks/bank-mirror.md): why it holds credits too, and how each copy mends the other. *Partly superseded.*
 - [A bank's core system](banks/core-systems.md): the journal as a stream, and statements that never change.

@@ -71,7 +71,7 @@ The likely reasons are that its holders stop cheating once the network heals, an
 
 ## Measured
 
-The figures are in [the performance page](../../docs/performance.md#one-bank). No change was timed by itself.
+The figures are in [the performance page](../../docs/performance.md#one-bank). No change was timed by itself. The two misses below were [mended later](following-at-the-peak.md).
 
 Credits from a backlog reached only 37,000 to 41,000 a second beside the allowances. In a profile the books were under a tenth of the bank's time. Each feed fetches, verifies and saves one page after another, and it shared four saturated threads with the API.
 The feeds and the courier now have a runtime of their own. Its gain has not been measured, and fetching the next page early has not been tried.
@@ -80,3 +80,7 @@ Rebuilding the books from a journal of openings took 4 s for 500,000 accounts, a
 
 The procedures of the operations guide were followed on a devnet, while eight wallets paid without a pause. The bank was killed three times during 60,000 orders, a key was replaced, both disks were deleted (it was back in 4 s), and the same orders were sent again.
 5,000 freezes took 1.3 s and 5,000 withdrawals 1.4 s. The 30,009 balances came to the deposits less the withdrawals, to the cent.
+
+`upgrade/rehearsal.py` now does that by the guide's own words, from format 1 to the loss of all history. With six validators its 20,571 accounts agreed to the cent after 111,849 payments, and the wallets did after the skip.
+With 31 the books agreed too, but the last part was not completed: the script had let only six validators prune. Its first run left out the freeze of an account that had once had one, and that wallet kept its old allowance.
+The guide now says so in bold. Its `audit` command also lacked `--network`, and gave no way to tell the payments of format 1. Format 1 opened only 1,786 accounts in a minute, so no larger bank has been upgraded.
