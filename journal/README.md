@@ -17,7 +17,7 @@ These decisions shape the system as it is today.
 5. [A wallet as one state machine](endings/wallet.md), and [its till](endings/till.md): why no backup or second device pays twice or changes a sale.
 6. [The treasury](banks/treasury.md): whatever a bank decides is a payment, so its books follow from the log.
 7. [Delivery nodes](wallets/delivery.md): how receipts reach 60,000 tills and 150 banks.
-8. [One design for overload](overload/overload.md): only gateways shed, and new payments go first. [A shorter design](overload/parking.md) was built, and left out.
+8. [One design for overload](overload/overload.md): only gateways shed, and new payments go first. [Parking](overload/parking.md) has since shortened it.
 9. [A reader misses nothing](readers/reader-misses-nothing.md): why it never jumps over part of a log.
 10. [Closed networks](network/closed-networks.md): hiding payments from strangers, who can still check their order.
 11. [The upgrade](endings/upgrade.md): changing the format without losing anything stored.
@@ -62,7 +62,7 @@ The rest of this page lists every entry.
 
 ## Overload
 
-- [Parking before refusing](overload/parking.md): shorter rules, and the ways in which their first draft collapsed. *Not in the product.*
+- [Parking before refusing](overload/parking.md): shorter rules, and the ways in which their first draft collapsed.
 - [One design for overload](overload/overload.md): why the network did not recover from an outage, and the four rules that replaced some 35.
 - [Why stand-alone wallets did not recover](overload/stand-alone-collapse.md): descriptors, pruned bundles and a storm of refusals, and not the cause that we had blamed.
 - [Overload in the simulator](overload/overload-in-the-simulator.md): where work went in the old collapse, three more that were found, and the limits that are missed.
@@ -78,7 +78,7 @@ The rest of this page lists every entry.
 
 ## Gateways
 
-- [Edges and bundlers](gateways/edges-and-bundlers.md): few gateways talk to the validators; its code, and the three tests that keep it out. *Not in the product.*
+- [Edges and bundlers](gateways/edges-and-bundlers.md): few gateways talk to the validators, and how a sender leaves a slow one without herds.
 - [Bundle timing](gateways/bundle-timing.md): adapting to load, against fixed intervals. *Partly superseded.*
 - [Fewer bundles before fewer payments](gateways/self-clocking.md): when bundles are what is scarce, answers set the cadence.
 - [Many small gateways](gateways/small-gateways.md): sharing one budget of bundles, and why 150 of them still missed. *Partly superseded.*

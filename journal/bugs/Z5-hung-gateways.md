@@ -1,6 +1,6 @@
 # Z5. Two hung gateways cost the second, and with none a wallet waited
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** The review of 0.1.0 that made the first list of bugs.
 
@@ -36,3 +36,5 @@ then multiply the load. If every gateway lies, `pay` still needs `--direct`, and
 Sending a lone wallet's third copy to every gateway was tried in the simulator, with 16 gateways, wallets that know nothing of each other's refusals, and half of the capacity in use. It passes the test, but breaks
 the promise in commoner faults. After a stall of 1 s, the slowest new payment took 1,487 ms and not 918. After a second in which every gateway answered 700 ms late, it took 6,138 ms and not 703, and four times as many copies were sent.
 A copy to a fixed number of gateways would only move the fault to one more liar.
+
+**The last fix.** Copies now leave at 500, 600 and 700 ms, and a gateway refuses them while it is slow itself, so a stall does not multiply the load. `nor_do_three_when_each_wallet_is_alone` passes. Trials have replaced the scouts. See [parking](../overload/parking.md), which also has the price.

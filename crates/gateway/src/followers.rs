@@ -5,16 +5,13 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tallyline_link::{Error, Link, Sender};
 use tallyline_protocol::{Parcel, wire};
-use tallyline_relay::{Certified, TIMEOUT};
+use tallyline_relay::{Certified, PROBE, TIMEOUT};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::timeout;
-
-const SIGN_OF_LIFE_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) async fn serve(link: Link, certified: Receiver<Arc<Certified>>) {
     let (node, evicted) = (link.peer_address(), link.evicted());
@@ -29,7 +26,7 @@ pub(crate) async fn serve(link: Link, certified: Receiver<Arc<Certified>>) {
 async fn send(sender: &mut Sender, mut certified: Receiver<Arc<Certified>>) -> Result<Infallible, Error> {
     let sign_of_life = [wire::encode::<[Parcel]>(&[])];
     loop {
-        let next = match timeout(SIGN_OF_LIFE_AFTER, certified.recv()).await {
+        let next = match timeout(PROBE, certified.recv()).await {
             Ok(Ok(next)) => Some(next),
             Ok(Err(RecvError::Closed)) => return Err(Error::Closed),
             Ok(Err(RecvError::Lagged(_))) | Err(_) => None,

@@ -139,7 +139,10 @@ impl Edge {
 
     /// Takes a bundler's message, which may be anything at all.
     pub fn handle_reply(&mut self, now: Timestamp, bundler: usize, reply: FromGateway) {
-        self.take_reply(now, self.way_to(bundler), reply);
+        let way = self.way_to(bundler);
+        if !self.ways[way].has_lied {
+            self.take_reply(now, way, reply);
+        }
     }
 
     pub fn handle_own_reply(&mut self, now: Timestamp, reply: FromGateway) {
@@ -173,8 +176,14 @@ impl Edge {
         }
         let (mut keys, mut newest) = (Vec::new(), None);
         batch.entries.retain(|entry| {
-            let Some((copy, sent)) = self.ways[way].take(&entry.id) else { return false };
-            newest = newest.max((copy.attempt == Attempt::First).then_some(sent));
+            // A way from which a payment was moved may prove it after all.
+            let held = self.ways.iter_mut().enumerate().find_map(|(at, it)| Some((at, it.take(&entry.id)?)));
+            let Some((at, (copy, sent))) = held else { return false };
+            if copy.attempt == Attempt::First && at == way {
+                newest = newest.max(Some(sent));
+            } else if copy.attempt == Attempt::First {
+                self.race.handle_closed(at, sent);
+            }
             keys.push(copy.key());
             true
         });

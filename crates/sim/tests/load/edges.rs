@@ -1,9 +1,9 @@
 //! Networks with more gateways than bundlers. Each wallet is alone, so only an edge can leave a bundler in time.
 
 use tallyline_relay::BUNDLERS;
-use tallyline_sim::load::{Conduct, Figures, Load, Trouble};
+use tallyline_sim::load::{Conduct, Figures, Load, Phase, Trouble};
 
-use crate::networks::{ms, run, small};
+use crate::networks::{cores_for, ms, run, small};
 
 const EDGES: usize = 4;
 const FIRST_EDGE: u16 = BUNDLERS as u16;
@@ -92,4 +92,16 @@ fn a_crowded_bundler_keeps_what_it_can_send_and_the_rest_goes_to_another() {
     load.gateways[0].machine.bytes_per_s = 6 * 220 * 800 / 3;
     let figures = run(load);
     assert!(figures.latency_ms(100, ..) < 1000 && figures.latency_ms(99, 2000..) < 200);
+}
+
+/// Validators can check half of what is offered for three seconds. A known miss: a second later, the slowest new payment takes 1,146 ms.
+#[test]
+#[should_panic(expected = "a new payment was late")]
+fn an_overload_that_comes_through_edges_is_confirmed_at_capacity_and_ends_with_its_cause() {
+    let phases = vec![Phase::new(ms(3000), 6400), Phase::new(ms(4000), 1600)];
+    let mut load = Load { phases, ..edges(7000) };
+    load.validators.iter_mut().for_each(|validator| validator.cores = cores_for(3200));
+    let figures = run(load);
+    assert!(figures.confirmed(1000..7000) >= 6 * 3200 * 8 / 10);
+    assert!(figures.latency_ms(100, 4000..) < 1000, "a new payment was late");
 }
