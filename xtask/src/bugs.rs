@@ -11,9 +11,10 @@ use crate::shell::{command, root, run};
 /// A bug that survives this many seeds of each kind counts as missed, unless the variable `SEEDS` gives another number.
 const SEEDS: u32 = 20_000;
 /// The kinds of scenario take turns of this many seeds, since some bugs show in only one kind.
-const TURN: usize = 500;
-const KINDS: [Option<&str>; 7] = [
+const TURN: usize = 200;
+const KINDS: [Option<&str>; 8] = [
     Some("--wallets"),
+    Some("--plots"),
     Some("--bank"),
     None,
     Some("--disks"),

@@ -47,6 +47,9 @@ struct Arguments {
     /// The same, with a real bank that has two processes, old disks and lost disks.
     #[arg(long, conflicts_with = "disks")]
     bank: bool,
+    /// The same as `--wallets`, with a rare coincidence arranged.
+    #[arg(long, conflicts_with_all = ["disks", "bank"])]
+    plots: bool,
     /// Leave out every fault and liar.
     #[arg(long)]
     no_faults: bool,
@@ -72,6 +75,7 @@ fn main() -> ExitCode {
         disks,
         wallets,
         bank,
+        plots,
         no_faults,
         trace,
     } = Arguments::parse();
@@ -85,6 +89,8 @@ fn main() -> ExitCode {
                 Scenario::losing_disks_in_turn
             } else if bank {
                 Scenario::with_a_bank
+            } else if plots {
+                Scenario::with_a_plot
             } else if wallets {
                 Scenario::with_wallets
             } else {

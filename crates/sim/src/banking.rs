@@ -36,6 +36,10 @@ pub(crate) struct Order {
 }
 
 impl Banking {
+    /// Every plan begins by opening the holder's account, funding it, and opening a stray one.
+    pub const FIRST_ORDERS: usize = 3;
+    pub const FIRST_DEPOSIT: usize = 1;
+
     /// The holder's money comes by deposits, and some of its bills go to accounts that are not open.
     pub fn plan(dice: &mut Dice, sample: &Sample, setting: &Setting, holder: &mut Holder) -> Self {
         let (account, strays) = (holder.account, STRAYS.map(|wallet| sample.account(wallet)));

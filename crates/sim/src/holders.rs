@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Account, Amount, PaymentRequest, Reference};
+use tallyline_protocol::{Account, Amount, PaymentRequest, Reference, Timestamp};
 
 use crate::dice::{Dice, ms};
 use crate::scenario::{RECOVERY, Setting, WARM_UP};
@@ -39,6 +39,20 @@ pub(crate) struct Bill {
 }
 
 impl Holder {
+    fn new(sample: &Sample, wallet: u64, devices: Range<usize>) -> Self {
+        let (deposit, bills, cheats, has_floors, is_revoked) = Default::default();
+        Self {
+            wallet,
+            account: sample.account(wallet),
+            deposit,
+            devices,
+            bills,
+            cheats,
+            has_floors,
+            is_revoked,
+        }
+    }
+
     /// The shop's devices are tills.
     pub fn is_shop(&self) -> bool {
         self.wallet == SHOP
@@ -81,21 +95,29 @@ pub(crate) fn plan(
     (holders, planner.requests)
 }
 
+/// The shop's request with this number.
+pub(crate) fn request(
+    sample: &Sample,
+    number: usize,
+    amount: Amount,
+    expires_at: Timestamp,
+) -> PaymentRequest {
+    let (secret, label) = (PaymentRequest::secret(&sample.wallet(SHOP)), format!("order {number}"));
+    let lifetime_s = REQUEST_LIFETIME.as_secs() as u32;
+    PaymentRequest::new(&secret, sample.account(SHOP), amount, &label, expires_at, lifetime_s)
+        .expect("its label is short")
+}
+
+pub(crate) fn shop(sample: &Sample, devices: Range<usize>) -> Holder {
+    Holder::new(sample, SHOP, devices)
+}
+
 impl Planner<'_> {
     fn holder(&mut self, wallet: u64, devices: &[usize]) -> Holder {
         let devices = self.devices..self.devices + self.dice.pick(devices);
         self.devices = devices.end;
-        let (account, has_floors) = (self.sample.account(wallet), self.dice.percent(60));
-        Holder {
-            wallet,
-            account,
-            deposit: Amount(0),
-            devices,
-            bills: Vec::new(),
-            cheats: false,
-            has_floors,
-            is_revoked: self.dice.percent(15),
-        }
+        let (has_floors, is_revoked) = (self.dice.percent(60), self.dice.percent(15));
+        Holder { has_floors, is_revoked, ..Holder::new(self.sample, wallet, devices) }
     }
 
     fn customer(&mut self, wallet: u64, neighbour: u64) -> Holder {
@@ -132,12 +154,7 @@ impl Planner<'_> {
         if let Some(request) = self.requests.iter().rfind(is_anothers).filter(|_| self.dice.percent(70)) {
             return *request;
         }
-        let (secret, label) =
-            (PaymentRequest::secret(&self.sample.wallet(SHOP)), format!("order {}", self.requests.len()));
-        let lifetime_s = REQUEST_LIFETIME.as_secs() as u32;
-        let request =
-            PaymentRequest::new(&secret, self.sample.account(SHOP), amount, &label, expires_at, lifetime_s);
-        self.requests.push(request.expect("its label is short"));
+        self.requests.push(request(self.sample, self.requests.len(), amount, expires_at));
         self.requests[self.requests.len() - 1]
     }
 

@@ -24,6 +24,7 @@ mod judge;
 mod links;
 pub mod load;
 mod nodes;
+mod plots;
 mod scenario;
 mod services;
 mod traffic;

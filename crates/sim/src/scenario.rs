@@ -18,6 +18,7 @@ use crate::fault::{self, Fault};
 use crate::holders::{self, Holder};
 use crate::host::Address;
 use crate::load::Load;
+use crate::plots::{Move, Plot};
 use crate::traffic::{self, Planned};
 
 /// Links are up by now, and traffic and faults begin.
@@ -37,6 +38,10 @@ pub struct Scenario {
     pub(crate) faults: Vec<(Duration, Fault)>,
     pub(crate) amending: Amending,
     pub(crate) banking: Option<Banking>,
+    pub(crate) plot: Option<Plot>,
+    pub(crate) crooks: Vec<Account>,
+    /// Its moves, in order of time, each with the schemer that makes it.
+    pub(crate) moves: Vec<(Duration, Address, Move)>,
     /// Whether the reader that is not the archive jumps over what validators have pruned.
     pub(crate) skips_holes: bool,
     /// Whether honest validators tell that reader that they have lost some bodies.
@@ -116,6 +121,9 @@ impl Scenario {
             dice,
             amending: Amending::default(),
             banking: None,
+            plot: None,
+            crooks: Vec::new(),
+            moves: Vec::new(),
             skips_holes: false,
             has_rot: false,
             has_stranger: false,
@@ -129,7 +137,7 @@ impl Scenario {
         Self::wallets_for_longer(seed, validators, Duration::ZERO)
     }
 
-    fn wallets_for_longer(seed: u64, validators: Option<u16>, longer: Duration) -> Self {
+    pub(crate) fn wallets_for_longer(seed: u64, validators: Option<u16>, longer: Duration) -> Self {
         let mut scenario = Self::adjusted(seed, validators, 3, |dice, setting| {
             setting.heals_at += longer + dice.pick(&[ms(0), ms(1000), ms(5000)]);
             (setting.honest_archives, setting.lying_archive) =
@@ -233,6 +241,9 @@ impl Scenario {
             dice: Dice::new(load.seed),
             amending: Amending::default(),
             banking: None,
+            plot: None,
+            crooks: Vec::new(),
+            moves: Vec::new(),
             skips_holes: false,
             has_rot: false,
             has_stranger: false,
@@ -246,9 +257,9 @@ impl Scenario {
 
     /// Whether the account's bank has signed a floor that no proofs support, which can leave a payment with no end.
     pub(crate) fn has_false_floor(&self, account: &Account) -> bool {
-        self.payments
-            .iter()
-            .any(|it| it.payment.terms.payer == *account && it.payment.terms.allowance.floor.0 > 0)
+        let is_false =
+            |it: &Planned| it.payment.terms.payer == *account && it.payment.terms.allowance.floor.0 > 0;
+        self.payments.iter().any(is_false) || self.crooks.contains(account)
     }
 }
 

@@ -179,3 +179,17 @@ fn a_bank_with_two_processes_and_old_disks_carries_out_each_order_once() {
         assert!(met.contains(what), "no seed had {what}");
     }
 }
+
+#[test]
+fn no_plot_breaks_a_promise() {
+    let counts = |seed| {
+        let run = run(Scenario::with_a_plot(seed, None), false);
+        run.unwrap_or_else(|violation| panic!("seed {seed}, with a plot, breaks {violation}")).counts
+    };
+    let met: BTreeSet<_> = (0..60).flat_map(|seed| counts(seed).into_keys()).collect();
+    for what in
+        ["moves of a plot", "devices refused for holes", "payments paid back", "payments after a freeze"]
+    {
+        assert!(met.contains(what), "no seed had {what}");
+    }
+}

@@ -110,6 +110,7 @@ impl Judge {
                 self.stamped(position, &Stamp { bundle, ballot: vote.ballot.clone() }, vote.is_logged(), now);
             }
         }
+        self.check_refusals(answer);
         if !answer.earlier.is_empty() {
             self.count("duplicates answered with their first vote");
         }

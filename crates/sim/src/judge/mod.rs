@@ -12,6 +12,7 @@ mod logs;
 mod money;
 mod orders;
 mod promise;
+mod reasons;
 mod reports;
 mod sales;
 mod votes;

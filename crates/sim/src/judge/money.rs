@@ -21,6 +21,8 @@ pub(super) struct Money {
     unanswered: BTreeMap<usize, BTreeSet<usize>>,
     /// What has been signed since the holders began to empty their accounts, if they have.
     emptying: Option<BTreeSet<PaymentId>>,
+    /// The payments for which a device has had a receipt of round 0. Liars may have helped.
+    pub prompt: BTreeSet<PaymentId>,
 }
 
 impl Judge {
@@ -100,6 +102,7 @@ impl Judge {
                 terms.payer == holder.account
                     && !terms.is_self_payment()
                     && yeses < scenario.network.quorum().size()
+                    && !self.money.prompt.contains(id)
             };
             let slow: Vec<_> = self.money.emptying.iter().flatten().filter(is_slow).copied().collect();
             self.require(slow.len() <= SLOW_PAYMENTS, Promise::P4, || {

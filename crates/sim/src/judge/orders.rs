@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_bank::books::{Movement, Standing};
 use tallyline_bank::teller::{Refused, Request};
-use tallyline_protocol::{Account, Generation, PayBack, PaymentId, Reference, Terms};
+use tallyline_protocol::{Account, Generation, PayBack, PaymentId, REVOKING_FROM, Reference, Terms};
 
 use super::{Judge, Promise, Violation};
+use crate::plots::Plot;
 
 #[derive(Default)]
 pub(super) struct Orders {
@@ -18,6 +19,8 @@ pub(super) struct Orders {
     is_stopped: bool,
     /// The payments that the holder's key first sent meanwhile.
     barred: BTreeSet<PaymentId>,
+    /// Whether a revoking cancel has been signed since the last withdrawal was ordered.
+    has_revoked: bool,
 }
 
 impl Judge {
@@ -30,6 +33,7 @@ impl Judge {
         {
             return None;
         }
+        orders.has_revoked &= !matches!(order.request, Request::Move(Movement::Withdrawal, ..));
         let Request::Change(change, _) = order.request else { return Some(order.request.clone()) };
         orders.is_stopped = false;
         Some(Request::Change(change, Some(orders.generation)))
@@ -60,6 +64,16 @@ impl Judge {
         if self.orders.is_stopped && terms.signer() == self.scenario.banking().holder.key {
             self.count("payments after a freeze");
             self.orders.barred.insert(id);
+        }
+        self.orders.has_revoked |= terms.offset >= REVOKING_FROM
+            && self.scenario.banking.as_ref().is_some_and(|it| it.holder == terms.payer);
+        // Validators that missed the freeze still obey the holder, who could get ahead of each try. With other orders in between,
+        // one cancel may serve several.
+        if self.scenario.plot == Some(Plot::Seizure) && terms.payee.is_treasury() && !terms.is_self_payment()
+        {
+            self.require(self.orders.has_revoked, Promise::OrderHolds, || {
+                format!("no revoking cancel went ahead of {id:?}")
+            });
         }
     }
 

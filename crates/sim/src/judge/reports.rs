@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallyline_protocol::{Confirmation, Evidence, Gap, PaymentId, Sway, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Confirmation, Evidence, Gap, PaymentId, Round, Sway, Timestamp, ValidatorIndex};
 use tallyline_reader::{Event, Seen, Timing};
 
 use super::{Judge, Promise};
@@ -68,6 +68,7 @@ impl Judge {
 
     pub fn called_confirmed(&mut self, by: Address, confirmation: Confirmation) {
         self.timed(by, confirmation.id(), confirmation.timestamp(), confirmation.sway());
+        self.money.prompt.extend((confirmation.round() == Round::FIRST).then_some(confirmation.id()));
     }
 
     pub fn ranged(&mut self, by: Address, id: PaymentId, sway: Sway) {
@@ -154,6 +155,7 @@ impl Judge {
             self.note_unseen(reader.address, &reporter);
         }
         self.check_audit();
+        self.check_reasons();
         for (by, id, report) in std::mem::take(&mut self.reports) {
             let Some(reach @ (earliest, latest)) = self.votes.reach(&id) else { continue };
             let (holds, promise) = match report {

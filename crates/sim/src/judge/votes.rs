@@ -40,6 +40,8 @@ struct Cast {
     voters: BTreeMap<(Round, Choice), ValidatorSet>,
     first_yeses: BTreeMap<ValidatorIndex, Timestamp>,
     yeses_of_round_0: BTreeMap<ValidatorIndex, (Position, BundleRoot)>,
+    /// Each validator's earliest.
+    noes_of_round_0: BTreeMap<ValidatorIndex, Timestamp>,
     /// The true time of the first yes.
     voted_at: Option<Duration>,
 }
@@ -80,8 +82,11 @@ impl Votes {
             cast.rivals.push(id);
             rivals.push(rival);
         }
-        let (voters, first_yeses, yeses_of_round_0, voted_at) = Default::default();
-        self.payments.insert(id, Cast { payment, rivals, voters, first_yeses, yeses_of_round_0, voted_at });
+        let (voters, first_yeses, yeses_of_round_0, noes_of_round_0, voted_at) = Default::default();
+        self.payments.insert(
+            id,
+            Cast { payment, rivals, voters, first_yeses, yeses_of_round_0, noes_of_round_0, voted_at },
+        );
     }
 
     /// A forgery has the id of the payment that it copies, so this compares the bytes.
@@ -123,6 +128,10 @@ impl Votes {
                 return Err("it has another yes of round 0".to_owned());
             }
         }
+        if (round, choice) == (Round::FIRST, Choice::No) {
+            let earliest = cast.noes_of_round_0.entry(validator).or_insert(position.2);
+            *earliest = position.2.min(*earliest);
+        }
         cast.voters.entry((round, choice)).or_default().insert(validator);
         self.seals.extend(vote.is_logged.then_some(position));
         Ok(())
@@ -150,6 +159,14 @@ impl Votes {
 
     pub fn yeses_of_round_0(&self, id: &PaymentId) -> impl Iterator<Item = Position> {
         self.payments[id].yeses_of_round_0.values().map(|&(position, _)| position)
+    }
+
+    pub fn noes_of_round_0(&self, id: &PaymentId) -> impl Iterator<Item = (ValidatorIndex, Timestamp)> {
+        self.payments[id].noes_of_round_0.iter().map(|(&validator, &at)| (validator, at))
+    }
+
+    pub fn has_said_yes(&self, id: &PaymentId, validator: ValidatorIndex) -> bool {
+        self.payments[id].first_yeses.contains_key(&validator)
     }
 
     /// Whether the honest votes so far make a receipt with the liars' help.

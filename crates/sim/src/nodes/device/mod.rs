@@ -23,6 +23,7 @@ use crate::dice::ms;
 use crate::holders::{Holder, LANDLORD};
 use crate::host::Address;
 use crate::judge::Promise;
+use crate::plots::Plot;
 
 const CHORES_INTERVAL: Duration = ms(250);
 /// So many bills of one cent come before the one that empties the account.
@@ -70,6 +71,16 @@ fn read(log: &Log, number: u64) -> Result<(Entry, Option<ProofFile>), Exit> {
     Ok(decode(&log.reader().head(number)?))
 }
 
+/// When a device is asked for which of its holder's bills.
+fn asks(holder: &Holder, device: usize) -> impl Iterator<Item = (Duration, usize)> {
+    let all = holder
+        .bills
+        .iter()
+        .enumerate()
+        .flat_map(|(number, bill)| bill.asks.iter().map(move |ask| (number, ask)));
+    all.filter_map(move |(number, &(asked, at))| (asked == device).then_some((at, number)))
+}
+
 impl Memory {
     /// Nothing tells the wallet if its disk is an old one. A caller cannot ask again for a payment that has no reference.
     fn replay(context: &mut Context, holder: &Holder, device: usize, log: &Log) -> Result<Self, Exit> {
@@ -82,14 +93,8 @@ impl Memory {
         if context.dice().percent(50) {
             payer.handle_resume(now(context));
         }
-        let mut due = BTreeSet::new();
-        for (number, bill) in holder.bills.iter().enumerate() {
-            let asks = bill
-                .asks
-                .iter()
-                .filter(|&&(asked, at)| asked == device && (bill.has_reference() || at > context.now));
-            due.extend(asks.map(|&(_, at)| (at, number)));
-        }
+        let is_due = |&(at, bill): &(_, usize)| holder.bills[bill].has_reference() || at > context.now;
+        let due = asks(holder, device).filter(is_due).collect();
         let (errands, with_courier, replies, last_bills, till) = Default::default();
         let handed_in = vec![0; scenario.setting.honest_archives];
         Ok(Self { payer, due, errands, with_courier, replies, handed_in, last_bills, till })
@@ -114,8 +119,13 @@ impl Device {
         let scenario = context.scenario.clone();
         let (holder, routes) = (scenario.holder_of(number), scenario.setting.gateways);
         let log = Log::open(Arc::new(context.disk().clone()), Options { segment_bytes: 1 << 20 })?;
-        let memory =
+        let mut memory =
             context.take_memory().map_or_else(|| Memory::replay(context, holder, number, &log), Ok)?;
+        // A copy of another device goes on with that one's caller, unless it has its own.
+        if scenario.plot == Some(Plot::Clone) {
+            memory.due.retain(|&(at, _)| at <= context.now);
+            memory.due.extend(asks(holder, number).filter(|&(at, _)| at > context.now));
+        }
         context.judge().device_started(number, memory.unanswered());
         if holder.is_shop() {
             context.judge().till_started(number);

@@ -3,6 +3,8 @@
 //!
 //! Each step shows something to just enough validators to reach a threshold, or to one fewer. Only the archive can propose.
 
+mod moves;
+
 use std::time::Duration;
 
 use tallyline_protocol::wire::ToValidator;
@@ -31,6 +33,8 @@ pub(super) struct Schemer {
     /// Of its steps.
     cheats_percent: u64,
     cheats: usize,
+    /// How far it has got through the plot's moves.
+    next_move: usize,
 }
 
 impl Schemer {
@@ -43,6 +47,7 @@ impl Schemer {
             pace,
             cheats_percent,
             cheats: 0,
+            next_move: context.scenario.moves.partition_point(|&(at, ..)| at < context.now),
         }
     }
 
@@ -58,11 +63,7 @@ impl Schemer {
         }
         // The schemers also carry the bank's revoking cancels.
         if context.now < scenario.setting.heals_at && holder.is_revoked && context.dice().percent(2) {
-            let now = context.steady();
-            let cancel = context.services().books(holder).revoke(&scenario.sample, holder, now);
-            context.signed(cancel);
-            context.judge().count("revoking cancels");
-            return self.submit(context, vec![cancel]);
+            return self.revoke(context, holder);
         }
         let Some(id) = pick_payment(context, holder) else { return };
         let is_archive = context.me.address != Address::Schemer;
@@ -73,6 +74,14 @@ impl Schemer {
                 [id].iter().chain(&other).map(|id| context.services().overheard[id].payment).collect();
             self.submit(context, payments);
         }
+    }
+
+    fn revoke(&self, context: &mut Context, holder: &Holder) {
+        let (scenario, now) = (context.scenario.clone(), context.steady());
+        let cancel = context.services().books(holder).revoke(&scenario.sample, holder, now);
+        context.signed(cancel);
+        context.judge().count("revoking cancels");
+        self.submit(context, vec![cancel]);
     }
 
     fn submit(&self, context: &mut Context, payments: Vec<Payment>) {
@@ -212,6 +221,6 @@ impl Node for Schemer {
             self.steps_at = context.now + context.dice().up_to(pace);
             self.step(context);
         }
-        Ok(Some(self.steps_at))
+        Ok([Some(self.steps_at), self.make_moves(context)].into_iter().flatten().min())
     }
 }
