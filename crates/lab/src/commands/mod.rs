@@ -8,6 +8,7 @@ mod host;
 mod load;
 mod merge;
 mod options;
+mod overdue;
 mod plan;
 mod press;
 mod run;
@@ -34,6 +35,8 @@ pub enum Command {
     Load(load::Args),
     /// Find how much one validator, its witness and its archives can take
     Press(press::Args),
+    /// Time how archives end the payments that an outage has left stamped and overdue
+    Overdue(overdue::Args),
     /// Check a history against the promises
     Check(check::Args),
     /// Compute quorums and bounds for the cases on stdin, one JSON object a line
@@ -62,6 +65,7 @@ impl Command {
             Self::Run(args) => block_on(MAX_THREADS, run::run(args, json))?,
             Self::Load(args) => block_on(MAX_THREADS, load::run(args, json))?,
             Self::Press(args) => block_on(4, press::run(args, json)).map(|()| true)?,
+            Self::Overdue(args) => block_on(MAX_THREADS, overdue::run(args, json))?,
             Self::Check(args) => check::run(args, json)?,
             Self::Bounds => bounds::run().map(|()| true)?,
             Self::Plan(args) => plan::run(args, json).map(|()| true)?,

@@ -128,6 +128,17 @@ impl LoadOptions {
         Workload::open(&self.source()?, shard)
     }
 
+    /// So many payments of the same shape, all due within a second.
+    pub fn at_once(&self, payments: u64) -> Result<Workload, Usage> {
+        let Source::BuiltIn(load) = self.source()? else {
+            return Err(Usage("give --rate and --seconds".into()));
+        };
+        Workload::open(
+            &Source::BuiltIn(BuiltIn { rate: payments as f64, seconds: 1.0, ..load }),
+            Shard::WHOLE,
+        )
+    }
+
     /// For the whole scheme, has the shard's accounts funded and its tills opened.
     pub async fn merchants(
         &self,

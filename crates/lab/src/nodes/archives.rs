@@ -38,10 +38,13 @@ fn running(site: &Site) -> impl Iterator<Item = &Node> {
     site.nodes.iter().filter(|node| node.id.role == Role::Archive && site.is_running(node.id))
 }
 
+/// What an archive says of itself.
+pub async fn status(client: &reqwest::Client, archive: &Node) -> reqwest::Result<Status> {
+    client.get(format!("{}/v1/status", archive.http)).send().await?.json().await
+}
+
 async fn count(client: &reqwest::Client, archive: &Node) -> u64 {
-    let status =
-        async { client.get(format!("{}/v1/status", archive.http)).send().await?.json::<Status>().await };
-    status.await.map_or(0, |status| status.confirmed)
+    status(client, archive).await.map_or(0, |status| status.confirmed)
 }
 
 async fn follow(

@@ -47,7 +47,8 @@ impl Bundles {
         Self(bundles.into())
     }
 
-    pub(super) fn payments(&self) -> u64 {
+    /// How many there are in all.
+    pub fn payments(&self) -> u64 {
         self.0.iter().map(|bundle| bundle.payments as u64).sum()
     }
 }

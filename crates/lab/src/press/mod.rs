@@ -51,7 +51,7 @@ struct Cost {
 pub async fn run(devnet: &Devnet, program: &Path, cores: Option<&str>, bundles: &Bundles) -> Result<Pressed> {
     let processes = start(devnet, program, cores).await?;
     let gateways = devnet.plan().gateways;
-    let links = try_join_all((0..gateways).map(|gateway| greet(devnet, gateway))).await?;
+    let links = try_join_all((0..gateways).map(|gateway| greet(devnet, gateway, 0))).await?;
     let meters: Vec<_> = processes.pids().map(|(id, pid)| (id, pid, Metered::start(pid))).collect();
 
     let (start, payments) = (clock::now(), bundles.payments());
@@ -112,9 +112,16 @@ async fn start(devnet: &Devnet, program: &Path, cores: Option<&str>) -> Result<P
     Ok(processes)
 }
 
-async fn greet(devnet: &Devnet, gateway: usize) -> Result<(Receiver, Sender)> {
+/// Has a validator stamp all the bundles, as fast as it can, in the place of the first gateway.
+pub async fn stamp(devnet: &Devnet, validator: usize, bundles: &Bundles) -> Result<()> {
+    let (link, start) = (greet(devnet, 0, validator).await?, clock::now());
+    let answers = tokio::spawn(relay(link, bundles.clone(), (0..bundles.0.len()).collect(), start)).await??;
+    judge(devnet.network(), bundles, &answers, start).map(drop)
+}
+
+async fn greet(devnet: &Devnet, gateway: usize, validator: usize) -> Result<(Receiver, Sender)> {
     let (validator, keys) =
-        (&devnet.network().file().validators[0], devnet.keys(Role::Gateway.node(gateway))?);
+        (&devnet.network().file().validators[validator], devnet.keys(Role::Gateway.node(gateway))?);
     let link = connect(&validator.address, &validator.link_key, Some(&keys.link), MAX_FRAME_BYTES).await?;
     let (mut receiver, mut sender) = link.split();
     let greeting = Greeting { submits: true, ..Greeting::to_read(devnet.network().id()) };
