@@ -28,6 +28,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(50);
 /// The time allowed for each parked bundle of a pass, and how many may be made up for at once.
 const PASS_STEP: Duration = Duration::from_millis(1);
 const PASS_BURST: u32 = 50;
+/// Ordinary reviews end a backlog of so many bundles sooner than lots, which may wait for a turn.
+const SMALL_BACKLOG: usize = 32;
 
 /// Times are on any steady clock.
 pub(crate) struct ReviewQueue {
@@ -39,6 +41,7 @@ pub(crate) struct ReviewQueue {
     sweep: Vec<Address>,
     /// When that was, and the same by the logs. Bundles of payments from before are of the backlog.
     quorum_since: Option<(Duration, Timestamp)>,
+    is_backlog_large: bool,
     /// Those of them that are due, and the other bundles that are.
     backlog: Turns<Address>,
     due: Turns<Address>,
@@ -62,6 +65,7 @@ impl ReviewQueue {
             pass: Default::default(),
             sweep: Vec::new(),
             quorum_since: None,
+            is_backlog_large: false,
             backlog: Turns::default(),
             due: Turns::default(),
             schedules: BTreeMap::new(),
@@ -127,6 +131,7 @@ impl ReviewQueue {
     pub fn begin_sweep(&mut self, now: Duration, me: usize, archives: usize) {
         (self.quorum_since, self.pass) = (Some((now, Timestamp::ZERO)), Default::default());
         self.sweep = self.schedules.keys().rev().copied().collect();
+        self.is_backlog_large = self.sweep.len() > SMALL_BACKLOG;
         self.sweep.rotate_right(self.schedules.len() * me / archives.max(1));
     }
 
@@ -135,6 +140,15 @@ impl ReviewQueue {
         if let Some((back_at, since)) = &mut self.quorum_since {
             *since = (time - now.saturating_sub(*back_at)).max(*since);
         }
+    }
+
+    /// Whether a bundle with this newest payment is one of many that the last outage left.
+    pub fn is_of_a_large_backlog(&self, issued_at: Timestamp) -> bool {
+        self.is_backlog_large && self.is_of_the_backlog(issued_at)
+    }
+
+    fn is_of_the_backlog(&self, issued_at: Timestamp) -> bool {
+        self.quorum_since.is_some_and(|(_, since)| issued_at + PROMISED < since)
     }
 
     /// The next bundle of the backlog that is due.
@@ -165,7 +179,7 @@ impl ReviewQueue {
         loop {
             let bundle = self.due.pop(|_| true)?;
             let Schedule { issued_at, sponsors, .. } = self.schedules[&bundle];
-            if self.quorum_since.is_none_or(|(_, since)| issued_at + PROMISED >= since) {
+            if !self.is_of_the_backlog(issued_at) {
                 return Some(self.come_up(bundle, now));
             }
             self.backlog.push(bundle, sponsors);

@@ -60,6 +60,8 @@ pub(crate) struct Verdicts {
     pub awaits_logs: Bitmap,
     /// Payments that were found to be dead, contested or without a yes, and have gained no vote here since.
     pub ruled_out: Bitmap,
+    /// Those of them that died in this bundle, and had no other copy. Further noes change nothing, and leave them ruled out.
+    pub dead_alone: Bitmap,
 }
 
 /// Liars can forge payments in anyone's name. So a payment is listed under its payer when it is known to be valid, or before
@@ -173,6 +175,8 @@ impl BundleTally {
         let abstentions = but_noes.as_ref().unwrap_or(ballot.exclusions());
         self.unvoted.intersect(abstentions);
         self.verdicts.ruled_out.intersect(abstentions);
+        self.verdicts.dead_alone.intersect(ballot.exclusions());
+        self.verdicts.ruled_out.unite(&self.verdicts.dead_alone);
         self.verdicts.invalid.intersect(abstentions);
         if ballot.round() == Round::FIRST {
             self.verdicts.reported.intersect(ballot.exclusions());
@@ -356,6 +360,21 @@ impl BundleTally {
     /// Those who have stamped it, unless they are so many that one is honest.
     pub fn sponsors(&self, quorum: Quorum) -> Sponsors {
         Sponsors::among(quorum, self.voters.iter().map(|it| ValidatorIndex(it as u16)).collect())
+    }
+
+    /// The open payments that have just the same votes here as the middle one, and those votes.
+    pub fn alike(&self) -> Option<(Bitmap, Tally)> {
+        let is_sound = |&index: &usize| {
+            !self.verdicts.suspect.contains(index)
+                && self.forged().is_none_or(|forged| !forged.contains(index))
+        };
+        let mut alike = Vec::from_iter(self.open().filter(is_sound));
+        let (&middle, mut votes) = (alike.get(alike.len() / 2)?, Tally::default());
+        for ballot in self.ballots.iter().filter(|it| !it.is_plain() || !it.exclusions().is_empty()) {
+            alike.retain(|&index| ballot.choice(index) == ballot.choice(middle));
+        }
+        self.count_into(&mut votes, middle, ValidatorSet::default());
+        Some((alike.into_iter().collect(), votes))
     }
 
     /// The payments with votes here that are not accounted for: pending ones, and any that has gained a vote since it was ruled out.

@@ -50,6 +50,9 @@ pub(crate) enum Entry<'a> {
     Release(Cow<'a, ReleaseProof>, Vec<Range>),
     /// A record from another branch of a forker's log than the one that is held. Its stamps on earlier bundles count.
     Branch(Cow<'a, Record>),
+    /// These transfers have a yes and a quorum of noes in this bundle, and no other copy or rival. It stands for a first
+    /// [`Self::Void`] of each, and for [`Self::RuledOut`].
+    Dead(Address, Bitmap),
 }
 
 impl Entry<'static> {
@@ -60,6 +63,22 @@ impl Entry<'static> {
             let whole = [bytes, &wire::encode(&Bitmap::default())].concat();
             wire::decode(&whole).ok().filter(|entry| matches!(entry, Self::Outcome(_)))
         })
+    }
+}
+
+impl Entry<'_> {
+    /// What it reports at this location of its own, if it is about void payments.
+    pub fn void_report(self, at: Location) -> Option<VoidReport> {
+        match self {
+            Self::Void(report) => Some(report),
+            Self::Dead(bundle, _) => Some(VoidReport {
+                copy: bundle.location(at.index()),
+                unused: 0,
+                rivals: Vec::new(),
+                is_first: true,
+            }),
+            _ => None,
+        }
     }
 }
 

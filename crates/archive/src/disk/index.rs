@@ -28,7 +28,7 @@ use crate::tally::{BundleTally, HeldBallot, News, Trust};
 pub(crate) const TABLES: u8 = 23;
 /// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
 /// checkpoint, or the rule for which rows exist changes.
-const LAYOUT: &[u8] = b"archive index 7\n";
+const LAYOUT: &[u8] = b"archive index 8\n";
 
 #[cfg(test)]
 thread_local! {
@@ -271,9 +271,9 @@ impl Index {
         locations(&self.unvoted, id_tag(id))
     }
 
-    /// The reports that may be of its death.
-    pub fn deaths(&self, id: &PaymentId) -> impl Iterator<Item = Result<Address>> + use<'_> {
-        locations(&self.deaths, id_tag(id)).map(|location| location.map(Location::address))
+    /// The reports that may be of its death, each with its position if the report is of a whole bundle.
+    pub fn deaths(&self, id: &PaymentId) -> impl Iterator<Item = Result<Location>> + use<'_> {
+        locations(&self.deaths, id_tag(id))
     }
 
     pub fn is_awaited(&self, vote: &(BundleRoot, Vote)) -> Result<bool> {
@@ -450,6 +450,8 @@ impl Index {
         let mut valid = None;
         for copy in &copies {
             let is_valid = self.tallies.update([copy.address().0], |tally| {
+                tally.verdicts.dead_alone =
+                    without(&tally.verdicts.dead_alone, &Bitmap::from_iter([copy.index()]));
                 // A known forgery is in no search, and stays open until its voters have been accused.
                 if tally.forged().is_none_or(|forged| !forged.contains(copy.index())) {
                     tally.verdicts.ruled_out.insert(copy.index());
@@ -471,7 +473,9 @@ impl Index {
         let Some(reviewed) = self.once_ruled_out.get([id_tag(id)])? else { return Ok(None) };
         self.references.scatter(reference_keys(terms, id).map(|key| (key, copy)).collect::<Vec<_>>());
         self.tallies.update([reviewed.address().0], |BundleTally { verdicts, .. }| {
-            verdicts.ruled_out = without(&verdicts.ruled_out, &Bitmap::from_iter([reviewed.index()]));
+            for marks in [&mut verdicts.ruled_out, &mut verdicts.dead_alone] {
+                *marks = without(marks, &Bitmap::from_iter([reviewed.index()]));
+            }
         })?;
         Ok(Some(reviewed.address()))
     }
@@ -530,6 +534,28 @@ impl Index {
             let copy = copy?;
             self.tallies.update([copy.address().0], |tally| tally.verdicts.reported.insert(copy.index()))?;
         }
+        Ok(())
+    }
+
+    /// Does what [`Self::add_void`] and [`Self::rule_out`] do, for payments of one bundle that have no other copy.
+    pub fn add_deaths(
+        &self,
+        report: Address,
+        bundle: Address,
+        dead: &[(usize, &Terms, PaymentId)],
+    ) -> Result<()> {
+        let positions: Bitmap = dead.iter().map(|&(index, ..)| index).collect();
+        self.tallies.update([bundle.0], |BundleTally { verdicts, .. }| {
+            for marks in [&mut verdicts.reported, &mut verdicts.ruled_out, &mut verdicts.dead_alone] {
+                marks.unite(&positions);
+            }
+        })?;
+        self.deaths.scatter(dead.iter().map(|(index, _, id)| ([id_tag(id), report.location(*index).0], ())));
+        self.exceptions.insert(
+            dead.iter().map(|(index, terms, _)| ([terms.payer.bank.0.into(), report.location(*index).0], ())),
+        );
+        self.once_ruled_out.insert(dead.iter().map(|(index, _, id)| ([id_tag(id)], bundle.location(*index))));
+        self.references.hide(dead.iter().flat_map(|(_, terms, id)| reference_keys(terms, id)));
         Ok(())
     }
 

@@ -110,6 +110,16 @@ impl<const N: usize, V: Value> Table<N, V> {
         Ok(())
     }
 
+    /// The same for rows that a checkpoint has probably seen. It reads nothing, and always leaves a mark.
+    pub fn hide(&self, keys: impl IntoIterator<Item = [u64; N]>) {
+        self.settle();
+        let mut layers = self.layers.write();
+        for key in keys {
+            layers.open.remove(&key);
+            layers.open.hide(key);
+        }
+    }
+
     pub fn get(&self, key: [u64; N]) -> Result<Option<V>> {
         self.inspect(key, V::clone)
     }
@@ -173,9 +183,14 @@ impl<const N: usize, V: Value> Table<N, V> {
         drop(layers);
         let [start, end] = [*range.start(), *range.end()].map(encode_key);
         let view = self.disk.view();
-        let stored = view.scan(self.number, &start[..]..=&end[..], direction);
-        for row in stored.take(limit.saturating_add(hidden.len())) {
-            let (key, value) = row?;
+        let stored: Vec<_> = match view.few(self.number, &start[..]..=&end[..])? {
+            Some(few) => few.collect(),
+            None => {
+                let rows = view.scan(self.number, &start[..]..=&end[..], direction);
+                rows.take(limit.saturating_add(hidden.len())).collect::<std::result::Result<_, _>>()?
+            }
+        };
+        for (key, value) in stored {
             let key = decode_key(&key)?;
             if !hidden.contains(&key) {
                 found.entry(key).or_insert(decode_value(&value)?);

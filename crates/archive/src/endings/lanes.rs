@@ -126,8 +126,14 @@ impl<K: Copy + Ord> Lanes<K> {
 
     pub fn has_room(&self, lane: Lane) -> bool {
         let queue = &self.lanes[lane as usize];
-        let is_in_pace = lane != Lane::Doubtful || self.doubtful_debt.0 < DOUBTFUL_PACE * DOUBTFUL_BURST;
-        queue.gathered.len() < GATHERED_PAYMENTS && queue.unanswered < WINDOW_PAYMENTS && is_in_pace
+        queue.gathered.len() < GATHERED_PAYMENTS
+            && queue.unanswered < WINDOW_PAYMENTS
+            && !self.is_out_of_pace(lane)
+    }
+
+    /// Whether the lane has sent all that it may at once.
+    pub fn is_out_of_pace(&self, lane: Lane) -> bool {
+        lane == Lane::Doubtful && self.doubtful_debt.0 >= DOUBTFUL_PACE * DOUBTFUL_BURST
     }
 
     /// Whether a lane has room, and `payer` has taken under a quarter of it.

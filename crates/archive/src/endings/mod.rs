@@ -21,7 +21,7 @@ use tallyline_protocol::{
 };
 
 pub use self::expiry::{HeldLog, NotExpired, expiry};
-pub use self::proposer::Proposer;
+pub use self::proposer::{Lot, NoProgress, Proposer};
 
 /// The payments of one bundle that have a yes, and that the logs have not ended.
 #[derive(Clone, Copy, Debug)]

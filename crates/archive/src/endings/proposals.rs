@@ -15,6 +15,13 @@ pub(super) struct Ask<'a> {
     pub support: Vec<Selection>,
 }
 
+impl Ask<'_> {
+    /// All the votes that its proposal needs.
+    pub fn shown(&self) -> impl Iterator<Item = Selection> {
+        self.support.iter().copied().chain(first_yeses(self.open).filter(|_| self.choice == Choice::Yes))
+    }
+}
+
 /// The votes of round `before` that are shown for `choice`. Each costs every validator a signature check, so they are few.
 pub(super) fn support(
     quorum: Quorum,
@@ -70,12 +77,7 @@ pub(super) fn build<'a, V: Votes>(
         votes.begin_proposal();
         while let Some((index, ask)) = asks.next_if(|_| builder.bytes() < full) {
             builder.ask(index, ask.choice);
-            let reminders = first_yeses(ask.open).filter(|_| ask.choice == Choice::Yes);
-            ask.support
-                .iter()
-                .copied()
-                .chain(reminders)
-                .try_for_each(|shown| votes.show(shown, &mut builder))?;
+            ask.shown().try_for_each(|shown| votes.show(shown, &mut builder))?;
         }
         // A longer one would cost the link.
         proposals.extend((builder.bytes() <= MAX_FRAME_BYTES).then(|| builder.finish()));

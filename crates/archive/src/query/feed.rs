@@ -98,13 +98,13 @@ impl QueryContext<'_> {
                 let known = self.with_votes(payment)?;
                 page.add_proof(self.receipt(&known)?);
             }
-            Entry::Void(report) => {
+            Entry::Release(proof, _) => proof.voids.iter().for_each(|votes| page.add_void(votes)),
+            other => {
+                let report = other.void_report(location).ok_or(Error::DamagedIndex)?;
                 let known = self.find_at(report.copy)?.ok_or(Error::DamagedIndex)?;
                 let judged = Judgement::against(self, &known, &report.rivals)?;
                 page.add_void(&self.void_votes(&known, &judged)?);
             }
-            Entry::Release(proof, _) => proof.voids.iter().for_each(|votes| page.add_void(votes)),
-            _ => return Err(Error::DamagedIndex),
         }
         Ok(())
     }

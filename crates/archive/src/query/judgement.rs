@@ -99,10 +99,14 @@ impl QueryContext<'_> {
     }
 
     pub fn recorded_death(&mut self, known: &KnownPayment) -> Result<Option<Judgement>> {
-        for address in self.store.index.deaths(&known.id) {
-            let Entry::Void(report) = self.store.journal.read(address?)? else {
-                return Err(Error::DamagedIndex);
-            };
+        for location in self.store.index.deaths(&known.id) {
+            let location = location?;
+            let report = self
+                .store
+                .journal
+                .read(location.address())?
+                .void_report(location)
+                .ok_or(Error::DamagedIndex)?;
             if self.payment(report.copy)?.terms == known.payment.terms {
                 return Ok(Some(Judgement {
                     is_recorded: true,

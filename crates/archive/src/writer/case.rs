@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use tallyline_protocol::{Bundle, Part, PaymentId, ProposalBuilder, Timestamp, ValidatorSet};
 
-use crate::address::Address;
+use crate::address::{Address, Bitmap};
 use crate::endings::{Open, Rival, Selection, Votes};
 use crate::error::{Error, Result};
 use crate::known_payment::{KnownPayment, StoredVote};
@@ -67,7 +67,7 @@ impl Votes for CaseVotes<'_> {
 
     fn bundle(&mut self) -> Result<Option<Arc<Bundle>>> {
         let is_logged = !matches!(*self.context.contents(self.bundle)?, Contents::Imported(_));
-        let is_sound = is_logged && self.context.tally(self.bundle)?.is_vouched_for(self.context.quorum);
+        let is_sound = is_logged && self.context.tally(self.bundle)?.forged().is_some_and(Bitmap::is_empty);
         is_sound.then(|| self.context.bundle(self.bundle)).transpose()
     }
 

@@ -13,6 +13,7 @@ mod branches;
 mod case;
 mod contradictions;
 mod doubts;
+mod lots;
 mod receipts;
 mod recover;
 mod review;
@@ -37,6 +38,7 @@ use tallyline_reader::Followed;
 pub(crate) use thread::Input;
 
 use self::doubts::Doubts;
+use self::lots::TidyLines;
 pub(crate) use self::searches::Found;
 use self::searches::Searches;
 use crate::address::{Address, Bitmap};
@@ -62,6 +64,7 @@ pub(crate) struct Writer {
     pub searches: Arc<Searches>,
     /// The payments that a review had no time for.
     unfinished: BTreeMap<Address, Bitmap>,
+    tidy_lines: TidyLines,
     /// The latest time that the writer has been given.
     now: Duration,
 }
@@ -261,6 +264,7 @@ impl Indexer {
                 self.store.summary.write().dead += u64::from(report.is_first);
                 self.touched.insert(report.copy.address());
             }
+            Entry::Dead(bundle, positions) => self.apply_deaths(address, *bundle, positions)?,
             Entry::Release(proof, points) => {
                 let void = proof.voids.first().ok_or(Error::DamagedJournal(address.0))?;
                 self.store.index.add_release(address, &void.endorsement.payment.terms.payer, points);

@@ -3,12 +3,12 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use tallyline_protocol::{PROMISED, ValidatorSet};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, PROMISED, ValidatorSet};
 
 use super::Writer;
 use super::review::{Findings, Review};
 use super::searches::Found;
-use crate::address::{Address, Bitmap};
+use crate::address::{Address, Bitmap, without};
 use crate::disk::{Direction, Entry};
 use crate::endings::Case;
 use crate::error::Result;
@@ -20,11 +20,13 @@ pub(crate) struct Due {
     bundle: Address,
     /// The payments that matter, if not all. The others may simply be gathering their votes.
     only: Option<Bitmap>,
+    /// Whether its lot may be dealt with as one, and so be left open with no lookup.
+    may_be_a_lot: bool,
 }
 
 impl Due {
     pub fn whole(bundle: Address) -> Self {
-        Self { bundle, only: None }
+        Self { bundle, only: None, may_be_a_lot: false }
     }
 }
 
@@ -47,12 +49,12 @@ impl Writer {
         self.now = now;
         while let Some((bundle, complete)) = self.indexer.splits.poll_complete() {
             if self.store.index.tally(bundle, |tally| complete.iter().any(|index| tally.is_open(index)))? {
-                return Ok(Some(Due { bundle, only: Some(complete) }));
+                return Ok(Some(Due { bundle, only: Some(complete), may_be_a_lot: false }));
             }
         }
         let Some(bundle) = self.poll_bundle(now)? else { return Ok(None) };
         // It goes on where it stopped, so that its last payments get their turn.
-        Ok(Some(Due { bundle, only: self.unfinished.remove(&bundle) }))
+        Ok(Some(Due { bundle, only: self.unfinished.remove(&bundle), may_be_a_lot: true }))
     }
 
     /// Reviews the next bundle that is due, and says whether there was one.
@@ -102,11 +104,24 @@ impl Writer {
 
     /// Reviews payments again, with the rivals that a long search has found.
     pub fn handle_found(&mut self, found: Found) -> Result<()> {
-        let due = Due { bundle: found.bundle, only: Some(found.rivals.keys().copied().collect()) };
+        self.review_found(found, false)
+    }
+
+    pub(super) fn review_found(&mut self, found: Found, may_be_a_lot: bool) -> Result<()> {
+        let due =
+            Due { bundle: found.bundle, only: Some(found.rivals.keys().copied().collect()), may_be_a_lot };
         self.review_with(due, Some(&found)).map(drop)
     }
 
-    fn review_with(&mut self, Due { bundle, only }: Due, found: Option<&Found>) -> Result<Bitmap> {
+    fn review_with(
+        &mut self,
+        Due { bundle, mut only, may_be_a_lot }: Due,
+        found: Option<&Found>,
+    ) -> Result<Bitmap> {
+        let lot = if may_be_a_lot { self.review_lot(bundle)? } else { Bitmap::default() };
+        if !lot.is_empty() {
+            only = Some(without(&only.unwrap_or_else(|| (0..MAX_BUNDLE_PAYMENTS).collect()), &lot));
+        }
         let (store, since) = (self.store.clone(), self.indexer.review_queue.since(bundle));
         let awaits_logs = store.index.tally(bundle, |tally| !tally.verdicts.awaits_logs.is_empty())?;
         let is_early = self.now < since + PROMISED;

@@ -150,7 +150,7 @@ impl Writer {
             if began >= rest_until || self.indexer.review_queue.is_full() {
                 while began.elapsed() < SLICE || self.indexer.review_queue.is_full() {
                     let had_result =
-                        found.try_recv().ok().map(|found| self.handle_found(found?)).transpose()?;
+                        found.try_recv().ok().map(|found| self.review_found(found?, true)).transpose()?;
                     has_more = self.review_next(started.elapsed())? || had_result.is_some();
                     if !has_more {
                         break;

@@ -1,5 +1,6 @@
 //! A run: one file of sorted rows, which never changes. `grenad` writes and searches it, through checked pages.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ const BLOCK_BYTES: usize = 2048;
 const INDEX_LEVELS: u8 = 4;
 
 pub(super) type Cursor = ReaderCursor<PageReader>;
+pub(super) type Found = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 /// What the manifest says of a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +83,24 @@ impl Run {
         }
         self.idle.lock().push(cursor);
         Ok(())
+    }
+
+    /// Adds to `found` the rows of a range whose keys it lacks, each with its value unless it was removed. It stops and returns false
+    /// once `found` would have more than `most`.
+    pub fn few(&self, keys: &RangeInclusive<&[u8]>, most: usize, found: &mut Found) -> Result<bool> {
+        if !self.may_have(keys) {
+            return Ok(true);
+        }
+        let idle = self.idle.lock().pop();
+        let mut cursor = idle.map_or_else(|| self.cursor(), Ok)?;
+        let mut row = cursor.move_on_key_greater_than_or_equal_to(keys.start())?;
+        while let Some((key, stored)) = row.filter(|(key, _)| keys.contains(key) && found.len() <= most) {
+            let after = [key, &[0]].concat();
+            found.entry(key.to_vec()).or_insert_with(|| value_of(stored).map(Vec::from));
+            row = cursor.move_on_key_greater_than_or_equal_to(after)?;
+        }
+        self.idle.lock().push(cursor);
+        Ok(found.len() <= most)
     }
 
     pub fn may_have(&self, keys: &RangeInclusive<&[u8]>) -> bool {

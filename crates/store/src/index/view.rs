@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::error::Result;
 use super::rows::{Direction, Rows};
-use super::run::Run;
+use super::run::{Found, Run};
 
 /// Every table as some load left it. Reading it waits for no writer, and later loads and merges do not change it.
 #[derive(Clone)]
@@ -33,6 +33,22 @@ impl View {
         let mut found = Vec::new();
         self.tables[usize::from(table)].iter().try_for_each(|run| run.endings(prefix, &mut found))?;
         Ok(found)
+    }
+
+    /// The keys and values in a range, ascending, if it has only a few. That costs little more than [`Self::get`], and a third of a scan.
+    pub fn few(
+        &self,
+        table: u8,
+        keys: RangeInclusive<&[u8]>,
+    ) -> Result<Option<impl DoubleEndedIterator<Item = (Vec<u8>, Vec<u8>)> + use<>>> {
+        const MOST: usize = 3;
+        let mut found = Found::new();
+        for run in self.tables[usize::from(table)].iter().rev() {
+            if !run.few(&keys, MOST, &mut found)? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(found.into_iter().filter_map(|(key, value)| Some((key, value?)))))
     }
 
     /// The keys and values in a range. It ends after an error.

@@ -582,3 +582,63 @@ fn honest_yeses_for_one_payment_do_not_speed_up_the_rivals_that_liars_stamp_for_
     let sent: usize = world.sent.iter().filter(|(archive, ..)| *archive == 0).map(|(.., count)| count).sum();
     assert!((1..=1000).contains(&sent), "{sent}");
 }
+
+/// An outage of 7 s, in which the first validators stamp 40 bundles of 50 payments that have 5 s to live. A tenth are one payer's.
+fn leave_a_large_backlog(world: &mut World, up: usize) -> Vec<Payment> {
+    let deadline = Sample::EPOCH + Duration::from_secs(5);
+    let sign = |number: u64| {
+        let payer = if number.is_multiple_of(10) { 0 } else { number };
+        let terms = Terms { deadline, ..world.sample.run_payment(payer, 100_000, number, 1).terms };
+        terms.sign(&world.sample.network, &world.sample.wallet(payer))
+    };
+    let payments: Vec<_> = (0..2000).map(sign).collect();
+    world.down = up..world.validators.len();
+    payments.chunks(50).for_each(|bundle| world.submit(0..up, bundle));
+    payments
+}
+
+#[test]
+fn a_large_backlog_is_shared_out_and_takes_one_message_for_each_bundle_and_round() {
+    for (up, confirmed, rounds) in [(2, 0, 1), (4, 0, 2), (7, 2000, 2)] {
+        let mut world = World::new(11);
+        let payments = leave_a_large_backlog(&mut world, up);
+        world.run_for(6950);
+        world.down = 0..0;
+        world.run_for(4000);
+        world.assert_ended(confirmed, 2000 - confirmed);
+        assert!(world.standing(&payments[7]).0.is_final());
+        // An archive that has finished its own helps the others.
+        assert!(world.sent.iter().all(|&(.., count)| count == 50), "{:?}", world.sent);
+        let first_round = world.sent.iter().filter(|&&(_, round, _)| round == Round::FIRST).count();
+        assert!(first_round == 40 && world.sent.len() <= 40 + 3 * 40 * (rounds - 1), "{:?}", world.sent);
+    }
+}
+
+#[test]
+fn a_large_backlog_ends_once_though_an_archive_is_down_and_some_payments_have_copies_and_rivals() {
+    for (up, confirmed) in [(3, 0), (6, 2000)] {
+        let mut world = World::new(11);
+        world.archives[0] = None;
+        let payments = leave_a_large_backlog(&mut world, up);
+        world.down = up + 1..11;
+        world.submit([up], &payments[..30]);
+        // A liar has also said yes to a rival.
+        let rival = Terms { deadline: Sample::EPOCH, ..world.sample.terms(77, 1, 77, 2) };
+        let rival = rival.sign(&world.sample.network, &world.sample.wallet(77));
+        let bundle = Arc::new(Bundle::new(&world.sample.network, vec![rival]));
+        world.run_for(6950);
+        world.validators[0].unsealed.push(Stamp::all(bundle.root()));
+        world.unshown.push(bundle);
+        world.down = 0..0;
+        world.run_for(20_000);
+        for Archive { writer, .. } in world.archives.iter().flatten() {
+            let summary = writer.store.summary.read().clone();
+            assert_eq!((summary.confirmed, summary.dead), (confirmed, 2001 - confirmed), "{up} were up");
+            assert!(summary.has_evidence(ValidatorIndex(0), "overlapping_votes"));
+            let (page, _) = QueryContext::new(&writer.store)
+                .exceptions(rival.terms.payer.bank, Default::default())
+                .unwrap();
+            assert!(!page.verify(&world.sample.network).unwrap().void.is_empty());
+        }
+    }
+}

@@ -3,6 +3,8 @@
 //! Safety depends on nothing here, since validators check a proposal's support. Turns, and backing one of any two rivals, only
 //! see to it that a round does end the payment.
 
+mod lots;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +15,8 @@ use tallyline_protocol::{
     Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
+use self::lots::Lots;
+pub use self::lots::{Lot, NoProgress};
 use super::lanes::{Lane, Lanes};
 use super::proposals::{self, Ask};
 use super::step::{Logs, Step};
@@ -35,6 +39,7 @@ pub struct Proposer<K> {
     /// When it first considered a case with the present quorum.
     quorum_since: Option<Duration>,
     lanes: Lanes<K>,
+    lots: Lots<K>,
     /// The payments that have been sent lately. The lanes' pace bounds their number.
     attempts: BTreeMap<PaymentId, Attempt>,
     /// Those of them for which a yes was proposed.
@@ -64,6 +69,7 @@ impl<K: Copy + Ord> Proposer<K> {
             logs,
             quorum_since: None,
             lanes: Lanes::new(),
+            lots: Lots::new(),
             attempts,
             backed,
             refusers,
@@ -79,6 +85,9 @@ impl<K: Copy + Ord> Proposer<K> {
         self.logs = Logs { live, time };
         let is_back = self.has_quorum() && !had_quorum;
         self.quorum_since.take_if(|_| is_back);
+        if is_back {
+            self.lots = Lots::new();
+        }
         self.attempts.values_mut().take_while(|_| is_back).for_each(|it| it.retry_after = Duration::ZERO);
         is_back
     }
@@ -175,7 +184,7 @@ impl<K: Copy + Ord> Proposer<K> {
 
     /// A case that found no room, and is to be considered again now.
     pub fn poll_waiting(&mut self, now: Duration) -> Option<K> {
-        self.lanes.poll_waiting(&Lane::ALL, now)
+        self.lanes.poll_waiting(&Lane::ALL, now).or_else(|| self.lots.poll_waiting(&self.lanes, now))
     }
 
     /// The same among the most urgent: split votes on payments that are not overdue.
@@ -220,15 +229,28 @@ impl<K: Copy + Ord> Proposer<K> {
         {
             return Err(last.next_look(now));
         }
-        if (self.logs.live - open.voted(step.round)).is_empty() {
+        self.ask_in_turn(open, step.round, votes, |me| {
+            self.network.wait_for_turn(me, &open.payment.terms.payer, step.round)
+        })
+    }
+
+    /// The same, once the step is due. `wait_for_turn` is given the archive's position.
+    fn ask_in_turn<'a>(
+        &self,
+        open: &'a Open,
+        round: Round,
+        votes: &impl Votes,
+        wait_for_turn: impl FnOnce(usize) -> Duration,
+    ) -> Result<Ask<'a>, Duration> {
+        if (self.logs.live - open.voted(round)).is_empty() {
             return Err(LONGEST_RETRY);
         }
-        let Some(before) = step.round.previous() else {
+        let Some(before) = round.previous() else {
             return Ok(Ask { open, choice: Choice::Yes, support: Vec::new() });
         };
-        let (me, choice) = self.me.zip(self.choose(open, step.round)).ok_or(LONGEST_RETRY)?;
+        let (me, choice) = self.me.zip(self.choose(open, round)).ok_or(LONGEST_RETRY)?;
         let support = proposals::support(self.network.quorum(), open, before, choice, votes);
-        let wait = self.network.wait_for_turn(me, &open.payment.terms.payer, step.round);
+        let wait = wait_for_turn(me);
         if !wait.is_zero() {
             let mut times: Vec<_> = support.iter().flat_map(|&shown| votes.sealed_at(shown)).collect();
             let middle = times.len() / 2;
@@ -297,10 +319,8 @@ impl<K: Copy + Ord> Proposer<K> {
             return Ok(());
         }
         // Readers hold the case's own bundle already, and its votes need no paths. But validators log a body each time.
-        let is_worth_using = |bundle: &Arc<Bundle>| {
-            2 * asks.len() > bundle.ids().len()
-                && BTreeSet::from_iter(bundle.ids()).len() == bundle.ids().len()
-        };
+        let is_worth_using =
+            |bundle: &Arc<Bundle>| 2 * asks.len() > bundle.ids().len() && has_no_repeats(bundle);
         let bundle = votes.bundle()?.filter(is_worth_using).unwrap_or_else(|| {
             asks.sort_by_key(|ask| (ask.open.payment.terms.offset, ask.open.id));
             Arc::new(Bundle::new(&self.network, asks.iter().map(|ask| ask.open.payment).collect()))
@@ -329,6 +349,7 @@ impl<K: Copy + Ord> Proposer<K> {
         }
         self.forget_at = now + FIRST_RETRY;
         self.attempts.retain(|_, attempt| now < attempt.retry_at() + 2 * FIRST_RETRY);
+        self.lots.forget(now);
         self.refusers.retain(|id, _| self.attempts.contains_key(id));
         self.stranded.retain(|id| self.attempts.contains_key(id));
         self.backed.retain(|_, backed| {
@@ -336,6 +357,11 @@ impl<K: Copy + Ord> Proposer<K> {
             !backed.is_empty()
         });
     }
+}
+
+/// Liars can stamp a bundle that has one payment twice, and honest validators reject it.
+fn has_no_repeats(bundle: &Bundle) -> bool {
+    BTreeSet::from_iter(bundle.ids()).len() == bundle.ids().len()
 }
 
 impl Attempt {
