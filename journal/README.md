@@ -46,6 +46,7 @@ The rest of this page lists every entry.
 - [Simulating money](endings/simulating-money.md): one judge, and what it found in format 1.
 - [Trying to break it](endings/breaking-format-2.md): a wallet from the protocol alone, and four faults.
 - [Forks and floods](endings/forks-and-floods.md): deaths that rest on a liar's vote, and liars who crowd out honest payments.
+- [Ending a backlog by the bundle](endings/lots.md), and [plots](endings/plots.md), which let the simulator catch the rarest planted bugs.
 
 ## Wallets and tills
 

@@ -56,6 +56,8 @@ struct Schedule {
     since: Duration,
     issued_at: Timestamp,
     sponsors: Sponsors,
+    /// Whether it has had a stamp since it last came up, and since a quorum came back.
+    has_news: bool,
 }
 
 impl ReviewQueue {
@@ -102,11 +104,12 @@ impl ReviewQueue {
     pub fn handle_stamp(&mut self, bundle: Address, issued_at: Timestamp, sponsors: Sponsors, now: Duration) {
         let due = now + SHORTEST_WAIT;
         let Some(schedule) = self.schedules.get_mut(&bundle) else {
-            return self.schedule(bundle, Schedule { due, since: now, issued_at, sponsors });
+            return self.schedule(bundle, Schedule { due, since: now, issued_at, sponsors, has_news: false });
         };
-        schedule.sponsors = sponsors;
-        for turns in [&mut self.due, &mut self.backlog].into_iter().filter(|turns| turns.holds(bundle)) {
-            turns.push(bundle, sponsors);
+        (schedule.sponsors, schedule.has_news) = (sponsors, true);
+        if self.due.holds(bundle) || self.backlog.holds(bundle) {
+            self.backlog.remove(bundle);
+            self.due.push(bundle, sponsors);
         }
         self.bring_forward(bundle, due);
     }
@@ -131,6 +134,7 @@ impl ReviewQueue {
     pub fn begin_sweep(&mut self, now: Duration, me: usize, archives: usize) {
         (self.quorum_since, self.pass) = (Some((now, Timestamp::ZERO)), Default::default());
         self.sweep = self.schedules.keys().rev().copied().collect();
+        self.schedules.values_mut().for_each(|schedule| schedule.has_news = false);
         self.is_backlog_large = self.sweep.len() > SMALL_BACKLOG;
         self.sweep.rotate_right(self.schedules.len() * me / archives.max(1));
     }
@@ -170,7 +174,7 @@ impl ReviewQueue {
         }
     }
 
-    /// The next bundle that is due, and not of the backlog.
+    /// The next bundle that is due, and need not wait with the backlog.
     pub fn poll_due(&mut self, now: Duration) -> Option<Address> {
         while let Some(&(_, bundle)) = self.queue.first().filter(|&&(due, _)| due <= now) {
             self.queue.pop_first();
@@ -178,8 +182,9 @@ impl ReviewQueue {
         }
         loop {
             let bundle = self.due.pop(|_| true)?;
-            let Schedule { issued_at, sponsors, .. } = self.schedules[&bundle];
-            if !self.is_of_the_backlog(issued_at) {
+            let Schedule { issued_at, sponsors, has_news, .. } = self.schedules[&bundle];
+            // New votes may have ended it, which takes no room in a lane.
+            if !self.is_of_the_backlog(issued_at) || (has_news && self.is_backlog_large) {
                 return Some(self.come_up(bundle, now));
             }
             self.backlog.push(bundle, sponsors);
@@ -193,7 +198,10 @@ impl ReviewQueue {
         let age = now.saturating_sub(schedule.since);
         self.close(bundle);
         if self.len() < self.room || age < PROMISED {
-            self.schedule(bundle, Schedule { due: now + age.clamp(SHORTEST_WAIT, LONGEST_WAIT), ..schedule });
+            self.schedule(
+                bundle,
+                Schedule { due: now + age.clamp(SHORTEST_WAIT, LONGEST_WAIT), has_news: false, ..schedule },
+            );
         }
         bundle
     }

@@ -29,6 +29,8 @@ const LEAST_PAYMENTS: usize = 8;
 const CHUNK: usize = 32;
 /// A busy payer's line is read at most this often, and not for each of its payments.
 const TIDY_FOR: Duration = Duration::from_secs(1);
+/// A longer line is left to a long search, which holds up nobody else.
+const MAX_LINE_ROWS: usize = 1 << 18;
 
 /// Whether all that lies above a run's `known` is of that run, with no overlap. Then none of its payments has a rival.
 #[derive(Default)]
@@ -50,7 +52,9 @@ impl TidyLines {
             let ([_, last, _], listed) = row?;
             let claim = listed.claim(last);
             let is_alone = rows == 0 && claim == terms.claim();
-            is_tidy = (is_alone || Run::same(claim.run, terms.run)) && claim.range.start >= end;
+            is_tidy = (is_alone || Run::same(claim.run, terms.run))
+                && claim.range.start >= end
+                && rows < MAX_LINE_ROWS;
             (rows, end) = (rows + 1, claim.range.end);
             if !is_tidy {
                 break;
@@ -102,13 +106,19 @@ impl Writer {
         else {
             return Ok(Bitmap::default());
         };
+        let stampers = context.tally(bundle)?.ballots().iter().map(|ballot| ballot.validator).collect();
         let copy = PaymentCopy { location: bundle.location(first), tally: context.tally(bundle)? };
         let known =
             KnownPayment::new(contents.id(first, &store.network), contents.payments()[first], vec![copy]);
         let mut votes = CaseVotes::new(context, bundle);
         let open = votes.open(Arc::new(known), Some(&[]), ValidatorSet::default());
-        let lot =
-            Lot { key: bundle, name: contents.id(0, &store.network), open: &open, positions: &positions };
+        let lot = Lot {
+            key: bundle,
+            name: contents.id(0, &store.network),
+            open: &open,
+            positions: &positions,
+            stampers,
+        };
         match self.proposer.consider_lot(lot, &mut votes, self.now)? {
             Ok(again) => {
                 again.into_iter().for_each(|due| self.indexer.review_queue.bring_forward(bundle, due))

@@ -38,6 +38,7 @@ impl Writer {
         let sound = Some(live - summary.forkers()).filter(|sound| sound.len() >= quorum.size());
         let (time, archives) = (summary.caught_up_to(quorum), self.store.network.file().archives.len());
         if self.proposer.handle_logs(sound.unwrap_or(live), time) {
+            self.searches.clear();
             self.indexer.review_queue.begin_sweep(self.now, self.proposer.position().unwrap_or(0), archives);
         }
         self.indexer.review_queue.handle_log_time(time, self.now);

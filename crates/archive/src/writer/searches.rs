@@ -62,6 +62,11 @@ impl Searches {
         self.pop().map(|copies| Found::search(store, &copies)).transpose()
     }
 
+    /// Drops those that wait. Each is asked for again if a review still needs it.
+    pub fn clear(&self) {
+        *self.0.lock() = Queue::default();
+    }
+
     pub fn len(&self) -> usize {
         self.0.lock().all.len()
     }

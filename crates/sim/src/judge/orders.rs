@@ -19,7 +19,9 @@ pub(super) struct Orders {
     is_stopped: bool,
     /// The payments that the holder's key first sent meanwhile.
     barred: BTreeSet<PaymentId>,
-    /// Whether a revoking cancel has been signed since the last withdrawal was ordered.
+    /// The orders that a process has been asked for.
+    given: BTreeSet<usize>,
+    /// Whether a revoking cancel has been signed since the last withdrawal was first ordered.
     has_revoked: bool,
 }
 
@@ -33,7 +35,9 @@ impl Judge {
         {
             return None;
         }
-        orders.has_revoked &= !matches!(order.request, Request::Move(Movement::Withdrawal, ..));
+        if orders.given.insert(number) && matches!(order.request, Request::Move(Movement::Withdrawal, ..)) {
+            orders.has_revoked = false;
+        }
         let Request::Change(change, _) = order.request else { return Some(order.request.clone()) };
         orders.is_stopped = false;
         Some(Request::Change(change, Some(orders.generation)))
@@ -53,6 +57,13 @@ impl Judge {
             if order.account == scenario.banking().holder && !matches!(order.request, Request::Move(..)) {
                 (self.orders.generation, self.orders.is_stopped) =
                     (standing.generation, order.stops_the_holder());
+            }
+            if scenario.plot == Some(Plot::Seizure) && order.stops_the_holder() {
+                let is_revoked = self.votes.payments().any(|(id, terms)| {
+                    (terms.payer, terms.allowance.generation) == (order.account, standing.generation)
+                        && self.votes.is_confirmable(&id)
+                });
+                self.require(is_revoked, Promise::OrderHolds, || format!("{order:?} has revoked nothing"));
             }
             self.orders.answered.insert(number, standing);
             self.count("orders in effect");

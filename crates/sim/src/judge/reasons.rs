@@ -1,4 +1,4 @@
-//! An honest validator's answer in round 0 has the reason that the protocol gives for it.
+//! An honest validator's no in round 0, and any yes of its, has the reason that the protocol gives for it.
 //!
 //! A wrong answer here breaks a promise only with much bad luck: a no that has no lasting reason can become a yes after a
 //! restart. So the rules themselves are checked. The order of the votes in one seal is not known, and either is allowed.
@@ -35,7 +35,8 @@ impl Judge {
                     || on_the_line(validator).any(|(then, earlier)| *then <= at && bars(earlier, terms));
                 broken = broken.or((!has_a_reason).then_some((validator, "no", id)));
             }
-            for (validator, _, at) in self.votes.yeses_of_round_0(&id) {
+            let first_yeses = self.votes.yeses_of_round_0(&id).map(|(validator, _, at)| (validator, at));
+            for (validator, at) in first_yeses.chain(self.votes.later_yeses(&id)) {
                 let known = if terms.is_self_payment() { terms.offset } else { terms.known };
                 let is_below =
                     on_the_line(validator).any(|(then, it)| *then < at && it.allowance.floor > known);

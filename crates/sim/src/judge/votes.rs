@@ -42,6 +42,8 @@ struct Cast {
     yeses_of_round_0: BTreeMap<ValidatorIndex, (Position, BundleRoot)>,
     /// Each validator's earliest.
     noes_of_round_0: BTreeMap<ValidatorIndex, Timestamp>,
+    /// Each validator's earliest in each later round.
+    later_yeses: BTreeMap<(ValidatorIndex, Round), Timestamp>,
     /// The true time of the first yes.
     voted_at: Option<Duration>,
 }
@@ -82,10 +84,20 @@ impl Votes {
             cast.rivals.push(id);
             rivals.push(rival);
         }
-        let (voters, first_yeses, yeses_of_round_0, noes_of_round_0, voted_at) = Default::default();
+        let (voters, first_yeses, yeses_of_round_0, noes_of_round_0, later_yeses, voted_at) =
+            Default::default();
         self.payments.insert(
             id,
-            Cast { payment, rivals, voters, first_yeses, yeses_of_round_0, noes_of_round_0, voted_at },
+            Cast {
+                payment,
+                rivals,
+                voters,
+                first_yeses,
+                yeses_of_round_0,
+                noes_of_round_0,
+                later_yeses,
+                voted_at,
+            },
         );
     }
 
@@ -132,6 +144,10 @@ impl Votes {
             let earliest = cast.noes_of_round_0.entry(validator).or_insert(position.2);
             *earliest = position.2.min(*earliest);
         }
+        if round != Round::FIRST && choice == Choice::Yes {
+            let earliest = cast.later_yeses.entry((validator, round)).or_insert(position.2);
+            *earliest = position.2.min(*earliest);
+        }
         cast.voters.entry((round, choice)).or_default().insert(validator);
         self.seals.extend(vote.is_logged.then_some(position));
         Ok(())
@@ -163,6 +179,10 @@ impl Votes {
 
     pub fn noes_of_round_0(&self, id: &PaymentId) -> impl Iterator<Item = (ValidatorIndex, Timestamp)> {
         self.payments[id].noes_of_round_0.iter().map(|(&validator, &at)| (validator, at))
+    }
+
+    pub fn later_yeses(&self, id: &PaymentId) -> impl Iterator<Item = (ValidatorIndex, Timestamp)> {
+        self.payments[id].later_yeses.iter().map(|(&(validator, _), &at)| (validator, at))
     }
 
     pub fn has_said_yes(&self, id: &PaymentId, validator: ValidatorIndex) -> bool {

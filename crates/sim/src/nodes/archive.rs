@@ -270,7 +270,7 @@ impl Archivist {
             let named = ledger
                 .all()
                 .filter(|it| it.payment.terms.reference == request.reference && it.all.has_a_yes());
-            let payments = named.map(|it| (it.payment.terms, ledger.tally(&it.id, |it| &it.all)));
+            let payments = named.map(|it| (it.payment.terms, ledger.whole_tally(&it.id)));
             if let Ok(expiry) = endings::expiry(scenario.network.quorum(), request, &logs, payments) {
                 let signed = expiry.sign(&scenario.network, &scenario.sample.archive_key(self.number as u64));
                 context.services().expiries.insert((self.number, number), signed);

@@ -136,6 +136,15 @@ impl Ledger {
         tally
     }
 
+    /// All that is known of a payment's votes, with those that only a release shows.
+    pub fn whole_tally(&self, id: &PaymentId) -> Tally {
+        let mut tally = self.tally(id, |it| &it.all);
+        for vote in self.handed_in_death(id).iter().flat_map(DeathProof::votes) {
+            tally.add(vote.round(), Choice::No, [vote.validator].into_iter().collect());
+        }
+        tally
+    }
+
     pub fn standing(&self, id: &PaymentId) -> Standing {
         let round = self.handed_in_death(id).and_then(|death| Some(death.votes().next()?.round()));
         round.map_or_else(|| self.standing_by_votes(id), |round| Standing { fate: Fate::Dead, round })

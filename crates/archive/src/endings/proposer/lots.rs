@@ -30,6 +30,8 @@ pub struct Lot<'a, K> {
     pub open: &'a Open,
     /// All of them.
     pub positions: &'a Positions,
+    /// Those that have voted on any payment of the bundle.
+    pub stampers: ValidatorSet,
 }
 
 /// A lot's payments must be considered one by one.
@@ -73,7 +75,7 @@ impl<K: Copy + Ord> Proposer<K> {
     /// Like [`Self::consider`], for a lot.
     pub fn consider_lot<V: Votes>(
         &mut self,
-        Lot { key, name, open, positions }: Lot<K>,
+        Lot { key, name, open, positions, stampers }: Lot<K>,
         votes: &mut V,
         now: Duration,
     ) -> Result<Result<Option<Duration>, NoProgress>, V::Error> {
@@ -84,7 +86,9 @@ impl<K: Copy + Ord> Proposer<K> {
         if let Some((_, at)) = last.filter(|&(sent, _)| sent == round) {
             return Ok(if now < at + PATIENCE { Ok(Some(at + PATIENCE)) } else { Err(NoProgress) });
         }
-        if self.lanes.is_out_of_pace(lane) || (self.logs.live - open.voted(round)).is_empty() {
+        // One that has passed over these payments has voted on other copies, and would need to be shown that.
+        let to = self.logs.live - open.voted(round) - (stampers - open.voted(Round::FIRST));
+        if self.lanes.is_out_of_pace(lane) || to.is_empty() {
             return Ok(Err(NoProgress));
         }
         let archives = self.network.file().archives.len();
@@ -111,7 +115,6 @@ impl<K: Copy + Ord> Proposer<K> {
         let Some(bundle) = votes.bundle()?.filter(|it| has_no_repeats(it)) else {
             return Ok(Err(NoProgress));
         };
-        let to = self.logs.live - open.voted(round);
         self.lots.sent.insert(key, (round, now));
         if round == Round::FIRST {
             self.lanes.submit(lane, &bundle, to, now);
