@@ -30,7 +30,7 @@ const POLL: Duration = Duration::from_millis(100);
 const EXAMPLES: &str = "\
 Examples:
   tallyline-lab overdue --validators 6 --stampers 4 --rate 10000 --seconds 30
-  tallyline-lab overdue --validators 6 --stampers 1 --payments 100000 --outage-s 10 --rate 1000 --seconds 10
+  tallyline-lab overdue --validators 6 --stampers 2 --payments 100000 --outage-s 10 --rate 1000 --seconds 10
 
 The load is of new payments, and begins a second after the validators and gateways are started again.";
 
