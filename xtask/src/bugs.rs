@@ -99,7 +99,14 @@ fn first_failure(
 
 fn copy_source(copy: &Path, bugs: &[Bug]) -> Result<()> {
     let listing = command("git ls-files --cached --others --exclude-standard").output()?;
-    for name in String::from_utf8(listing.stdout)?.lines() {
+    let (names, last_names) = (String::from_utf8(listing.stdout)?, copy.join("names.txt"));
+    // A file that has moved could clash with its old self.
+    for gone in fs::read_to_string(&last_names).unwrap_or_default().lines() {
+        if !root().join(gone).exists() && copy.join(gone).exists() {
+            fs::remove_file(copy.join(gone))?;
+        }
+    }
+    for name in names.lines() {
         let (Ok(mut contents), target) = (fs::read(root().join(name)), copy.join(name)) else { continue };
         let here: Vec<_> = bugs.iter().filter(|bug| bug.file == name).collect();
         if !here.is_empty() {
@@ -111,7 +118,7 @@ fn copy_source(copy: &Path, bugs: &[Bug]) -> Result<()> {
             fs::write(target, contents)?;
         }
     }
-    Ok(())
+    Ok(fs::write(last_names, names)?)
 }
 
 /// Text is only put around each expression, so one bug's expression may lie inside another's.
