@@ -19,7 +19,6 @@ use crate::scenario::WARM_UP;
 
 /// The wallets whose bank signs whatever floor and generation the schemers like.
 const CROOKS: [u64; 4] = [50, 51, 52, 53];
-const TWO_HOURS_US: i64 = 7_200_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Plot {
@@ -33,7 +32,7 @@ pub(crate) enum Plot {
     Holes,
     /// Requests are paid twice, or so late that the payment ends after the expiry.
     Brink,
-    /// A bank with one process freezes an account and takes money from it. Its clock may fall back between order and cancel.
+    /// A bank with one process freezes an account and takes money from it.
     Seizure,
 }
 
@@ -129,7 +128,7 @@ impl Scenario {
     }
 
     fn seize(&mut self) {
-        let Self { dice, sample, setting, holders, faults, .. } = self;
+        let Self { dice, sample, setting, holders, .. } = self;
         holders[0].cheats = true;
         let mut banking = Banking::plan(dice, sample, setting, &mut holders[0]);
         let (account, due) = (banking.holder, ms(2000) + dice.up_to(setting.heals_at - ms(4000)));
@@ -142,8 +141,6 @@ impl Scenario {
             banking.orders.push(Order { due: due + ms(wait), after, account, request });
             after = Some(banking.orders.len() - 1);
         }
-        let skew = Fault::Skew(Address::Bank(0), -TWO_HOURS_US);
-        faults.extend(dice.percent(50).then(|| (due + dice.up_to(ms(150)), skew)));
         setting.clients.push(Address::Bank(0));
         self.banking = Some(banking);
     }

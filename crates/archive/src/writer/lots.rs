@@ -32,10 +32,13 @@ const TIDY_FOR: Duration = Duration::from_secs(1);
 /// A longer line is left to a long search, which holds up nobody else.
 const MAX_LINE_ROWS: usize = 1 << 18;
 
+/// A payer, a run, and its `known`.
+type RunAbove = (Account, Option<Run>, Offset);
+
 /// Whether all that lies above a run's `known` is of that run, with no overlap. Then none of its payments has a rival.
 #[derive(Default)]
 pub(super) struct TidyLines {
-    known: Mutex<HashMap<(Account, Option<Run>, Offset), bool>>,
+    known: Mutex<HashMap<RunAbove, bool>>,
     until: Duration,
 }
 
