@@ -43,7 +43,7 @@ which ran before the last change to the wait for dates. The aim of 100,000 was n
 `vote-below-the-floor`, `first-yes-if-known-below-the-floor`, `later-yes-if-known-below-the-floor`, `drop-votes-early`, `floor-on-no-run`, `floor-on-one-run`, `bills-join-a-random-run`, `reuse-part-of-a-run`, `no-sweep-after-a-late-receipt`, `generation-on-a-no`, `quota-binds-the-bank`, `expire-beside-an-open-payment`, `holes-not-filled`, `pay-back-the-last-right-payment`.
 
 A hunt of up to 2,000 more seeds then caught `floor-on-no-run` (seed 669), `vote-below-the-floor` (772), `floor-on-one-run` (948) and `reuse-part-of-a-run` (1,749).
-It missed both of the `…-known-below-the-floor` bugs, and was stopped before it had a result for the other eight.
+It missed both of the `…-known-below-the-floor` bugs, and was stopped before it had a result for the other eight. [Plots](plots.md) were added for these.
 
 ## What remains
 
