@@ -1,6 +1,7 @@
 //! One open stream, from a delivery node or an archive: verifying its proofs, and fetching what it names and nobody has proved.
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 
 use tallyline_protocol::{Parcel, PaymentId};
 use tallyline_service::api::client::CallError;
@@ -101,7 +102,9 @@ impl<'a> Stream<'a> {
             let is_ripe = |page: &mut Waiting| page.due <= now || self.lacking(&page.ids).is_empty();
             if let Some(page) = std::iter::from_fn(|| waiting.pop_front_if(is_ripe)).reduce(Waiting::join) {
                 end = (!page.more || page.ids.is_empty()).then_some(Ending::Read { is_whole: !page.more });
-                self.pass(page).await?;
+                if self.pass(page).await?.is_break() {
+                    return Ok(Ending::NewRole);
+                }
             }
             let (lead, holds_archives) = {
                 let roles = roles.borrow_and_update();
@@ -140,14 +143,13 @@ impl<'a> Stream<'a> {
         Ok(Waiting { due, ids, cursor, more })
     }
 
-    /// Fetches what is still missing of a page, and moves the cursor past it.
-    async fn pass(&mut self, Waiting { ids, cursor, more, .. }: Waiting) -> Result<(), CallError> {
-        let before = self.brought;
-        if !self.lacking(&ids).is_empty() {
-            Box::pin(self.fetch(&ids)).await?;
-        }
-        if self.brought > before && self.state == State::Level {
-            self.shared.change(|roles| roles.handle_overtaking(self.seat, Instant::now()));
+    /// Fetches what is still missing of a page, and moves the cursor past it, unless the fetch breaks off.
+    async fn pass(
+        &mut self,
+        Waiting { ids, cursor, more, .. }: Waiting,
+    ) -> Result<ControlFlow<()>, CallError> {
+        if !self.lacking(&ids).is_empty() && Box::pin(self.fetch(&ids)).await?.is_break() {
+            return Ok(ControlFlow::Break(()));
         }
         if let Seat::Archive(index) = self.seat
             && !ids.is_empty()
@@ -160,10 +162,12 @@ impl<'a> Stream<'a> {
         if !more && self.state != State::Level {
             self.set_state(State::Level);
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 
-    async fn fetch(&mut self, ids: &[PaymentId]) -> Result<(), CallError> {
+    /// It breaks off if this node takes the lead while more is missing. Its stream then brings the rest, where each fetch would take
+    /// a new connection for half a megabyte, and a busy shop would fall ever further behind.
+    async fn fetch(&mut self, ids: &[PaymentId]) -> Result<ControlFlow<()>, CallError> {
         let mut asked = usize::MAX;
         loop {
             // A source that stalls in its turn holds up the others only this long.
@@ -171,15 +175,23 @@ impl<'a> Stream<'a> {
             let _room = self.shared.watcher.fetches.acquire().await;
             let lacking = self.lacking(ids);
             if lacking.is_empty() {
-                return Ok(());
+                return Ok(ControlFlow::Continue(()));
             }
             // An archive has then taken its word back, and will name them again if they are the account's. A delivery node has
             // dropped them, or made them up.
             if lacking.len() >= std::mem::replace(&mut asked, lacking.len()) {
                 self.shared.change(|roles| roles.summons += u64::from(matches!(self.seat, Seat::Node(_))));
-                return Ok(());
+                return Ok(ControlFlow::Continue(()));
             }
+            let (before, lead) = (self.brought, self.shared.roles.borrow().lead());
             self.take(&self.source.fetch(&lacking).await?).await?;
+            if self.brought > before && self.state == State::Level {
+                self.shared.change(|roles| roles.handle_overtaking(self.seat, Instant::now()));
+            }
+            let has_taken_lead = lead != self.seat && self.shared.roles.borrow().lead() == self.seat;
+            if has_taken_lead && matches!(self.seat, Seat::Node(_)) && !self.lacking(ids).is_empty() {
+                return Ok(ControlFlow::Break(()));
+            }
         }
     }
 

@@ -244,6 +244,18 @@ fn a_node_that_hides_or_lies_costs_under_a_second() {
 }
 
 #[test]
+fn a_busy_shop_that_changes_nodes_gets_its_backlog_by_the_stream() {
+    let mut scene = Scene::new(2);
+    let file = scene.with_blind_archives();
+    let (record, order) = (scene.watch(&file), scene.order(&file));
+    record.has(&scene.pay(1));
+    scene.rig.processes.pause(Role::Delivery.node(order[0])).unwrap();
+    scene.flood(6000);
+    eventually("the shop has them all", || (record.0.lock().unwrap().len() == 6004).then_some(()));
+    assert!(scene.metric(Role::Delivery, order[1], "delivery_fetches_total") <= 2);
+}
+
+#[test]
 fn a_payment_that_every_node_hides_comes_from_the_one_honest_archive() {
     let mut scene = Scene::new(2);
     let mut file = scene.file();
