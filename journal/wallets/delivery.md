@@ -64,6 +64,9 @@ So a hidden payment now comes 260 ms later, and the median 6 ms later. The 6.5 s
 | Nodes check no signatures, or a sample | It would save 0.6 cores with IFMA. But one false parcel from a gateway would turn tills from every node at once. Not built. |
 | Tills keep the archives' id streams open, so that two hiding nodes cost under a second | Any one archive may lie too, so all three would need 60,000 streams and about 35,000 reads a second. Places for a few hundred tills would help only small networks. Not built, and listed as a limit. |
 
+A later run at full size had one shard of tills 10 s late, which looked like the busiest shop failing to keep up on one stream. It was not: that shard's machine lost 63% of its time to other tenants,
+and the busiest shop, at about 5,000 a second, was as prompt as the rest. The search did show that a till fetched its whole backlog, half a megabyte to a connection, before it changed nodes. It now changes after the first fetch. That was not timed.
+
 ## Still open
 
 - A killed node costs its tills up to 3 s in the benchmark. The two that remain then have 15,000 connections each from one address, and in another run with as many, a quarter of the tills' CPU was the kernel's search for a free port.

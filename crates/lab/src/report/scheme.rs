@@ -11,6 +11,8 @@ use crate::scheme::{Books, Payments};
 /// What one shard's merchants measured.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sold {
+    /// The shard's index.
+    pub shard: u64,
     /// How many banks ran their service.
     pub banks: usize,
     /// How many tills it had open.
@@ -73,7 +75,7 @@ pub struct Scheme {
     pub till_after_votes: Quantiles,
     /// How long tills waited for the generator's own threads, which real ones would not.
     pub till_lateness: Quantiles,
-    /// The tills' p99 in each shard, among what they heard of.
+    /// The tills' p99 in each shard, by its index, among what they heard of.
     pub till_p99_ms_by_shard: Vec<Option<f64>>,
     /// The payments that tills verified, those that answered a request, and those that took over a second or for ever.
     pub till_payments: u64,
@@ -129,6 +131,8 @@ impl Scheme {
         let waits = Latencies::sum(heard.waits.values());
         let till_latency = Quantiles::of(&waits, due);
         let credit_latency = Quantiles::of_all(shards.iter().map(|sold| &sold.spent.credits), spent_again);
+        let p99_ms = |sold: &Sold| Latencies::sum(sold.heard.waits.values()).quantile_ms(0.99, 0);
+        let by_shard = BTreeMap::from_iter(shards.iter().map(|sold| (sold.shard, p99_ms(sold))));
         let paid = fleets.iter().fold(Payments::default(), |all, fleet| all.union(fleet.to_tills));
         let is_whole = fleets.iter().all(|fleet| fleet.shard.count == fleets.len() as u64);
         Some(Self {
@@ -138,10 +142,7 @@ impl Scheme {
             till_latency,
             till_after_votes: Quantiles::of(&heard.after_votes, 0),
             till_lateness: Quantiles::of(&heard.lateness, 0),
-            till_p99_ms_by_shard: shards
-                .iter()
-                .map(|it| Latencies::sum(it.heard.waits.values()).quantile_ms(0.99, 0))
-                .collect(),
+            till_p99_ms_by_shard: by_shard.into_values().collect(),
             till_payments: heard.payments.count,
             requests_paid: heard.requests_paid,
             till_over_1s: waits.count_above(Duration::from_secs(1)) + due.saturating_sub(waits.count()),

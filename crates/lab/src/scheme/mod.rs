@@ -93,6 +93,7 @@ impl Merchants {
         let (allowances, deposits) = funding::fund(&banks, &customers, signer).await?;
         signer.join_scheme(allowances);
         let sold = Sold {
+            shard: shard.index,
             banks: banks.indexes().len(),
             tills: own.len(),
             accounts: customers.funds.len(),
