@@ -10,7 +10,7 @@ from pathlib import Path
 
 from ..journal import Journal
 from ..local.rig import Rig
-from . import archives, banks, commands, crowds, packets  # noqa: F401 (their stories)
+from . import archives, banks, commands, cores, crowds, packets  # noqa: F401 (their stories)
 from .registry import STORIES
 from .stage import Broken, NotSetUp, Stage
 
