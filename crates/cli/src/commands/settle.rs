@@ -173,7 +173,7 @@ pub fn add(
         folder.catch_up(books, &export, progress)?;
         let mut overdue = ArchiveLookups::new(network, &archives).known_by(identity.clone());
         let is_late = |proof: &ProofFile| match (proof, cut_off) {
-            (ProofFile::Receipt(it), Some(time)) => it.verify(network).is_ok_and(|it| it.timestamp() >= time),
+            (ProofFile::Receipt(it), Some(time)) => it.0.votes().any(|vote| vote.timestamp >= time),
             _ => false,
         };
         let inquiry = &mut |ids: &[PaymentId]| {

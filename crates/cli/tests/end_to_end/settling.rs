@@ -83,6 +83,22 @@ fn a_cut_off_settles_just_what_had_its_quorum_before_it() {
 }
 
 #[test]
+fn an_archive_s_receipt_settles_no_payment_before_the_cut_off_that_its_quorum_missed() {
+    let mut rig = Rig::without_banks();
+    // They would finish the payment too soon.
+    rig.kill(Role::Archive, 0..3);
+    let payment = rig.payment(0, 1);
+    rig.stamp_at(0..4, payment);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let cut_off = SystemClock.now();
+    rig.stamp_at(4..6, payment);
+    rig.restart(Role::Archive, 0..3);
+    rig.wait_ready();
+    let payments = |options: &str| settle(&rig, options).json()["payments"].as_u64().unwrap();
+    assert_eq!([payments(&format!("--until {cut_off}")), payments("")], [0, 1]);
+}
+
+#[test]
 fn settling_deletes_nothing_that_it_did_not_write() {
     let rig = Rig::bare();
     let notes = rig.devnet.dir().join("books/index/notes.txt");
