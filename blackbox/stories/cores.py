@@ -32,7 +32,15 @@ ODD_REFERENCES = (
 def changes(events: Iterable[Row]) -> list[tuple[str, str, int]]:
     """The id, account and amount of each line that a core system books."""
     sides = (("debit", "payer", -1), ("credit", "payee", 1))
-    return sorted((it["id"], it[who], sign * int(it["amount"])) for it in events for flag, who, sign in sides if it[flag])
+    return sorted(
+        (it["id"], it[who], sign * int(it["amount"])) for it in events for flag, who, sign in sides if it[flag]
+    )
+
+
+def balance_of(account: str, events: Iterable[Row]) -> int:
+    """Each side is booked once for each id, or for each deposit's name."""
+    named = (it | {"id": it["reference"]} if it["kind"] == "deposit" else it for it in events)
+    return sum(change for _, owner, change in set(changes(named)) if owner == account)
 
 
 def lines_of(statement: Row) -> list[tuple[str, str, int]]:
@@ -61,7 +69,7 @@ class Core:
                 after, seen, restarts = "", set(), restarts + 1
                 verdict(restarts <= self.losses, f"{self.bank} refuses a mark, though a disk was whole")
             elif answer.status != 200:
-                verdict(answer.status in (0, 503), f"{self.bank} answers {answer}")
+                verdict(answer.status in (0, 429, 503), f"{self.bank} answers {answer}")
                 await asyncio.sleep(0.1)
             else:
                 # Some stop within the page, as after a crash.
@@ -89,7 +97,7 @@ class Core:
                     seen.update(events)
                     self.posted = events | self.posted
                 writer.write(b"HTTP/1.1 %d \r\ncontent-length: 0\r\nconnection: close\r\n\r\n" % (500, 200)[is_taken])
-            except (OSError, EOFError):
+            except (OSError, EOFError, asyncio.CancelledError):
                 pass
             writer.close()
 
@@ -109,9 +117,9 @@ class Core:
                     bodies.clear()
                     seen.clear()
 
-    async def statement(self, query: str = "") -> Row:
-        while (answer := await self.get(f"statement?{query}")).status != 200:
-            verdict(answer.status in (0, 409, 503), f"{self.bank} answers {answer}")
+    async def statement(self, query: str, owner: str = "") -> Row:
+        while (answer := await self.get(f"{owner}statement?{query}")).status != 200:
+            verdict(answer.status in (0, 409, 429, 503), f"{self.bank} answers {answer}")
             await asyncio.sleep(0.2)
         it = answer.body
         change = sum(int(line["change"]) for line in it["lines"])
@@ -135,7 +143,7 @@ class Core:
         while True:
             await self.take_statement()
 
-    async def check(self, rows: list[Row], accounts: list[str]) -> None:
+    async def check(self, rows: list[Row], customers: list[Customer]) -> None:
         """Against an audit's rows, and the balances."""
         own = [row for row in rows if self.bank.index in (Account.parse(row[it]).bank for it in ("payer", "payee"))]
         due = {row["id"]: row for row in own if row["kind"] not in ("order", "cancel")}
@@ -149,13 +157,12 @@ class Core:
         listed = sorted(line for statement in self.statements for line in lines_of(statement))
         verdict(listed == booked == changes(self.posted.values()), f"{self.bank}'s statements differ from its events")
 
-        end, balances = self.statements[-1]["to"], collections.Counter()
-        for _, account, change in booked:
-            balances[account] += change
-        for account in (it for it in accounts if Account.parse(it).bank == self.bank.index):
-            closing = (await self.get(f"accounts/{account}/statement?to={end}")).body["closing_balance"]
-            balance = (await insist(self.stage.session, account))["balance"]
-            verdict(int(closing) == int(balance) == balances[account], f"{closing}, {balance}, {balances[account]}")
+        end = self.statements[-1]["to"]
+        for customer in (it for it in customers if it.account.bank == self.bank.index):
+            closing = int((await self.statement(f"to={end}", f"accounts/{customer.account}/"))["closing_balance"])
+            balance = balance_of(str(customer.account), self.events.values())
+            verdict(closing == balance, f"a statement closes at {closing}, and the events at {balance}")
+            await expect(lambda: self.stage.has_balance(customer, balance), f"an account has {balance}")
         await self.check_formats(await self.statement(f"to={end}"))
 
     async def check_formats(self, statement: Row) -> None:
@@ -178,6 +185,7 @@ class Trade:
 
     def __init__(self, stage: Stage, payers: list[Customer], shops: list[Customer]) -> None:
         self.stage, self.payers, self.shops, self.is_open = stage, payers, shops, True
+        self.withdrawals = 0
 
     async def pay(self, payer: Customer) -> None:
         session, chance = self.stage.session, self.stage.chance
@@ -196,6 +204,7 @@ class Trade:
             await deposit(session, account, name := f"wire-{now()}", 70)
             await insist(session, account, "PUT", "/frozen")
             await withdraw(session, account, name, 50)
+            self.withdrawals += 1
             await insist(session, account, "DELETE", "/frozen")
             await asyncio.sleep(0.3)
 
@@ -236,7 +245,8 @@ async def upset_sources(stage: Stage, trade: Trade) -> None:
         await stage.ready(*nodes)
 
 
-async def serve_cores(stage: Stage) -> str:
+@story("B18 B20 D27 D30", options=("--private",))
+async def cores_book_each_payment_once(stage: Stage) -> str:
     session, banks = stage.session, stage.named("bank")
     await stage.stop(*banks)
     for bank in banks:
@@ -263,7 +273,7 @@ async def serve_cores(stage: Stage) -> str:
             keeper.cancel()
         rows = await final_rows(stage, trade)
         for core in cores:
-            await core.check(rows, [str(it.account) for it in trade.payers + trade.shops])
+            await core.check(rows, trade.payers + trade.shops)
         kinds = collections.Counter(row["kind"] for row in rows)
         return f"{dict(kinds)} were each booked once, in {sum(len(core.statements) for core in cores)} statements"
 
@@ -273,23 +283,59 @@ async def serve_cores(stage: Stage) -> str:
 
 
 async def final_rows(stage: Stage, trade: Trade) -> list[Row]:
-    """An audit's, once it has all that the customers had confirmed."""
-    file, rows = stage.session.folder / "rows.jsonl", []
+    """An audit's, once it has all that the customers had confirmed, and every pay-back."""
+    file, paid, rows = stage.session.folder / "rows.jsonl", stage.session.confirmed, []
+    opened = {it.account for it in trade.payers + trade.shops} | {Account(bank, TREASURY) for bank in range(2)}
+    strays = sum(it.payee not in opened and not it.pays_back for it in paid)
 
     async def is_whole() -> bool:
-        before = len(rows)
-        await asyncio.sleep(5)
+        await asyncio.sleep(2)
         await stage.command("audit", "--jsonl", file)
         rows[:] = (row for row in map(json.loads, file.read_text().splitlines()) if row["state"] == "confirmed")
-        return len(rows) == before and {row["id"] for row in rows} >= {it.id for it in stage.session.confirmed}
+        kinds = collections.Counter(row["kind"] for row in rows)
+        has_orders = kinds["withdrawal"] == trade.withdrawals and kinds["pay_back"] == strays
+        return has_orders and {row["id"] for row in rows} >= {it.id for it in paid}
 
-    await expect(is_whole, "the pay-backs have ended, and an audit has every payment")
+    await expect(is_whole, f"an audit has every payment, and {strays} pay-backs")
     return rows
 
 
-story("B18 B20 D27")(serve_cores)
+@story("B19 D21 D27")
+async def cores_book_nothing_again_after_a_skip(stage: Stage) -> str:
+    """The bank and every archive lose their disks, and the operator repeats a deposit and makes good a sale."""
+    rig, archives, bank = stage.rig, stage.named("archive"), stage.named("bank")[1]
+    stage.prune_soon(3)
+    core, (payer, shop) = Core(stage, bank), await stage.customers()
+    account, reader = str(shop.account), asyncio.create_task(core.read_events())
+    await deposit(stage.session, account, "wire", 5000)
+    sale = await stage.pay(payer, shop, 700)
+    await expect(lambda: sale.id in core.events, "the core has the sale")
+    pruning = asyncio.create_task(stage.outlast_retention())
+    while not (await asyncio.wait([pruning], timeout=0.02))[0]:
+        await stage.pay(payer, payer)
+    await pruning
 
+    await stage.stop(*archives)
+    rig.wipe(archives)
+    rig.kill([bank])
+    for copy in ("orders", "mirror"):
+        mirrors.empty(mirrors.folder(bank, copy))
+    core.losses += 1
+    rig.start([bank])
+    while (answer := await core.get("events")).status != 200:
+        await asyncio.sleep(0.1)
+    verdict("horizon" in answer.body, f"a bank that has lost its events answers {answer.body}")
+    for archive in archives:
+        stage.configure(archive, "skip_lost_history", "true")
+    rig.start(archives)
+    await stage.ready(*archives)
 
-@story("B18 B20 D27", options=("--private",))
-async def serve_cores_on_a_closed_network(stage: Stage) -> str:
-    return await serve_cores(stage)
+    async def has_skipped() -> bool:
+        return (await call("POST", f"{bank.http}/v1/recovery/skip", token=core.token, timeout_s=60)).status == 200
+
+    await expect(has_skipped, "the bank skips")
+    for name, amount in (("wire", 5000), (sale.id, 700)):
+        await deposit(stage.session, account, name, amount)
+    await expect(lambda: reader.done() or any(it["reference"] == sale.id for it in core.events.values()), "it hears")
+    booked = reader.result() if reader.done() else balance_of(account, core.events.values())
+    return verdict(booked == await stage.balance(shop) == 5700, f"the core has booked {booked} of 5700")

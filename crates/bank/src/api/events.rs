@@ -43,6 +43,10 @@ struct Events {
     next: String,
     /// Whether the next page is ready. This one may be empty all the same.
     more: bool,
+    /// If it is present, the bank is catching up, and may yet give payments that were issued by this time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    horizon: Option<Timestamp>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -87,7 +91,7 @@ pub struct Payment {
     /// The date that its payer gave it.
     #[schema(value_type = u64)]
     issued_at: Timestamp,
-    /// When it became final.
+    /// The median of its votes' times.
     #[schema(value_type = u64)]
     timestamp: Timestamp,
 }
@@ -111,10 +115,10 @@ pub async fn read(State(api): State<Arc<Api>>, Query(query): Query<After>) -> Re
     let (due, bank) = (due_in(query.wait_s.unwrap_or(0)), api.bank.index);
     let mut status = api.bank.status.subscribe();
     loop {
-        let journal = api.bank.journal().await?;
+        let (horizon, journal) = (api.horizon(), api.bank.journal().await?);
         let read = move || {
             let page = Page::read(&journal, bank, after, most)?;
-            Ok(page.map(|it| (it.events.is_empty(), it.next, Json(Events::from(it)).into_response())))
+            Ok(page.map(|it| (it.events.is_empty(), it.next, Json(Events::new(it, horizon)).into_response())))
         };
         let (is_empty, next, answer) = api.aside(read).await?.ok_or_else(other_journal)?;
         after = next;
@@ -136,8 +140,8 @@ fn other_journal() -> Problem {
     Problem::new(StatusCode::CONFLICT, "other_journal", Retry::No, detail)
 }
 
-impl From<Page> for Events {
-    fn from(Page { events, next, more }: Page) -> Self {
+impl Events {
+    fn new(Page { events, next, more }: Page, horizon: Option<Timestamp>) -> Self {
         let show = |(mark, it): (Mark, events::Event)| Event {
             mark,
             payment: it.payment.into(),
@@ -145,7 +149,7 @@ impl From<Page> for Events {
             credit: it.credits(),
             uncounted: it.uncounted,
         };
-        Self { events: events.into_iter().map(show).collect(), next: next.to_string(), more }
+        Self { events: events.into_iter().map(show).collect(), next: next.to_string(), more, horizon }
     }
 }
 
