@@ -10,7 +10,7 @@ They were last in commit `9fee64bb`. Entries in [the bugs](../bugs) still name t
 | Read each beside its test, and port only what is not covered | Chosen. The ports are [stories](../../blackbox/stories) on the light runs' rig, or rows among the black box's scenarios. |
 
 Each script's description was read, and then the first test in its row: all of a short one, and the start and end of a long one, but not the helpers that it calls. Further tests were matched by name, or by the bug's entry.
-The verdicts are model-labelled, and have not been checked a second time.
+The verdicts are model-labelled. [A second reading](review-of-changed-tests.md#the-retired-reproductions) of 32 rows found six tests narrower than their scripts.
 
 | Verdict | Scripts | Meaning |
 |---|---|---|

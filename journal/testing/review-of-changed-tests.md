@@ -81,3 +81,39 @@ Somebody else, who wrote none of them either, read each diff. No limit, timing, 
 | Cancels in `paying_back` (`1030c417`) | As strict about money. Only rows from one of two accounts to itself are left out, so the test fails if the extra payment is anything but a cancel. **The number of those cancels is no longer bounded.** |
 | Cancels in `amending` (`eb8fc44f`) | The same. Transfers are counted exactly, in the wallet too. **It takes the number of cancels from the wallet's own list,** so a wallet that cancelled too often would pass. |
 | `xtask/schemathesis.toml` (`6f70bc68`) | The new routes take signed bytes, so their exceptions are those of the old ones. **Two are wider than they need be.** `wait_ms` is 0 on every route, where it was on two, so no other value is tried. And the two routes that take a list of ids may answer 200 to any bad input, where only a missing body needs that. |
+
+## The changes since `9fee64bb`
+
+A third reader, who wrote none of them, read each diff that removes or alters a line of a test or a judge. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| Parking at gateways: `joining`, the window's tests, the simulator's relay and load tests | Nine known misses lose only their `should_panic`. No load, seed or limit on confirmations changed. Exact times follow the new door. **A refusal may now take 2.5 s, where the limit was 160 ms.** That is the design's price, and not a test made to pass. |
+| The courier's copies, in Rust and the SDK | As strict: the times are exact, and some were ranges. A lost copy now joins the backlog, and the simulator judges what that rule was for. `nothing_is_copied_after_a_trial…` ignores one payment in five, where its forerunner demanded silence. |
+| Simulator: a false receipt counts as a refusal, with a forging bundler | Only in one new test. **The model is kinder than the product,** whose courier drops the link to the honest edge that passed it on. |
+| Simulator: `check_emptying` takes a verified receipt of round 0 | The judge was wrong, since a liar's yes can confirm. The limit is the same. |
+| Validator: an account's share of later votes | It follows the new quota, and every count is still exact. |
+| Tills: wrong amounts, and snapshots with no archive | Stricter. A wrong amount goes back with no request, and no earlier payment is called the sale. `a_terminal_judges_by_the_receipt_alone…` now needs a fresh receipt, as the product does. |
+| The bank's random pay-backs; the report's columns; the delivery shelf; the audit's CSV in the heavy judge; the retry rule in `beside` | Stricter, or mechanical. |
+| Heavy judge: E1 counts from when the lab sends a late rival | The judge was wrong. The 5 s are unchanged. |
+| Black box: E1 at a late or a stranger's reader | **Weaker.** It excuses every dead payment with such a rival, even one whose own noes the reader has read. The README lists the case. |
+| `schemathesis.toml`: events and statements | New routes only. They may answer 400, 404 or 409 to any input, and `wait_s` is always 0. |
+
+### The retired reproductions
+
+Every test that [the table](reproductions-retired.md) names in full exists. For 32 rows, the deleted script was read beside the named tests, but not all of their helpers. In 26 the test sets up the case and asserts its outcome, or is fairly called `counted`.
+The other six are narrower than the table says:
+
+| Script | What the named test leaves out |
+|---|---|
+| money/reopened-request-keeps-duplicate | It has a wrong amount, where the script had a second right payment for a request that the backup lacks. |
+| storage/new-folder-not-synced | The SDK's journal. No test cuts its power. |
+| wallet/slow-archives-stop-pay-backs | The SDK's till. |
+| storage/mirror-unmounted-while-running | It shows that the store refuses the folder, and not that a bank then takes no deposit. |
+| validator/witness-clock-hides-outage | That the validator is not ready meanwhile. |
+| wallet/accept-denies-a-sale | A timely receipt that is handed over after the expiry, with the bank down. |
+
+The 26 are `bank/{snapshot-of-a-bank,start-without-disks,verdict-before-sync,receipt-not-refilled}`, `known/{secret-in-config-error,status-aborts-on-a-long-answer}`,
+`money/{better-backup,damage-is-pruned,skip-on-a-backup}`, `promises/{snapshot-pays-twice,paid-becomes-undecided}`, `reader/{restarted-reader-loses-payments,liar-pins-a-gigabyte}`, `security/seats-taken`,
+`storage/{checkout-shows-expired,audit-of-no-statements,bank-denies-a-credit,stop-during-the-start-aborts,unnoticed-rot,flood-stops-a-validator}` and
+`wallet/{refund-on-a-snapshot,cancel-counted-twice,payment-in-flight-at-restore,sdk-journal-lock,paid-by-returned-money,split-vote}`.
