@@ -55,6 +55,15 @@ def _ended_at(h: History, id: str) -> float:
     return min((sorted(first.values())[alpha - 1] for first in firsts if len(first) >= alpha), default=math.inf)
 
 
+def _has_its_own_noes(h: History, id: str) -> bool:
+    """Whether a quorum of one round said no to it, in logs that every reader gets, so that no rival need be known."""
+    noes: dict[int, set[int]] = defaultdict(set)
+    for vote in h.ledger.casts[id]:
+        if vote.first_yes is None and vote.seal.validator not in h.unreliable:
+            noes[vote.round].add(vote.seal.validator)
+    return any(len(voters) >= h.quorum.alpha for voters in noes.values())
+
+
 @check("E1", STUCK)
 def every_payment_ends_and_the_archives_have_its_proof(h: History) -> Iterator[str]:
     due = dict(_due(h))
@@ -63,7 +72,8 @@ def every_payment_ends_and_the_archives_have_its_proof(h: History) -> Iterator[s
         ended, start = {e["id"] for e in events if e["event"] in ("confirmed", "dead")}, h.start(name)
         # A stranger cannot tell which payments are rivals, and no reader answers for one from before its start.
         for id in due.keys() - h.confirmed.keys():
-            if any(name == STRANGERS_READER or not h.answers_for(start, rival) for rival in h.ledger.rivals[id]):
+            unseen = any(name == STRANGERS_READER or not h.answers_for(start, rival) for rival in h.ledger.rivals[id])
+            if unseen and not _has_its_own_noes(h, id):
                 ended.add(id)
         yield from (f"{name} shows no end of {id}" for id in due.keys() - ended if h.answers_for(start, id))
     for lookup in h.events["lookup"]:
