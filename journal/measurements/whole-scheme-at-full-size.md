@@ -43,3 +43,8 @@ the 150 were. One machine cannot show it: the tail comes from tunnels and other 
 
 With the validators' threads put right, and delivery nodes and banks that no longer turn to the archives when a gateway is late, is the peak met for payer, till and credit?
 And is the payer's p99 at full size within 10% of `fb2e9d43`'s again? No machine has more than two validators this time, and wallets and tills have machines of their own.
+
+## The fourth question, written before the run
+
+The third run had too few delivery nodes for 60,000 tills, and gateways have since been rebuilt. With eight nodes and more cores for banks and tills, is the peak met?
+And do edges bring 150 uneven gateways, with a wallet for each payment, near the floor? Validators are shared out by each machine's measured speed.
