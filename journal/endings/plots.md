@@ -17,3 +17,13 @@ Some bugs break a promise only after further bad luck, like a no without a lasti
 Of the model's 54 mutants, five are of the shared line that was not built. Of the other 49, all but `FreezeCountsNoes` are in the list.
 The real bank sees no single votes, so that one can only answer a freeze when its revoking cancel has *died*. Planted so, it survived 400 seeds, and it is harmless.
 The cancel is dated by a fresh receipt, lives an hour and is replaced after 5 s, and no holder can sign at its point. So it dies only of a newer generation, which has revoked the same allowances.
+
+## Results
+
+The list has 80 bugs, and 79 were caught. The slowest took until seed 549 (`holes-not-filled`) and 3,144 (`drop-votes-early`) of `--plots`.
+`floor-on-one-run` was not: an earlier simulator caught it at seed 948 of `--wallets`, but this one did not in 400 seeds with plots and a few minutes' more hunting. It needs a plot of its own.
+
+Then 100,000 fresh seeds ran, from 20,000,000: 78% plain, 6% with disks, 8% with wallets, 4% with a bank and 4% with plots. Seven failed, all by the simulator's own fault, and each passes since its fix.
+
+- In two, its archive left a handed-in release out of a request's tally, so the request never expired. The real archive counts it.
+- In five, the judge took a repeated order for a new one, and wanted a second revoking cancel.
