@@ -67,7 +67,7 @@ The scripts that they name are gone, and [a table](../testing/reproductions-reti
 | | Bug | Status |
 |---|---|---|
 | Z1 | [An idle network collapsed once the quorum took over 350 ms](Z1-slow-quorum.md) | fixed |
-| Z2 | [New payments took 6 s after an outage](Z2-new-payments-after-an-outage.md) | partly fixed |
+| Z2 | [New payments took 6 s after an outage](Z2-new-payments-after-an-outage.md) | fixed |
 | Z3 | [Lying validators stalled every gateway with large frames](Z3-garbage-from-validators.md) | fixed |
 | Z4 | [One lying gateway held payments for 10 s](Z4-splitting-gateway.md) | fixed |
 | Z5 | [Two hung gateways cost the second, and with none a wallet waited](Z5-hung-gateways.md) | fixed |
@@ -184,7 +184,7 @@ The scripts that they name are gone, and [a table](../testing/reproductions-reti
 |  | [A gateway answered `no_quorum` for a payment that the archives had confirmed](N-core-no-quorum-for-a-confirmed-payment.md) | fixed |
 |  | [A liar that won a scout chose where the next copies went](N-courier-liar-wins-a-scout.md) | fixed |
 |  | [The explorer listed cancels as money received and paid](N-explorer-counts-cancels.md) | fixed |
-|  | [A crowd that sends the same payments stalls a gateway](N-gateway-crowd-stalls-it.md) | partly fixed |
+|  | [A crowd that sends the same payments stalls a gateway](N-gateway-crowd-stalls-it.md) | fixed |
 |  | [Two gateways that are cut off from the validators cost a payment up to 9 s](N-gateway-cut-off-holds-payments.md) | fixed |
 |  | [An idle gateway could stay unready for good](N-gateway-idle-stays-unready.md) | fixed |
 |  | [A forger who has a payment can have every gateway shed it](N-gateway-liar-holds-a-payment.md) | fixed |

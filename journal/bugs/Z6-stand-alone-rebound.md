@@ -33,3 +33,6 @@ gateway dead, and waited 170 to 240 ms for another. But more sockets only moved 
 the outage, with refusals. The server would have to serve its requests in the order of their attempts, since a refusal over HTTP is not cheap. The run at full size has not been repeated.
 
 In [the last check](../testing/check-after-the-last-fixes.md), the script took 977, 1,170 and 1,772 ms, so it misses by more than is said above.
+
+With [parking](../overload/parking.md) it took 1,185 ms in one run on quiet cores, with the gateways' cores full and nothing refused. A gateway's window does not see the queue in its HTTP server, so it admits
+the backlog as fast as the validators take it. Refusing copies while that server's tasks wait over 20 ms was tried in one run, and was worse: a new payment was left with no receipt.

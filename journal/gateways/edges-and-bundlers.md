@@ -48,9 +48,11 @@ Real gateways ran against 150 scripted validators, 20 to 80 ms away, on one quie
 | One gateway, 50,000 a second on links: confirmed, of 300,000 | 103,201; 108,457; 102,393 | All, with p99 132, 126 and 141 ms |
 | One gateway, 7,500 a second over HTTP: p99 in ms | 156, 133, 141 | 110, 110, 112 |
 | The same: the gateway's µs a payment | 265, 255, 264 | **310, 296, 340** |
+| 150 gateways, 6,000 a second over HTTP, for 5 s: p99 in ms | 4,588; 3,768; 4,325 | 180, 172, 177 |
+| The same: copies; the gateways' µs a payment | About 32,000; 3,770 to 3,990 | None; 2,660 to 2,760 |
 | 150 gateways, 20,000 a second over HTTP: confirmed, of 120,000 | 89,920; 99,069; 97,558 | **104,151; 109,081; 99,350** |
 
-A lone gateway has no edges, so the first three rows are mostly the writers' threads. They still cost 17% more CPU. The last row is beyond that machine for both, with medians over 3 s.
+A lone gateway has no edges, so the first three rows are mostly the writers' threads. They still cost 17% more CPU. The 150 gateways' cost includes keeping 22,500 links, and was not profiled. The last row is beyond that machine for both, with medians over 3 s.
 
 ## The first attempt
 
