@@ -22,9 +22,10 @@ Once the archives have skipped lost history, a bank gives no statement that begi
 | The same sums across the upgrade, and the same statements after both disks are lost | The sample of format 1, by hand, with 26 queries that were odd or wrong. |
 | No credit or till's payment is lost or doubled (D27, D32) | The lab's whole scheme: 48,000 payments, 4 banks and 200 tills, with ten faults of delivery nodes, archives, banks and a gateway. The books balanced. |
 | The same through edges, on a closed network | 20 gateways and 15,000 payments, with bundlers killed and paused, and 7 s with no quorum. The books balanced. |
+| A stamped backlog ends alike everywhere (E1, D20) | 120 bundles of 20 overdue payments, with one to four yeses. 1,200 were confirmed and 1,200 died. The archives, an audit, the balances and the events agreed, after a killed archive and bank, an emptied archive, a rebuilt index and a bank's lost disks. |
 | Lying delivery nodes, checkouts, and splits beside forkers | `local/delivery`, `checkouts` and `splits-and-liars` had no wrong answer. Each failed on time, with the recorder up to 94 s late. In the last, the SDK's devices were stuck, because the recorder's gateways could not read a post with no content type. That is fixed. |
 
 ## Only read
 
-The tills' split nonce and requests of format 1, the ordered pay-back after an opening, `lapsed`, the copying of forks, and the ending of a backlog by the bundle. No fault was found in them.
+The tills' split nonce and requests of format 1, the ordered pay-back after an opening, `lapsed`, and the copying of forks. No fault was found in them.
 Nothing here tried a lying bundler on real processes, or a webhook over TLS.

@@ -96,7 +96,8 @@ A third reader, who wrote none of them, read each diff that removes or alters a 
 | Tills: wrong amounts, and snapshots with no archive | Stricter. A wrong amount goes back with no request, and no earlier payment is called the sale. `a_terminal_judges_by_the_receipt_alone…` now needs a fresh receipt, as the product does. |
 | The bank's random pay-backs; the report's columns; the delivery shelf; the audit's CSV in the heavy judge; the retry rule in `beside` | Stricter, or mechanical. |
 | Heavy judge: E1 counts from when the lab sends a late rival | The judge was wrong. The 5 s are unchanged. |
-| Black box: E1 at a late or a stranger's reader | **Weaker.** It excuses every dead payment with such a rival, even one whose own noes the reader has read. The README lists the case. |
+| Black box: E1 at a late or a stranger's reader | **Weaker,** and the README lists the case. It first excused every dead payment with such a rival. After this review it excuses only one that lacks its own quorum of noes, which such a reader cannot know to be dead. |
+| A new load test of edges is marked `should_panic`; the planted bug `freeze-counts-noes` came and went | Neither replaces an older test. The first is a known issue. |
 | `schemathesis.toml`: events and statements | New routes only. They may answer 400, 404 or 409 to any input, and `wait_s` is always 0. |
 
 ### The retired reproductions
