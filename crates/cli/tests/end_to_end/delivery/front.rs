@@ -26,6 +26,8 @@ pub enum Conduct {
     Repeats,
     /// It holds each page for just less than the time after which a till turns to another source.
     Dawdles,
+    /// It hides every payment, and sends the last parcel that it passed on again, as fast as that is read.
+    Floods,
 }
 
 pub struct Front {
@@ -33,6 +35,7 @@ pub struct Front {
     behind: String,
     http: reqwest::Client,
     conduct: Mutex<Conduct>,
+    last: Mutex<Page>,
     pub requests: AtomicUsize,
     pub parcels: AtomicUsize,
 }
@@ -45,6 +48,7 @@ impl Front {
             behind: behind.to_owned(),
             http: client::new().unwrap(),
             conduct: Conduct::Honest.into(),
+            last: Mutex::default(),
             requests: 0.into(),
             parcels: 0.into(),
         });
@@ -63,8 +67,9 @@ impl Front {
         self.parcels.fetch_add(page.parcels.len(), SeqCst);
         let conduct = *self.conduct.lock().unwrap();
         match conduct {
-            Conduct::Honest => {}
-            Conduct::Hides => (page.parcels, page.ids) = Default::default(),
+            Conduct::Honest if page.parcels.is_empty() => {}
+            Conduct::Honest => *self.last.lock().unwrap() = page.clone(),
+            Conduct::Hides | Conduct::Floods => (page.parcels, page.ids) = Default::default(),
             Conduct::Forges => page.parcels.iter_mut().for_each(|parcel| {
                 let mut spoiled = parcel.certificates.to_vec();
                 spoiled[parcel.certificates.len() - 9] ^= 1;
@@ -78,6 +83,12 @@ impl Front {
             Conduct::Dawdles => tokio::time::sleep(GRACE - Duration::from_millis(30)).await,
         }
         page
+    }
+
+    fn flood(&self) -> Option<Page> {
+        let last =
+            (*self.conduct.lock().unwrap() == Conduct::Floods).then(|| self.last.lock().unwrap().clone())?;
+        Some(Page { parcels: vec![last.parcels.first()?.clone(); 1000], ..last })
     }
 }
 
@@ -96,6 +107,9 @@ async fn answer(
     let state = (front, response, PageDecoder::default());
     Ok(Page::stream(stream::unfold(state, async |(front, mut response, mut decoder)| {
         loop {
+            if let Some(page) = front.flood() {
+                return Some((page, (front, response, decoder)));
+            }
             if let Some(page) = decoder.poll_page().unwrap() {
                 return Some((front.change(page).await, (front, response, decoder)));
             }

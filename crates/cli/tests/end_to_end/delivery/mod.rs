@@ -379,8 +379,8 @@ fn a_till_and_a_bank_count_each_payment_once_while_nodes_die_and_the_till_restar
     }
 }
 
-#[test]
-fn a_bank_credits_what_its_delivery_nodes_hide_or_spoil() {
+/// Bob's bank reaches its delivery nodes through these fronts.
+fn with_a_misled_bank() -> (Scene, Vec<Arc<Front>>) {
     let mut scene = Scene::of(Plan::default());
     let (mut file, bank) = (scene.file(), scene.rig.node(Role::Bank.node(1)).clone());
     let fronts = scene.intercept(file.delivery.iter_mut().map(|it| &mut it.http));
@@ -391,6 +391,31 @@ fn a_bank_credits_what_its_delivery_nodes_hide_or_spoil() {
     scene.rig.kill(Role::Bank, 1..2);
     scene.rig.restart(Role::Bank, 1..2);
     scene.rig.wait_ready();
+    (scene, fronts)
+}
+
+#[test]
+fn a_bank_leaves_a_node_that_hides_its_payments_behind_a_flood_of_old_ones() {
+    let (scene, fronts) = with_a_misled_bank();
+    let pay = || drop(scene.rig.run("pay --dir . --from alice --to bob --amount 1").expect(0));
+    let changes = || scene.metric(Role::Bank, 1, "bank_node_changes_total");
+    eventually("a node has passed on a parcel", || {
+        pay();
+        fronts.iter().any(|front| front.parcels.load(SeqCst) > 0).then_some(())
+    });
+    fronts.iter().for_each(|front| front.behave(Conduct::Floods));
+    // The flood begins with the next page, and each node is kept for two seconds.
+    std::thread::sleep(Duration::from_secs(3));
+    let before = changes();
+    eventually("the bank leaves it", || {
+        pay();
+        (changes() > before).then_some(())
+    });
+}
+
+#[test]
+fn a_bank_credits_what_its_delivery_nodes_hide_or_spoil() {
+    let (scene, fronts) = with_a_misled_bank();
     for (count, conduct) in (1..).zip([Conduct::Repeats, Conduct::Hides, Conduct::Forges, Conduct::Invents]) {
         fronts.iter().for_each(|front| front.behave(conduct));
         scene.rig.run("pay --dir . --from alice --to bob --amount 1").expect(0);
