@@ -12,8 +12,8 @@ The machine's load average was 100 to 600 on 32 cores, so **no time was judged**
 | `settle --until` took a payment whose quorum came after the cut-off. | Four votes, 3 s, the cut-off, and two more votes. It judged an overdue payment's receipt by the median, so the statement depended on when it was made. | A receipt is late if any of its votes is. The first attempt to show this killed two validators, and failed: the cut's time then stands still, so nothing is overdue. |
 | Account statements and settlement cut at different moments. | After an outage a bank booked a payment 10 s before a cut-off, and `settle` put it after. | None: each rule is right for its use. The guide now says so, and how to match them. |
 
-One more is known only by reading. A bank does not count the time in which it checks a node's proofs, and leaves no node once that has filled 3 s. Opening old parcels counts as checking,
-so a node that floods it with those can hide every payment for 3 s, and stay. The cure is to count only parcels that have a new payment.
+One more was found by reading. A bank does not count the time in which it checks a node's proofs, and leaves no node once that has filled 3 s. Opening old parcels counts as checking,
+so a node that floods it with those can hide every payment for 3 s, and stay. It now counts only parcels that have a new payment.
 
 Once the archives have skipped lost history, a bank gives no statement that begins before the hole's end, even one that it gave before. The guide now says so.
 

@@ -13,7 +13,7 @@ use foldhash::HashSet;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_link::Backoff;
-use tallyline_protocol::{Parcel, PaymentId, VerifiedParcel};
+use tallyline_protocol::{OpenParcel, Parcel, PaymentId, VerifiedParcel};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::client::CallError;
 use tallyline_service::api::delivery::{Audience, Checker, GRACE, MAX_WANTED, Source, StreamQuery};
@@ -48,7 +48,7 @@ pub struct Delivered {
     taken: Mutex<RecentIds>,
     unsaved: mpsc::Sender<Unsaved>,
     is_live: AtomicBool,
-    /// Whether proofs from the node's stream are being checked.
+    /// Whether proofs of new payments from the node's stream are being checked. Old ones would let a liar stop the clock.
     is_checking: AtomicBool,
     /// How many nodes the bank has left.
     turn: AtomicUsize,
@@ -253,8 +253,9 @@ impl Delivered {
                     });
                 }
                 self.is_live.fetch_or(*has_answered, Ordering::Relaxed);
-                self.is_checking.store(true, Ordering::Relaxed);
-                self.take(&parcels).await?;
+                let new = self.open(&parcels)?;
+                self.is_checking.store(!new.is_empty(), Ordering::Relaxed);
+                self.take(new).await?;
                 self.is_checking.store(false, Ordering::Relaxed);
                 end?;
                 self.fetch(node, &mut ids).await?;
@@ -268,18 +269,24 @@ impl Delivered {
         let mut asked = usize::MAX;
         while (1..asked).contains(&self.keep_lacking(ids)) {
             asked = ids.len();
-            self.take(&self.source(server).fetch(ids).await?).await?;
+            self.take(self.open(&self.source(server).fetch(ids).await?)?).await?;
         }
         Ok(())
     }
 
-    /// Verifies the payments that are new, and queues them for the disk.
-    async fn take(&self, parcels: &[Parcel]) -> Result<(), CallError> {
+    /// The parcels that have new payments of this bank's, with only those.
+    fn open(&self, parcels: &[Parcel]) -> Result<Vec<OpenParcel>, CallError> {
         let mut opened = Vec::new();
         for parcel in parcels {
             let (parcel, taken) = (opened.push_mut(parcel.open(&self.bank.network)?), self.taken.lock());
             parcel.retain(|id, payment| self.audience().gets(&payment.terms) && !taken.contains(&id));
         }
+        opened.retain(|parcel| parcel.payments().len() > 0);
+        Ok(opened)
+    }
+
+    /// Verifies them, and queues them for the disk.
+    async fn take(&self, opened: Vec<OpenParcel>) -> Result<(), CallError> {
         for mut parcel in self.checker.verify_all(opened).await? {
             // An id is noted and its payment queued in one step, so no question can get ahead of the payment.
             let place = self.unsaved.reserve().await.or(Err(CallError::Silent))?;
