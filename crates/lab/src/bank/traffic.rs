@@ -26,7 +26,7 @@ const ALLOWANCES_FOR: Duration = Duration::from_secs(5);
 
 impl Bench {
     pub async fn give_allowances(&mut self, accounts: Range<u64>) -> Result<()> {
-        let cpu_us = || meter::read(self.pid()?).map(|(cpu_us, _)| cpu_us).context("the bank has stopped");
+        let cpu_us = || meter::read(self.pid()?).map(|it| it.cpu_us).context("the bank has stopped");
         let (before, (askers, given)) = (cpu_us()?, self.ask_for_allowances(accounts));
         tokio::time::sleep(ALLOWANCES_FOR).await;
         let given = stop(askers, &given)?;

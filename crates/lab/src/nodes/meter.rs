@@ -18,7 +18,17 @@ const MAX_SAMPLES: usize = 4096;
 pub struct Meter {
     samples: Vec<Sample>,
     pid: u32,
+    started: u64,
     earlier_cpu_us: u64,
+}
+
+/// What the system says of a process.
+pub struct Reading {
+    /// User and system time of all threads.
+    pub cpu_us: u64,
+    rss_bytes: u64,
+    /// When it started, which tells it from a later process with the same id.
+    started: u64,
 }
 
 /// One process, which is sampled for as long as this lives.
@@ -30,9 +40,15 @@ pub struct Metered {
 impl Meter {
     /// Reads the process's figures now, if it is still there.
     pub fn sample(&mut self, pid: u32) {
-        let Some((cpu_us, rss_bytes)) = read(pid) else { return };
-        if std::mem::replace(&mut self.pid, pid) != pid {
+        read(pid).into_iter().for_each(|reading| self.take(pid, reading));
+    }
+
+    fn take(&mut self, pid: u32, Reading { cpu_us, rss_bytes, started }: Reading) {
+        if self.pid != pid {
+            (self.pid, self.started) = (pid, started);
             self.earlier_cpu_us = self.samples.last().map_or(0, |sample| sample.1);
+        } else if self.started != started {
+            return;
         }
         if self.samples.len() == MAX_SAMPLES {
             self.samples = self.samples.iter().copied().step_by(2).collect();
@@ -67,11 +83,25 @@ impl Metered {
     }
 }
 
-/// User and system time of all threads, and resident bytes. The fields are those of proc_pid_stat(5).
-pub fn read(pid: u32) -> Option<(u64, u64)> {
+/// The fields are those of proc_pid_stat(5).
+pub fn read(pid: u32) -> Option<Reading> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
     let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
     let cpu_us = (field(14)? + field(15)?) * 1_000_000 / rustix::param::clock_ticks_per_second();
-    Some((cpu_us, field(24)? * rustix::param::page_size() as u64))
+    Some(Reading { cpu_us, rss_bytes: field(24)? * rustix::param::page_size() as u64, started: field(22)? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_that_takes_over_a_dead_nodes_id_is_not_counted() {
+        let mut meter = Meter::default();
+        for (pid, started, cpu_us) in [(7, 1, 500), (7, 2, 10), (8, 3, 20)] {
+            meter.take(pid, Reading { cpu_us, rss_bytes: 0, started });
+        }
+        assert_eq!(Vec::from_iter(meter.samples().0.iter().map(|sample| sample.1)), [500, 520]);
+    }
 }
