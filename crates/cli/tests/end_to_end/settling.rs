@@ -136,10 +136,10 @@ fn a_recheck_names_the_validator_whose_branch_it_lacks_and_takes_it_from_another
     let [ours, theirs] =
         [payment, rig.payment(10, 1)].map(|it| [Bundle::new(rig.devnet.network(), vec![it])]);
     // It is confirmed only on the liar's branch, and no archive may spread it while that is being arranged.
-    rig.kill(Role::Archive, 0..2);
+    rig.kill(Role::Archive, 0..3);
     rig.stamp_at(4..5, rig.payment(0, 1));
     rig.stamp_at(0..4, payment);
-    rig.restart(Role::Archive, 0..2);
+    rig.restart(Role::Archive, 0..3);
     let liar = Liar::start(&mut rig, &theirs, &ours);
     let statement = settle(&rig, "--from validators").json();
     assert_eq!(statement["positions"][1]["net"].as_u64().map(|net| net >= 10), Some(true));
