@@ -8,7 +8,8 @@ One machine cannot say. With scripted validators and banks that kept no books, d
 
 ## What was seen
 
-The programs were those of `1387fce4`. [docs/performance.md](../../docs/performance.md#at-full-size) has the machines and the figures.
+The programs were those of `1387fce4`, with two or three validators on each of 60 machines, and wallets and tills beside the gateways. The reports of these runs and of the third question's are in [runs/format-2](runs/format-2).
+At 120,000 a second, p99 was 6.7 s for the payer, 9.2 s for the till and 15.8 s for a credit.
 
 - **At 20,000 a second the main job is met:** 145 ms for the payer and 164 for the till. Credits missed, at 2.6 s. The banks' machines were 61 to 87% busy even at that rate,
   and little more at six times the rate, so a bank's cost seems to follow the number of bundles and not of its own payments.
@@ -44,7 +45,32 @@ the 150 were. One machine cannot show it: the tail comes from tunnels and other 
 With the validators' threads put right, and delivery nodes and banks that no longer turn to the archives when a gateway is late, is the peak met for payer, till and credit?
 And is the payer's p99 at full size within 10% of `fb2e9d43`'s again? No machine has more than two validators this time, and wallets and tills have machines of their own.
 
+The programs were those of `79a9879f`. These machines were slow: a validator took 17 µs a payment, and two filled three quarters of eight cores. Hosts withheld up to 63% of a machine's time.
+
+- **The payer's half was still slower than `fb2e9d43`.** In turn, p50 was 369, 399 and 248 against 211, 250 and 200. p99 was 1,458, 705 and 373 against 623, 367 and 541.
+  That is for 2 to 6% more CPU, and it shows how steep the edge is on which the slowest fifth of the validators stood.
+- **The run at the peak was lost to a mistake in the layout.** Six delivery nodes allowed 18,000 connections each, and 60,000 tills need 120,000. The shards never ended, and the lab does not say why.
+- **At 80,000 a second with 45,000 tills,** p99 was 1.2 s for the payer, 6.4 s for the till and 6.5 s for a credit. Shards on quiet hosts had 190 to 250 ms.
+  The first guess was that the busiest till could not keep up. It did: the late tills were all on one machine that had lost 63% of its time, and the report listed shards in the wrong order.
+- The floor's receivers were stopped before its senders had finished, so it gave only medians, of 86 to 207 ms.
+
 ## The fourth question, written before the run
 
 The third run had too few delivery nodes for 60,000 tills, and gateways have since been rebuilt. With eight nodes and more cores for banks and tills, is the peak met?
 And do edges bring 150 uneven gateways, with a wallet for each payment, near the floor? Validators are shared out by each machine's measured speed.
+
+The programs were those of `3f50a231`, and [docs/performance.md](../../docs/performance.md#at-full-size) has the figures.
+
+- **The scheme now carries the peak, with little to spare.** In one run the payer had 245 ms and credits 573. In the next, other tenants took more from the validators' machines, a queue grew for ten seconds, and the payer had 717.
+- **The till is 17 to 47 ms behind the payer at the median, and 94 to 189 at p99.** In the first run most seconds had a p99 of 226 to 360 ms, and the last had 614. Delivery nodes were about 60% busy,
+  and up to 44% of their time was withheld. The cause of that tail was not found.
+- **The payer's half is no longer slower than `fb2e9d43`** on these machines, where a validator took 12 µs. The medians are alike, and p99 is lower, perhaps because couriers now leave a slow gateway.
+  The changes were not timed apart at this size, and not again on the slower machines.
+- **With 29 paused, capacity fell below the load.** Only one validator is then spare, and the worst machines had lost 38% of their time. Gateways parked and refused as designed, and every payment had its receipt in the end.
+- **150 gateways with a wallet for each payment took 745 ms,** falling from 819 in the first second to 328 in the sixth. Nine of the sixteen shards had 212 to 319. The wallets start with no connections, and one gateway's machine lost half of its time.
+
+## What to try next
+
+1. A validator's cost is what decides these runs. About half of it is Ed25519, and the `dist` profile with `.cargo/ifma.toml` should give 9%.
+2. Time each second of a till's way apart from the funding, whose bulk payments are in the nodes' means.
+3. Run the 150 gateways for longer, and with connections made beforehand.
