@@ -13,7 +13,7 @@ The machine's load average was 100 to 600 on 32 cores, so **no time was judged**
 | Account statements and settlement cut at different moments. | After an outage a bank booked a payment 10 s before a cut-off, and `settle` put it after. | None: each rule is right for its use. The guide now says so, and how to match them. |
 
 One more was found by reading. A bank does not count the time in which it checks a node's proofs, and leaves no node once that has filled 3 s. Opening old parcels counts as checking,
-so a node that floods it with those can hide every payment for 3 s, and stay. It now counts only parcels that have a new payment.
+so a node that floods it with those can hide every payment for 3 s, and stay. It now counts only parcels that have a new payment. The new test of such a flood also passes without that change, so the fault was never seen to happen.
 
 Once the archives have skipped lost history, a bank gives no statement that begins before the hole's end, even one that it gave before. The guide now says so.
 
