@@ -167,6 +167,7 @@ The rest of this page lists every entry.
 - [Retiring the reproductions](testing/reproductions-retired.md): where the story of each of 258 scripts is now.
 - [A closed network, delivery nodes and bad lines, from outside](testing/closed-networks-from-outside.md): two leaks, and a link that was never dialled again.
 - [A bank's core system, the new feed and edges, from outside](testing/core-systems-from-outside.md): deposits booked twice after a skip, and a cut-off that took a later payment.
+- [The check after parking and edges](testing/check-after-parking.md): nothing wrong, and three promises late.
 - [What could be deleted](testing/size-and-settings.md): dead code, settings, timers and words, and why the code did not shrink.
 - [The whole scheme](testing/whole-scheme.md): a benchmark with real banks, tills and settlement.
 - [Load](testing/lab-load.md): a generator that cannot flatter.

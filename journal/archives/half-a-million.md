@@ -35,3 +35,7 @@ The work was moved and not saved. A reader held 500,000 a second against 150 log
 
 Those runs showed another way in which being behind costs more. A bundle that has had few stamps for 200 ms is reviewed, and its signatures are checked on the writer's thread, although the other stamps are only waiting to be read.
 Reviews get up to half of the writer's time. A reader puts off such checks while it is behind, and an archive does not. The benchmark's false signatures make those checks far dearer than real ones would be.
+
+## On quiet cores
+
+With eight cores to itself, the same design held 500,000 a second against 150 logs for 20 s, three times, at most 177 ms behind. So the 312,000 was the generator's doing. Catching up after a pause at that rate was not tried.

@@ -52,3 +52,15 @@ Now pages are read ahead, all that wait are checked together, and a bank that is
   It is the way to go if many banks must share a machine. On a machine of its own, a third of a core does not justify it.
 - **Floors without receipts.** A survey has each archive build two receipts, and begins ten minutes after an account has paid, so no short run shows it. 150 banks could ask for 19,000 surveys a second, and an archive has built 2,800 receipts a second.
   A bank now has only eight under way, so that they do not time out in the queue. At a sustained peak floors would still rise late, and validators keep holes for longer. The books could keep each account's last two runs, and ask the archives only how far they hold proofs.
+
+## On an overloaded machine
+
+Four runs with 3.6 million accounts had 16 cores of an overloaded machine. The first and third took their credits from a backlog, and only the last had the faster writer.
+
+| | Each run |
+|---|---|
+| Accounts opened and funded a second | 9,900; 10,800; 10,000; 10,200 |
+| The slowest freeze, ms | 345; 323; 518; 324 |
+| Allowances a second; beside credits | 104,000 to 124,000; 66,000, 85,000, 109,000 and **48,000** |
+| Credits a second | 105,000; **88,000**; 106,000; **98,000** |
+| Ready again, s | 8.7; 5.8; 7.1; 4.3 |

@@ -38,3 +38,5 @@ So at a rate that the cores carry, the script does not tell the two apart, and t
 in all during those pairs, so the result seems to follow the spare CPU. It is not shown that the window cures the starved timers on real processes, nor that a backlog takes all the room that there is.
 
 In [the last check](../testing/check-after-the-last-fixes.md), the script passed three times at `RATE=6500`, with under 2% of the backlog left.
+
+With parking it passed once more at that rate, with 229 of 46,586 left. At `RATE=10000`, on a busy machine, its control had failed.

@@ -19,3 +19,9 @@ Validators could skip the payers' signatures in a proposal, since its support sh
 
 - A lying validator that votes differently on each payment of a bundle breaks up its lot. Those payments end at the old rate.
 - What at most β logs hold is read at [256 KiB a second for each](../readers/paces-and-budgets.md), which is under 1,000 payments. With `--stampers 1` a million would take over 20 minutes. Gateways pass on little without a quorum, so only the lab has done this.
+
+## On quiet cores
+
+With all 32 cores, a million that die ended at 31,000 a second, where 16 busy ones had given 24,000. That machine confirms at least 120,000, so the aim of half is still missed.
+
+Splits at 150 validators ended within 822, 467 and 451 ms there. On starved cores, six of nine runs had taken 2,021 to 2,216 ms, with an honest payment's p99 over a second.

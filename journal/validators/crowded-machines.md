@@ -45,3 +45,8 @@ Format 2's 13% more bytes stay. They are the salt, and the run, which is both in
 
 The first run on new machines had a p99 of 762 ms in one set and 9.5 s in the other, as the run at full size had. Their host backs memory only when it is first touched:
 writing to new pages of the cache went at 370 MB/s, and to used ones at 3,900. A witness then takes 2.05 µs a payment, and not 0.95. Benchmarks on such machines need a run to warm them.
+
+## Before the new threads
+
+On one machine, `fb2e9d43` and `e3d14f9a`, which has format 2 and the old threads, had run in turn for 8 s. With 150 validators at 1,000 a second, p99 was 92, 108 and 185 ms against 99, 86 and 86,
+and a validator took 97 to 102 µs a payment against 93 to 102. Six overloaded validators took 37.5 to 41.7 against 39.9 to 41.8.
