@@ -79,13 +79,24 @@ def wait_until(condition, patience_s: float = PATIENCE_S, step_s: float = 0.05) 
     return True
 
 
+#: Devnets claim ports among themselves in blocks of this many, by holding the UDP port at each block's start.
+PORT_BLOCK = 64
+_claims: list[contextlib.ExitStack] = []
+
+
 def free_ports(count: int) -> int:
-    """The first of `count` ports that nothing listens on, below those that outgoing connections take."""
+    """The first of `count` free ports, below those that outgoing connections take.
+
+    They stay claimed until this process ends, or another network could take them before their nodes have started.
+    """
     while True:
-        base = random.randrange(10_000, 32_000 - count)
-        with contextlib.suppress(OSError):
+        base = random.SystemRandom().randrange(10_240, 32_000 - count, PORT_BLOCK)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+            for block in range(base, base + count, PORT_BLOCK):
+                held.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", block))
             for port in range(base, base + count):
                 socket.create_server(("127.0.0.1", port)).close()
+            _claims.append(held.pop_all())
             return base
 
 

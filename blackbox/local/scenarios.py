@@ -2,6 +2,7 @@
 
 import json
 import random
+import select
 import shutil
 import subprocess
 import time
@@ -13,7 +14,7 @@ from functools import partial
 from ..journal import SECOND, liars
 from . import amendments, faults, hole_fills, lines, mirrors, privacy, pruning
 from . import disks as bad
-from .rig import Rig, free_ports
+from .rig import PATIENCE_S, Rig, free_ports
 
 VALIDATORS = 11
 FEW = 6
@@ -335,7 +336,7 @@ def hosted(seconds: int, *schedule: dict, validators: int = VALIDATORS, extras: 
         zero = int(time.time()) + HOST_HEAD_START_S
         options = ["--host", "127.0.0.1", "--faults", rig.folder / "faults.json", "--start-at", zero]
         host = rig.spawn("host", [rig.lab, "host", "--dir", rig.folder, *options], stdout=subprocess.PIPE)
-        if not host.stdout.readline():
+        if not (select.select([host.stdout], [], [], 10 * PATIENCE_S)[0] and host.stdout.readline()):
             raise RuntimeError(f"the host did not start: see {rig.folder}/logs/host.log")
         rig.journal.write("schedule", zero=zero * SECOND, faults=schedule)
         time.sleep(max(0, zero - time.time()))

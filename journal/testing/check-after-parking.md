@@ -14,3 +14,5 @@ The first may be the design's doing: a bank now waits longer for a late delivery
 
 The same day, two recordings in CI lacked their background load's report, because the lab had panicked on a node whose CPU time went backwards. The black box kills nodes, and process ids
 wrap at 32,768, so the lab most likely read another process. It now compares start times.
+
+The next run of CI hung, because another network had taken a recording's ports between their check and the nodes' start. The black box now claims its ports as devnets do, and gives up on a host that never starts.
