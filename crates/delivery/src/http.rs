@@ -9,15 +9,16 @@ use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use axum::routing::get;
 use futures_util::stream;
-use tallyline_protocol::{Account, BankIndex};
+use tallyline_protocol::{Account, BankIndex, Network, PublicKey};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::KEEP_ALIVE;
 use tallyline_service::api::delivery::{Audience, Binary, Page, StreamQuery, wanted};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep_until};
 use utoipa::OpenApi;
 
+use crate::hedging::report_pause;
 use crate::metrics::{Counted, Metrics};
-use crate::shelf::{Reading, Shelf};
+use crate::shelf::{Carries, Cursor, Reading, Shelf};
 
 /// Ids only check another node's work, so they are gathered for this long.
 const IDS_GATHERED: Duration = Duration::from_millis(350);
@@ -27,8 +28,6 @@ const IDS_LEAST_AGE: Duration = Duration::from_millis(200);
 /// another node that is as late as itself.
 const IDS_WAIT_LAGS: u32 = 20;
 const LONGEST_IDS_WAIT: Duration = Duration::from_secs(4);
-/// A lag below this is only the machine's jitter.
-const SLIGHT_LAG: Duration = Duration::from_millis(40);
 /// A busy shop's receipts are gathered, since a write costs more than its bytes.
 const TILL_PAUSE: Duration = Duration::from_millis(10);
 /// One page in so many is timed.
@@ -42,12 +41,13 @@ const BANK_PAUSE: Duration = Duration::from_millis(100);
         title = "Tallyline delivery node",
         description = "A delivery node is untrusted. Check the receipts that it serves, and ask the archives whether any is missing."
     ),
-    paths(follow_account, account_receipts, follow_bank, bank_receipts)
+    paths(follow_account, account_receipts, follow_bank, bank_receipts, follow_parcels)
 )]
 struct Api;
 
 #[derive(Clone)]
 struct Node {
+    network: Arc<Network>,
     shelf: Arc<Shelf>,
     metrics: Arc<Metrics>,
 }
@@ -55,21 +55,31 @@ struct Node {
 struct Stream {
     reading: Reading,
     metrics: Arc<Metrics>,
-    /// The least time between two pages of proofs, unless the first was full.
-    pause: Duration,
-    only_ids: bool,
-    is_timed: bool,
+    pace: Pace,
+    audience: Audience,
     /// When the last page was made, unless the next is due at once.
     level_at: Option<Instant>,
-    _open: Counted,
+    /// When the next is to be made, if there is news for it.
+    due_at: Option<Instant>,
+    _open: Option<Counted>,
 }
 
-pub(crate) fn routes(shelf: Arc<Shelf>, metrics: Arc<Metrics>) -> Router {
+/// When news is sent, unless the last page was full.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pace {
+    /// As soon as the last page is this old.
+    Prompt(Duration),
+    /// Once it has gathered, and another node has had time to prove it.
+    Checking,
+}
+
+pub(crate) fn routes(network: Arc<Network>, shelf: Arc<Shelf>, metrics: Arc<Metrics>) -> Router {
     let monitor = metrics.monitor.router();
     Router::new()
         .route("/v1/accounts/{account}/receipts", get(follow_account).post(account_receipts))
         .route("/v1/banks/{bank}/receipts", get(follow_bank).post(bank_receipts))
-        .with_state(Node { shelf, metrics })
+        .route("/v1/parcels", get(follow_parcels))
+        .with_state(Node { network, shelf, metrics })
         .merge(monitor)
         .merge(tallyline_service::http::openapi(Api::openapi()))
 }
@@ -98,6 +108,16 @@ async fn follow_bank(
     Query(query): Query<StreamQuery>,
 ) -> Result<Response, Problem> {
     node.follow(Audience::Bank(BankIndex(bank)), query, BANK_PAUSE)
+}
+
+/// The id of the first payment of each parcel that this node has sent out. The other nodes follow it, and send the receipts with
+/// which this one is late.
+#[utoipa::path(get, path = "/v1/parcels",
+    responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
+        (status = "default", body = Problem, content_type = "application/problem+json")))]
+async fn follow_parcels(State(node): State<Node>) -> Response {
+    let pace = Pace::Prompt(report_pause(&node.network));
+    node.stream(Audience::Nodes, None, Carries::Ids { lead: None }, pace)
 }
 
 /// The receipts of some payments to an account. The body is up to 1,024 ids, end to end. Ask again for those that did not fit.
@@ -130,16 +150,26 @@ impl Node {
             .map_err(|why| Problem::bad_request("malformed", format!("the cursor is malformed: {why}")))?;
         self.metrics.monitor.readiness().map_err(|reason| Problem::unavailable("not_ready", reason))?;
         self.metrics.streams_opened.inc();
+        if !query.ids {
+            return Ok(self.stream(audience, cursor, Carries::Proofs, Pace::Prompt(pause)));
+        }
+        // The client's network file may list a node that this one's does not.
+        let key = query.lead.and_then(|key| key.parse::<PublicKey>().ok());
+        let lead = self.network.file().delivery.iter().position(|node| Some(node.link_key) == key);
+        Ok(self.stream(audience, cursor, Carries::Ids { lead }, Pace::Checking))
+    }
+
+    fn stream(self, audience: Audience, cursor: Option<Cursor>, carries: Carries, pace: Pace) -> Response {
         let stream = Stream {
-            reading: self.shelf.read(audience, cursor, query.ids, Instant::now().into_std()),
-            pause,
-            is_timed: !query.ids && matches!(audience, Audience::Account(_)),
-            only_ids: query.ids,
+            reading: self.shelf.read(audience, cursor, carries, Instant::now().into_std()),
+            pace,
+            audience,
             level_at: None,
-            _open: Counted::new(&self.metrics.streams),
+            due_at: None,
+            _open: (audience != Audience::Nodes).then(|| Counted::new(&self.metrics.streams)),
             metrics: self.metrics,
         };
-        Ok(Page::stream(stream::unfold(stream, async |mut stream| Some((stream.next().await?, stream)))))
+        Page::stream(stream::unfold(stream, async |mut stream| Some((stream.next().await?, stream))))
     }
 
     fn fetch(self, audience: Audience, ids: &[u8]) -> Result<Page, Problem> {
@@ -153,33 +183,47 @@ impl Stream {
     async fn next(&mut self) -> Option<Page> {
         let page = loop {
             let Some(level_at) = self.level_at else { break self.page() };
-            if timeout_at(level_at + KEEP_ALIVE, self.reading.news()).await.is_err() {
-                self.metrics.monitor.readiness().ok()?;
-                break self.page();
+            if self.due_at.take_if(|due_at| *due_at <= Instant::now()).is_some() {
+                let page = self.page();
+                if page.gap || !page.is_empty() {
+                    break page;
+                }
             }
-            let wait = if self.only_ids {
-                let lag = self.metrics.lag().saturating_sub(SLIGHT_LAG);
-                (IDS_WAIT_LAGS * lag).clamp(IDS_GATHERED, LONGEST_IDS_WAIT)
-            } else {
-                self.pause.saturating_sub(level_at.elapsed())
-            };
-            if !wait.is_zero() {
-                sleep(wait).await;
-            }
-            let page = self.page();
-            if page.gap || !page.is_empty() {
-                break page;
+            tokio::select! {
+                biased;
+                () = self.reading.news(), if self.due_at.is_none() => self.due_at = Some(self.due_after(level_at)),
+                () = self.reading.hedge_due() => {
+                    let page = self.reading.hedges();
+                    if !page.is_empty() {
+                        self.metrics.receipts_hedged.inc_by(receipts(&page));
+                        return Some(page);
+                    }
+                }
+                () = sleep_until(self.due_at.unwrap_or(level_at + KEEP_ALIVE)) => if self.due_at.is_none() {
+                    self.metrics.monitor.readiness().ok()?;
+                    break self.page();
+                },
             }
         };
         self.level_at = (!page.more).then(Instant::now);
-        Some(count(&self.metrics, page))
+        Some(if self.audience == Audience::Nodes { page } else { count(&self.metrics, page) })
+    }
+
+    fn due_after(&self, level_at: Instant) -> Instant {
+        match self.pace {
+            Pace::Prompt(pause) => level_at + pause,
+            Pace::Checking => {
+                Instant::now()
+                    + (IDS_WAIT_LAGS * self.metrics.serious_lag()).clamp(IDS_GATHERED, LONGEST_IDS_WAIT)
+            }
+        }
     }
 
     fn page(&mut self) -> Page {
-        let now = Instant::now().into_std();
-        let (page, heard) = self.reading.page(now.checked_sub(IDS_LEAST_AGE).filter(|_| self.only_ids));
-        if let Some(heard) =
-            heard.filter(|_| self.is_timed && self.metrics.receipts_sent.get().is_multiple_of(TIMED_ONE_IN))
+        let (now, is_checking) = (Instant::now().into_std(), self.pace == Pace::Checking);
+        let (page, heard) = self.reading.page(now.checked_sub(IDS_LEAST_AGE).filter(|_| is_checking));
+        if let (Some(heard), Audience::Account(_), false) = (heard, self.audience, page.parcels.is_empty())
+            && self.metrics.receipts_sent.get().is_multiple_of(TIMED_ONE_IN)
         {
             self.metrics.send.observe(now.duration_since(heard).as_secs_f64());
         }
@@ -187,8 +231,12 @@ impl Stream {
     }
 }
 
+fn receipts(page: &Page) -> u64 {
+    page.parcels.iter().map(|parcel| parcel.payments.len() as u64).sum()
+}
+
 fn count(metrics: &Metrics, page: Page) -> Page {
-    metrics.receipts_sent.inc_by(page.parcels.iter().map(|parcel| parcel.payments.len() as u64).sum());
+    metrics.receipts_sent.inc_by(receipts(&page));
     metrics.ids_sent.inc_by(page.ids.len() as u64);
     metrics.gaps.inc_by(page.gap.into());
     page

@@ -7,7 +7,7 @@ use std::time::Instant;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tallyline_link::{Backoff, Error, Receiver, Sender, connect};
 use tallyline_protocol::{KnownCertificates, Network, Parcel, ParcelError, SecretKey, ServiceInfo};
-use tallyline_service::api::delivery::{BATCHED_AT_ONCE, Batches, MAX_PAGE_BYTES};
+use tallyline_service::api::delivery::{BATCHED_AT_ONCE, Batches, MAX_PAGE_BYTES, Threads};
 use tallyline_service::{Clock, SystemClock};
 
 use crate::metrics::Metrics;
@@ -32,9 +32,15 @@ pub(crate) trait Conversation {
 }
 
 impl Intake {
-    pub fn new(network: Arc<Network>, identity: SecretKey, shelf: Arc<Shelf>, metrics: Arc<Metrics>) -> Self {
+    pub fn new(
+        network: Arc<Network>,
+        identity: SecretKey,
+        shelf: Arc<Shelf>,
+        metrics: Arc<Metrics>,
+        threads: Threads,
+    ) -> Self {
         let (known, own) = (KnownCertificates::default(), (shelf.clone(), metrics.clone()));
-        let shelving = Batches::new(move |parcels: Vec<(Parcel, Instant)>| {
+        let shelving = Batches::new(threads, move |parcels: Vec<(Parcel, Instant)>| {
             let ((shelf, metrics), lists) =
                 (&own, Vec::from_iter(parcels.iter().map(|(it, _)| it.certificates.clone())));
             let shelve = |((parcel, came_at), votes): ((Parcel, Instant), Result<_, ParcelError>)| {

@@ -10,14 +10,13 @@ use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::doors::Keeper;
-use tokio::sync::OnceCell;
 
 /// How long one archive has to itself, before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(100);
 
 pub(crate) struct AskingArchives {
     pub amendments: Amendments,
-    pub http: OnceCell<reqwest::Client>,
+    pub http: reqwest::Client,
 }
 
 impl Keeper for AskingArchives {
@@ -29,12 +28,12 @@ impl Keeper for AskingArchives {
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {
         let Viewer::Account(account) = viewer else { return Ok(viewer) };
         let unchecked = || Problem::unavailable("not_ready", "no archive says whether this pass still holds");
-        let http = self.http.get_or_try_init(async || client::new()).await.map_err(|_| unchecked())?;
         let network = self.network();
         let archives = &network.file().archives;
         let ask = |rank: usize| {
             let url = &archives[(usize::from(account.key.0[0]) + rank) % archives.len()].http;
-            let request = http.get(format!("{url}/v1/pass")).bearer_auth(pass.to_text()).timeout(PROMISED);
+            let request =
+                self.http.get(format!("{url}/v1/pass")).bearer_auth(pass.to_text()).timeout(PROMISED);
             async move {
                 tokio::time::sleep(HEAD_START * rank as u32).await;
                 client::open(request).await

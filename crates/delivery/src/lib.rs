@@ -4,12 +4,13 @@
 //! whatever no gateway has brought. It verifies all of that, and keeps the last minute in memory.
 //!
 //! Every node hears everything, so any node can serve any account. Clients spread themselves over the nodes by a hash of their
-//! account. A node is trusted with nothing and stores nothing: clients verify each receipt, and check at the archives that
+//! account, and each node does the [`hedging`] for others that are late. A node is trusted with nothing and stores nothing: clients verify each receipt, and check at the archives that
 //! none is missing.
 
 mod archives;
 mod config;
 mod gateways;
+mod hedging;
 mod http;
 mod intake;
 mod keeper;
@@ -21,6 +22,8 @@ use std::time::{Duration, Instant};
 
 pub use config::Config;
 use tallyline_service::amendments::Amendments;
+use tallyline_service::api::client::{self, CallError};
+use tallyline_service::api::delivery::Threads;
 use tallyline_service::http::Server;
 use tallyline_service::{ConfigError, NodeKeys, Shutdown, doors, load_network};
 use tokio::runtime::{Builder, Handle};
@@ -37,6 +40,8 @@ pub fn threads() -> usize {
 }
 
 const MAX_THREADS: usize = 16;
+/// The gateways are shared out among so many threads, each of which reads and verifies its own.
+const MAX_HEARING_THREADS: usize = 4;
 const UPKEEP: Duration = Duration::from_millis(50);
 const LONG_QUEUE: usize = 256;
 
@@ -48,6 +53,8 @@ pub enum Error {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Http(#[from] std::io::Error),
+    #[error("cannot make an HTTP client: {0}")]
+    Client(#[from] CallError),
 }
 
 /// Runs a delivery node until `shutdown`.
@@ -64,25 +71,42 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 
     let shelf = Arc::new(Shelf::new(config.memory_mib.get().saturating_mul(1 << 20)));
     let metrics = Arc::new(Metrics::new());
-    let intake = Intake::new(network.clone(), identity, shelf.clone(), metrics.clone());
-    // Hearing has a thread of its own. Behind thousands of streams it would miss bundles, and fetching those costs far more.
-    let (hearing, serving) = (Builder::new_current_thread().enable_all().build()?, Handle::current());
-    let (_running, stopped) = oneshot::channel::<()>();
-    for gateway in &network.file().gateways {
-        hearing.spawn(gateways::follow(intake.clone(), gateway.clone()));
+    let intake =
+        |threads| Intake::new(network.clone(), identity.clone(), shelf.clone(), metrics.clone(), threads);
+    // Hearing has threads of its own. Behind thousands of streams it would miss bundles, and fetching those costs far more.
+    let (gateways, mut running) = (&network.file().gateways, Vec::new());
+    let hearing_threads = threads().min(MAX_HEARING_THREADS).min(gateways.len());
+    for first in 0..hearing_threads {
+        let (hearing, intake) = (own_thread("hear", &mut running)?, intake(Threads::Own));
+        for gateway in gateways[first..].iter().step_by(hearing_threads) {
+            hearing.spawn(gateways::follow(intake.clone(), gateway.clone()));
+        }
     }
+    let (upkeep, intake, http) =
+        (own_thread("upkeep", &mut running)?, intake(Threads::Blocking), client::new()?);
     for (rank, archive) in (0..).zip(&network.file().archives) {
-        hearing.spawn(archives::follow(intake.clone(), archive.clone(), rank));
+        upkeep.spawn(archives::follow(intake.clone(), archive.clone(), rank));
     }
-    hearing.spawn(keep_up(intake, serving));
+    upkeep.spawn(keep_up(intake, Handle::current()));
+    upkeep.spawn(hedging::run(network.clone(), identity, http.clone(), shelf.clone(), metrics.clone()));
     let amendments = Amendments::new(network.clone());
-    let keeper = AskingArchives { amendments: amendments.clone(), http: Default::default() };
+    let keeper = AskingArchives { amendments: amendments.clone(), http };
     if network.is_closed() {
         // They hold the keys with which added banks sign passes.
-        hearing.spawn(async move { amendments.follow().await });
+        upkeep.spawn(async move { amendments.follow().await });
     }
-    std::thread::Builder::new().name("hear".into()).spawn(move || _ = hearing.block_on(stopped))?;
-    Ok(server.serve(doors::guard(http::routes(shelf, metrics), doors::DELIVERY, keeper), shutdown).await?)
+    let routes = http::routes(network, shelf, metrics);
+    Ok(server.serve(doors::guard(routes, doors::DELIVERY, keeper), shutdown).await?)
+}
+
+/// Starts a runtime on one new thread, which ends when `running` is dropped.
+fn own_thread(name: &str, running: &mut Vec<oneshot::Sender<()>>) -> std::io::Result<Handle> {
+    let (runtime, (sender, stopped)) =
+        (Builder::new_current_thread().enable_all().build()?, oneshot::channel());
+    let handle = runtime.handle().clone();
+    running.push(sender);
+    std::thread::Builder::new().name(name.into()).spawn(move || _ = runtime.block_on(stopped))?;
+    Ok(handle)
 }
 
 /// Drops old receipts, and measures how long a stream that is woken now would wait for its turn.

@@ -9,15 +9,20 @@ use tallyline_service::Monitor;
 
 use crate::shelf::Holdings;
 
+/// A lag below this is only the machine's jitter.
+const SLIGHT_LAG: Duration = Duration::from_millis(40);
+
 pub(crate) struct Metrics {
     pub monitor: Monitor,
     pub gateways: Gauge,
     pub archives: Gauge,
+    pub peers: Gauge,
     pub streams: Gauge,
     pub from_gateways: Counter,
     pub from_archives: Counter,
     pub false_parcels: Counter,
     pub receipts_sent: Counter,
+    pub receipts_hedged: Counter,
     pub ids_sent: Counter,
     pub gaps: Counter,
     pub streams_opened: Counter,
@@ -39,6 +44,7 @@ impl Metrics {
         Self {
             gateways: monitor.gauge("delivery_gateways", "Gateways that the node hears from"),
             archives: monitor.gauge("delivery_archives", "Archives that the node hears from"),
+            peers: monitor.gauge("delivery_peers", "Other delivery nodes that the node hears from"),
             streams: monitor.gauge("delivery_streams", "Open streams of tills and banks"),
             from_gateways: monitor.counter("delivery_from_gateways", "Payments that a gateway brought first"),
             from_archives: monitor
@@ -48,6 +54,10 @@ impl Metrics {
                 "Times that a gateway or an archive sent what did not verify",
             ),
             receipts_sent: monitor.counter("delivery_receipts_sent", "Payments sent with their votes"),
+            receipts_hedged: monitor.counter(
+                "delivery_receipts_hedged",
+                "Payments sent besides, because another node was late with them",
+            ),
             ids_sent: monitor.counter("delivery_ids_sent", "Payments sent as ids only"),
             gaps: monitor.counter(
                 "delivery_gaps",
@@ -74,7 +84,12 @@ impl Metrics {
         self.lag_ms.set(waited.max(self.lag() * 19 / 20).as_millis() as i64);
     }
 
-    pub fn lag(&self) -> Duration {
+    /// How much of the lag shows that the node is short of time.
+    pub fn serious_lag(&self) -> Duration {
+        self.lag().saturating_sub(SLIGHT_LAG)
+    }
+
+    fn lag(&self) -> Duration {
         Duration::from_millis(self.lag_ms.get().unsigned_abs())
     }
 

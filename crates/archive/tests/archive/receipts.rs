@@ -21,7 +21,8 @@ impl Rig {
     /// The pages of account 1, up to the first that has no more behind it.
     async fn pages(&self, cursor: Option<String>, ids: bool) -> Vec<Page> {
         let source = self.source(Audience::Account(self.account(1)));
-        let (mut stream, mut pages) = (source.open(&StreamQuery { cursor, ids }).await.unwrap(), Vec::new());
+        let (mut stream, mut pages) =
+            (source.open(&StreamQuery { cursor, ids, lead: None }).await.unwrap(), Vec::new());
         while pages.push_mut(stream.next().await.unwrap()).more {}
         pages
     }

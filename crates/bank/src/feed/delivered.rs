@@ -9,14 +9,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use foldhash::HashSet;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_link::Backoff;
 use tallyline_protocol::{OpenParcel, Parcel, PaymentId, VerifiedParcel};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::client::CallError;
-use tallyline_service::api::delivery::{Audience, Checker, GRACE, MAX_WANTED, Source, StreamQuery};
+use tallyline_service::api::delivery::{
+    Audience, Checker, GRACE, MAX_WANTED, RecentIds, Source, StreamQuery,
+};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -45,7 +46,7 @@ pub struct Delivered {
     http: reqwest::Client,
     checker: Arc<Checker>,
     /// The payments that are saved, or in `unsaved`.
-    taken: Mutex<RecentIds>,
+    taken: Mutex<RecentIds<REMEMBERED>>,
     unsaved: mpsc::Sender<Unsaved>,
     is_live: AtomicBool,
     /// Whether proofs of new payments from the node's stream are being checked. Old ones would let a liar stop the clock.
@@ -62,12 +63,6 @@ enum Unsaved {
     Parcel(VerifiedParcel),
     /// It is answered once all before it has been saved.
     Question(oneshot::Sender<()>),
-}
-
-#[derive(Default)]
-struct RecentIds {
-    newer: HashSet<PaymentId>,
-    older: HashSet<PaymentId>,
 }
 
 impl Delivered {
@@ -310,20 +305,5 @@ impl Delivered {
 
     fn source<'a>(&'a self, url: &'a str) -> Source<'a> {
         Source { http: &self.http, passes: &self.bank.passes, url, audience: self.audience() }
-    }
-}
-
-impl RecentIds {
-    fn contains(&self, id: &PaymentId) -> bool {
-        self.newer.contains(id) || self.older.contains(id)
-    }
-
-    /// Says whether the id is new.
-    fn insert(&mut self, id: PaymentId) -> bool {
-        if self.newer.len() == REMEMBERED {
-            std::mem::swap(&mut self.newer, &mut self.older);
-            self.newer.clear();
-        }
-        !self.older.contains(&id) && self.newer.insert(id)
     }
 }

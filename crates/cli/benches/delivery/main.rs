@@ -11,6 +11,7 @@
 mod banks;
 mod load;
 mod payees;
+mod tls;
 
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
@@ -20,7 +21,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rustix::process::Pid;
 use tallyline_devnet::{Devnet, Plan, Probe, Processes, Role};
-use tallyline_protocol::{Parcel, wire};
+use tallyline_protocol::{Parcel, random, wire};
 
 use crate::load::Load;
 use crate::payees::Tally;
@@ -60,9 +61,15 @@ struct Options {
     /// The percentage of bundles that gateways keep from the delivery nodes
     #[arg(long, default_value_t = 0)]
     hidden: u64,
-    /// What happens to the first node a third of the way through. A stall is a pause of half a second
-    #[arg(long, value_parser = ["kill", "pause", "stall"])]
+    /// What happens to the first node a third of the way through. A stall is a pause of half a second. A node that stutters
+    /// is frozen for two fifths of the time from then on, for up to 120 ms at once, as on a crowded host
+    #[arg(long, value_parser = ["kill", "pause", "stall", "stutter"])]
     fault: Option<String>,
+    /// The nodes serve HTTPS
+    #[arg(long)]
+    tls: bool,
+    #[arg(long, hide = true)]
+    tls_files: Option<PathBuf>,
     /// How long to wait for the last payments
     #[arg(long, default_value_t = 20)]
     patience_s: u64,
@@ -84,9 +91,18 @@ struct Options {
 /// A process of tills or banks. It answers an empty line with its tally.
 struct Payees(Child, BufReader<ChildStdout>);
 
+/// Each process of tills reaches the nodes at an address of its own. Real tills have their own addresses, and beyond 14,000
+/// connections between one pair, Linux spends milliseconds on finding each a port.
+fn loopback(process: usize) -> String {
+    format!("127.0.0.{}", process + 1)
+}
+
 fn main() {
     tallyline_service::raise_descriptor_limit();
     let options = Options::parse();
+    if options.tls && options.tls_files.is_none() {
+        return tls::run_trusting();
+    }
     if let (Some(first), None) = (options.pin_from, &options.child_of) {
         pin(rustix::process::getpid(), 0..first);
     }
@@ -100,6 +116,9 @@ fn main() {
 
 async fn run(options: &Options) {
     let (folder, limits) = (tempfile::tempdir().unwrap(), toml::toml! { http.requests_per_second = 0 });
+    let mut of_nodes = limits.clone();
+    let http = of_nodes["http"].as_table_mut().unwrap();
+    http.extend(options.tls_files.as_deref().map(|files| ("tls".to_owned(), tls::setting(files))));
     let plan = Plan {
         validators: 150,
         gateways: load::GATEWAYS,
@@ -107,15 +126,23 @@ async fn run(options: &Options) {
         delivery: options.nodes,
         banks: load::BANKS.into(),
         key_only_banks: 0,
-        tuning: [(Role::Archive, limits.clone()), (Role::Delivery, limits)].into(),
+        tuning: [(Role::Archive, limits), (Role::Delivery, of_nodes)].into(),
         ..Plan::default()
     };
     let devnet = Devnet::create(&folder, &plan).unwrap();
     let load = Load::start(&devnet, options).await;
     let mut processes = Processes::new(env!("CARGO_BIN_EXE_tallyline")).unwrap();
-    for node in devnet.nodes().iter().filter(|node| matches!(node.id.role, Role::Archive | Role::Delivery)) {
-        processes.start(node).unwrap();
+    let of_role = |role| devnet.nodes().iter().filter(move |node| node.id.role == role);
+    let mut nodes = Vec::from_iter(of_role(Role::Delivery).cloned());
+    for node in &nodes {
+        let config = std::fs::read_to_string(&node.config).unwrap();
+        std::fs::write(&node.config, config.replace(&loopback(0), "0.0.0.0")).unwrap();
     }
+    if options.tls {
+        tls::list(&devnet);
+        nodes.iter_mut().for_each(|node| tls::secure(&mut node.http));
+    }
+    of_role(Role::Archive).chain(&nodes).for_each(|node| processes.start(node).unwrap());
     processes.wait_ready(Duration::from_secs(60)).await.unwrap();
     let real_banks =
         Vec::from_iter(options.real_banks.iter().map(|&bank| devnet.node(Role::Bank.node(bank)).unwrap()));
@@ -164,6 +191,15 @@ async fn run(options: &Options) {
         tokio::time::sleep(Duration::from_millis(500)).await;
         processes.resume(Role::Delivery.node(0)).unwrap();
     }
+    while options.fault.as_deref() == Some("stutter") {
+        tokio::time::sleep(Duration::from_millis(random::within(0..120))).await;
+        processes.resume(Role::Delivery.node(0)).unwrap();
+        tokio::time::sleep(Duration::from_millis(random::within(0..180))).await;
+        if paying.is_finished() {
+            break;
+        }
+        processes.pause(Role::Delivery.node(0)).unwrap();
+    }
     let (to_tills, to_banks) = paying.await.unwrap();
     let used = Vec::from_iter(
         meters.iter().map(|(_, pids, before)| (cpu_seconds(pids) - before) / began.elapsed().as_secs_f64()),
@@ -201,7 +237,7 @@ async fn run(options: &Options) {
         .zip(used)
         .map(|((name, pids, _), cores)| format!("{name} {cores:.2} ({} MiB)", peak_mib(pids)));
     println!("cores: {}", Vec::from_iter(cores).join(", "));
-    if let Some(last) = devnet.network().file().delivery.last() {
+    if let Some(last) = nodes.last() {
         let metrics = Probe::new().metrics(&last.http).await.unwrap_or_default();
         println!(
             "last node: {}",

@@ -4,20 +4,20 @@ use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{BankIndex, Parcel, Payment, PaymentId, Timestamp, VerifiedParcel, wire};
+use tallyline_protocol::{BankIndex, Network, Parcel, Payment, PaymentId, Timestamp, VerifiedParcel, wire};
 use tallyline_service::api::archive::{FeedPage, FeedQuery};
 use tallyline_service::api::client::{self, CallError};
-use tallyline_service::api::delivery::{ARCHIVE_GRACE, Audience, Checker, Source, StreamQuery};
+use tallyline_service::api::delivery::{ARCHIVE_GRACE, Audience, Checker, GRACE, Source, StreamQuery};
 use tallyline_service::{Clock, SystemClock, load_network};
 use tallyline_wallet::{Cursors, Watcher};
 use tokio::sync::Notify;
 
 use crate::load::{BANKS, PAYERS_WAIT, shop};
-use crate::{Options, TILLS_IN_A_PROCESS, VOTES};
+use crate::{Options, TILLS_IN_A_PROCESS, VOTES, loopback};
 
 /// The payments that have been heard.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -39,8 +39,10 @@ struct Bank {
 }
 
 pub async fn run(dir: &Path, options: &Options) {
-    let (network, mut tallies) =
-        (Arc::new(load_network(dir.join("network.toml")).unwrap()), Vec::<Arc<Mutex<Tally>>>::new());
+    let mut file = load_network(dir.join("network.toml")).unwrap().file().clone();
+    let own = loopback(options.first_till.unwrap_or(0) / TILLS_IN_A_PROCESS);
+    file.delivery.iter_mut().for_each(|node| node.http = node.http.replace(&loopback(0), &own));
+    let (network, mut tallies) = (Arc::new(Network::new(file).unwrap()), Vec::<Arc<Mutex<Tally>>>::new());
     let watcher = Watcher::new(network.clone()).unwrap();
     if let Some(first) = options.first_till {
         let start = |number| {
@@ -127,12 +129,16 @@ impl Bank {
     async fn check(self: Arc<Self>, archive: String) {
         let mut query = FeedQuery { ids: true, wait_ms: Some(2000), cursor: None };
         loop {
-            tokio::time::sleep(Duration::from_millis(200)).await;
             let request = self.http.get(format!("{archive}/v1/banks/{}/feed", self.index)).query(&query);
             let Ok(page) = client::call::<FeedPage>(request, Duration::from_secs(20)).await else { continue };
-            let ids = self.lacking(page.names().unwrap());
-            if !ids.is_empty() {
-                tokio::time::sleep(ARCHIVE_GRACE).await;
+            let ids = page.names().unwrap();
+            tokio::time::sleep(GRACE).await;
+            if 2 * self.lacking(ids.clone()).len() > ids.len() {
+                self.overtaken.notify_waiters();
+            }
+            let began = Instant::now();
+            while !self.lacking(ids.clone()).is_empty() && began.elapsed() < ARCHIVE_GRACE / 2 {
+                tokio::time::sleep(GRACE / 10).await;
             }
             let ids = self.lacking(ids);
             if !ids.is_empty() {

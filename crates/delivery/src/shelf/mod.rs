@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::fmt;
 use std::hash::{BuildHasher, Hash};
+use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -70,7 +71,30 @@ struct List {
     items: VecDeque<Item>,
     /// The number after the last item that was dropped.
     dropped_to: u64,
-    streams: Vec<Arc<Notify>>,
+    streams: Vec<Listener>,
+}
+
+struct Listener {
+    bells: Arc<Bells>,
+    carries: Carries,
+    /// The numbers of the payments that are to be hedged. It may take in others between them.
+    hedges: Range<u64>,
+}
+
+#[derive(Default)]
+struct Bells {
+    news: Notify,
+    hedge: Notify,
+}
+
+/// What a stream carries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Carries {
+    Proofs,
+    /// Also the proofs with which the node at this place of the network file is late.
+    Ids {
+        lead: Option<usize>,
+    },
 }
 
 struct Sharded<K, V>(RandomState, Vec<Mutex<HashMap<K, V>>>);
@@ -98,7 +122,7 @@ pub(crate) struct Reading {
     /// Payments below this number are only named.
     proofs_from: u64,
     has_gap: bool,
-    news: Arc<Notify>,
+    bells: Arc<Bells>,
 }
 
 impl Shelf {
@@ -134,13 +158,13 @@ impl Shelf {
         let heard = order.parcels.back().map_or(now, |last| last.heard.max(now));
         let (held, mut woken) =
             (Arc::new(Held { first, heard, parcel: Parcel { certificates, payments }, keys }), Vec::new());
-        for (index, (id, audiences)) in held.keys.iter().enumerate() {
+        for (index, (id, _)) in held.keys.iter().enumerate() {
             self.by_id.lock(id).insert(*id, Item(held.clone(), index));
-            for audience in audiences.iter().flatten() {
-                let mut lists = self.lists.lock(audience);
-                let list = lists.entry(*audience).or_default();
+            for audience in held.audiences(index) {
+                let mut lists = self.lists.lock(&audience);
+                let list = lists.entry(audience).or_default();
                 if list.items.back().is_none_or(|last| !Arc::ptr_eq(&last.0, &held)) {
-                    woken.extend(list.streams.iter().cloned());
+                    woken.extend(list.streams.iter().map(|stream| stream.bells.clone()));
                 }
                 list.items.push_back(Item(held.clone(), index));
             }
@@ -150,8 +174,27 @@ impl Shelf {
         self.end.store(first + count, Ordering::Release);
         self.drop_oldest(&mut order, now);
         drop(order);
-        woken.iter().for_each(|stream| stream.notify_one());
+        woken.iter().for_each(|bells| bells.news.notify_one());
         count
+    }
+
+    /// Has the parcel with this payment sent to the tills whose lead is one of the `late` nodes.
+    pub fn hedge(&self, id: &PaymentId, late: &[usize]) {
+        let Some(Item(held, _)) = self.by_id.lock(id).get(id).filter(|_| !late.is_empty()).cloned() else {
+            return;
+        };
+        let is_owed = |carries| matches!(carries, Carries::Ids { lead: Some(lead) } if late.contains(&lead));
+        let end = held.first + held.keys.len() as u64;
+        for till in held.keys.iter().filter_map(|(_, [till, ..])| till.as_ref()) {
+            let mut lists = self.lists.lock(till);
+            let streams = lists.get_mut(till).into_iter().flat_map(|list| &mut list.streams);
+            for Listener { bells, hedges, .. } in
+                streams.filter(|it| is_owed(it.carries) && it.hedges.end < end)
+            {
+                *hedges = if hedges.is_empty() { held.first..end } else { hedges.start..end };
+                bells.hedge.notify_one();
+            }
+        }
     }
 
     pub fn forget_old(&self, now: Instant) {
@@ -186,18 +229,19 @@ impl Shelf {
         self: &Arc<Self>,
         audience: Audience,
         cursor: Option<Cursor>,
-        only_ids: bool,
+        carries: Carries,
         now: Instant,
     ) -> Reading {
-        let (order, news) = (self.order.lock(), Arc::<Notify>::default());
-        self.lists.lock(&audience).entry(audience).or_default().streams.push(news.clone());
+        let (order, bells) = (self.order.lock(), Arc::<Bells>::default());
+        let listener = Listener { bells: bells.clone(), carries, hedges: 0..0 };
+        self.lists.lock(&audience).entry(audience).or_default().streams.push(listener);
         let end = self.end.load(Ordering::Relaxed);
         let first_of = |position| order.parcels.get(position).map_or(end, |held: &Arc<Held>| held.first);
         let resumed = cursor.filter(|it| it.run == self.run && (first_of(0)..=end).contains(&it.next));
         let recent = first_of(order.parcels.partition_point(|held| held.heard + RECENT < now));
-        let proofs_from = if only_ids { u64::MAX } else { resumed.map_or(end, |_| 0) };
+        let proofs_from = if carries == Carries::Proofs { resumed.map_or(end, |_| 0) } else { u64::MAX };
         let (next, has_gap) = (resumed.map_or(recent, |it| it.next), resumed != cursor);
-        Reading { shelf: self.clone(), audience, next, proofs_from, has_gap, news }
+        Reading { shelf: self.clone(), audience, next, proofs_from, has_gap, bells }
     }
 
     fn drop_oldest(&self, order: &mut Order, now: Instant) {
@@ -206,10 +250,11 @@ impl Shelf {
             parcels.pop_front_if(|held| *bytes > self.max_bytes || held.heard + MAX_AGE < now)
         {
             (*bytes, *dropped) = (*bytes - held.bytes(), Some(held.heard));
-            for (number, (id, audiences)) in (held.first..).zip(&held.keys) {
+            for (index, (id, _)) in held.keys.iter().enumerate() {
+                let number = held.first + index as u64;
                 self.by_id.lock(id).remove(id);
-                for audience in audiences.iter().flatten() {
-                    self.change_list(*audience, |list| {
+                for audience in held.audiences(index) {
+                    self.change_list(audience, |list| {
                         assert_eq!(
                             list.items.pop_front().map(|item| item.number()),
                             Some(number),
@@ -232,6 +277,16 @@ impl Shelf {
         if list.get().items.is_empty() && list.get().streams.is_empty() {
             list.remove();
         }
+    }
+}
+
+/// Where the first item with this number or a higher one is.
+fn position(items: &VecDeque<Item>, number: u64) -> usize {
+    // A stream is usually near the end of its list, and each item that is looked at is a miss of the cache.
+    let near_end = items.len().saturating_sub(NEAR_END);
+    match items.range(near_end..).rposition(|item| item.number() < number) {
+        Some(before) => near_end + before + 1,
+        None => items.partition_point(|item| item.number() < number),
     }
 }
 
@@ -265,16 +320,11 @@ impl Reading {
         let mut end = self.shelf.end.load(Ordering::Acquire);
         let lists = self.shelf.lists.lock(&self.audience);
         let List { items, dropped_to, .. } = &lists[&self.audience];
-        // A stream is usually near the end of its list, and each item that is looked at is a miss of the cache.
-        let near_end = items.len().saturating_sub(NEAR_END);
-        let first = match items.range(near_end..).rposition(|item| item.number() < self.next) {
-            Some(read) => near_end + read + 1,
-            None => items.partition_point(|item| item.number() < self.next),
-        };
+        let first = position(items, self.next);
         let is_too_young = |item: &&Item| until.is_some_and(|until| item.0.heard > until);
         if let Some(young) = items.range(first..).rev().take_while(is_too_young).last() {
             end = end.min(young.number());
-            self.news.notify_one();
+            self.bells.news.notify_one();
         }
         let (page, left_over) =
             fill(items.range(first..).take_while(|item| item.number() < end), self.proofs_from);
@@ -282,24 +332,50 @@ impl Reading {
         let gap = std::mem::take(&mut self.has_gap) || *dropped_to > self.next;
         self.next = left_over.unwrap_or(end).max(*dropped_to);
         drop(lists);
-        let cursor = Cursor { run: self.shelf.run, next: self.next }.to_string();
-        (Page { cursor, more: left_over.is_some(), gap, ..page }, heard)
+        (Page { cursor: self.cursor(), more: left_over.is_some(), gap, ..page }, heard)
+    }
+
+    /// A page of what is to be hedged. It leaves the cursor where it is, so those payments are still named in their turn.
+    pub fn hedges(&self) -> Page {
+        let mut lists = self.shelf.lists.lock(&self.audience);
+        let List { items, streams, .. } =
+            lists.get_mut(&self.audience).expect("a list stays while it is in use");
+        let own = streams.iter_mut().find(|stream| Arc::ptr_eq(&stream.bells, &self.bells));
+        let Range { start, end } = &mut own.expect("a stream is on its list").hedges;
+        let (page, left_over) =
+            fill(items.range(position(items, *start)..).take_while(|item| item.number() < *end), 0);
+        *start = left_over.inspect(|_| self.bells.hedge.notify_one()).unwrap_or(*end);
+        drop(lists);
+        Page { cursor: self.cursor(), ..page }
     }
 
     /// Returns at once if the audience has been paid since the last call.
     pub async fn news(&self) {
-        self.news.notified().await;
+        self.bells.news.notified().await;
+    }
+
+    /// Returns at once if something has become due for [`Self::hedges`] since the last call.
+    pub async fn hedge_due(&self) {
+        self.bells.hedge.notified().await;
+    }
+
+    fn cursor(&self) -> String {
+        Cursor { run: self.shelf.run, next: self.next }.to_string()
     }
 }
 
 impl Drop for Reading {
     fn drop(&mut self) {
-        self.shelf
-            .change_list(self.audience, |list| list.streams.retain(|news| !Arc::ptr_eq(news, &self.news)));
+        let is_another = |stream: &Listener| !Arc::ptr_eq(&stream.bells, &self.bells);
+        self.shelf.change_list(self.audience, |list| list.streams.retain(is_another));
     }
 }
 
 impl Held {
+    fn audiences(&self, index: usize) -> impl Iterator<Item = Audience> {
+        self.keys[index].1.into_iter().flatten().chain((index == 0).then_some(Audience::Nodes))
+    }
+
     fn bytes(&self) -> usize {
         self.parcel.bytes() + OVERHEAD_BYTES * self.keys.len()
     }

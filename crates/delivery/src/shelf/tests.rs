@@ -34,7 +34,7 @@ impl Scene {
     }
 
     fn read(&self, audience: Audience, cursor: Option<&str>) -> Reading {
-        self.shelf.read(audience, cursor.map(|it| it.parse().unwrap()), false, self.now)
+        self.shelf.read(audience, cursor.map(|it| it.parse().unwrap()), Carries::Proofs, self.now)
     }
 
     fn proved(&self, page: &Page) -> Vec<PaymentId> {
@@ -127,4 +127,23 @@ fn what_is_too_young_is_left_for_the_next_page() {
     assert_eq!((scene.proved(&page), page.more), (old, false));
     assert_eq!(scene.proved(&scene.read(scene.till(1), Some(&page.cursor)).page(None).0), young);
     assert_eq!(scene.proved(&reading.page(Some(scene.now)).0), young);
+}
+
+#[test]
+fn a_parcel_is_hedged_once_for_tills_whose_lead_is_late_and_is_still_named() {
+    let scene = Scene::new(64 << 20);
+    let mut readings = [Some(3), Some(4), None]
+        .map(|lead| scene.shelf.read(scene.till(1), None, Carries::Ids { lead }, scene.now));
+    let cursor = readings[0].page(None).0.cursor;
+    let prompt = scene.add([(1, 0)]).0;
+    let late = [1..1001, 1001..2001].map(|offsets| scene.add(offsets.map(|offset| (1, offset))).0);
+    late.iter().for_each(|parcel| scene.shelf.hedge(&parcel[0], &[3, 5]));
+    let hedged = |reading: &Reading| {
+        Vec::from_iter(std::iter::repeat_with(|| reading.hedges()).take_while(|page| !page.is_empty()))
+    };
+    let pages = readings.each_ref().map(hedged);
+    assert!(pages[0].len() > 1 && pages[0].iter().all(|page| page.cursor == cursor));
+    let proved = pages.map(|pages| Vec::from_iter(pages.iter().flat_map(|page| scene.proved(page))));
+    assert_eq!(proved, [late.concat(), vec![], vec![]]);
+    assert_eq!(readings[0].page(None).0.ids[..2], [prompt[0], late[0][0]]);
 }

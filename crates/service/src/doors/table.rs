@@ -37,6 +37,7 @@ pub const DELIVERY: Table = &[
     ("POST", "/v1/accounts/{account}/receipts", Account),
     ("GET", "/v1/banks/{bank}/receipts", Bank),
     ("POST", "/v1/banks/{bank}/receipts", Bank),
+    ("GET", "/v1/parcels", Members),
 ];
 
 /// An archive's.

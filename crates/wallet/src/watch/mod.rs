@@ -1,8 +1,8 @@
 //! Hearing of an account's payments, with no disk. A [`Till`](crate::Till) is a [`Watch`] and a store.
 //!
-//! A watch takes proofs from one delivery node and ids from another. If the second names a payment that the first does not bring
-//! within 200 ms, the watch fetches it from the second, and the two change places. So one node that dies, stalls or hides a
-//! payment costs a fraction of a second.
+//! A watch takes proofs from one delivery node and ids from another, which also sends the proofs with which the first is late. So a
+//! node that dies or stalls costs some milliseconds. If the second names a payment that has still not come 200 ms later, the watch
+//! fetches it there, and the two change places. So a node that hides a payment costs under a second.
 //!
 //! No node is believed about what is missing. At the start, and then every minute, the watch reads the ids that each archive has
 //! for the account, and fetches what it lacks. Only an archive's own word moves a saved cursor, so one honest archive is enough

@@ -79,6 +79,16 @@ impl Roles {
         if self.has_a_node() { Seat::Node(self.nodes.lead) } else { Seat::Archive(self.archives.lead) }
     }
 
+    /// The rank of the node that this source is to hedge for.
+    pub fn hedged_by(&self, seat: Seat) -> Option<usize> {
+        matches!(seat, Seat::Node(lane) if lane != self.nodes.lead).then(|| self.ranks[self.nodes.lead])
+    }
+
+    /// Whether payments still come while this lane has no stream.
+    pub fn can_spare(&self, lane: usize) -> bool {
+        self.nodes.sources.get(1 - lane).is_some_and(|other| other.state == State::Level)
+    }
+
     /// How long a payment that this source names is left for another to bring.
     pub fn grace(&self, seat: Seat) -> Duration {
         match seat {

@@ -19,6 +19,9 @@ const VISIT_EVERY: Duration = Duration::from_secs(60);
 /// A lane that has moved tries its own node again after a time in this range, so that restarts leave the load even.
 const AWAY_FOR: Range<Duration> = Duration::from_secs(120)..Duration::from_secs(600);
 
+/// The longest that a lane waits before it connects again. It leaves time within the second, in case the other lane's node hangs.
+const SPARED_FOR: Duration = Duration::from_millis(600);
+
 /// Keeps one lane on a delivery node that answers.
 pub(super) async fn follow_nodes(shared: Arc<Shared>, lane: usize) {
     let nodes = shared.audience.nodes(&shared.watcher.checker.network);
@@ -39,6 +42,9 @@ pub(super) async fn follow_nodes(shared: Arc<Shared>, lane: usize) {
         // A stream that had served well is resumed, since only its node can tell whether this device has missed anything.
         if stream.has_answered && began.elapsed() > PROMISED && !matches!(error, CallError::Malformed(_)) {
             backoff.reset();
+            // All the tills of a node that has died are here at once.
+            let (pause, mut roles) = (random::within(Duration::ZERO..SPARED_FOR), shared.roles.subscribe());
+            drop(timeout(pause, roles.wait_for(|roles| !roles.can_spare(lane))).await);
         } else {
             shared.change(|roles| roles.move_lane(lane, rank + 1));
             cursor = None;

@@ -1,9 +1,10 @@
 //! One open stream, from a delivery node or an archive: verifying its proofs, and fetching what it names and nobody has proved.
 
 use std::collections::VecDeque;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
+use std::time::Duration;
 
-use tallyline_protocol::{Parcel, PaymentId};
+use tallyline_protocol::{Parcel, PaymentId, random};
 use tallyline_service::api::client::CallError;
 use tallyline_service::api::delivery::{GRACE, Page, Source, StreamQuery};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -13,6 +14,9 @@ use super::{Heard, Shared};
 
 /// A stream is read no further while so many of its pages wait.
 const MAX_WAITING_PAGES: usize = 256;
+
+/// A stream that names a former lead is opened again after a time in this range, since all that lead's tills have just moved.
+const RENEWED_AFTER: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(10);
 
 pub(super) struct Stream<'a> {
     shared: &'a Shared,
@@ -29,7 +33,7 @@ pub(super) struct Stream<'a> {
 
 /// Why a stream was closed, if it did not fail.
 pub(super) enum Ending {
-    /// It must send proofs in place of ids, or the reverse.
+    /// It must send proofs in place of ids, or the reverse, or hedge for another node.
     NewRole,
     /// An archive has no more for now. If it is not whole, it is busy or catching up.
     Read { is_whole: bool },
@@ -94,8 +98,12 @@ impl<'a> Stream<'a> {
     async fn read(&mut self) -> Result<Ending, CallError> {
         let (seat, mut roles) = (self.seat, self.shared.roles.subscribe());
         let proves = roles.borrow().lead() == seat;
-        let mut pages = self.source.open(&StreamQuery { cursor: self.cursor.clone(), ids: !proves }).await?;
-        let (mut waiting, mut end) = (VecDeque::<Waiting>::new(), None);
+        let hedged = roles.borrow().hedged_by(seat);
+        let network = &self.shared.watcher.checker.network;
+        let lead = hedged.map(|rank| self.shared.audience.nodes(network)[rank].link_key.to_string());
+        let mut pages =
+            self.source.open(&StreamQuery { cursor: self.cursor.clone(), ids: !proves, lead }).await?;
+        let (mut waiting, mut end, mut renew_at) = (VecDeque::<Waiting>::new(), None, None);
         loop {
             // Pages go on being read while one waits. Otherwise a lead that is a little late with each could be ever later.
             let now = Instant::now();
@@ -108,15 +116,17 @@ impl<'a> Stream<'a> {
             }
             let (lead, holds_archives) = {
                 let roles = roles.borrow_and_update();
+                renew_at = (roles.hedged_by(seat) != hedged)
+                    .then(|| renew_at.unwrap_or_else(|| now + random::within(RENEWED_AFTER)));
                 (roles.lead(), roles.holds_archives())
             };
-            if (lead == seat) != proves {
+            if (lead == seat) != proves || renew_at.is_some_and(|at| at <= now) {
                 return Ok(Ending::NewRole);
             }
             if let Some(end) = end.take_if(|_| matches!(seat, Seat::Archive(_)) && !holds_archives) {
                 return Ok(end);
             }
-            let due = waiting.front().map(|page| page.due);
+            let due = waiting.front().map(|page| page.due).or(renew_at);
             tokio::select! {
                 page = pages.next(), if waiting.len() < MAX_WAITING_PAGES => waiting.push_back(self.receive(page?).await?),
                 () = async { sleep_until(due.unwrap_or(self.opened_at)).await }, if due.is_some() => {}

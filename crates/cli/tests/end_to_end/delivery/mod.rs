@@ -223,6 +223,24 @@ fn a_node_that_is_killed_or_paused_costs_under_a_second() {
 }
 
 #[test]
+fn the_second_node_sends_unasked_what_a_paused_one_owes() {
+    for closed in [false, true] {
+        let mut scene =
+            Scene::of(Plan { delivery: 2, closed, banks: 0, key_only_banks: 2, ..Plan::default() });
+        let file = scene.file();
+        let (record, order) = (scene.watch(&file), scene.order(&file));
+        let of_second = |scene: &Scene, name| scene.metric(Role::Delivery, order[1], name);
+        eventually("it hears the first", || (of_second(&scene, "delivery_peers") == 1).then_some(()));
+        scene.rig.processes.pause(Role::Delivery.node(order[0])).unwrap();
+        record.has(&scene.pay(10));
+        eventually("it has sent all", || {
+            (of_second(&scene, "delivery_receipts_hedged_total") == 40).then_some(())
+        });
+        assert_eq!(of_second(&scene, "delivery_streams_opened_total"), 1);
+    }
+}
+
+#[test]
 fn a_node_that_hides_or_lies_costs_under_a_second() {
     let mut scene = Scene::new(2);
     let mut all = BTreeSet::new();
@@ -246,10 +264,11 @@ fn a_node_that_hides_or_lies_costs_under_a_second() {
 #[test]
 fn a_busy_shop_that_changes_nodes_gets_its_backlog_by_the_stream() {
     let mut scene = Scene::new(2);
-    let file = scene.with_blind_archives();
+    let mut file = scene.with_blind_archives();
+    let fronts = scene.intercept(file.delivery.iter_mut().map(|it| &mut it.http));
     let (record, order) = (scene.watch(&file), scene.order(&file));
     record.has(&scene.pay(1));
-    scene.rig.processes.pause(Role::Delivery.node(order[0])).unwrap();
+    fronts[order[0]].behave(Conduct::Hides);
     scene.flood(6000);
     eventually("the shop has them all", || (record.0.lock().unwrap().len() == 6004).then_some(()));
     assert!(scene.metric(Role::Delivery, order[1], "delivery_fetches_total") <= 2);
@@ -424,6 +443,31 @@ fn a_bank_credits_what_its_delivery_nodes_hide_or_spoil() {
     assert!(fronts.iter().any(|front| front.parcels.load(SeqCst) > 0));
 }
 
+#[test]
+fn a_bank_credits_a_run_of_payments_within_a_second_each_while_every_node_hangs() {
+    let mut scene = Scene::of(Plan::default());
+    let (devnet, http) = (scene.rig.devnet.clone(), client::new().unwrap());
+    let bob = devnet.customers().unwrap()[1].account;
+    let url = format!("{}/v1/accounts/{bob}", scene.rig.node(Role::Bank.node(1)).http);
+    scene.rig.assert_spendable("bob", OPENING_DEPOSIT.0);
+    let wallet = Wallet::open(devnet.wallet("alice"), devnet.network().clone(), Default::default());
+    let wallet = scene.payee.block_on(wallet).unwrap();
+    (0..2).for_each(|node| scene.rig.processes.pause(Role::Delivery.node(node)).unwrap());
+    // Each payment is one bit of the sum.
+    let credit = async |bit: u32| {
+        tokio::time::sleep(bit * Duration::from_millis(150)).await;
+        wallet.pay(bob, Amount(1 << bit), Reference::new(bit.to_string().as_bytes()).unwrap()).await.unwrap();
+        let paid_at = Instant::now();
+        let limit = async || client::call::<AccountState>(http.get(&url), PATIENCE).await.unwrap().limit;
+        while (limit().await - OPENING_DEPOSIT.0) & 1 << bit == 0 && paid_at.elapsed() < PATIENCE {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        paid_at.elapsed()
+    };
+    let delays = scene.payee.block_on(join_all((0..12).map(&credit)));
+    assert!(delays.iter().all(|delay| *delay < PROMISED), "{delays:?}");
+}
+
 /// Whichever archive has been sending the proofs, it is paused at least once.
 #[test]
 fn with_no_node_a_bank_credits_from_any_one_archive() {
@@ -448,8 +492,9 @@ fn a_node_that_can_hold_almost_nothing_says_so_and_no_payment_is_skipped() {
         url: &file.delivery[0].http,
         audience: Audience::Account(scene.shop),
     };
-    let first_page =
-        async |cursor| source.open(&StreamQuery { cursor, ids: true }).await.unwrap().next().await.unwrap();
+    let first_page = async |cursor| {
+        source.open(&StreamQuery { cursor, ids: true, lead: None }).await.unwrap().next().await.unwrap()
+    };
     let before = scene.payee.block_on(first_page(None));
     let record = scene.watch(&file);
     let paid = scene.pay(5);

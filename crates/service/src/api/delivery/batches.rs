@@ -15,10 +15,20 @@ const WAITING_FOR_A_THREAD: usize = 3;
 /// So many items at once keep every thread's batches full.
 pub const BATCHED_AT_ONCE: usize = BATCH * MAX_THREADS;
 
-/// Blocking threads that take items from one queue until it is empty. None waits for a task between two batches.
+/// Threads that take items from one queue until it is empty. None waits for a task between two batches.
 pub struct Batches<Item, Outcome> {
     work: Box<dyn Fn(Vec<Item>) -> Vec<Outcome> + Send + Sync>,
     queue: Mutex<Queue<Item, Outcome>>,
+    threads: Threads,
+}
+
+/// Where the work is done.
+#[derive(Clone, Copy)]
+pub enum Threads {
+    /// On the runtime's blocking threads.
+    Blocking,
+    /// On the caller's single-threaded runtime, once its other tasks have had their turn. That wakes no other thread.
+    Own,
 }
 
 struct Queue<Item, Outcome> {
@@ -28,9 +38,13 @@ struct Queue<Item, Outcome> {
 
 impl<Item: Send + 'static, Outcome: Send + 'static> Batches<Item, Outcome> {
     /// `work` gives each item's outcome, in order.
-    pub fn new(work: impl Fn(Vec<Item>) -> Vec<Outcome> + Send + Sync + 'static) -> Arc<Self> {
+    pub fn new(
+        threads: Threads,
+        work: impl Fn(Vec<Item>) -> Vec<Outcome> + Send + Sync + 'static,
+    ) -> Arc<Self> {
         Arc::new(Self {
             work: Box::new(work),
+            threads,
             queue: Mutex::new(Queue { items: VecDeque::new(), threads: 0 }),
         })
     }
@@ -44,7 +58,10 @@ impl<Item: Send + 'static, Outcome: Send + 'static> Batches<Item, Outcome> {
             if *threads < MAX_THREADS.min(items.len().div_ceil(WAITING_FOR_A_THREAD)) {
                 *threads += 1;
                 let batches = self.clone();
-                spawn_blocking(move || batches.empty_the_queue());
+                match self.threads {
+                    Threads::Blocking => spawn_blocking(move || batches.empty_the_queue()),
+                    Threads::Own => tokio::spawn(async move { batches.empty_the_queue() }),
+                };
             }
         }
         outcome.await.expect("the work does not panic")

@@ -11,7 +11,7 @@ use tallyline_protocol::{
 };
 use tokio::sync::OnceCell;
 
-use super::{BATCHED_AT_ONCE, Batches};
+use super::{BATCHED_AT_ONCE, Batches, Threads};
 
 /// A quarter of a second of bundles at the peak. Decoded votes take about four times as much again.
 const MAX_KEPT_BYTES: usize = 4 << 20;
@@ -44,7 +44,8 @@ impl Checker {
     /// One that remembers nothing yet.
     pub fn new(network: Arc<Network>) -> Self {
         let (known, own) = (KnownCertificates::default(), network.clone());
-        let signatures = Batches::new(move |lists: Vec<Bytes>| known.verify_each(&own, &lists));
+        let signatures =
+            Batches::new(Threads::Blocking, move |lists: Vec<Bytes>| known.verify_each(&own, &lists));
         Self { network, kept: Mutex::default(), signatures }
     }
 

@@ -5,11 +5,13 @@
 //! | `GET /v1/accounts/{account}/receipts` | [`StreamQuery`] → an endless stream of [`Page`]s |
 //! | `GET /v1/banks/{bank}/receipts` | The same, from a delivery node only. An archive has the bank's feed. |
 //! | `POST` to either | Up to [`MAX_WANTED`] ids, end to end → one [`Page`] with the receipts of the first few that are held |
+//! | `GET /v1/parcels` | From a delivery node, a stream that names the first payment of each parcel that it has sent out |
 //!
 //! A page is a big-endian `u32` length, and then that many bytes in the wire encoding. Cursors belong to the server that gave them.
 
 mod batches;
 mod checking;
+mod recent;
 mod source;
 
 use std::time::Duration;
@@ -17,9 +19,10 @@ use std::time::Duration;
 use axum::body::{Body, Bytes};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-pub use batches::{BATCHED_AT_ONCE, Batches};
+pub use batches::{BATCHED_AT_ONCE, Batches, Threads};
 pub use checking::Checker;
 use futures_util::{Stream, StreamExt};
+pub use recent::RecentIds;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 pub use source::{PageDecoder, Pages, Source};
@@ -50,6 +53,8 @@ pub enum Audience {
     Account(Account),
     /// A bank gets every payment from or to its accounts.
     Bank(BankIndex),
+    /// The other delivery nodes get the id of each parcel's first payment.
+    Nodes,
 }
 
 /// Where a stream starts, and what it carries.
@@ -63,6 +68,9 @@ pub struct StreamQuery {
     /// Whether to send only the payments' ids.
     #[serde(default)]
     pub ids: bool,
+    /// With `ids`, the link key of the delivery node that sends the client its proofs. A node then also sends the proofs with
+    /// which that one is late.
+    pub lead: Option<String>,
 }
 
 /// Some of an audience's confirmed payments.
@@ -114,6 +122,7 @@ impl Audience {
         match self {
             Self::Account(account) => format!("/v1/accounts/{account}/receipts"),
             Self::Bank(bank) => format!("/v1/banks/{bank}/receipts"),
+            Self::Nodes => "/v1/parcels".to_owned(),
         }
     }
 }

@@ -1,0 +1,38 @@
+//! HTTPS between the delivery nodes and their clients, with a certificate that only this run trusts.
+
+use std::path::Path;
+use std::process::Command;
+
+use tallyline_devnet::Devnet;
+use tallyline_protocol::Network;
+
+const CERTIFICATE: &str = "certificate.pem";
+const KEY: &str = "key.pem";
+
+/// Makes a certificate, and runs the benchmark again in an environment that trusts it.
+pub fn run_trusting() {
+    let folder = tempfile::tempdir().unwrap();
+    let issued = rcgen::generate_simple_self_signed(Vec::from_iter((0..64).map(crate::loopback))).unwrap();
+    std::fs::write(folder.path().join(CERTIFICATE), issued.cert.pem()).unwrap();
+    tallyline_service::write_private(folder.path().join(KEY), issued.signing_key.serialize_pem()).unwrap();
+    let mut again = Command::new(std::env::current_exe().unwrap());
+    again.args(std::env::args().skip(1)).arg("--tls-files").arg(folder.path());
+    assert!(again.env("SSL_CERT_FILE", folder.path().join(CERTIFICATE)).status().unwrap().success());
+}
+
+/// A node's `http.tls`.
+pub fn setting(folder: &Path) -> toml::Value {
+    let [certificate, key] = [CERTIFICATE, KEY].map(|name| folder.join(name).display().to_string());
+    toml::Table::from_iter([("certificate".into(), certificate.into()), ("key".into(), key.into())]).into()
+}
+
+pub fn secure(url: &mut String) {
+    url.insert("http".len(), 's');
+}
+
+/// Puts the nodes' HTTPS addresses in the network file.
+pub fn list(devnet: &Devnet) {
+    let mut file = devnet.network().file().clone();
+    file.delivery.iter_mut().for_each(|node| secure(&mut node.http));
+    std::fs::write(devnet.network_file(), Network::new(file).unwrap().to_toml()).unwrap();
+}
