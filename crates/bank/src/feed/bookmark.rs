@@ -32,6 +32,7 @@ pub struct Reach {
     pub caught_up_to: Timestamp,
 }
 
+#[derive(Clone)]
 pub struct Bookmark {
     cursor: Option<String>,
     /// Until the feed has ended once, a held request would only delay the news that the bank has caught up.

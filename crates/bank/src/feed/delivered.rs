@@ -20,9 +20,10 @@ use tallyline_service::api::delivery::{
 };
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::provers::{Prover, Provers};
+use super::stopwatch::{Start, Stopwatch};
 use crate::Error;
 use crate::bank::Bank;
 
@@ -49,8 +50,8 @@ pub struct Delivered {
     taken: Mutex<RecentIds<REMEMBERED>>,
     unsaved: mpsc::Sender<Unsaved>,
     is_live: AtomicBool,
-    /// Whether proofs of new payments from the node's stream are being checked. Old ones would let a liar stop the clock.
-    is_checking: AtomicBool,
+    /// It stops while proofs of new payments from the node's stream are checked. Old ones would let a liar stop it.
+    pub stopwatch: Stopwatch,
     /// How many nodes the bank has left.
     turn: AtomicUsize,
     /// Held while the next node is asked.
@@ -75,7 +76,7 @@ impl Delivered {
     ) -> Arc<Self> {
         let (checker, (unsaved, queue)) =
             (Arc::new(Checker::new(bank.network.clone())), mpsc::channel(MAX_UNSAVED));
-        let (taken, is_live, is_checking, turn, asking, provers, overtaken) = Default::default();
+        let (taken, is_live, stopwatch, turn, asking, provers, overtaken) = Default::default();
         let delivered = Arc::new(Self {
             bank,
             http,
@@ -83,7 +84,7 @@ impl Delivered {
             taken,
             unsaved,
             is_live,
-            is_checking,
+            stopwatch,
             turn,
             asking,
             provers,
@@ -118,14 +119,20 @@ impl Delivered {
 
     /// Sees to it that the payments which an archive has named are on the bank's disks. If many are missing, or the archive does not
     /// prove them, it is to send whole pages, which are then far cheaper. Only `are_new` ones may be on their way from the node.
-    pub async fn secure(&self, archive: &str, mut ids: Vec<PaymentId>, are_new: bool) -> Result<(), Prover> {
-        let (named, began, from_node) = (ids.len(), Instant::now(), are_new && self.is_live());
+    pub async fn secure(
+        &self,
+        archive: &str,
+        mut ids: Vec<PaymentId>,
+        are_new: bool,
+        named_at: Start,
+    ) -> Result<(), Prover> {
+        let (named, began, from_node) = (ids.len(), named_at.at, are_new && self.is_live());
         if from_node {
-            self.wait_for(&mut ids, GRACE, began).await;
+            self.wait_for(&mut ids, GRACE, named_at).await;
             if began.elapsed() < LONGEST_WAIT {
-                self.ask_next_node(&mut ids, named).await;
+                self.ask_next_node(&mut ids, named, named_at).await;
             }
-            self.wait_for(&mut ids, WHOLE_GRACE - GRACE, began).await;
+            self.wait_for(&mut ids, WHOLE_GRACE, named_at).await;
         } else {
             let patience = if are_new { GRACE } else { WHOLE_GRACE };
             while self.keep_lacking(&mut ids) > 0 && self.provers.exist() && began.elapsed() < patience {
@@ -148,18 +155,18 @@ impl Delivered {
     }
 
     /// Gives the node's stream so much time to bring these payments, and leaves in `ids` what it has not.
-    async fn wait_for(&self, ids: &mut Vec<PaymentId>, mut patience: Duration, began: Instant) {
-        while self.keep_lacking(ids) > 0 && !patience.is_zero() && began.elapsed() < LONGEST_WAIT {
+    async fn wait_for(&self, ids: &mut Vec<PaymentId>, patience: Duration, named_at: Start) {
+        while self.keep_lacking(ids) > 0
+            && self.stopwatch.since(named_at) < patience
+            && named_at.at.elapsed() < LONGEST_WAIT
+        {
             sleep(POLL).await;
-            if !self.is_checking.load(Ordering::Relaxed) {
-                patience = patience.saturating_sub(POLL);
-            }
         }
     }
 
     /// A few payments that are late at one node say little, since a slow gateway is late at all of them. So the bank turns to the
     /// next only if that has half of all that were `named`.
-    async fn ask_next_node(&self, ids: &mut Vec<PaymentId>, named: usize) {
+    async fn ask_next_node(&self, ids: &mut Vec<PaymentId>, named: usize, named_at: Start) {
         let nodes = self.audience().nodes(&self.bank.network);
         if ids.is_empty() || nodes.len() < 2 {
             return;
@@ -169,7 +176,8 @@ impl Delivered {
             let _one_at_a_time = self.asking.lock().await;
             self.fetch(&next.http, ids).await
         };
-        let _the_archive_has_the_rest = timeout(WHOLE_GRACE - GRACE, ask).await;
+        let patience = WHOLE_GRACE.saturating_sub(self.stopwatch.since(named_at));
+        let _the_archive_has_the_rest = timeout(patience, ask).await;
         if 2 * (lacking - self.keep_lacking(ids)) >= named {
             self.overtaken.notify_waiters();
         }
@@ -211,7 +219,7 @@ impl Delivered {
                 () = overtaken => tracing::debug!(node = node.name, "a delivery node is late with a payment"),
             }
             self.is_live.fetch_and(has_answered, Ordering::Relaxed);
-            self.is_checking.store(false, Ordering::Relaxed);
+            self.stopwatch.set_stopped(false);
             self.turn.fetch_add(1, Ordering::Relaxed);
             changes.inc_by(has_answered.into());
             backoff.wait().await;
@@ -249,9 +257,9 @@ impl Delivered {
                 }
                 self.is_live.fetch_or(*has_answered, Ordering::Relaxed);
                 let new = self.open(&parcels)?;
-                self.is_checking.store(!new.is_empty(), Ordering::Relaxed);
+                self.stopwatch.set_stopped(!new.is_empty());
                 self.take(new).await?;
-                self.is_checking.store(false, Ordering::Relaxed);
+                self.stopwatch.set_stopped(false);
                 end?;
                 self.fetch(node, &mut ids).await?;
             }

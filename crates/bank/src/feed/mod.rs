@@ -14,6 +14,7 @@ mod delivered;
 mod health;
 mod pages;
 mod provers;
+mod stopwatch;
 #[cfg(test)]
 mod tests;
 
@@ -26,7 +27,7 @@ use prometheus_client::metrics::counter::Counter;
 use tallyline_link::Backoff;
 use tallyline_protocol::Timestamp;
 use tallyline_service::Monitor;
-use tallyline_service::api::archive::{FeedPage, FeedQuery};
+use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::client::CallError;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
@@ -37,14 +38,13 @@ use self::delivered::Delivered;
 use self::health::{Health, Kind};
 use self::pages::{Checked, Pages, ReadAhead};
 use self::provers::Prover;
+use self::stopwatch::Start;
 use crate::Error;
 use crate::bank::Bank;
 use crate::statements::Coverage;
 
 /// Lets a busy feed gather, since each page costs a quorum of signatures and an fsync however small it is.
 const PAUSE: Duration = Duration::from_millis(50);
-/// Ids only check another source's work, so they are asked for no more often than this.
-const IDS_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct Follower {
@@ -68,9 +68,9 @@ struct Subscription {
 #[derive(Default)]
 struct Reading {
     prover: Option<Prover>,
-    ahead: Option<ReadAhead>,
-    /// When ids were last asked for.
-    named_at: Option<Instant>,
+    ahead: Option<ReadAhead<JoinHandle<Checked>>>,
+    /// Its next page follows the cursor, so it is dropped whenever one of its pages is not passed.
+    named: Option<ReadAhead<(FeedPage, Start)>>,
 }
 
 impl Follower {
@@ -212,6 +212,7 @@ impl Subscription {
             (FeedPage { cursor, more, .. }, Some(error)) => {
                 tracing::warn!(archive, %error, "an item of an archive's feed does not verify");
                 self.follower.bad_pages.inc();
+                reading.named = None;
                 Progress::Flawed { next: cursor, more }
             }
         };
@@ -233,18 +234,24 @@ impl Subscription {
         if self.pages.kind == Kind::Credits && reading.prover.is_none() {
             reading.prover = self.delivered.volunteer();
         }
+        let named = reading.named.take();
         if self.pages.kind == Kind::Credits && reading.prover.is_none() {
-            if let Some(named_at) = reading.named_at.take() {
-                sleep(IDS_EVERY.saturating_sub(named_at.elapsed())).await;
-            }
-            let asked_at = Instant::now();
-            let page = self.pages.fetch(&FeedQuery { ids: true, ..bookmark.query() }).await?;
-            let ids = page.names().map_err(|error| CallError::Malformed(error.to_string()))?;
-            let are_new = bookmark.has_ended() && !page.more;
-            reading.named_at = (!page.more).then_some(asked_at);
-            match self.delivered.secure(&self.pages.archive.http, ids, are_new).await {
-                Ok(()) => return Ok(self.pages.check(page).await),
-                Err(prover) => reading.prover = Some(prover),
+            let stopwatch = &self.delivered.stopwatch;
+            let mut named =
+                named.unwrap_or_else(|| self.pages.name_ahead(bookmark.clone(), stopwatch.clone()));
+            // Of the pages that wait, only the last needs its cursor saved.
+            for left in (0..named.waiting().max(1)).rev() {
+                let (page, named_at) = named.next().await?;
+                let ids = page.names().map_err(|error| CallError::Malformed(error.to_string()))?;
+                let are_new = bookmark.has_ended() && !page.more;
+                reading.prover =
+                    self.delivered.secure(&self.pages.archive.http, ids, are_new, named_at).await.err();
+                if reading.prover.is_some() {
+                    break;
+                } else if left == 0 {
+                    reading.named = Some(named);
+                    return Ok(self.pages.check(page).await);
+                }
             }
         }
         reading.ahead.get_or_insert_with(|| self.pages.read_ahead(bookmark.query())).next().await

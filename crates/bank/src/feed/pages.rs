@@ -10,13 +10,20 @@ use tallyline_service::api::archive::{
 use tallyline_service::api::client::{self, CallError};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::bookmark::{Bookmark, Progress};
 use super::health::Kind;
+use super::stopwatch::{Start, Stopwatch};
 use crate::bank::Bank;
 
 /// Enough for the largest page on a slow line.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// Ids only check another source's work, so they are asked for no more often than this.
+const IDS_EVERY: Duration = Duration::from_millis(200);
+/// Enough pages of ids for the time that a late payment is waited for.
+const IDS_AHEAD: usize = 4;
 
 /// One feed of one archive.
 #[derive(Clone)]
@@ -36,10 +43,9 @@ pub struct Checked {
     pub errors: Vec<FeedError>,
 }
 
-/// Whole pages, one after another, up to the feed's end or the first error. One is fetched while the last is checked and the one
-/// before it is saved.
-pub struct ReadAhead {
-    pages: mpsc::Receiver<Result<JoinHandle<Checked>, CallError>>,
+/// Pages, one after another, up to the first error.
+pub struct ReadAhead<Page> {
+    pages: mpsc::Receiver<Result<Page, CallError>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -65,7 +71,28 @@ impl Pages {
         })
     }
 
-    pub fn read_ahead(&self, mut query: FeedQuery) -> ReadAhead {
+    /// Pages of ids, each with the time when it came. So the wait for one late payment does not put off the next one's.
+    pub fn name_ahead(&self, mut bookmark: Bookmark, stopwatch: Stopwatch) -> ReadAhead<(FeedPage, Start)> {
+        let (this, (ready, pages)) = (self.clone(), mpsc::channel(IDS_AHEAD));
+        let task = tokio::spawn(async move {
+            while let Ok(place) = ready.reserve().await {
+                let asked_at = Instant::now();
+                let page = match this.fetch(&FeedQuery { ids: true, ..bookmark.query() }).await {
+                    Ok(page) => page,
+                    Err(error) => return place.send(Err(error)),
+                };
+                let progress = bookmark.handle_page(&page);
+                place.send(Ok((page, stopwatch.start())));
+                if progress != Progress::More {
+                    sleep_until(asked_at + IDS_EVERY).await;
+                }
+            }
+        });
+        ReadAhead { pages, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Whole pages, up to the feed's end. One is fetched while the last is checked and the one before it is saved.
+    pub fn read_ahead(&self, mut query: FeedQuery) -> ReadAhead<JoinHandle<Checked>> {
         let (this, (ready, pages)) = (self.clone(), mpsc::channel(1));
         let task = tokio::spawn(async move {
             loop {
@@ -83,8 +110,13 @@ impl Pages {
     }
 }
 
-impl ReadAhead {
-    pub async fn next(&mut self) -> Result<JoinHandle<Checked>, CallError> {
+impl<Page> ReadAhead<Page> {
+    /// How many have come, and not been taken.
+    pub fn waiting(&self) -> usize {
+        self.pages.len()
+    }
+
+    pub async fn next(&mut self) -> Result<Page, CallError> {
         self.pages.recv().await.unwrap_or(Err(CallError::Silent))
     }
 }
