@@ -28,6 +28,9 @@ def judge(run, programs):
             subprocess.run(["tar", "-xf", packed, "-C", folder], check=False)
         machines = {path.stem: json.loads(path.read_text()) for path in sorted(folder.glob("*.notes"))}
         scenario = [notes.pop("scenario") for notes in machines.values()][0]
+        ends = [notes["missing_the_end"] for notes in machines.values() if "missing_the_end" in notes]
+        if ends and not any(folder.glob("load-*.json")):
+            return f"{run.name}: NO REPORT: {ends[0]}"
         merged = lab(programs, "merge", folder, "--partial", *([] if scenario["record"] else ["--history", folder]))
         if not merged.stdout:
             return f"{run.name}: NO REPORT: {merged.stderr}"
@@ -75,12 +78,19 @@ def late_rivals(folder, report, scenario):
     return {"sent": len(firsts), "first_stamped_by_all_struck": len(firsts & stamped)}
 
 
+def counts(path):
+    text = path.read_text() if path.exists() else ""
+    found = re.findall(r"^(\S+_(?:seconds_sum|seconds_count|total)(?:\{.*\})?) (\S+)$", text, re.M)
+    return Counter({name.removeprefix("tallyline_"): float(value) for name, value in found})
+
+
 def metrics(folder):
-    """The mean of every timed stage, and the sum of every counter, over the nodes that were running at the end."""
+    """The mean of every timed stage, and the sum of every counter, from the load's start, over the nodes that were running at the end."""
     sums = Counter()
     for path in folder.glob("*.metrics"):
-        for name, value in re.findall(r"^(\S+_(?:seconds_sum|seconds_count|total)(?:\{.*\})?) (\S+)$", path.read_text(), re.M):
-            sums[name.removeprefix("tallyline_")] += float(value)
+        after, before = counts(path), counts(path.with_suffix(".before"))
+        # Counts that have fallen are a new process's.
+        sums.update(after - before if after >= before else after)
     stages = {
         name.replace("_seconds_sum", ""): round(1000 * total / sums[name.replace("_sum", "_count")], 1)
         for name, total in sorted(sums.items())
@@ -139,19 +149,22 @@ def brief(name, report):
     check, scenario, readers = report["check"], report["scenario"], report["readers"]
     cpu, drain, traffic = report["cpu_us_per_payment"], report.get("drain"), report["bytes_per_payment"]
     honest, slow_until_s, admitted = report["honest"], report["slow_until_s"], report.get("admitted_latency")
-    ordinary = {"nodes", "busy", "stolen"}
+    ordinary = {"nodes", "busy", "stolen", "lost"}
     odd = [(host, {key: notes[key] for key in notes.keys() - ordinary}) for host, notes in report["machines"].items()]
     lacking = [honest - part["confirmed"] for part in readers + report["archives"]]
     most = lambda key: max(notes.get(key, 0) for notes in report["machines"].values())
     calm = f"{slow_until_s - scenario['calm_at_s']:+.0f} s from calm" if scenario["calm_at_s"] else ""
     never = slow_until_s > report["seconds"][-1]["at_s"] if report["seconds"] else False
     thawed_s = EARLY_S + scenario["reader_pause_s"]
+    way = report.get("till_way", {}).get("all")
     parts = {
         "p50/p99/max": ms(report["p50_ms"], report["p99_ms"], report["max_ms"]),
         "payee p99": ms(*(reader["payee"]["p99_ms"] for reader in readers)),
         "till p99": scenario["banks"] and ms(report.get("till_p99_ms")),
         "till after votes/own threads p99": scenario["banks"]
         and ms(*(report.get(stage, {}).get("p99_ms") for stage in ("till_after_votes", "till_lateness"))),
+        "till after payer p50/p99": way and ms(way["after_payer"]["p50_ms"], way["after_payer"]["p99_ms"]),
+        "feed/check/page/till": way and ms(*(way[f"{leg}_ms"] for leg in ("feed", "check", "page", "till"))),
         "credit p99": scenario["banks"] and ms(report.get("credit_p99_ms")),
         "TILLS DISAGREE": scenario["banks"] and not report.get("tills_agree"),
         "BOOKS DIFFER": report.get("books") and report["books"]["differences"][:3],

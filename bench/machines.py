@@ -49,6 +49,18 @@ def processor_ticks():
     return sum(ticks), ticks[3] + ticks[4], ticks[7]
 
 
+def losses():
+    """This machine's packets so far that TCP has sent again, its timeouts, and the packets that its interfaces have dropped."""
+    rows = [line.split() for name in ("snmp", "netstat") for line in Path("/proc/net", name).read_text().splitlines()]
+    counts = {name: value for names, values in zip(rows[::2], rows[1::2]) for name, value in zip(names, values)}
+    dropped = sum(int(path.read_text()) for path in Path("/sys/class/net").glob("*/statistics/?x_dropped"))
+    return {"resent": int(counts["RetransSegs"]), "timeouts": int(counts["TCPTimeouts"]), "dropped": dropped}
+
+
+class Abandoned(Exception):
+    """Every machine has heard that the run cannot begin."""
+
+
 def traffic():
     """For each node on this machine, the bytes sent and received on those of its connections that are still open."""
     listing = subprocess.run(["ss", "-tinpHO"], capture_output=True, text=True, check=False).stdout
@@ -170,16 +182,30 @@ class Run:
             self.lab("host", *options, *self.scenario.host)
 
     def fund(self):
-        """Lets the shards have their accounts funded and their tills opened, and then starts settlement."""
+        """Lets the shards have their accounts funded and their tills opened, and then settles for that."""
         if self.host in self.layout.loads:
             self.start_load("--start-when-told")
             if not self.next_line("load", time.time() + self.scenario.funding_s):
                 self.notes["load_not_ready"] = True
-        self.meet("funded", None, self.layout.everyone, self.scenario.funding_s + 10)
+        self.agree("funded", "load_not_ready" not in self.notes)
         if self.host in self.layout.archives:
-            self.funding = self.archived()
+            # It has all of the funding once its count stands still.
+            while self.funding != (archived := self.archived()):
+                self.funding = archived
+                time.sleep(1)
         if self.host in self.layout.books:
             self.lab("books", f"--dir={self.net}", self.saving("books"))
+            if not self.next_line("books", time.time() + self.scenario.funding_s):
+                self.notes["books_not_ready"] = True
+        self.meet("settled", None, self.layout.everyone, self.scenario.funding_s + 10)
+
+    def agree(self, stage, is_ready):
+        """Ends the run on every machine if some shard is not ready."""
+        log = self.results / f"load-{self.host}.log"
+        trouble = None if is_ready else f"{self.host}'s shard is not {stage}: {log.read_text()[-500:]}"
+        met = self.meet(stage, trouble, self.layout.everyone, self.scenario.funding_s + 10)
+        for trouble in filter(None, met["values"].values()):
+            raise Abandoned(trouble)
 
     def start_load(self, start):
         scenario, loads = self.scenario, self.layout.loads
@@ -201,7 +227,7 @@ class Run:
         if self.host in self.recorders:
             self.start_recorder()
         deadline = time.time() + READY_S
-        for command in {"host", "watch", "record", "books"} & set(self.processes):
+        for command in {"host", "watch", "record"} & set(self.processes):
             if not self.next_line(command, deadline):
                 self.notes[f"{command}_not_ready"] = True
         met = self.meet("ready", None, self.layout.everyone, READY_S + 10)
@@ -219,7 +245,7 @@ class Run:
         if scenario.flood and self.host == self.layout.attackers[0]:
             options = [f"--dir={self.net}", f"--kind={scenario.flood}", f"--start-at={self.start}"]
             self.lab("flood", *options, *self.workload(), self.saving("flood"))
-        state = {"text": self.text, "seed": self.seed, "start": self.start, "placed": self.placed}
+        state = {"text": self.text, "seed": self.seed, "start": self.start, "placed": self.placed, "funding": self.funding}
         (self.folder / "state.json").write_text(json.dumps(state))
         threading.Thread(target=self.meter, daemon=True).start()
         subprocess.run(["sync", "--file-system", self.folder], check=True)
@@ -229,11 +255,15 @@ class Run:
             self.step_clock()
 
     def meter(self):
+        time.sleep(max(0, self.start - 1 - time.time()))
+        for node in self.placed.get(self.host, []):
+            (self.results / f"{node}.before").write_bytes(get(self.url(node) + "/metrics") or b"")
         time.sleep(max(0, self.start - time.time()))
-        before = processor_ticks()
+        before, lost = processor_ticks(), losses()
         time.sleep(self.scenario.seconds - 0.5)
         total, idle, stolen = (now - then for now, then in zip(processor_ticks(), before))
         self.notes.update(busy=round(1 - idle / total, 2), stolen=round(stolen / total, 2))
+        self.notes["lost"] = {name: count - lost[name] for name, count in losses().items() if count > lost[name]}
 
     def pause_reader(self):
         time.sleep(max(0, self.start + scenarios.EARLY_S - time.time()))
@@ -260,6 +290,9 @@ class Run:
         for command in {"load", "flood"} & set(self.processes):
             if not self.wait(command, paid_by):
                 self.notes[f"missing_{command}"] = True
+                # A shard that only waits for its tills then saves what they have.
+                self.processes[command].terminate()
+                self.wait(command, paid_by + SAVING_S)
         with suppress(FileNotFoundError):
             saved = json.loads((self.results / f"load-{self.host}.json").read_text())
             receipts = saved["paid"]["tally"]["honest_confirmed"]
@@ -267,7 +300,7 @@ class Run:
         if self.host in self.recorders[:1]:
             self.next_line("record", paid_by)
         payers = self.layout.loads + self.layout.attackers + self.recorders[:1]
-        paid = self.meet("paid", receipts, payers, paid_by + 1 - time.time())
+        paid = self.meet("paid", receipts, payers, paid_by + SAVING_S + 1 - time.time())
         if scenario.banks:
             saved = self.folder / "books"
             books = self.meet("books", json.loads(saved.read_text()) if saved.exists() else {}, payers, SAVING_S)
@@ -293,8 +326,7 @@ class Run:
             self.notes["missing_books"] = True
         followers = self.layout.readers + self.layout.archives + self.layout.books + self.recorders
         self.meet("read", None, followers, read_by + SAVING_S + 1 - time.time())
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(self.keep_last_words, self.placed.get(self.host, [])))
+        self.keep_all_last_words()
         self.stop()
 
     def take_rivals(self, host):
@@ -318,6 +350,10 @@ class Run:
             confirmed = max(confirmed, self.archived() - self.funding)
         archived = {"index": index, "confirmed": confirmed, "after_load_ms": int((time.monotonic() - began) * 1000)}
         (self.results / f"archive-{self.host}.json").write_text(json.dumps({"archived": archived}))
+
+    def keep_all_last_words(self):
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(self.keep_last_words, self.placed.get(self.host, [])))
 
     def keep_last_words(self, node):
         (self.results / f"{node}.metrics").write_bytes(get(self.url(node) + "/metrics") or b"")
@@ -386,6 +422,9 @@ def run_one(args, layout, text, seed, speeds):
             print(f"{run.name} starts at {run.start}", flush=True)
         run.pay()
         run.finish()
+    except (Abandoned, OSError) as error:
+        run.notes["missing_the_end"] = str(error)
+        run.keep_all_last_words()
     finally:
         run.stop()
     seed = run.hand_in()
@@ -409,7 +448,7 @@ def run_all(args, layout):
 def resume(args, layout):
     state = json.loads((args.work / "run" / "state.json").read_text())
     run = Run(args, layout, state["text"], state["seed"])
-    run.start, run.placed = state["start"], state["placed"]
+    run.start, run.placed, run.funding = state["start"], state["placed"], state["funding"]
     run.notes["resumed_at_s"] = round(time.time() - run.start, 2)
     try:
         run.start_nodes()

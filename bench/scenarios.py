@@ -13,6 +13,8 @@ from pathlib import Path
 FLOODS = """forged-links forged-churn forged-http forged-bundles forged-listed replays replays-http scraps status deaf
 old-bodies rewinds handshakes idle""".split()
 RETENTION = "validator.retention_s=10"
+#: All of a shard's tills and customers have one address.
+SHARED_ADDRESSES = [f"{role}.http.requests_per_second=0" for role in ("gateway", "bank", "archive", "delivery")]
 
 
 @dataclass
@@ -206,6 +208,7 @@ def parse(text, validators, gateways):
             raise SystemExit(f"{text}: a scenario has no `{key}`")
         items = json.loads(Path(value).read_text()) if key == "faults" else [value]
         setattr(scenario, key, [*getattr(scenario, key), *items] if kind is list else kind(value))
+    scenario.set = SHARED_ADDRESSES * bool(scenario.banks) + scenario.set
     # The last setting of a key wins.
     scenario.set = list({setting.split("=")[0]: setting for setting in scenario.set}.values())
     if name == "trace":

@@ -131,6 +131,11 @@ impl Slots {
         Self(Arc::new(Table { capacity, share, idle, opened: Instant::now(), taken: Mutex::default() }))
     }
 
+    /// How many connections fit, and how many of those may come from one remote address.
+    pub fn room(&self) -> (usize, usize) {
+        (self.0.capacity, self.0.share.min(self.0.capacity))
+    }
+
     /// A place for a connection from `address`, unless nobody has to give way to it.
     pub fn take(&self, address: IpAddr) -> Option<Slot> {
         let (table, address) = (&self.0, source(address));

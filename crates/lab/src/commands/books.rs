@@ -14,7 +14,7 @@ use crate::scheme::{Bookkeeper, Books};
 #[command(after_help = "Example:
   tallyline-lab books --dir net --save books.json
 
-It prints `ready`, and settles every few seconds. When the load is over, give it one line on stdin: a JSON list of
+It settles, prints `ready`, and goes on every few seconds. When the load is over, give it one line on stdin: a JSON list of
 what every shard wrote with `load --save-books`.")]
 pub struct Args {
     /// The network's folder
@@ -29,7 +29,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<bool> {
-    let bookkeeper = Bookkeeper::start(&Devnet::open(&args.dir)?)?;
+    let bookkeeper = Bookkeeper::start(&Devnet::open(&args.dir)?).await?;
     let mut books = Books::default();
     let shards: Vec<Books> = serde_json::from_str(&super::be_told().await?)?;
     shards.iter().for_each(|shard| books.absorb(shard));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use tallyline_devnet::Manifest;
 use tallyline_protocol::{Timestamp, wire};
-use tallyline_service::{config, load_network};
+use tallyline_service::{Shutdown, config, load_network};
 
 use super::options::{LoadOptions, signer};
 use crate::clock::{self, parse_unix};
@@ -98,6 +98,9 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     let patience = workload.duration + load.patience_s;
     let presigned = load.presign(workload, signer, start_at)?;
     let (mut paid, goal) = fleet.pay(presigned, patience, Writer::create(file.as_deref())?).await?;
+    let save = |part: &Part| args.save.as_ref().map(|path| part.save(path)).transpose();
+    // Whatever follows may fail, or be cut short.
+    save(&Part::Paid(Box::new(paid.clone())))?;
     let nodes = nodes.into_iter().map(|(name, node)| (name, node.samples())).collect();
     if let Some(path) = &args.save_rivals {
         std::fs::write(path, wire::encode(&goal.rivals))
@@ -106,7 +109,8 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     let mut parts = readers.finish(&goal).await?;
     parts.push(Part::Hosted(Hosted { nodes, ..Hosted::default() }));
     if let Some(merchants) = merchants {
-        let sold = merchants.finish().await;
+        Shutdown::on_signals()?.until(merchants.finish()).await;
+        let sold = merchants.sold();
         if let Some(path) = &args.save_books {
             std::fs::write(path, serde_json::to_vec(&sold.books(&paid))?)
                 .with_context(|| format!("cannot write {}", path.display()))?;
@@ -122,7 +126,7 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     };
     paid.violations = verdict.as_ref().map(|verdict| verdict.findings.violations);
     let part = Part::Paid(Box::new(paid));
-    args.save.map(|path| part.save(&path)).transpose()?;
+    save(&part)?;
     parts.push(part);
     let report = Report::merge(&parts, verdict);
     super::print(&report, json)?;

@@ -89,11 +89,17 @@ pub async fn run(mut args: Args, json: bool) -> Result<bool> {
     eprintln!("starting {} processes in {}", plan.nodes().count(), folder.path().display());
     let devnet = Devnet::create(folder.path(), &plan)?;
     let site = Site::start(devnet.clone(), devnet.nodes().to_vec(), &faults, &BTreeMap::new())?;
-    let experiment = experiment(&args, &site, &faults, workload, history.as_deref());
+    let mut parts = Vec::new();
+    let experiment = experiment(&args, &site, &faults, workload, history.as_deref(), &mut parts);
     let outcome = Shutdown::on_signals()?.until(experiment).await;
     let hosted = site.stop().await;
-    let mut parts = outcome.context("interrupted")??;
     parts.push(Part::Hosted(hosted));
+    if let Err(error) = outcome.context("interrupted").flatten() {
+        if parts.iter().any(|part| part.paid().is_some()) {
+            super::print(&Report::merge(&parts, None), json)?;
+        }
+        return Err(error);
+    }
 
     let verdict = history.map(|history| check::check(&history, false)).transpose()?;
     let report = Report::merge(&parts, verdict);
@@ -136,18 +142,20 @@ fn plan(
     faults.check_targets(&plan).map(|()| plan)
 }
 
+/// Adds to `parts` as it goes, so that a failure after the load loses none of its figures.
 async fn experiment(
     args: &Args,
     site: &Arc<Site>,
     faults: &Faults,
     workload: Workload,
     history: Option<&Path>,
-) -> Result<Vec<Part>> {
+    parts: &mut Vec<Part>,
+) -> Result<()> {
     let (devnet, load) = (&site.devnet, &args.load);
     site.wait_ready(clock::now() + START_PATIENCE).await?;
     let mut signer = signer(devnet.network(), &devnet.dir().join("keys"), load.seed)?.within(load.within_s);
     let merchants = load.merchants(devnet.dir(), Shard::WHOLE, &mut signer).await?;
-    let bookkeeper = load.whole_scheme.then(|| Bookkeeper::start(devnet)).transpose()?;
+    let bookkeeper = if load.whole_scheme { Some(Bookkeeper::start(devnet).await?) } else { None };
     let readers = Readers::start(&devnet.network_file(), args.readers, history, load.sample).await?;
     let fleet = Fleet::connect(
         devnet.network(),
@@ -170,7 +178,10 @@ async fn experiment(
     let driver = Driver::start(site, faults, presigned.start(), last_fault)?;
     let writer = Writer::create(history.map(|history| history.join("fleet-0.jsonl")).as_deref())?;
     let (paid, goal) = fleet.pay(presigned, patience, writer).await?;
-    let flooded = flood.map(Flood::finish);
+    parts.push(Part::Paid(Box::new(paid.clone())));
+    parts.extend(flood.map(Flood::finish).map(Part::Flooded));
+    let tills_part = parts.len();
+    parts.extend(merchants.as_ref().map(|merchants| Part::Sold(Box::new(merchants.sold()))));
 
     let outages = driver.finish().await?;
     let (liars, struck) = (faults.liars(), faults.struck_at(last_fault));
@@ -182,16 +193,18 @@ async fn experiment(
         }
         readers.finish(&Goal { liars, struck, ..goal }).await
     };
-    let (mut parts, archives) =
+    let (watched, archives) =
         tokio::try_join!(readers, archives::catch_up(site, &paid, archived_before, may_lack_votes))?;
+    parts.extend(watched);
     parts.extend(archives.into_iter().map(Part::Archived));
     if let Some((merchants, bookkeeper)) = merchants.zip(bookkeeper) {
-        let sold = merchants.finish().await;
-        parts.push(Part::Balanced(bookkeeper.finish(&sold.books(&paid), load.patience_s).await?));
-        parts.push(Part::Sold(Box::new(sold)));
+        merchants.finish().await;
+        let sold = merchants.sold();
+        drop(merchants);
+        let books = sold.books(&paid);
+        parts[tills_part] = Part::Sold(Box::new(sold));
+        parts.push(Part::Balanced(bookkeeper.finish(&books, load.patience_s).await?));
     }
-    parts.extend(flooded.map(Part::Flooded));
-    parts.push(Part::Paid(Box::new(paid)));
     history.map(|history| faults.manifest(devnet.network(), [], outages).save(history)).transpose()?;
-    Ok(parts)
+    Ok(())
 }

@@ -16,7 +16,7 @@ use super::splitter::Side;
 use super::{FleetOptions, News};
 use crate::clock;
 use crate::history::{Event, Sampler, Stage};
-use crate::report::Paid;
+use crate::report::{Paid, Timed};
 use crate::workload::{Kind, Signed};
 
 /// When a `resend` is sent again, and an honest payment that was turned away.
@@ -348,6 +348,7 @@ impl Tracker {
             self.paid.books.transfer(terms);
             if kind.is_honest() && terms.payer != terms.payee && with_tills.contains(&terms.payee.key) {
                 self.paid.to_tills.insert(signed.id);
+                self.paid.timed.extend(Timed::of(signed.id, at));
             }
         }
         news.admitted_at.into_iter().for_each(|since| self.paid.admitted.record(at.since(since)));

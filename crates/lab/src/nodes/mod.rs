@@ -11,7 +11,7 @@ mod restarts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -21,7 +21,7 @@ use tallyline_protocol::Timestamp;
 
 use crate::clock;
 use crate::faults::Faults;
-use crate::report::{Hosted, Restart};
+use crate::report::{Hosted, NodeCounts, Restart};
 use crate::usage::Usage;
 pub use meter::Metered;
 use meter::{Meter, SAMPLE_EVERY};
@@ -45,6 +45,7 @@ struct State {
     may_end: BTreeSet<NodeId>,
     crashed: Vec<String>,
     restarts: Vec<Restart>,
+    deliveries: BTreeMap<usize, BTreeMap<u64, NodeCounts>>,
 }
 
 impl Site {
@@ -71,8 +72,8 @@ impl Site {
         }
         // A liar is shown its own lies, and stops for good as any validator would.
         let may_end = faults.liars().into_iter().map(|liar| Role::Validator.node(liar.into())).collect();
-        let state =
-            State { processes, meters: BTreeMap::new(), may_end, crashed: Vec::new(), restarts: Vec::new() };
+        let (meters, crashed, restarts, deliveries) = Default::default();
+        let state = State { processes, meters, may_end, crashed, restarts, deliveries };
         let site = Arc::new(Self { devnet, nodes, state: Mutex::new(Some(state)) });
         let weak = Arc::downgrade(&site);
         tokio::spawn(async move {
@@ -80,6 +81,9 @@ impl Site {
                 tokio::time::sleep(SAMPLE_EVERY).await;
             }
         });
+        for node in site.nodes.iter().filter(|node| node.id.role == Role::Delivery) {
+            tokio::spawn(count_deliveries(Arc::downgrade(&site), node.clone()));
+        }
         Ok(site)
     }
 
@@ -114,9 +118,11 @@ impl Site {
     /// What the nodes have used so far.
     pub fn hosted(&self) -> Hosted {
         let state = self.state.lock();
-        let Some(State { meters, crashed, restarts, .. }) = &*state else { return Hosted::default() };
+        let Some(State { meters, crashed, restarts, deliveries, .. }) = &*state else {
+            return Hosted::default();
+        };
         let nodes = meters.iter().map(|(id, meter)| (id.to_string(), meter.samples())).collect();
-        Hosted { nodes, crashed: crashed.clone(), restarts: restarts.clone() }
+        Hosted { nodes, crashed: crashed.clone(), restarts: restarts.clone(), deliveries: deliveries.clone() }
     }
 
     /// Kills every node, and says what they used.
@@ -149,6 +155,22 @@ impl State {
             }
         }
         self.processes.pids().for_each(|(id, pid)| self.meters.entry(id).or_default().sample(pid));
+    }
+}
+
+/// Reads a delivery node's metrics at the end of each second, until the site has stopped.
+async fn count_deliveries(site: Weak<Site>, node: Node) -> Option<()> {
+    let (probe, mut before) = (Probe::new(), NodeCounts::default());
+    loop {
+        let second = clock::second_of(clock::now());
+        clock::sleep_until(Timestamp::ZERO + Duration::from_secs(second + 1)).await;
+        let now =
+            probe.metrics(&node.http).await.map_or_else(|_| before.clone(), |text| NodeCounts::parse(&text));
+        let site = site.upgrade()?;
+        let mut state = site.state.lock();
+        let seconds = state.as_mut()?.deliveries.entry(node.id.index).or_default();
+        seconds.entry(second).or_default().add_growth(&before, &now);
+        before = now;
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod costs;
 mod latency;
+mod legs;
 mod parts;
 mod reader;
 mod scheme;
@@ -22,6 +23,7 @@ use crate::clock::second_of;
 use crate::flood::Flooded;
 use costs::{ByRole, Costs};
 pub use latency::Latencies;
+pub use legs::{NodeCounts, Timed, TimedSale};
 pub use parts::{Archived, Hosted, Paid, Part, Restart, Sample, Samples, Second, Tally, Watched};
 pub use reader::Reader;
 pub use scheme::{Balanced, Heard, Scheme, Sold, Spent};
@@ -154,7 +156,7 @@ impl Report {
             standalone_latency: Quantiles::of_all(fleets.iter().map(|it| &it.standalone), tally.standalone),
             admitted_latency: Quantiles::of_all(fleets.iter().map(|fleet| &fleet.admitted), 0),
             payee_p99_ms: worst(readers.iter().map(|reader| reader.payee.p99_ms)),
-            scheme: Scheme::of(&merchants, &fleets, books),
+            scheme: Scheme::of(&merchants, &fleets, &hosts, books),
             receipt_bytes: fleets.iter().filter_map(|fleet| fleet.receipt_bytes).max(),
             cpu_us_per_payment: costs.cpu_us_per(tally.honest_confirmed),
             rss_mib: costs.rss_mib(),

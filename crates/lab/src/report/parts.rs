@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::Timestamp;
 
-use super::{Balanced, Latencies, Sold};
+use super::{Balanced, Latencies, NodeCounts, Sold, Timed};
 use crate::flood::Flooded;
 use crate::scheme::{Books, Payments};
 use crate::usage::Usage;
@@ -60,6 +60,8 @@ pub struct Paid {
     /// For the whole scheme, its confirmed payments, and the honest ones among them that went to tills.
     pub books: Books,
     pub to_tills: Payments,
+    #[serde(default)]
+    pub timed: Vec<Timed>,
     /// Its counts.
     pub tally: Tally,
     /// The violations in its own history, if that was checked.
@@ -144,6 +146,9 @@ pub struct Hosted {
     /// The validators that were started again.
     #[serde(default)]
     pub restarts: Vec<Restart>,
+    /// What each delivery node counted in each Unix second.
+    #[serde(default)]
+    pub deliveries: BTreeMap<usize, BTreeMap<u64, NodeCounts>>,
 }
 
 /// One start of a validator after a fault.

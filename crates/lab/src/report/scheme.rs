@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Latencies, Paid, Quantiles};
+use super::legs::Way;
+use super::{Hosted, Latencies, Paid, Quantiles, TimedSale};
 use crate::scheme::{Books, Payments};
 
 /// What one shard's merchants measured.
@@ -41,6 +42,7 @@ pub struct Heard {
     pub after_votes: Latencies,
     /// How long a task waited for one of the tills' threads.
     pub lateness: Latencies,
+    pub timed: Vec<TimedSale>,
 }
 
 /// The times that merchants spent their takings.
@@ -73,6 +75,8 @@ pub struct Scheme {
     pub till_latency: Quantiles,
     /// The part of that from the payment's timestamp on: the votes' way back, the gateway, a delivery node and the till.
     pub till_after_votes: Quantiles,
+    /// The part of it from the payer's receipt on, leg by leg.
+    pub till_way: Way,
     /// How long tills waited for the generator's own threads, which real ones would not.
     pub till_lateness: Quantiles,
     /// The tills' p99 in each shard, by its index, among what they heard of.
@@ -122,7 +126,12 @@ impl Heard {
 
 impl Scheme {
     /// There is none unless some shard had merchants.
-    pub(super) fn of(shards: &[&Sold], fleets: &[&Paid], books: Option<Balanced>) -> Option<Self> {
+    pub(super) fn of(
+        shards: &[&Sold],
+        fleets: &[&Paid],
+        hosts: &[&Hosted],
+        books: Option<Balanced>,
+    ) -> Option<Self> {
         let banks = shards.first()?.banks;
         let sum = |count: fn(&Sold) -> u64| shards.iter().map(|sold| count(sold)).sum();
         let (due, spent_again) = (sum(|sold| sold.due), sum(|sold| sold.spent.begun));
@@ -141,6 +150,7 @@ impl Scheme {
             till_p99_ms: till_latency.p99_ms,
             till_latency,
             till_after_votes: Quantiles::of(&heard.after_votes, 0),
+            till_way: Way::of(shards, fleets, hosts),
             till_lateness: Quantiles::of(&heard.lateness, 0),
             till_p99_ms_by_shard: by_shard.into_values().collect(),
             till_payments: heard.payments.count,

@@ -59,6 +59,13 @@ impl Display for Scheme {
             if self.tills_agree { "" } else { ", which are NOT those that payers have receipts for" };
         writeln!(f, "till          {}; {} took over 1 s", self.till_latency, self.till_over_1s)?;
         writeln!(f, "  after votes {}", self.till_after_votes)?;
+        let legs = &self.till_way.all;
+        if let [Some(feed), Some(check), Some(page), Some(till)] =
+            [legs.feed_ms, legs.check_ms, legs.page_ms, legs.till_ms]
+        {
+            writeln!(f, "  after payer {}; {} hedged", legs.after_payer, legs.hedged)?;
+            writeln!(f, "  mean legs   feed {feed} ms, node's check {check}, page {page}, till {till}")?;
+        }
         writeln!(f, "  own threads {}", self.till_lateness)?;
         writeln!(f, "              {tills} tills verified {till_payments} payments{agreement}")?;
         writeln!(

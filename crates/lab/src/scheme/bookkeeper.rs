@@ -50,19 +50,16 @@ struct Position {
 }
 
 impl Bookkeeper {
-    pub fn start(devnet: &Devnet) -> Result<Self> {
+    /// Returns once all that came before has been settled, so that the funding's statement is no part of the load.
+    pub async fn start(devnet: &Devnet) -> Result<Self> {
         let (program, (stop, mut stopped)) = (crate::nodes::tallyline()?, oneshot::channel());
         let mut statements = Statements { program, devnet: devnet.clone(), count: 0, net: BTreeMap::new() };
+        statements.try_to_add().await;
         let settling = tokio::spawn(async move {
-            loop {
-                // It may fail during an outage. The next one then covers that time too.
-                if let Err(error) = statements.add().await {
-                    eprintln!("{error:#}");
-                }
-                if tokio::time::timeout(SETTLE_EVERY, &mut stopped).await.is_ok() {
-                    return statements;
-                }
+            while tokio::time::timeout(SETTLE_EVERY, &mut stopped).await.is_err() {
+                statements.try_to_add().await;
             }
+            statements
         });
         let others = devnet.customers()?.iter().map(|customer| customer.account).collect();
         Ok(Self { banks: Banks::of(devnet)?, others, stop, settling })
@@ -110,6 +107,13 @@ impl Bookkeeper {
 }
 
 impl Statements {
+    /// It may fail during an outage. The next one then covers that time too.
+    async fn try_to_add(&mut self) {
+        if let Err(error) = self.add().await {
+            eprintln!("{error:#}");
+        }
+    }
+
     async fn add(&mut self) -> Result<()> {
         let mut settle = tokio::process::Command::new(&self.program);
         settle.args(["settle", "--json", "--network"]).arg(self.devnet.network_file());

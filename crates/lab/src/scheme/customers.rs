@@ -24,14 +24,18 @@ pub struct Customers {
     pub tills: Vec<(u64, u64)>,
     /// Those with whom this shard's merchants spend their takings.
     pub suppliers: Vec<u64>,
+    /// The whole load's mean payments a second.
+    pub rate: f64,
 }
 
 impl Customers {
     /// Reads the load through, and gives the `tills` busiest merchants a till each.
     pub fn of(source: &Source, shard: Shard, tills: usize) -> Result<Self, Usage> {
         let (mut funds, mut sales) = (HashMap::<u64, u64>::default(), HashMap::<u64, u64>::default());
-        for row in source.rows()? {
+        let mut rate = 0.0;
+        for (count, row) in (1u64..).zip(source.rows()?) {
             let row = row?;
+            rate = count as f64 / (row.at_us as f64 / 1e6).max(1.0);
             if shard.holds(row.payer) {
                 let funds = funds.entry(row.payer).or_default();
                 *funds = funds.saturating_add(row.funds());
@@ -59,6 +63,6 @@ impl Customers {
         for (number, _) in busiest.iter().filter(|(number, _)| shard.holds(*number)) {
             funds.entry(*number).or_default();
         }
-        Ok(Self { funds, payers, tills: busiest, suppliers })
+        Ok(Self { funds, payers, tills: busiest, suppliers, rate })
     }
 }

@@ -9,6 +9,7 @@ mod books;
 mod customers;
 mod funding;
 mod onward;
+mod room;
 mod tills;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use rayon::prelude::*;
 use tallyline_devnet::Devnet;
 use tallyline_protocol::{Applicant, PublicKey};
 use tallyline_service::Passes;
+use tallyline_service::api::delivery::Audience;
 use tallyline_wallet::{Cursors, Watcher};
 use tokio::runtime::Runtime;
 
@@ -41,8 +43,6 @@ const MAX_THREADS: usize = 8;
 const STRIPES: usize = 16;
 /// One till in so many checks every signature itself. The others share their checks of identical certificates.
 const ALONE_ONE_IN: usize = 100;
-const FILES_A_TILL: u64 = 2;
-const FILES_BESIDE_TILLS: u64 = 512;
 const CONNECTING_AT_ONCE: usize = 512;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
 /// Merchants that have heard of nothing more for this long are not going to.
@@ -76,21 +76,13 @@ impl Merchants {
                 Usage("the whole scheme needs a bank that runs its service: give --banks".into()).into()
             );
         }
-        let open_files =
-            rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
         signer.keep_banks(banks.indexes().len());
         let (customers, began) = (Customers::of(source, shard, tills)?, clock::now());
         let own: Vec<_> =
             customers.tills.iter().enumerate().filter(|(_, till)| shard.holds(till.0)).collect();
-        let most = open_files.saturating_sub(FILES_BESIDE_TILLS) / FILES_A_TILL;
-        if own.len() as u64 > most {
-            let advice = "raise `ulimit -n`, give fewer --tills, or use more shards";
-            return Err(
-                Usage(format!("{open_files} open files are enough for only {most} tills: {advice}")).into()
-            );
-        }
+        room::check(devnet, own.len(), customers.tills.len())?;
         eprintln!("{} banks open and fund {} accounts", banks.indexes().len(), customers.funds.len());
-        let (allowances, deposits) = funding::fund(&banks, &customers, signer).await?;
+        let (allowances, deposits) = funding::fund(&banks, &customers, signer, shard).await?;
         signer.join_scheme(allowances);
         let sold = Sold {
             shard: shard.index,
@@ -127,7 +119,9 @@ impl Merchants {
             });
             let watch = watch.await?.with_context(|| format!("the till of {account} did not connect"))?;
             let takings = Takings { number, account, key, passes, funds: customers.funds[&number], spent: 0 };
-            handle.spawn(tills::serve(watch, takings, onward.clone(), heard[rank % STRIPES].clone()));
+            let first = Audience::Account(account).nodes(network).first().copied();
+            let first = network.file().delivery.iter().position(|node| Some(node) == first);
+            handle.spawn(tills::serve(watch, first, takings, onward.clone(), heard[rank % STRIPES].clone()));
             anyhow::Ok(())
         };
         stream::iter(own).map(connect).buffer_unordered(CONNECTING_AT_ONCE).try_collect::<()>().await?;
@@ -137,7 +131,7 @@ impl Merchants {
     }
 
     /// Waits until the tills have heard of all that they are due and their takings are spent, or they come no nearer.
-    pub async fn finish(self) -> Sold {
+    pub async fn finish(&self) {
         let distance = || {
             let (heard, spent) =
                 (self.heard.iter().map(|it| it.lock().payments.count).sum(), self.onward.spent());
@@ -150,9 +144,13 @@ impl Merchants {
                 (nearest, give_up_at) = (distance(), clock::now() + STUCK_AFTER);
             }
         }
+    }
+
+    /// What has been measured so far.
+    pub fn sold(&self) -> Sold {
         let mut heard = Heard::default();
         self.heard.iter().for_each(|stripe| heard.absorb(&stripe.lock()));
-        Sold { heard, spent: self.onward.spent(), ..self.sold }
+        Sold { heard, spent: self.onward.spent(), ..self.sold.clone() }
     }
 }
 

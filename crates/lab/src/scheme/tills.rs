@@ -10,7 +10,7 @@ use tallyline_wallet::Watch;
 
 use super::onward::{Onward, Takings};
 use crate::clock::{self, second_of};
-use crate::report::Heard;
+use crate::report::{Heard, Timed, TimedSale};
 use crate::workload::Kind;
 
 /// A merchant spends its takings after one in so many of the payments that tills hear of.
@@ -18,7 +18,13 @@ const SPEND_ONE_IN: u64 = 100;
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 
 /// Counts and times the fleet's honest payments to one merchant, for ever. Several tills share `heard`.
-pub async fn serve(mut watch: Watch, takings: Takings, onward: Arc<Onward>, heard: Arc<Mutex<Heard>>) {
+pub async fn serve(
+    mut watch: Watch,
+    first_node: Option<usize>,
+    takings: Takings,
+    onward: Arc<Onward>,
+    heard: Arc<Mutex<Heard>>,
+) {
     let (account, secret) = (takings.account, PaymentRequest::secret(&takings.key));
     let takings = Arc::new(tokio::sync::Mutex::new(takings));
     let (mut seen, mut received) = (HashSet::default(), 0u64);
@@ -39,6 +45,8 @@ pub async fn serve(mut watch: Watch, takings: Takings, onward: Arc<Onward>, hear
             heard.payments.insert(confirmation.id());
             heard.waits.entry(second_of(terms.issued_at)).or_default().record(now.since(terms.issued_at));
             heard.after_votes.record(now.since(confirmation.timestamp()));
+            let timed = Timed::of(confirmation.id(), now);
+            heard.timed.extend(timed.map(|it| TimedSale(it, confirmation.timestamp(), first_node)));
             received += terms.amount.0;
             if heard.payments.count % SPEND_ONE_IN == 1
                 && let Ok(takings) = takings.clone().try_lock_owned()

@@ -31,4 +31,12 @@ fn the_books_balance_after_a_node_of_every_role_has_been_killed() {
         lab.json(&format!("run --validators 6 {load} --whole-scheme --banks 2 --faults faults.json"), 0);
     assert_eq!((&report["tills"], &report["books_balance"]), (&json!(40), &json!(true)));
     assert_eq!(report["till_payments"], report["honest_confirmed"]);
+    assert!(report["till_way"]["by_node"][1]["check_ms"].is_number());
+}
+
+#[test]
+fn nodes_with_no_room_for_the_tills_are_refused() {
+    let tills = "--whole-scheme --banks 1 --tills 100 --set delivery.http.max_connections=64";
+    let lab = Lab::with_network();
+    assert_eq!(lab.exit_code(&format!("run --validators 1 --rate 10 --seconds 1 {tills}")), 2);
 }
