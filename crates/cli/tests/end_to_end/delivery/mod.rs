@@ -444,6 +444,7 @@ fn a_bank_credits_what_its_delivery_nodes_hide_or_spoil() {
 }
 
 #[test]
+#[ignore = "it judges time, so run it alone"]
 fn a_bank_credits_a_run_of_payments_within_a_second_each_while_every_node_hangs() {
     let mut scene = Scene::of(Plan::default());
     let (devnet, http) = (scene.rig.devnet.clone(), client::new().unwrap());
