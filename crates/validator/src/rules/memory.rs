@@ -15,16 +15,13 @@ use super::checking::{Asked, Checked, Purpose};
 use super::checkpoint::Checkpoint;
 use super::log_budget::LogBudget;
 use super::payload::{Cast, Payload, precedes_every_vote};
-use super::ranges::{Kept, Ranges, Rebuilding, Salt, Search, Slice};
+use super::ranges::{Kept, Ranges, Rebuilding, Salt, Search, Slice, WARMED};
 use super::recent::{self, Logged, Recent};
 use super::voting::{Case, Facts};
 use super::{Identity, Pace};
 
 /// However quiet the network was, a restart looks no further back than this for recent payments.
 const MAX_RECENT_ENTRIES: u64 = 50_000;
-
-/// So many accounts are fetched from memory together. Those of a whole bundle would be out of the nearest caches again when their turn came.
-const WARMED: usize = 32;
 
 /// The ranges, the recent stamps and the checkpoint's progress, as of the newest entry.
 pub struct Memory {

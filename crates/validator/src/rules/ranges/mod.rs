@@ -3,7 +3,6 @@
 //!
 //! The table is sharded so that neither growing a shard nor copying one into the log holds up a seal for long.
 
-mod buckets;
 #[cfg(test)]
 mod footprint;
 mod holes;
@@ -14,6 +13,7 @@ mod packing;
 mod pages;
 mod quota;
 mod rebuilding;
+mod rows;
 mod shard;
 mod slice;
 #[cfg(test)]
@@ -32,10 +32,11 @@ pub(super) use line::{Line, Yes};
 use quota::Quota;
 pub use quota::RANGES_A_BANK;
 pub(super) use rebuilding::Rebuilding;
+use rows::Rows;
+pub(super) use rows::WARMED;
 use shard::Shard;
 pub(super) use slice::Slice;
 
-const CACHE_LINE: usize = 64;
 const TWO_TO_THE_32: f64 = (1u64 << 32) as f64;
 
 /// Where a key names its bank. Its first bytes choose the shard, and its last the bucket.
@@ -137,7 +138,7 @@ impl Ranges {
     /// Brings these accounts into the processor's cache. Fetched together, they share one wait for memory, where
     /// each claim alone would wait several times.
     pub(super) fn warm(&self, keys: impl Iterator<Item = AccountKey>) {
-        touch(keys.map(|key| self.shards[self.index(key)].searched(key)));
+        Rows::warm(keys.map(|key| (self.shards[self.index(key)].searched(), key)));
     }
 
     /// An account's line, and how much of `range` is taken.
@@ -193,12 +194,6 @@ impl Ranges {
     fn index(&self, key: AccountKey) -> usize {
         shard_of(key, self.shards.len())
     }
-}
-
-fn touch<'a>(buckets: impl Iterator<Item = &'a [u8]>) {
-    let buckets: smallvec::SmallVec<[_; 32]> = buckets.collect();
-    let lines = buckets.iter().flat_map(|bucket| bucket.iter().step_by(CACHE_LINE).chain(bucket.last()));
-    std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
 }
 
 /// The last shard gets twice the share of the first. Equal shards would all fill up and double in the same

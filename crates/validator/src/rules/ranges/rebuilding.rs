@@ -5,10 +5,9 @@
 //! at once.
 
 use parking_lot::Mutex;
-use tallyline_protocol::MAX_BUNDLE_PAYMENTS;
 
 use super::shard::Shard;
-use super::{AccountKey, Kept, Ranges, Slice, touch};
+use super::{AccountKey, Kept, Ranges, Rows, Slice, WARMED};
 
 /// No more votes wait, at 80 bytes each.
 const MAX_WAITING: usize = 1 << 20;
@@ -73,8 +72,8 @@ impl Rebuilding {
 }
 
 fn add(shard: &mut Shard, votes: &[Waiting]) {
-    for votes in votes.chunks(MAX_BUNDLE_PAYMENTS) {
-        touch(votes.iter().map(|&(key, ..)| shard.searched(key)));
+    for votes in votes.chunks(WARMED) {
+        Rows::warm(votes.iter().map(|&(key, ..)| (shard.searched(), key)));
         for (key, vote) in votes {
             match vote {
                 Kept::Yes(yes) => _ = shard.add(*key, yes),

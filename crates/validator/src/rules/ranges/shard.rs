@@ -5,11 +5,10 @@ use serde::{Deserialize, Serialize, Serializer};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{Range, RangeSet};
 
-use super::buckets::Buckets;
 use super::holes::{check_room, opens_a_hole};
 use super::packing::{MAX_PACKED, Packed, count_packed, including, pack, unpack};
 use super::pages::Pages;
-use super::{AccountKey, Later, Line, Taken, Yes};
+use super::{AccountKey, Later, Line, Rows, Taken, Yes};
 
 /// The keys are salted already, and a fixed order makes the log's bytes a function of its inputs.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
@@ -18,7 +17,7 @@ type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>
 #[derive(Default)]
 pub(super) struct Shard {
     /// Each value is the account's line, and then its ranges.
-    few: Buckets,
+    few: Rows,
     many: HashMap<AccountKey, (Line, Pages)>,
     pub(super) later: Later,
     /// The holes of the accounts in `many`.
@@ -28,9 +27,10 @@ pub(super) struct Shard {
 /// A shard's form in the log, after its number and the number of shards.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Saved<'a> {
+    /// Stretches of whole rows.
     #[serde(borrow)]
-    pub(super) buckets: Vec<Raw<'a>>,
-    /// The accounts with too many ranges for a bucket, each packed in one piece.
+    pub(super) rows: Vec<Raw<'a>>,
+    /// The accounts with too many ranges for a row, each packed in one piece.
     pub(super) paged: Vec<(AccountKey, Bytes)>,
     pub(super) later: Vec<(AccountKey, super::LaterVote)>,
 }
@@ -62,7 +62,7 @@ impl Shard {
         let is_few = |value: &[u8]| {
             split(value).and_then(|(_, packed)| count_packed(packed)).is_some_and(|count| count <= MAX_PACKED)
         };
-        let few = Buckets::load(saved.buckets.iter().map(|bucket| bucket.0), is_few)?;
+        let few = Rows::load(&Vec::from_iter(saved.rows.iter().map(|stretch| stretch.0)), is_few)?;
         let mut shard = Self { few, ..Self::default() };
         for (key, value) in &saved.paged {
             let (line, packed) = split(value)?;
@@ -81,7 +81,7 @@ impl Shard {
         let paged =
             self.many.iter().map(|(&key, (line, pages))| (key, join(line, pages.ranges()).into_vec().into()));
         Saved {
-            buckets: self.few.save().map(Raw).collect(),
+            rows: self.few.save().into_iter().map(Raw).collect(),
             paged: paged.collect(),
             later: self.later.iter().collect(),
         }
@@ -95,10 +95,10 @@ impl Shard {
         self.busy_holes
     }
 
-    pub(super) fn searched(&self, key: AccountKey) -> &[u8] {
+    pub(super) fn searched(&self) -> &Rows {
         // A vote reads these too, and they lie on other lines of the cache.
         std::hint::black_box((self.many.len(), self.later.len()));
-        self.few.searched(key)
+        &self.few
     }
 
     pub(super) fn keys(&self) -> impl Iterator<Item = AccountKey> {

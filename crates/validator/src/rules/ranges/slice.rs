@@ -1,4 +1,4 @@
-//! A shard as the log holds it: its buckets just as they are in memory, so that saving and loading are little more
+//! A shard as the log holds it: its rows just as they are in memory, so that saving and loading are little more
 //! than copying.
 //!
 //! The table trusts its own bytes, so loading checks all that it relies on, even though the log's checksums have

@@ -66,16 +66,16 @@ fn a_busy_payer_is_never_refused_and_its_floor_gives_the_holes_back() {
     assert_eq!(claim(2 * HOLES_AN_HOUR, 2 * HOLES_AN_HOUR), 0);
 }
 
-/// An entry's bytes for one slice of these buckets and paged accounts. Each account's key is one byte repeated, and its line is blank.
-fn slice(buckets: &[&[(u8, &[u8])]], paged: &[(u8, &[u8])]) -> Vec<u8> {
+/// An entry's bytes for one slice of these stretches and paged accounts. Each account's key is one byte repeated, and its line is blank.
+fn slice(stretches: &[&[(u8, &[u8])]], paged: &[(u8, &[u8])]) -> Vec<u8> {
     let value = |packed: &[u8]| [&[0; 4], packed].concat();
     let record = |&(key, packed): &(u8, &[u8])| {
         [&[key; 16][..], &[4 + packed.len() as u8, 0], &value(packed)].concat()
     };
-    let buckets: Vec<Vec<u8>> =
-        buckets.iter().map(|bucket| bucket.iter().flat_map(record).collect()).collect();
+    let stretches: Vec<Vec<u8>> =
+        stretches.iter().map(|stretch| stretch.iter().flat_map(record).collect()).collect();
     let paged: Vec<_> = paged.iter().map(|&(key, packed)| ([key; 16], value(packed))).collect();
-    wire::encode(&([1u8, 0, 1], buckets, paged, 0u8)).to_vec()
+    wire::encode(&([1u8, 0, 1], stretches, paged, 0u8)).to_vec()
 }
 
 #[test]
@@ -106,22 +106,21 @@ fn a_slice_that_would_mislead_the_table_is_refused() {
     let sound = [only(&highest), slice(&[&[(2, few)], &[(1, few)]], &[(3, many)])];
     assert!(sound.iter().all(|bytes| Slice::decode_all(bytes, 1).is_some()));
     for (flaw, bytes) in [
-        ("no bucket", slice(&[], &[])),
-        ("three buckets", slice(&[&[], &[], &[]], &[])),
-        ("the wrong bucket", slice(&[&[(1, few)], &[]], &[])),
-        ("twice in a bucket", slice(&[&[(1, few), (2, few), (1, few)]], &[])),
+        ("in two stretches", slice(&[&[(1, few)], &[(1, few)]], &[])),
+        ("a stale row", [&[1, 0, 1, 1, 24][..], &[1; 16], &[6, 0x80], &[0, 0, 0, 0, 1, 1], &[0, 0]].concat()),
+        ("twice in a stretch", slice(&[&[(1, few), (2, few), (1, few)]], &[])),
         ("twice paged", slice(&[&[]], &[(1, many), (1, many)])),
         ("in both", slice(&[&[(1, few)]], &[(1, many)])),
         ("too few to page", slice(&[&[]], &[(1, few)])),
-        ("too many for a bucket", only(many)),
+        ("too many for a row", only(many)),
         ("half a range", only(&[1])),
         ("half a distance", only(&[1, 1, 0x81])),
         ("an empty range", only(&[1, 0])),
         ("ranges that touch", only(&[1, 1, 0, 1])),
         ("a distance too long", only(&[&[0][..], &[0x80; 10], &[1]].concat())),
         ("a point too high", only(&[&highest, few].concat())),
-        ("half a record", vec![1, 0, 1, 1, 3, 7, 7, 7, 0, 0]),
-        ("a record beyond its bucket", [&[1, 0, 1, 1, 18][..], &[1; 16], &[2, 0], &[0, 0]].concat()),
+        ("half a row", vec![1, 0, 1, 1, 3, 7, 7, 7, 0, 0]),
+        ("a row beyond its stretch", [&[1, 0, 1, 1, 18][..], &[1; 16], &[2, 0], &[0, 0]].concat()),
         ("a shard that does not exist", vec![1, 1, 1, 1, 0, 0, 0]),
         ("a table of another size", vec![1, 0, 2, 1, 0, 0, 0]),
     ] {
