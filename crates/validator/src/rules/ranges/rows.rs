@@ -65,7 +65,7 @@ impl Rows {
             stretches.extend((start < at.start).then(|| &self.bytes[start..at.start]));
             (start, stale_ahead) = (at.end, stale_ahead - at.len());
         }
-        stretches.push(&self.bytes[start..]);
+        stretches.extend((start < self.bytes.len()).then(|| &self.bytes[start..]));
         stretches
     }
 
