@@ -5,7 +5,8 @@
      "recorders": "rc0..2", "banks": "bk0..7", "deliveries": "dl0..3", "books": "st0"}
 
 Groups get equal numbers of validators, the lowest indexes first. Within a group they are shared out by each machine's
-measured speed, or by its entry in `weights`, where 1 is a usual machine. One with none still holds witnesses.
+measured speed, or by its entry in `weights`, where 1 is a usual machine. One with none still holds witnesses,
+unless `witnesses` gives those machines of their own.
 `loads` are the gateways' machines unless given. The first reader's machine gathers the results.
 The whole scheme needs machines for `banks`, for `deliveries`, and one that settles and checks the `books`.
 In a scenario with `record=1`, the first of the `recorders` runs the black box's customers, and each other a full reader.
@@ -60,9 +61,9 @@ class Layout:
         self.archives, self.attackers = hosts(file.get("archives", "")), hosts(file.get("attackers", ""))
         self.recorders = hosts(file.get("recorders", ""))
         self.banks, self.deliveries = hosts(file.get("banks", "")), hosts(file.get("deliveries", ""))
-        self.books = hosts(file.get("books", ""))
+        self.books, self.witnesses = hosts(file.get("books", "")), hosts(file.get("witnesses", ""))
         roles = [*self.groups, self.gateways, self.loads, self.archives, self.readers, self.attackers, self.recorders]
-        roles += [self.banks, self.deliveries, self.books]
+        roles += [self.banks, self.deliveries, self.books, self.witnesses]
         self.everyone = sorted({host for role in roles for host in role})
 
     def relative_speeds(self, speeds):
@@ -88,6 +89,7 @@ class Layout:
         # In turn, since that is how shards take their own gateways.
         machines = hosts(scenario.gateway_hosts) or self.gateways
         options.append("gateway=" + ",".join(machines[index % len(machines)] for index in range(scenario.gateways)))
+        options += ["witness=" + ",".join(self.witnesses)] if self.witnesses else []
         options += ["archive=" + ",".join(self.archives)] if self.archives else []
         options += ["delivery=" + ",".join(self.deliveries)] if scenario.banks else []
         # In turn too, since the first banks are the largest.
