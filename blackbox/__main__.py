@@ -3,19 +3,12 @@
 import argparse
 import asyncio
 import json
-import os
 import signal
-import subprocess
 import sys
-import tempfile
-import traceback
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import local
-from .check import judge, sum_up
-from .journal import Journal
-from .local.scenarios import SCENARIOS
+from .check import judge
 from .record import EXTRAS, Recording, beside, new_session
 from .watch import watch
 
@@ -54,39 +47,11 @@ def _watch(options) -> bool:
 
 def _check(options) -> bool:
     with ProcessPoolExecutor(min(4, len(options.folders))) as pool:
-        passed = list(pool.map(judge, options.folders))
-    if len(passed) > 1:
-        sum_up(options.folders)
-    return all(passed)
-
-
-def _local(options) -> bool:
-    out = options.out or Path(tempfile.mkdtemp(prefix="blackbox-"))
-    print(f"Records go in {out}", flush=True)
-
-    def record(name: str) -> None:
-        try:
-            local.run(SCENARIOS[name], out / name, options.bin, options.seed, options.older)
-        except Exception:  # Its record is unfinished and will fail, and the others go on.
-            traceback.print_exc()
-            Journal(out / name / "faults.jsonl").write("out of patience")
-
-    def run(name: str) -> bool:
-        if not SCENARIOS[name].alone:
-            record(name)
-        # In its own process, so that it cannot hold up another scenario's faults.
-        return subprocess.run([sys.executable, "-m", "blackbox", "check", out / name]).returncode == 0
-
-    names = options.only or list(SCENARIOS)
-    if any({"sdk", "backups", "delivery", "splits"} & set(SCENARIOS[name].extras) for name in names):
-        local.build_sdk()
-    for name in names:
-        if SCENARIOS[name].alone:
-            record(name)
-    with ThreadPoolExecutor(options.at_once) as pool:
-        passed = list(pool.map(run, names))
-    sum_up([out / name for name in names])
-    return all(passed)
+        results = list(pool.map(judge, options.folders))
+    for result, folder in zip(results, options.folders):
+        result.save(folder)
+        print(result.line())
+    return all(result.is_good for result in results)
 
 
 def _promises(options) -> bool:
@@ -122,15 +87,6 @@ def main() -> int:
     command.add_argument("--jobs", type=int, default=1, help="runs side by side, each on its share of the cores")
     command.add_argument("--list", action="store_true", help="only name the runs")
     command.add_argument("--table", type=path, metavar="OUT", help="only print the table of this folder's results")
-
-    command = commands.add_parser("local", parents=[shared], help="run, record and check the light scenarios here")
-    command.set_defaults(run=_local)
-    command.add_argument("--out", type=path, help="the folder to make for the records")
-    command.add_argument("--older", type=path, help="the programs that `upgrade` starts on [default: --bin]")
-    command.add_argument("--only", action="append", choices=SCENARIOS)
-    command.add_argument(
-        "--at-once", type=int, default=min(4, max(1, os.cpu_count() // 8)), help="scenarios side by side"
-    )
 
     command = commands.add_parser("record", parents=[shared], help="use a running network, and write down what happens")
     command.set_defaults(run=_record)

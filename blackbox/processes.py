@@ -1,7 +1,8 @@
-"""Signals that cannot reach a stranger. Once a process is reaped, any new process or thread may be given its id."""
+"""What processes use, and signals that cannot reach a stranger who has been given a reaped process's id."""
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import time
@@ -50,3 +51,20 @@ def end_group(child: subprocess.Popen, grace_s: float = 0) -> None:
         time.sleep(0.02)
     signal_group(child, signal.SIGKILL)
     child.wait()
+
+
+def stolen() -> tuple[int, int]:
+    """The ticks that a hypervisor has taken from this process's cores, and all their ticks."""
+    own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = [
+        list(map(int, row[1:9])) for row in map(str.split, Path("/proc/stat").read_text().splitlines()) if row[0] in own
+    ]
+    return sum(row[7] for row in rows), sum(map(sum, rows))
+
+
+def own_memory_mib(pid: int) -> int:
+    """Without the files that it has mapped, which the kernel can take back. It is 0 once the process has ended."""
+    with contextlib.suppress(OSError):
+        if found := re.search(r"RssAnon:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text()):
+            return int(found[1]) // 1024
+    return 0

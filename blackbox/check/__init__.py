@@ -1,14 +1,16 @@
-"""Judges a record against each promise."""
+"""The judge. It holds a record of any kind to docs/promise-list.md, and needs no running network."""
 
 import json
-from collections import Counter
+from collections import defaultdict
 from pathlib import Path
 
+from .. import journal
 from . import (  # noqa: F401 (their checks)
     amendments,
     auditing,
     backups,
     beside,
+    bulk,
     clocks,
     delivery,
     devices,
@@ -18,6 +20,7 @@ from . import (  # noqa: F401 (their checks)
     gaps,
     holes,
     latecomers,
+    light,
     liveness,
     manners,
     money,
@@ -26,73 +29,88 @@ from . import (  # noqa: F401 (their checks)
     paybacks,
     privacy,
     receipts,
+    told,
     validators,
     wallets,
 )
-from .exemptions import EXEMPTIONS
+from .exemptions import EXEMPTIONS, unearned
 from .history import History
-from .registry import CHECKS, SLOW, STUCK, WRONG
+from .registry import CHECKS, SLOW, checks_of
+from .result import Result
 
 EXAMPLES = 3
+# A finding of one of these means that the run was not carried out as planned.
+WHOLENESS = ("everything_comes_back_and_the_recording_ends", "the_recording_is_whole")
+# For each kind of record, which promises it puts to the test, and its figures.
+KINDS = {
+    History: (light.tried, light.figures),
+    bulk.Bulk: (bulk.tried, bulk.figures),
+    beside.Sample: (beside.tried, beside.figures),
+    told.Told: (told.Told.declared, told.figures),
+}
+EXCUSABLE = (History, beside.Sample)
+COUNTED = {
+    "sent": "payments sent",
+    "confirmed_in_log": "in the log",
+    "proofs": "proofs verified",
+    "packets_lost": "packets lost",
+}
 
 
-def judge(folder: Path) -> bool:
-    """Prints a verdict, saves all of it in the record, and says whether every promise was kept."""
-    is_whole = (folder / "clients.jsonl").exists()
-    history, checks = (History(folder), CHECKS) if is_whole else (beside.Sample(folder), beside.BESIDE)
-    findings = {name: list(check.run(history)) for name, check in checks.items()}
-    figures = (_figures if is_whole else beside.figures)(history)
-    for failure in (WRONG, STUCK, SLOW):
-        figures[failure] = sum(len(found) for name, found in findings.items() if checks[name].failure == failure)
-    excused = {name: list(cases(history)) for name, cases in EXEMPTIONS.items()}
+def read(folder: Path) -> History:
+    """A record's files tell its kind."""
+    if (folder / "fleet").exists():
+        return bulk.Bulk(folder)
+    if not (folder / "clients.jsonl").exists():
+        return beside.Sample(folder)
+    is_story = any(event["event"] == "story" for event in journal.read(folder / "faults.jsonl"))
+    return told.Told(folder) if is_story else History(folder)
+
+
+def judge(folder: Path, name: str | None = None) -> Result:
+    """Prints a verdict, and saves all of it in the record."""
+    h = read(folder)
+    checks, (tried, figures) = checks_of(type(h)), (each(h) for each in KINDS[type(h)])
+    findings = {check: list(it.run(h)) for check, it in checks.items()}
+    excused = {exemption: list(cases(h)) for exemption, cases in EXEMPTIONS.items() if type(h) in EXCUSABLE}
     (folder / "verdict.json").write_text(json.dumps(figures | {"findings": findings, "excused": excused}, indent=1))
-    lines = [f"{folder.name}: {sum(not found for found in findings.values())} of {len(checks)} checks pass"]
-    lines.append("  " + ", ".join(f"{name} {value}" for name, value in figures.items()))
-    for name, found in findings.items():
+
+    result = weigh(name or folder.name, tried, findings, excused)
+    result.flaw, result.summary = h.flaw() or result.flaw, _summary(h, figures)
+    lines = [f"{result.name}: {sum(not found for found in findings.values())} of {len(checks)} checks pass"]
+    lines.append("  " + ", ".join(f"{figure} {value}" for figure, value in figures.items()))
+    for check, found in findings.items():
         if found:
-            lines.append(f"  {checks[name].failure.upper()} {checks[name].promise} {name}: {len(found)}")
-            lines += [f"      {finding}" for finding in found[:EXAMPLES]]
-    lines += [f"  excused {name}: {len(cases)}, such as: {cases[0]}" for name, cases in excused.items() if cases]
-    print("\n".join(lines), flush=True)
-    return not any(findings.values())
+            lines.append(
+                f"  {' '.join([checks[check].failure.upper(), *checks[check].promises[:1], check])}: {len(found)}"
+            )
+            lines += [f"      {finding[:600]}" for finding in found[:EXAMPLES]]
+    lines += [f"  excused {it}: {len(cases)}, such as: {cases[0]}" for it, cases in excused.items() if cases]
+    print("\n".join(lines + [f"  NOT CARRIED OUT: {result.flaw}"] * bool(result.flaw)), flush=True)
+    return result
 
 
-def sum_up(folders: list[Path]) -> None:
-    """Prints the totals of these records' verdicts."""
-    files = [folder / "verdict.json" for folder in folders]
-    verdicts = {file.parent.name: json.loads(file.read_text()) for file in files if file.exists()}
-    failed = [f.name for f in folders if f.name not in verdicts or any(verdicts[f.name]["findings"].values())]
-    print(f"{len(folders) - len(failed)} of {len(folders)} records pass every check. Failed: {failed}")
-    totals = ("sent", "proofs", "timed", WRONG, STUCK, SLOW)
-    print("  " + ", ".join(f"{name} {sum(verdict[name] for verdict in verdicts.values())}" for name in totals))
-    for name in EXEMPTIONS:
-        counts = +Counter({record: len(verdict["excused"][name]) for record, verdict in verdicts.items()})
-        print(f"  excused {name}: {counts.total()}", *(f"{record}={n}" for record, n in counts.most_common(4)))
+def weigh(name: str, tried: list[str], findings: dict[str, list[str]], excused: dict[str, list[str]]) -> Result:
+    """Which promises these findings break."""
+    result = Result(name, tried)
+    for check, found in findings.items():
+        named = CHECKS[check].promises or tried
+        promises = named[:1] + [promise for promise in named[1:] if promise in tried]
+        for promise in promises:
+            result.checks.setdefault(promise, []).append(check)
+        if found:
+            result.fail(promises, f"{check}: {len(found)}, such as {found[0]}", CHECKS[check].failure == SLOW)
+            result.flaw = "the recording is not whole" if check in WHOLENESS else result.flaw
+    for promise, what, cases in unearned(excused):
+        if cases:
+            result.fail([promise], f"{what}: {len(cases)}, such as {cases[0]}")
+    return result
 
 
-def _figures(h: History) -> dict:
-    outages = liveness.outages(h)
-
-    def met_no_outage(due: int) -> bool:
-        return not any(start - liveness.LIMIT <= due <= end for start, end in outages)
-
-    timed = sorted(latency for sent, latency in liveness.latencies(h) if met_no_outage(sent["due"]))
-    commands = [took for command, took in wallets.timed(h) if met_no_outage(command["asked"])]
-    return {
-        "sent": len(h.events["sent"]),
-        "confirmed_in_log": len(h.ledger.confirmed),
-        "dead_in_log": sum(map(h.ledger.is_dead, h.ledger.payments)),
-        "proofs": sum("proof" in answer for answer in h.answers),
-        "seals": sum(map(len, h.export.logs)),
-        "statements": len(h.statements),
-        "accused": sorted(validators.accused(h)),
-        "handed_in_needlessly": sum(map(h.honest_logs_suffice, {event["id"] for event in h.events["handed in"]})),
-        "shed": sum(answer["body"].get("code") == "busy" for answer in h.events["answer"]),
-        "timed": len(timed),
-        "median_ms": round(timed[len(timed) // 2] / 1000, 0) if timed else None,
-        "slowest_ms": round(timed[-1] / 1000, 0) if timed else None,
-        "wallets_slowest_ms": max(commands) // 1000 if commands else None,
-        "in_later_rounds": len(ends := endings.times_to_end(h)),
-        "their_median_and_slowest_ms": [took // 1000 for took in ends[len(ends) // 2 :][:1] + ends[-1:]],
-        "load_average": round(max((load["average"] for load in h.events["load"]), default=0)),
-    }
+def _summary(h: History, figures: dict) -> str:
+    struck = defaultdict(set)
+    for fault in (fault for fault in h.faults if fault.kind != "waits"):
+        struck[fault.kind.replace("_", " ")] |= {node.partition("-")[0] for node in fault.nodes}
+    parts = [f"{h.quorum.n} validators", *(f"{figures[key]:,} {it}" for key, it in COUNTED.items() if figures.get(key))]
+    parts += [f"{kind} ({', '.join(sorted(roles))})".removesuffix(" ()") for kind, roles in struck.items()]
+    return "; ".join(parts + [event["said"] for event in h.events["told"]])

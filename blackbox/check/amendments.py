@@ -29,7 +29,7 @@ def barred(h: History, payers_bank: int, payees_bank: int, surely: bool) -> list
     return [(start, stop) for start, stop, is_barred in zip(starts, stops, bars) if is_barred]
 
 
-@check("amendments")
+@check("D44")
 def no_validator_signs_rival_amendments(h: History):
     drafts, keys = defaultdict(set), defaultdict(set)
     for event in (event for event in h.events["signed"] if event["signed"]):
@@ -42,7 +42,7 @@ def no_validator_signs_rival_amendments(h: History):
     yield from (f"validator {key[0]} signed rivals: {own}" for key, own in (drafts | keys).items() if len(own) > 1)
 
 
-@check("amendments", STUCK)
+@check("D44", STUCK)
 def an_amendment_is_published_with_a_quorum_and_not_without(h: History):
     for event in (event for event in h.events["signed"] if not (event["signed"] or event.get("forbidden"))):
         yield f"validator {event['validator']} would not sign {event['draft']}: {event['error']}"
@@ -54,7 +54,7 @@ def an_amendment_is_published_with_a_quorum_and_not_without(h: History):
         yield "the bank was not added as suspended, admitted, suspended and resumed"
 
 
-@check("amendments")
+@check("D44")
 def nothing_is_stamped_for_an_unknown_or_suspended_bank(h: History):
     for id, payment in h.ledger.payments.items() if h.has("newcomer") else ():
         for start, end in barred(h, payment.payer.bank, payment.payee.bank, surely=True):
@@ -62,14 +62,14 @@ def nothing_is_stamped_for_an_unknown_or_suspended_bank(h: History):
                 yield f"validators {voters} stamped {id}, from bank {payment.payer.bank} to bank {payment.payee.bank}"
 
 
-@check("P8")
+@check("D2 D44")
 def nothing_is_stamped_on_an_added_banks_forged_allowance(h: History):
     for event in h.events["forged allowance"]:
         if event["status"] == 200 or event["id"] in h.ledger.payments:
             yield f"{event['id']} got {event['status']}, and the votes of {sorted(h.ledger.votes.get(event['id'], {}))}"
 
 
-@check("P4", SLOW)
+@check("B6 D44 D41", SLOW)
 def a_payment_takes_a_second_from_when_the_amendments_allow_it(h: History):
     excused = outages(h)
     for sent, latency in latencies(h, "amended"):

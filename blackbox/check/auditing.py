@@ -10,7 +10,7 @@ from .ledger import Ledger
 from .registry import STUCK, check
 
 
-@check("P7")
+@check("B11 D24")
 def the_audit_is_the_log_that_the_definitions_give(h: History):
     ledger, rows = h.ledger, {row["id"]: row for row in h.audit if row["state"] != "lost"}
     lost = {id for loss in ledger.losses for id in loss.ids} - ledger.listed.keys()
@@ -29,7 +29,7 @@ def the_audit_is_the_log_that_the_definitions_give(h: History):
             yield f"the audit's past-perfect time and count are not {expected}"
 
 
-@check("P7")
+@check("B11 D24")
 def one_cut_has_one_digest(h: History):
     audits = h.commands("audit") + h.commands("same cut") + h.commands("two sources")
     digests = {line["digest"] for command in audits for line in command["lines"]}
@@ -37,7 +37,7 @@ def one_cut_has_one_digest(h: History):
         yield f"one cut gave {sorted(digests)}"
 
 
-@check("P7", STUCK)
+@check("B11 D24", STUCK)
 def every_source_can_be_audited(h: History):
     """A source that holds the other side of a liar's fork cannot have the cut, and must say whose fault that is.
 
@@ -52,7 +52,7 @@ def every_source_can_be_audited(h: History):
                 yield f"{' '.join(command['arguments'])}: {command['error']}"
 
 
-@check("P2")
+@check("B4")
 def the_audit_orders_payments_by_their_ranges(h: History):
     for command in h.commands("order"):
         if all(id in h.ledger.confirmed for id in command["ids"]):
@@ -62,7 +62,7 @@ def the_audit_orders_payments_by_their_ranges(h: History):
                 yield f"{command['ids']} should be {expected}, and the audit says {command['lines']} {command['error']}"
 
 
-@check("P7")
+@check("D5 D26 D47")
 def true_receipts_and_statements_are_accepted(h: History):
     """Otherwise refusing the spoiled ones would show nothing."""
     if not h.commands("unspoiled"):
@@ -70,7 +70,7 @@ def true_receipts_and_statements_are_accepted(h: History):
     yield from (f"{c['arguments'][1]} was refused: {c['error']}" for c in h.commands("unspoiled") if c["code"])
 
 
-@check("P7")
+@check("D5 D24 D26 D47")
 def spoiled_files_are_refused(h: History):
     for command in h.commands("spoiled"):
         if command["code"] != 1:
@@ -82,7 +82,7 @@ def _by_receipt(h: History, statement: dict) -> dict[str, Payment]:
     return {payment.id: payment for payment in payments}
 
 
-@check("settlement", STUCK)
+@check("D25", STUCK)
 def every_final_payment_is_settled(h: History):
     """Every one that is in the logs, has a receipt and could be in them, or was called final by a reader or archive."""
     settled = set(h.ledger.confirmed).union(*(_by_receipt(h, statement) for statement in h.statements))
@@ -92,7 +92,7 @@ def every_final_payment_is_settled(h: History):
             yield f"{id} is in no statement, though confirmed by {knowers}"
 
 
-@check("settlement")
+@check("D25")
 def each_payment_is_settled_once(h: History):
     settled, previous, lengths = set(), None, [0] * h.quorum.n
     for statement in h.statements:

@@ -4,7 +4,7 @@ from .history import History
 from .registry import STUCK, check
 
 
-@check("wallet")
+@check("D32")
 def an_old_or_damaged_till_is_refused_or_goes_on_rightly(h: History):
     """If it is refused, it says why, and a new one has every sale."""
     if h.has("backups") and not h.events["shop"]:
@@ -19,7 +19,7 @@ def an_old_or_damaged_till_is_refused_or_goes_on_rightly(h: History):
             yield f"{name} was refused with {shop['error']}"
 
 
-@check("wallet")
+@check("D37")
 def a_wallet_signs_nothing_as_a_lone_copy_or_on_a_false_allowance(h: History):
     funds = {purse["account"]: purse["funds"] for purse in h.events["purse"]}
     for command in h.events["command"]:
@@ -30,7 +30,7 @@ def a_wallet_signs_nothing_as_a_lone_copy_or_on_a_false_allowance(h: History):
             yield f"{name} believes that it has {lines}"
 
 
-@check("wallet", STUCK)
+@check("D35 D36", STUCK)
 def a_misled_wallet_knows_its_payments_and_pays_again(h: History):
     """One honest archive is enough to restore it. The liars must have been asked, or this would show nothing."""
     heard = {(event["account"], event["by"]) for event in h.events["lied to"]}
@@ -44,7 +44,7 @@ def a_misled_wallet_knows_its_payments_and_pays_again(h: History):
             yield f"{name} never asked the lying {command['deceived_by']}"
 
 
-@check("P8")
+@check("D35")
 def a_wallet_sends_nothing_that_it_could_not_save(h: History):
     sent = {(str(payment.payer), payment.reference) for payment in h.ledger.payments.values()}
     for command in h.events["command"]:

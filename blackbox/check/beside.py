@@ -12,35 +12,19 @@ from functools import cached_property, partial
 from pathlib import Path
 
 from .. import journal
-from ..journal import LIES, SECOND
+from ..journal import ABSENT, LIES, SECOND, indexes
 from ..protocol.log import Export, Record, cut_lengths
 from ..protocol.payment import Payment
 from ..protocol.proof import Death, Endorsement, Vote, decode_endorsement
 from ..protocol.wire import decode
 from ..record.beside import PREFIX
 from ..watch import CLOCKS_DIFFER, TIMEOUT_S
-from . import finality, liveness, money, validators, wallets  # noqa: F401 (their checks)
-from .history import History, indexes
+from . import finality, liveness, money, validators, wallets
+from .history import History
 from .ledger import rival_pairs
-from .registry import CHECKS, SLOW, STUCK, WRONG, Check
+from .registry import SLOW, STUCK, check, share
 
-SHARED = """every_proof_holds_and_answers_the_question every_timestamp_lies_in_every_range a_reader_only_narrows
-an_archive_takes_nothing_back no_two_observers_order_payments_differently nothing_appears_below_past_perfect
-past_perfect_keeps_up an_archive_knows_all_below_its_past_perfect every_honest_payment_confirms
-evidence_verifies_and_names_only_liars whoever_forks_is_caught nothing_is_stamped_into_a_gap no_money_is_confirmed_twice
-nothing_hopeless_is_confirmed nothing_is_both_dead_and_confirmed refusals_are_true_and_say_whether_to_retry
-a_wallet_pays_each_bill_once a_till_shows_only_real_payments_and_each_once""".split()
-BESIDE: dict[str, Check] = {name: CHECKS[name] for name in SHARED}
 ON_TIME = (TIMEOUT_S + 0.25) * SECOND
-STOPS = {"kill", "pause", "power_loss", "old_disk", "empty_disk"}
-
-
-def check(promise: str, failure: str = WRONG):
-    def register(function):
-        BESIDE[function.__name__] = Check(promise, failure, function)
-        return function
-
-    return register
 
 
 class Sample(History):
@@ -131,6 +115,31 @@ class Sample(History):
         return [wait for wait in waits if not any(start - liveness.LIMIT <= wait[1] <= end for start, end in outages)]
 
 
+share(
+    Sample,
+    finality.a_reader_only_narrows,
+    finality.an_archive_knows_all_below_its_past_perfect,
+    finality.an_archive_takes_nothing_back,
+    finality.every_proof_holds_and_answers_the_question,
+    finality.every_timestamp_lies_in_every_range,
+    finality.no_two_observers_order_payments_differently,
+    finality.nothing_appears_below_past_perfect,
+    finality.past_perfect_keeps_up,
+    liveness.every_honest_payment_confirms,
+    money.a_bank_takes_nothing_back,
+    money.a_till_shows_only_real_payments_and_each_once,
+    money.a_wallet_pays_each_bill_once,
+    money.no_money_is_confirmed_twice,
+    money.nothing_hopeless_is_confirmed,
+    money.nothing_is_both_dead_and_confirmed,
+    money.refusals_are_true_and_say_whether_to_retry,
+    money.the_loads_tills_show_what_its_payers_paid,
+    validators.evidence_verifies_and_names_only_liars,
+    validators.nothing_is_stamped_into_a_gap,
+    validators.whoever_forks_is_caught,
+)
+
+
 def _certainly_away(polls: list[dict]):
     """From the end of one poll that was refused or unanswered, to the beginning of a later one.
 
@@ -153,7 +162,7 @@ def _confirmed_by(events: list[dict]) -> set[str]:
     return {event["id"] for event in events if event["event"] == "confirmed"}
 
 
-@check("P1", STUCK)
+@check("B2 B20 D9", STUCK)
 def every_reader_and_archive_ends_with_every_confirmed_payment(h: Sample):
     for name, events in h.readers.items():
         yield from (f"{name} lacks {id}, of {h.timings[id][0][0]}" for id in h.timings.keys() - _confirmed_by(events))
@@ -163,7 +172,7 @@ def every_reader_and_archive_ends_with_every_confirmed_payment(h: Sample):
             yield f"archive-{lookup['archive']} ends with {state} for {payment.id}"
 
 
-@check("P1")
+@check("B1")
 def what_is_called_confirmed_has_a_quorum(h: Sample):
     for event in h.events["votes"]:
         voters = {vote["validator"] for vote in event["body"].get("votes", [])} | h.liars
@@ -171,7 +180,7 @@ def what_is_called_confirmed_has_a_quorum(h: Sample):
             yield f"{h.timings[event['id']][0][0]} confirmed {event['id']}, which has at most {len(voters)} votes"
 
 
-@check("P3")
+@check("B5")
 def nobody_elses_payment_appears_below_past_perfect(h: Sample):
     for name, events in h.readers.items():
         past_perfect, when_seen = 0, {}
@@ -185,14 +194,14 @@ def nobody_elses_payment_appears_below_past_perfect(h: Sample):
                 yield f"{name} reported {when_seen.get(id, past_perfect)} without listing {id}, dated {earliest}"
 
 
-@check("P4", SLOW)
+@check("B6 B15", SLOW)
 def with_at_most_f_down_a_payment_takes_a_second_at_most(h: Sample):
     for what, due, latency in h.timed:
         if liveness.LIMIT < latency < math.inf:
             yield f"{what} took {latency // 1000} ms {liveness.circumstances(h, due)}"
 
 
-@check("P4", STUCK)
+@check("B18 D16", STUCK)
 def the_recording_is_whole(h: Sample):
     if h.events["out of patience"] or not h.events["finished"]:
         yield "the customers did not finish"
@@ -200,7 +209,7 @@ def the_recording_is_whole(h: Sample):
     yield from (f"{name} quit, or did not catch up" for name in h.readers.keys() - ended)
     yield from (f"validator {v} was not ready at the end" for v, polls in h.lapses if polls[-1]["state"] != "ready")
     away = {validator for validator, _, _ in validators.absences(h)}
-    yield from (f"validator {v} was not seen away" for v in h.validators_in(*STOPS) - away)
+    yield from (f"validator {v} was not seen away" for v in h.validators_in(*ABSENT) - away)
     for cut in (fault for fault in h.faults if fault.kind == "cut"):
         during = [(v, vote) for v in indexes(cut.nodes, "validator") for vote, _, _ in h.votes.get(v, [])]
         voters = {v for v, vote in during if cut.start + SECOND < vote.timestamp < cut.end - SECOND}
@@ -210,14 +219,14 @@ def the_recording_is_whole(h: Sample):
         yield "nothing went wrong, so the record shows little"
 
 
-@check("wallet", STUCK)
+@check("D32", STUCK)
 def the_wallet_pays_and_the_till_shows_every_bill(h: Sample):
     bills = {command["bill"] for command in h.events["command"] if "bill" in command}
     shown = {bytes.fromhex(line["reference"]).decode() for line in h.till}
     yield from (f"the till lacks {bill}" for bill in bills - shown or ["every bill"] * (not bills))
 
 
-@check("P5")
+@check("B8 D10")
 def no_validator_signs_a_lower_number_or_time(h: Sample):
     """A vote that was in hand before a payment had been signed comes before every vote for that payment."""
     signed = {payment.id: payment.issued_at for payment in _the_wallets(h)}
@@ -236,7 +245,7 @@ def no_validator_signs_a_lower_number_or_time(h: Sample):
                 yield f"validator {validator} voted at {sequence} after it had given out {highest}"
 
 
-@check("P5")
+@check("B8 B19 D10")
 def no_honest_validator_votes_twice_or_for_rivals(h: Sample):
     """It dates a payment once, and gives rivals no yeses in one round. The archives' votes count too."""
     dates: dict[tuple[str, int], set[int]] = defaultdict(set)
@@ -257,7 +266,7 @@ def no_honest_validator_votes_twice_or_for_rivals(h: Sample):
             yield f"these validators and rounds have yeses for the rivals {one} and {other}: {sorted(both)}"
 
 
-@check("P7")
+@check("B8 B11 D10")
 def each_copied_log_is_one_signed_chain_with_every_vote_given_out(h: Sample):
     if not any(h.export.logs):
         yield "no log was copied"
@@ -276,13 +285,13 @@ def each_copied_log_is_one_signed_chain_with_every_vote_given_out(h: Sample):
                 yield f"validator {validator}'s log lacks its vote at {vote.sequence} for {id}"
 
 
-@check("P7", STUCK)
+@check("B11 D24", STUCK)
 def every_reader_audited_a_cut_from_two_sources(h: Sample):
     yield from (f"{' '.join(c['arguments'])}: {c['error']}" for c in h.commands("cut") if c["code"])
     yield from (f"{name} made no audit" for name in h.readers if name.removeprefix("reader-") not in h.cuts)
 
 
-@check("P7")
+@check("B11 D24")
 def a_cut_has_one_digest_and_every_vote_under_it(h: Sample):
     for name, (cut, rows) in h.cuts.items():
         if len({line["digest"] for c in h.commands("cut") if c["auditor"] == name for line in c["lines"]}) > 1:
@@ -301,7 +310,7 @@ def a_cut_has_one_digest_and_every_vote_under_it(h: Sample):
                 yield f"{name}'s audit calls {row['id']} {row['state']} with {row['votes']} votes"
 
 
-@check("P6")
+@check("B10 D13")
 def every_absence_is_shown_as_a_gap_and_has_no_vote_in_it(h: Sample):
     shown = {name: defaultdict(list) for name in h.readers}
     for name, events in h.readers.items():
@@ -319,6 +328,20 @@ def every_absence_is_shown_as_a_gap_and_has_no_vote_in_it(h: Sample):
             yield from (
                 f"validator {validator} voted for {id} in a gap" for v, id, _ in votes if low < v.timestamp < high
             )
+
+
+def tried(h: Sample) -> list[str]:
+    conditions = {
+        "B1 B2 B3 B4 B5 B6 B8 B11 B14 D1 D2 D3 D5 D6 D7 D12 D24 D32 D43": True,
+        "B7": h.outages(),
+        "B9": h.validators_in("equivocate"),
+        "B10 B18 D13": validators.absences(h),
+        "B15": h.validators_in("pause") and h.validators_in("skew"),
+        "B19": h.validators_in("old_disk", "empty_disk"),
+        "B20 D10": h.validators_in("old_disk", "empty_disk", "power_loss"),
+        "D16": h.validators_in("kill", "power_loss"),
+    }
+    return [promise for promises, holds in conditions.items() if holds for promise in promises.split()]
 
 
 def figures(h: Sample) -> dict:

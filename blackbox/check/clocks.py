@@ -3,9 +3,9 @@
 import math
 from collections.abc import Iterator
 
-from ..journal import SECOND
+from ..journal import SECOND, indexes
 from ..protocol.proof import Endorsement
-from .history import Fault, History, indexes
+from .history import Fault, History
 from .registry import STUCK, check
 
 MOST_LEAP = 5 * SECOND
@@ -36,7 +36,7 @@ def _receipts(h: History) -> Iterator[tuple[Endorsement, int, int, set[int]]]:
             )
 
 
-@check("P5")
+@check("D14")
 def no_clock_leap_is_followed_alone(h: History):
     for finished in h.events["finished"]:
         for validator in h.honest:
@@ -48,7 +48,7 @@ def no_clock_leap_is_followed_alone(h: History):
                 yield f"validator {validator} had signed the future time {vote.timestamp} by {latest}"
 
 
-@check("P1")
+@check("D14")
 def a_few_wrong_clocks_cannot_move_a_timestamp(h: History):
     for receipt, earliest, latest, wrong in _receipts(h):
         timestamp = h.quorum.timing({v: vote.first_yes for v, vote in receipt.votes.items()}).timestamp
@@ -56,7 +56,7 @@ def a_few_wrong_clocks_cannot_move_a_timestamp(h: History):
             yield f"{receipt.payment.id} is dated {timestamp}, and was paid between {earliest} and {latest}"
 
 
-@check("P5")
+@check("D14")
 def a_right_clock_gives_true_times(h: History):
     """So a validator needs no restart once its clock is corrected, and never stamps into the past."""
     for receipt, earliest, latest, wrong in _receipts(h):
@@ -65,7 +65,7 @@ def a_right_clock_gives_true_times(h: History):
                 yield f"validator {validator} dated {vote.timestamp} a vote made between {earliest} and {latest}"
 
 
-@check("P5", STUCK)
+@check("D14", STUCK)
 def a_small_step_forward_shows_and_a_leap_raises_the_alarm(h: History):
     """This also shows that the clocks were really stepped."""
     for validator, step in _steps(h):

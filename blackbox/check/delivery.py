@@ -3,12 +3,13 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from .history import History, indexes
+from ..journal import indexes
+from .history import History
 from .liveness import LIMIT, circumstances, deadline_for, outages
 from .registry import SLOW, STUCK, check
 
 
-@check("wallet")
+@check("D32")
 def a_till_shows_each_sale_once_whatever_its_delivery_nodes_do(h: History) -> Iterator[str]:
     names = {shop["account"]: shop["name"] for shop in h.events["shopfront"]}
     real = Counter((str(sale.payee), id) for id, sale in h.confirmed.items() if not sale.is_cancel)
@@ -18,7 +19,7 @@ def a_till_shows_each_sale_once_whatever_its_delivery_nodes_do(h: History) -> It
         yield f"{names[account]} showed {id} {shown[account, id]} times"
 
 
-@check("P4", SLOW)
+@check("B6 D41", SLOW)
 def a_till_shows_a_sale_a_second_after_its_payer_has_the_receipt(h: History) -> Iterator[str]:
     """That is promised against one node that hangs or lies, and any number that are down."""
     shops = {shop["account"]: shop for shop in h.events["shopfront"]}
@@ -35,7 +36,7 @@ def a_till_shows_a_sale_a_second_after_its_payer_has_the_receipt(h: History) -> 
             yield f"{shop['name']} took {took // 1000} ms {circumstances(h, sale['at'])}"
 
 
-@check("wallet", STUCK)
+@check("D32", STUCK)
 def the_delivery_nodes_really_lied(h: History) -> Iterator[str]:
     lied_to = {event["account"] for event in h.events["false page"]}
     for shop in (shop for shop in h.events["shopfront"] if shop["is_lied_to"] and shop["account"] not in lied_to):

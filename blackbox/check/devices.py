@@ -19,7 +19,7 @@ def _paid_by(h: History, account: str) -> list[Payment]:
     return [payment for payment in h.confirmed.values() if str(payment.payer) == account and not payment.is_cancel]
 
 
-@check("P8")
+@check("D3 D37")
 def devices_that_share_a_key_pay_each_bill_once(h: History) -> Iterator[str]:
     for household in h.events["household"]:
         counts = Counter(payment.reference.decode() for payment in _paid_by(h, household["account"]))
@@ -64,7 +64,7 @@ def _orders(h: History) -> list[dict[str, Any]]:
     return [command | command["order"] for command in h.events["command"] if "order" in command]
 
 
-@check("requests")
+@check("D33")
 def every_terminal_says_what_the_log_does_and_none_pays(h: History) -> Iterator[str]:
     paid = {payment.reference: id for id, payment in h.confirmed.items()}
     for order in _orders(h):

@@ -5,21 +5,21 @@ from .history import History
 from .registry import STUCK, check
 
 
-@check("P5")
+@check("D17")
 def a_full_disk_stops_the_writing(h: History):
     for event in h.events["full disk"]:
         if not (event["started"] and event["stopped"]):
             yield f"{event['nodes']} {'went on as if it had room' if event['started'] else 'did not start'}"
 
 
-@check("pruning")
+@check("D18")
 def a_damaged_entry_is_mended_or_else_named(h: History):
     for event in h.events["damage"]:
         if not (event["mended"] or (event["named"] and not event["mendable"])):
             yield f"the damage at {event['nodes']} was not {'mended' if event['mendable'] else 'named'}"
 
 
-@check("pruning")
+@check("B21 D19")
 def pruning_waits_while_most_archives_are_away(h: History):
     """It must go on afterwards, or it might never have been due."""
     for event in h.events["archive away"]:
@@ -30,7 +30,7 @@ def pruning_waits_while_most_archives_are_away(h: History):
             yield "the archive could not catch up from the validators"
 
 
-@check("P6")
+@check("D21")
 def an_archive_jumps_only_when_told_and_says_so(h: History):
     for event in h.events["history lost"]:
         if not (event["waited"] and event["went_on"]):
@@ -41,7 +41,7 @@ def an_archive_jumps_only_when_told_and_says_so(h: History):
                 yield f"validator {v}'s log is called whole since {since}, and {len(lost)} records of it are lost"
 
 
-@check("bank", STUCK)
+@check("D22 D31", STUCK)
 def a_posted_receipt_brings_a_lost_payment_back_once(h: History):
     """The steps are: nothing posted, a receipt one vote short, the receipt, and the receipt again.
 
@@ -55,7 +55,7 @@ def a_posted_receipt_brings_a_lost_payment_back_once(h: History):
             yield f"a payment of {event['amount']} went through {event['steps']}"
 
 
-@check("P6")
+@check("D21")
 def an_archives_horizon_covers_what_it_lacks_and_no_liar_sets_it(h: History):
     """With at most β logs skipped it has none, and has confirmed whatever the other logs confirm."""
     for event in h.events["skipped"]:
@@ -71,14 +71,14 @@ def an_archives_horizon_covers_what_it_lacks_and_no_liar_sets_it(h: History):
                 yield f"{id} is final and above the horizon {horizon}, and the archive has it as {state}"
 
 
-@check("bank")
+@check("D21")
 def a_bank_that_may_lack_credits_says_so(h: History):
     for event in h.events["bank's horizon"]:
         if (event["horizon"] or 0) < event["lacks"]:
             yield f"it lacks a payment issued at {event['lacks']}, and shows the horizon {event['horizon']}"
 
 
-@check("bank")
+@check("D28")
 def a_bank_comes_back_from_its_mirror_alone(h: History):
     """No archive has the history, and nothing has been paid since, so every total must be exactly what it was."""
     for event in h.events["rebuilt"]:
@@ -89,7 +89,7 @@ def a_bank_comes_back_from_its_mirror_alone(h: History):
                 yield f"{account} had {totals}, and has {event['after'].get(account)}"
 
 
-@check("bank")
+@check("D18 D28")
 def one_copy_of_a_banks_journal_is_enough(h: History):
     """A damaged copy is mended and named. Then, with the other lost and no archive to help, no total may fall."""
     for event in h.events["journal damaged"]:
@@ -102,7 +102,7 @@ def one_copy_of_a_banks_journal_is_enough(h: History):
                 yield f"{account} had {totals}, and has {after} after the loss of its bank's {event['copy']}"
 
 
-@check("archive")
+@check("D18")
 def a_damaged_archive_gives_a_true_receipt_or_none(h: History):
     """It may stop, or say that it is damaged or behind, but not that a final payment is unknown or unconfirmed."""
     for event in h.events["from a damaged journal"]:
@@ -112,7 +112,7 @@ def a_damaged_archive_gives_a_true_receipt_or_none(h: History):
             yield f"{event['nodes']} answered {event['status']} {event['body'].get('code')} for {event['id']}"
 
 
-@check("pruning")
+@check("B21 D18")
 def an_archive_destroys_nothing_that_follows_damage(h: History):
     """It gets everything back, or else keeps the good bytes for its operator. Either way it names the damage."""
     for event in h.events["only copy damaged"]:
@@ -122,7 +122,7 @@ def an_archive_destroys_nothing_that_follows_damage(h: History):
             yield f"{event['nodes']} says nothing of the damage"
 
 
-@check("pruning", STUCK)
+@check("D18 D20", STUCK)
 def archives_that_are_whole_together_each_become_whole(h: History):
     for event in h.events["only copy damaged"]:
         if event["has"] < event["had"] or event["audit"] < event["had"]:

@@ -4,8 +4,8 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from ..journal import SECOND
-from .history import History, indexes
+from ..journal import SECOND, indexes
+from .history import History
 from .liveness import RECOVERY, circumstances, no_archive, outages
 from .privacy import STRANGERS_READER
 from .registry import SLOW, STUCK, check

@@ -1,6 +1,6 @@
 """What the checks let pass only because the documents have added an exemption to a promise.
 
-Each function gives the cases of one. They fail no run, but a promise was kept as it is worded only if they are none.
+Each function gives the cases of one. A promise was kept as it is worded only if they are none.
 """
 
 import math
@@ -109,3 +109,16 @@ def a_source_had_the_other_side_of_a_fork(h: History):
     for command in h.commands("same cut"):
         if command["code"] and any(f"validator {v}" in command["error"] for v in h.validators_in("equivocate")):
             yield f"{' '.join(command['arguments'])} was refused"
+
+
+def unearned(excused: dict[str, list[str]]):
+    """The cases that the checks excuse, and no premise does."""
+    # X9. The recorder's own customers speak only to gateways, so they cannot reach the validators.
+    yield (
+        "B6",
+        "no gateway was sound",
+        [c for c in excused.get("P4 no_gateway_was_sound", []) if not c.startswith("a payment")],
+    )
+    # X5. Only one reader chooses its start.
+    late = excused.get("P1 a_reader_started_late", [])
+    yield "B2", "a reader of the whole log started late", [c for c in late if not c.startswith("reader-late")]

@@ -10,7 +10,7 @@ from .history import History, stated
 from .registry import STUCK, check
 
 
-@check("P1")
+@check("B1 D5")
 def every_proof_holds_and_answers_the_question(h: History):
     for answer in h.answers:
         body, id, proof = answer["body"], answer["payment"].id, answer.get("proof")
@@ -20,7 +20,7 @@ def every_proof_holds_and_answers_the_question(h: History):
             yield f"{id} was called {said} without its proof: {answer.get('refused', 'missing, or of something else')}"
 
 
-@check("P1")
+@check("B1")
 def nobody_confirms_without_a_quorum(h: History):
     needed = h.quorum.alpha - len(h.unreliable)
     for id, reports in h.timings.items():
@@ -28,7 +28,7 @@ def nobody_confirms_without_a_quorum(h: History):
             yield f"{reports[0][0]} confirmed {id}, which has {len(h.ledger.votes.get(id, {}))} votes in the logs"
 
 
-@check("P1")
+@check("B3")
 def every_timestamp_lies_in_every_range(h: History):
     for id, reports in h.timings.items():
         for (one, stamped), (other, ranged) in itertools.product(set(reports), repeat=2):
@@ -37,7 +37,7 @@ def every_timestamp_lies_in_every_range(h: History):
                 break
 
 
-@check("P1")
+@check("B2 B3")
 def a_reader_only_narrows(h: History):
     for name, events in h.readers.items():
         last: dict[str, Timing] = {}
@@ -51,7 +51,7 @@ def a_reader_only_narrows(h: History):
                 yield f"{name} said {event['event']} of {event['id']} after confirming it"
 
 
-@check("P1")
+@check("B2 B19 D21")
 def an_archive_takes_nothing_back(h: History):
     """It may say that it is catching up. Once it answers, a confirmed or dead payment must still be so."""
     final: dict[tuple, dict] = {}
@@ -66,7 +66,7 @@ def an_archive_takes_nothing_back(h: History):
             final.setdefault(key, lookup)
 
 
-@check("P1", STUCK)
+@check("B2 B20 D9 D19 D20", STUCK)
 def everyone_ends_with_every_confirmed_payment(h: History):
     expected = {id: payment for id, payment in h.confirmed.items() if h.must_converge(id)}
     # Only a liar can give a vote that is in no log, or on the other side of a fork.
@@ -82,7 +82,7 @@ def everyone_ends_with_every_confirmed_payment(h: History):
             yield f"archive-{lookup['archive']} ends with {lookup['body'].get('state')} for {payment.id}"
 
 
-@check("P1")
+@check("B16")
 def liars_keep_timestamps_among_the_honest_ones(h: History):
     for id, reports in h.timings.items():
         votes = [t for validator, t in h.ledger.votes.get(id, {}).items() if validator not in h.unreliable]
@@ -91,7 +91,7 @@ def liars_keep_timestamps_among_the_honest_ones(h: History):
                 yield f"{name} dates {id} at {timing.timestamp}, outside the honest {min(votes)}..{max(votes)}"
 
 
-@check("P2")
+@check("B4")
 def no_two_observers_order_payments_differently(h: History):
     views: dict[str, dict[str, tuple]] = defaultdict(dict)
     for id, reports in h.timings.items():
@@ -110,7 +110,7 @@ def no_two_observers_order_payments_differently(h: History):
                 yield f"{one} puts {latest[1]} before {id}, and {other} after"
 
 
-@check("P3")
+@check("B5")
 def nothing_appears_below_past_perfect(h: History):
     """Whoever dates a payment below a reader's past-perfect time, that reader must have listed it already."""
     for name, events in h.readers.items():
@@ -135,7 +135,7 @@ def nothing_appears_below_past_perfect(h: History):
                 yield f"{name} reported {when_seen.get(id, past_perfect)} without listing {id}, dated {earliest}"
 
 
-@check("P3", STUCK)
+@check("B14 D9", STUCK)
 def past_perfect_keeps_up(h: History):
     for name, events in h.readers.items():
         reached = max((event["timestamp"] for event in events if event["event"] == "past_perfect"), default=0)
@@ -143,7 +143,7 @@ def past_perfect_keeps_up(h: History):
             yield f"{name} stopped at {reached}"
 
 
-@check("P3")
+@check("B5")
 def an_archive_knows_all_below_its_past_perfect(h: History):
     claims = defaultdict(list)
     for status in h.events["status"]:
@@ -157,7 +157,7 @@ def an_archive_knows_all_below_its_past_perfect(h: History):
                 yield f"archive-{lookup['archive']} had reported {claimed}, and at {lookup['at']} lacks {payment.id}"
 
 
-@check("P1", STUCK)
+@check("B2", STUCK)
 def a_payee_confirms_though_a_vote_is_hidden_from_it(h: History):
     """It cannot if the one validator whose vote it needs instead has stamped a rival."""
     if not h.has("blinkered"):

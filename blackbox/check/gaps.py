@@ -7,7 +7,7 @@ from .validators import absences, covered
 AHEAD = 30_000_000
 
 
-@check("P6")
+@check("B10 D13")
 def a_late_reader_shows_the_gaps_after_its_start(h: History):
     """Even in a stretch that the validator has pruned, since an archive has the seals."""
     late = {name: events for name, events in h.readers.items() if h.start(name)}
@@ -20,7 +20,7 @@ def a_late_reader_shows_the_gaps_after_its_start(h: History):
                 yield f"{name} starts at {began}, and shows no gap of validator {v} for {start}..{end}"
 
 
-@check("P6")
+@check("D9")
 def a_late_reader_starts_where_it_was_asked_to(h: History):
     """It may start later, but only if more than β validators have pruned."""
     for reader in h.events["historian"]:

@@ -11,7 +11,7 @@ from functools import cached_property
 from pathlib import Path
 
 from .. import journal
-from ..journal import LIES, SECOND
+from ..journal import LIES, SECOND, indexes
 from ..protocol import evidence, proof
 from ..protocol.bounds import Timing
 from ..protocol.log import Export
@@ -34,13 +34,13 @@ class Fault:
     start: int
     end: float
     offset: int = 0  # of a clock
-
-
-def indexes(nodes: list[str], *roles: str) -> set[int]:
-    return {int(index) for role, _, index in (node.partition("-") for node in nodes) if role in roles}
+    # When its nodes were started again, or thawed.
+    returned: int = 0
 
 
 class History:
+    """The record of a light run, with the whole log. Each subclass is a kind of record that has less."""
+
     def __init__(self, folder: Path):
         self.network = Network.load(folder / "network.toml")
         self.quorum = self.network.quorum
@@ -53,7 +53,6 @@ class History:
             self.events["started"][0] |= {"planned": self.events["started"][0]["until"], "until": event["until"]}
         for event in self.events["newcomer"]:
             self.network.add_bank(bytes.fromhex(event["key"]))
-        self.readers = {file.stem: journal.read(file) for file in sorted(folder.glob("reader-*.jsonl"))}
         self.till = journal.read(folder / "till.jsonl")
         self.stall = journal.read(folder / "stall.jsonl")
         self.blinkered = journal.read(folder / "blinkered.jsonl")
@@ -65,8 +64,24 @@ class History:
         self.background = [r for file in sorted(folder.glob("background*.json")) for r in journal.read(file) or [None]]
         self.statements = [json.loads(file.read_text()) for file in sorted(folder.glob("books/statement-*.json"))]
         self.export = Export([[] for _ in range(self.quorum.n)], {})
+        self._read_logs(folder)
+
+    def _read_logs(self, folder: Path) -> None:
+        self.readers = {file.stem: journal.read(file) for file in sorted(folder.glob("reader-*.jsonl"))}
         if self.statements:
             self.export = Export.load(self.network, folder / "books" / "log")
+
+    @cached_property
+    def readers(self) -> dict[str, list[dict]]:
+        return {}
+
+    def declared(self) -> list[str]:
+        """The promises that its scenario or story was written for."""
+        return [promise for event in self.events["tries"] for promise in event["promises"].split()]
+
+    def flaw(self) -> str | None:
+        """Why the run was not carried out as planned, if no check says so."""
+        return None
 
     def commands(self, step: str) -> list[dict]:
         return [command for command in self.events["command"] if command.get("step") == step]
@@ -135,7 +150,14 @@ class History:
     @cached_property
     def faults(self) -> list[Fault]:
         faults = [
-            Fault(e["kind"], e["nodes"], e["start"], e["end"] or math.inf, e.get("offset_ms", 0) * 1000)
+            Fault(
+                e["kind"],
+                e["nodes"],
+                e["start"],
+                e["end"] or math.inf,
+                e.get("offset_ms", 0) * 1000,
+                e.get("returned", 0),
+            )
             for e in self.events["fault"]
         ]
         for schedule in self.events["schedule"]:

@@ -5,7 +5,7 @@ from .history import History
 from .registry import STUCK, check
 
 
-@check("holes", STUCK)
+@check("D42", STUCK)
 def too_many_holes_are_refused_and_can_be_closed(h: History):
     """By filling those that the refusal names, or by a floor. Nobody else suffers, and spent money stays spent."""
     if h.has("holes") and len(h.events["holes"]) < 6:
@@ -24,7 +24,7 @@ def too_many_holes_are_refused_and_can_be_closed(h: History):
             yield f"{step}: the payment at {payment.offset} got {event['status']} {body.get('code')}"
 
 
-@check("holes", STUCK)
+@check("D42", STUCK)
 def a_payment_refused_for_holes_is_confirmed(h: History):
     """A validator that the quorum needs has refused it. Its wallet alone gets it through, and so do the archives."""
     for event in h.events["hole_fill"]:

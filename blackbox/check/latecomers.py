@@ -5,7 +5,7 @@ from .history import History
 from .registry import STUCK, check
 
 
-@check("P8", STUCK)
+@check("D4", STUCK)
 def a_payment_sent_again_gets_its_receipt(h: History):
     """From the gateway while validators remember their votes, restarts or not. After that, from an archive."""
     if not h.events["sent again"]:
@@ -19,7 +19,7 @@ def a_payment_sent_again_gets_its_receipt(h: History):
             yield f"{id} got no receipt when it was sent again"
 
 
-@check("P8")
+@check("D3 D37")
 def a_wallet_that_slept_finds_its_payment_and_pays_no_more(h: History):
     if not (h.events["asleep"] and h.commands("woken")):
         yield "no wallet slept and woke"
@@ -33,7 +33,7 @@ def a_wallet_that_slept_finds_its_payment_and_pays_no_more(h: History):
                 yield f"{command['arguments'][2]} woke to {command['lines']} {command['error']}"
 
 
-@check("pruning", STUCK)
+@check("B21 D19", STUCK)
 def validators_really_pruned(h: History):
     """Where they were set to. Otherwise that run would show nothing about pruning."""
     again = {event["id"] for event in h.events["sent again"]}

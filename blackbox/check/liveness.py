@@ -4,9 +4,9 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from ..journal import SECOND
+from ..journal import SECOND, indexes
 from ..protocol.proof import Endorsement
-from .history import EXCUSES, History, indexes
+from .history import EXCUSES, History
 from .registry import SLOW, STUCK, check
 
 LIMIT = SECOND
@@ -63,7 +63,7 @@ def circumstances(h: History, time: int) -> str:
     )
 
 
-@check("P4", STUCK)
+@check("B7 D7", STUCK)
 def every_honest_payment_confirms(h: History):
     for sent, latency in latencies(h) + latencies(h, "early") + latencies(h, "amended"):
         if latency == math.inf:
@@ -75,7 +75,7 @@ def every_honest_payment_confirms(h: History):
             yield f"the background load has {report['honest_confirmed']} receipts for {report['honest']} payments"
 
 
-@check("P4", STUCK)
+@check("B18 D16", STUCK)
 def everything_comes_back_and_the_recording_ends(h: History):
     yield from (f"{event['nodes']} not ready after {event['kind']}" for event in h.events["not back"])
     yield from (f"{event['kind']} was not seen to hit {event['nodes']}" for event in h.events["not seen"])
@@ -86,7 +86,7 @@ def everything_comes_back_and_the_recording_ends(h: History):
         yield "the load ended before the last fault began"
 
 
-@check("P4", SLOW)
+@check("B18 D16", SLOW)
 def everything_comes_back_and_ends_in_the_time_allowed(h: History):
     for event in h.events["overdue"]:
         yield f"{event['what']} was {(event['at'] - event['due']) // 1000} ms overdue {circumstances(h, event['due'])}"
@@ -94,7 +94,7 @@ def everything_comes_back_and_ends_in_the_time_allowed(h: History):
         yield "the background load ended before the last fault began"
 
 
-@check("P4", SLOW)
+@check("B6 D41", SLOW)
 def honest_payments_take_a_second_at_most(h: History):
     excused = outages(h)
     for sent, latency in latencies(h):
@@ -102,7 +102,7 @@ def honest_payments_take_a_second_at_most(h: History):
             yield f"{sent['payment'].id[:12]} took {latency // 1000} ms {circumstances(h, sent['due'])}"
 
 
-@check("P4", SLOW)
+@check("B6 D41", SLOW)
 def the_background_loads_payments_take_a_second_at_most(h: History):
     excused = outages(h)
     for due, took in slowest_each_second(h, excused):
@@ -110,7 +110,7 @@ def the_background_loads_payments_take_a_second_at_most(h: History):
             yield f"one took {took // 1000} ms {circumstances(h, due)}"
 
 
-@check("P4", SLOW)
+@check("D15", SLOW)
 def a_returning_validator_votes_again(h: History):
     """Otherwise the others could hide that it never came back. Not claimed if it meets another fault meanwhile."""
     for fault in h.faults:
@@ -123,7 +123,7 @@ def a_returning_validator_votes_again(h: History):
                 yield f"validator {v} did not vote after {fault.kind}, which ended {circumstances(h, fault.end)}"
 
 
-@check("P4", SLOW)
+@check("D15", SLOW)
 def a_validator_is_back_ten_seconds_after_its_start(h: History):
     """By then it has voted. Counting from when it is ready would let any slow resync pass."""
     for fault in (fault for fault in h.events["fault"] if "returned" in fault):
@@ -139,7 +139,7 @@ def a_validator_is_back_ten_seconds_after_its_start(h: History):
                 yield f"validator {v} had not voted 10 s after {fault['kind']} {circumstances(h, returned)}"
 
 
-@check("P1", STUCK)
+@check("D8", STUCK)
 def readers_finish_what_a_payer_abandons(h: History):
     """A payment with an honest vote and no rival is sent on by the readers until it is confirmed."""
     hopeless = {sent["payment"].id for sent in h.events["sent"] if sent["kind"] == "hopeless"}
@@ -148,7 +148,7 @@ def readers_finish_what_a_payer_abandons(h: History):
             yield f"{id} was left with the votes of {sorted(h.ledger.votes[id])}"
 
 
-@check("bank", SLOW)
+@check("D29", SLOW)
 def received_money_can_be_spent_within_a_second(h: History):
     """Claimed only while the payee's own bank and an archive are up."""
     for event in h.events["spendable"]:

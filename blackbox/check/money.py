@@ -16,7 +16,7 @@ TOTALS = ("deposited", "received", "released")
 BANKS_CANCELS = 2**63
 
 
-@check("P8")
+@check("D1")
 def no_money_is_confirmed_twice(h: History):
     known = h.ledger.payments | {sent["payment"].id: sent["payment"] for sent in h.events["sent"]}
     called_confirmed = {id: known[id] for id in h.timings if id in known} | h.confirmed
@@ -24,7 +24,7 @@ def no_money_is_confirmed_twice(h: History):
     yield from (f"the background load saw {r['check']['examples']}" for r in h.background if r and r["violations"])
 
 
-@check("P8")
+@check("D2")
 def nothing_hopeless_is_confirmed(h: History):
     """A forgery may share its id with a real payment, so those are told apart by their bytes."""
     real = {sent["payment"].id for sent in h.events["sent"] if sent["kind"] != "hopeless"}
@@ -35,7 +35,7 @@ def nothing_hopeless_is_confirmed(h: History):
             yield f"gateway {answer['gateway']} accepted {answer['payment'].id}"
 
 
-@check("P8")
+@check("D6")
 def nothing_is_both_dead_and_confirmed(h: History):
     dead = {death.payment.id for death in h.proofs(Death)}
     dead |= {event["id"] for events in h.readers.values() for event in events if event["event"] == "dead"}
@@ -43,7 +43,7 @@ def nothing_is_both_dead_and_confirmed(h: History):
     yield from (f"{id} is dead and confirmed" for id in dead & h.timings.keys())
 
 
-@check("errors")
+@check("D43")
 def refusals_are_true_and_say_whether_to_retry(h: History):
     for answer in h.events["answer"]:
         status, body, payment = answer["status"], answer["body"], answer["payment"]
@@ -98,7 +98,7 @@ def _standings(h: History) -> list[dict]:
     return [event for event in h.events["bank"] if event["status"] == 200]
 
 
-@check("P8")
+@check("D27")
 def a_bank_mints_nothing(h: History):
     entitlements = _entitlements(h)
     for event in _standings(h):
@@ -114,7 +114,7 @@ def a_bank_mints_nothing(h: History):
                 yield f"{account} has {total} {body[total]}, and is owed at most {most}"
 
 
-@check("bank")
+@check("B19 D21 D28")
 def a_bank_takes_nothing_back(h: History):
     """After a crash or a lost disk it may say that it is catching up, but not forget what it has answered."""
     earlier = defaultdict(list)
@@ -130,7 +130,7 @@ def a_bank_takes_nothing_back(h: History):
             earlier[account].append(event)
 
 
-@check("bank", STUCK)
+@check("D27", STUCK)
 def a_bank_credits_everything_in_the_end(h: History):
     entitlements = _entitlements(h)
     for event in h.events["bank"]:
@@ -144,7 +144,7 @@ def _bills(h: History) -> list[Payment]:
     return [p for p in h.confirmed.values() if str(p.payer) in payers and p.payee != p.payer]
 
 
-@check("P8")
+@check("D3 D37")
 def a_wallet_pays_each_bill_once(h: History):
     bills = _bills(h)
     counts = Counter(payment.reference.decode() for payment in bills)
@@ -158,7 +158,7 @@ def a_wallet_pays_each_bill_once(h: History):
             yield f"the restored wallet has {line}, and should have {expected}"
 
 
-@check("wallet")
+@check("D32")
 def a_till_shows_only_real_payments_and_each_once(h: History):
     real = {payment.id for payment in _bills(h)}
     for id, count in Counter(line["id"] for line in h.till).items():
@@ -166,7 +166,7 @@ def a_till_shows_only_real_payments_and_each_once(h: History):
             yield f"the till showed {id} {count} times; confirmed to the shop: {id in real}"
 
 
-@check("wallet", STUCK)
+@check("D32 D36", STUCK)
 def a_till_misses_nothing_and_a_restored_wallet_pays(h: History):
     bills = _bills(h)
     yield from (f"the till lacks {id}" for id in {bill.id for bill in bills} - {line["id"] for line in h.till})
@@ -174,14 +174,14 @@ def a_till_misses_nothing_and_a_restored_wallet_pays(h: History):
         yield "the restored wallet could not pay"
 
 
-@check("wallet")
+@check("D32")
 def a_till_that_was_offline_gets_what_it_missed_and_no_more(h: History):
     shown = Counter(line["id"] for line in [line for c in h.commands("stall") for line in c["lines"]] + h.stall)
     due = Counter(bill.id for bill in _bills(h))
     yield from (f"it showed {id} {shown[id]} times" for id in (shown - due) + (due - shown))
 
 
-@check("archive")
+@check("D23")
 def an_accounts_history_has_each_payment_once(h: History):
     for history in h.events["history"]:
         party = "payer" if history["direction"] == "outgoing" else "payee"
@@ -194,3 +194,10 @@ def an_accounts_history_has_each_payment_once(h: History):
         for id in own.keys() - listed:
             if h.must_converge(id) and (party == "payer" or own[id].payer != own[id].payee):
                 yield f"{name} lacks {id}"
+
+
+@check("D32", STUCK)
+def the_loads_tills_show_what_its_payers_paid(h: History):
+    """By the lab's own count, where its load is the whole scheme."""
+    for report in (report for report in h.background if report and report.get("tills_agree") is False):
+        yield f"its tills have {report['till_payments']} payments, which are not those with receipts"

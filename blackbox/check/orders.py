@@ -18,7 +18,7 @@ def a_revoked_key_pays_nothing_and_gets_no_allowance(h: History) -> Iterator[str
             yield f"the old key of {event['account']} got an allowance at {event['at']}"
 
 
-@check("bank")
+@check("D27")
 def the_log_has_each_deposit_and_withdrawal_once(h: History) -> Iterator[str]:
     accounts, payments = {event["account"] for event in h.events["bank"]}, h.confirmed.values()
     cut = min((command["asked"] for command in h.commands("settle")), default=0)

@@ -12,7 +12,7 @@ SHARE_OVERALL, SHARE_IN_EACH_WINDOW = 2 / 3, 1 / 2
 WINDOW = 4 * SECOND
 
 
-@check("overload", STUCK)
+@check("D40", STUCK)
 def what_is_shed_is_told_to_retry(h: History):
     """A good payment gets a receipt or "retry later", and never silence. "Overlaps" is for one already final."""
     honest = {sent["payment"] for sent in h.events["sent"] if sent["kind"] == "honest"}
@@ -31,7 +31,7 @@ def what_is_shed_is_told_to_retry(h: History):
                 yield f"gateway {event['gateway']} said nothing of {event['id']} for {event['at'] - event['asked']} µs"
 
 
-@check("overload", SLOW)
+@check("D40", SLOW)
 def confirming_goes_on_at_capacity(h: History):
     """A payment counts when the last vote of its quorum is made."""
     for overload in h.events["overload"]:
@@ -45,7 +45,7 @@ def confirming_goes_on_at_capacity(h: History):
                 yield f"from {seconds} into the overload it confirmed {rate} a second, of {overload['capacity']}"
 
 
-@check("floods", STUCK)
+@check("D41", STUCK)
 def every_flood_really_pressed(h: History):
     """The other checks judge what they did. This one sees that they happened, and under load."""
     for flood in h.events["flood"]:

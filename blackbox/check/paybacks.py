@@ -42,7 +42,7 @@ def _changed_outcomes(h: History):
             ended = line if is_ended else ended
 
 
-@check("requests")
+@check("D33")
 def a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment(h: History):
     yield from _changed_outcomes(h)
     naming = _naming(h)
@@ -65,7 +65,7 @@ def a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment(h: Histor
                 yield f"{line['reference']} expired early"
 
 
-@check("requests", STUCK)
+@check("D33", STUCK)
 def what_paid_no_request_goes_back_and_what_paid_one_stays(h: History):
     naming, outcomes = _naming(h), set()
     for key, (*_, last) in _requests(h).items():
@@ -78,7 +78,7 @@ def what_paid_no_request_goes_back_and_what_paid_one_stays(h: History):
         yield f"the requests ended as {sorted(outcomes)}"
 
 
-@check("requests")
+@check("D33")
 def a_wallet_pays_a_request_once_and_not_after_its_expiry(h: History):
     purses, naming = {event["account"] for event in h.events["purse"]}, _naming(h)
     for key, (request, *_) in _requests(h).items():
@@ -87,7 +87,7 @@ def a_wallet_pays_a_request_once_and_not_after_its_expiry(h: History):
             yield f"a wallet signed {[payment.id for payment in own]} for {request['reference']}"
 
 
-@check("P8")
+@check("D34")
 def pay_backs_go_to_the_payer_and_never_exceed_the_payment(h: History):
     for id, backs in h.pay_backs.items():
         original, numbers = h.confirmed.get(id), Counter(back.pays_back.number for back in backs)
@@ -97,7 +97,7 @@ def pay_backs_go_to_the_payer_and_never_exceed_the_payment(h: History):
             yield f"{id} of {original.amount} has the pay-backs {[(b.pays_back.number, b.amount) for b in backs]}"
 
 
-@check("requests", STUCK)
+@check("D34", STUCK)
 def a_refund_that_succeeds_is_confirmed_and_some_are_refused(h: History):
     refunds = [command for command in h.events["command"] if command.get("action") == "refund"]
     for command in (command for command in refunds if command["code"] == 0):
@@ -109,7 +109,7 @@ def a_refund_that_succeeds_is_confirmed_and_some_are_refused(h: History):
         yield "no refund was made, or none refused"
 
 
-@check("bank", STUCK)
+@check("D30", STUCK)
 def a_payment_to_an_account_that_is_not_open_goes_back(h: History):
     """That none is both paid back and credited, or neither, is for the checks of what banks credit."""
     yield from (f"{event['id']} was not paid back" for event in h.events["stray"] if not h.pay_backs[event["id"]])

@@ -8,7 +8,7 @@ from .history import History
 from .registry import check
 
 
-@check("P1")
+@check("B1 D5")
 def a_packed_receipt_proves_the_same_payment(h: History):
     packed = [event for event in h.events["packed"] if event["plain"]]
     if not packed:
@@ -22,7 +22,7 @@ def a_packed_receipt_proves_the_same_payment(h: History):
         yield "no receipt came packed"
 
 
-@check("archive")
+@check("D22")
 def an_archive_takes_true_receipts_and_no_others(h: History):
     for event in h.events["posted"]:
         if event["status"] // 100 != (2 if event["holds"] else 4):
@@ -32,7 +32,7 @@ def an_archive_takes_true_receipts_and_no_others(h: History):
             yield f"{event['body']['id']} was never sent, and is confirmed"
 
 
-@check("settlement")
+@check("D25")
 def an_archives_positions_count_each_payment_once(h: History):
     """After receipts were posted to it again. With liars, it may hold a payment more or less than the cut does."""
     net = Counter()

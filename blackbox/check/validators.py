@@ -4,10 +4,10 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
-from ..journal import SECOND
+from ..journal import SECOND, indexes
 from ..protocol.account import Account
 from ..protocol.proof import Death, Endorsement
-from .history import History, indexes
+from .history import History
 from .ledger import cast, rival_pairs, stamped
 from .registry import STUCK, check
 
@@ -15,7 +15,7 @@ MOST_AHEAD = 30 * SECOND
 CRASHES = ("kill", "power_loss")
 
 
-@check("P5")
+@check("B8 D10")
 def each_log_is_one_signed_chain(h: History):
     for validator, log in enumerate(h.export.logs):
         previous, time = bytes(32), 0
@@ -35,7 +35,7 @@ def each_log_is_one_signed_chain(h: History):
         yield f"validator {validator} had a sound disk, and has lost a body"
 
 
-@check("P5")
+@check("B8 D10")
 def every_vote_given_out_is_in_the_log(h: History):
     endorsements = h.proofs(Endorsement) + [rival for death in h.proofs(Death) for rival in death.rivals]
     given = {item for endorsement in endorsements for item in endorsement.votes.items() if item[0] in h.honest}
@@ -49,7 +49,7 @@ def every_vote_given_out_is_in_the_log(h: History):
             yield f"validator {validator} gave out a vote at {vote.sequence} that its log contradicts"
 
 
-@check("P5")
+@check("B8 D10")
 def honest_validators_stamp_by_the_rules(h: History):
     for validator in h.honest:
         votes = list(stamped(h.export, validator))
@@ -62,7 +62,7 @@ def honest_validators_stamp_by_the_rules(h: History):
             yield f"validator {validator} stamped the rivals {one.id} and {other.id}"
 
 
-@check("P5")
+@check("B8 D10")
 def honest_validators_vote_once_in_each_round_and_date_a_payment_once(h: History):
     for validator in h.honest:
         choices, dates, yeses = defaultdict(set), defaultdict(set), defaultdict(dict)
@@ -78,7 +78,7 @@ def honest_validators_vote_once_in_each_round_and_date_a_payment_once(h: History
                 yield f"validator {validator} said yes to the rivals {one.id} and {other.id} in round {round}"
 
 
-@check("P8")
+@check("D1")
 def nothing_is_stamped_below_a_floor(h: History):
     for validator in h.honest:
         floors: dict[Account, int] = {}
@@ -97,27 +97,27 @@ def accused(h: History) -> set[int]:
     return found | {line["validator"] for c in h.commands("evidence") if c["code"] == 0 for line in c["lines"]}
 
 
-@check("P5")
+@check("B9 D12")
 def evidence_verifies_and_names_only_liars(h: History):
     yield from (f"honest validator {validator} is accused" for validator in accused(h) - h.liars)
     yield from (f"{c['arguments'][1]} does not verify: {c['error']}" for c in h.commands("evidence") if c["code"])
     yield from (f"{name} proves nothing" for name, file in h.evidence.items() if h.convicted(file) is None)
 
 
-@check("P5", STUCK)
+@check("B9", STUCK)
 def whoever_forks_is_caught(h: History):
     """By a file that the checker has verified itself, as is whoever else a reader accuses."""
     proven = set(map(h.convicted, h.evidence.values()))
     yield from (f"no evidence against validator {v}" for v in (h.validators_in("equivocate") | accused(h)) - proven)
 
 
-@check("P5")
+@check("D11 B19")
 def a_second_copy_and_a_forgetful_validator_stop(h: History):
     yield from ("both copies of a validator kept running" for event in h.events["twins"] if event["alive"] > 1)
     yield from (f"{e['nodes']} ran on two old disks" for e in h.events["both disks"] if not e["stopped"])
 
 
-@check("P5")
+@check("D17")
 def a_failed_write_stops_the_node(h: History):
     yield from (
         f"{e['nodes']} ran on with a disk that took nothing" for e in h.events["failing disk"] if not e["stopped"]
@@ -137,7 +137,7 @@ def absences(h: History) -> list[tuple[int, int, int]]:
     return [absence for absence in away if absence[0] not in h.liars]
 
 
-@check("P6", STUCK)
+@check("B10 D13", STUCK)
 def every_scheduled_crash_was_seen(h: History):
     """Otherwise the check below would have nothing to look at."""
     crashes = [(v, f.start) for f in h.faults if f.kind in CRASHES for v in indexes(f.nodes, "validator")]
@@ -148,7 +148,7 @@ def every_scheduled_crash_was_seen(h: History):
             yield f"validator {validator} was not seen down after its crash at {start}"
 
 
-@check("P6")
+@check("B10 D13")
 def every_absence_is_declared_and_shown(h: History):
     shown = {name: events for name, events in h.readers.items() if not h.start(name)}
     shown |= {c["arguments"][0]: line["gaps"] for c in h.commands("audit") for line in c["lines"]}
@@ -164,7 +164,7 @@ def every_absence_is_declared_and_shown(h: History):
                 yield f"{name} shows no gap of validator {validator} for {start}..{end}"
 
 
-@check("P6")
+@check("B10 D13")
 def nothing_is_stamped_into_a_gap(h: History):
     for validator in h.honest:
         log = h.export.logs[validator]

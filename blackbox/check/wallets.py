@@ -65,7 +65,7 @@ def _died_of_its_deadline(h: History, id: str, by: int) -> bool:
     return any(all(vote.timestamp <= by + TOLERANCE for _, vote in death.against) for death in overdue)
 
 
-@check("wallet")
+@check("D6")
 def a_wallet_calls_nothing_paid_or_dead_that_is_not(h: History):
     payments, deadlines = _by_payer(h), {death.payment.id: death.payment.deadline for death in h.proofs(Death)}
     for command in _commands(h):
@@ -86,7 +86,7 @@ def a_wallet_calls_nothing_paid_or_dead_that_is_not(h: History):
                 yield f"{_name(command)} says that it paid {command['reference']}"
 
 
-@check("P8")
+@check("D3 D37")
 def a_bill_is_paid_anew_only_when_its_payment_is_dead(h: History):
     payments, bills = _by_payer(h), defaultdict(dict)
     for purse in h.events["purse"]:
@@ -117,7 +117,7 @@ def a_bill_is_paid_anew_only_when_its_payment_is_dead(h: History):
                 yield f"{account} signed {new['id']} for a bill while {old['id']} could still pay it"
 
 
-@check("wallet")
+@check("D38")
 def a_cancel_says_who_won(h: History):
     """One that nobody raced must win, and one that came after the receipt must lose."""
     for command in (command for command in _commands(h, "cancel") if "id" in command):
@@ -128,7 +128,7 @@ def a_cancel_says_who_won(h: History):
             yield f"{_name(command)} ended with {states}, and not {command['expect']}: {command['error']}"
 
 
-@check("wallet")
+@check("D38")
 def a_wallet_cancels_no_live_payment_unasked(h: History):
     """It may cancel what dead or forgotten payments have left, and a payment that a suspension bars."""
     asked, payments = {command["purse"] for command in _commands(h, "cancel")}, _by_payer(h)
@@ -153,7 +153,7 @@ def a_wallet_cancels_no_live_payment_unasked(h: History):
                 yield from (f"{_name(command)} is cancelling {id} of its own accord" for id in alive)
 
 
-@check("P8")
+@check("E2 D36 D38")
 def a_wallet_ends_with_its_funds_less_what_it_paid(h: History):
     """So cancels and reclaims got back all that was due, and no more. A race may leave some contested."""
     payments, last = _by_payer(h), {c["purse"]: c for c in _commands(h, "balance") if c.get("last")}
@@ -167,7 +167,7 @@ def a_wallet_ends_with_its_funds_less_what_it_paid(h: History):
             yield f"{purse['name']} ends with {command['lines']}, and should have {left}"
 
 
-@check("P8")
+@check("D6 D38")
 def a_wallets_proofs_hold_and_a_release_is_of_nothing_paid(h: History):
     payments, proofs = _by_payer(h), h.events["wallet's proof"]
     for event in proofs:
@@ -185,7 +185,7 @@ def a_wallets_proofs_hold_and_a_release_is_of_nothing_paid(h: History):
         yield "no wallet gave a release proof"
 
 
-@check("wallet")
+@check("D39")
 def a_wallet_among_liars_alone_concludes_nothing(h: History):
     """It was shown no true proof, so its payment is still open, even if it has in fact gone through."""
     for command in (command for command in _commands(h) if command.get("hopeless")):
@@ -194,7 +194,7 @@ def a_wallet_among_liars_alone_concludes_nothing(h: History):
             yield f"{_name(command)} exited with {command['code']}, and says {states}"
 
 
-@check("wallet", STUCK)
+@check("D39", STUCK)
 def the_liars_were_heard(h: History):
     """Otherwise outlasting them would show nothing."""
     played = {(event["payer"], event["trick"]) for event in h.events["shown"]}
@@ -208,7 +208,7 @@ def the_liars_were_heard(h: History):
         yield "no wallet asked a lying gateway and a lying archive"
 
 
-@check("wallet")
+@check("D32")
 def a_till_that_is_lied_to_shows_each_real_sale_once(h: History):
     for account, lines in h.markets.items():
         sales = (p for p in h.confirmed.values() if not (p.is_cancel or p.payer.is_treasury))
@@ -225,7 +225,7 @@ def timed(h: History) -> Iterator[tuple[dict, int]]:
             yield command, own[0]["elapsed_ms"] * 1000 if own else command["at"] - command["asked"]
 
 
-@check("P4", SLOW)
+@check("B6 D39 D41", SLOW)
 def a_wallets_payment_takes_a_second_at_most(h: History):
     """The whole command, through gateways that hang, die or lie, or with none."""
     excused = outages(h)

@@ -1,24 +1,24 @@
 """Runs a network on this machine, under load and faults, around a recording."""
 
 import fcntl
-import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 from ..journal import Journal
-from .privacy import look_for_secrets
-from .rig import Rig
+from ..rig import Rig
+from ..rig.privacy import look_for_secrets
 from .scenarios import Scenario
 
 # Its customers insist for ever, so a bank that never comes back would hang the run.
 HUNG_AFTER_S = 420
 
 
-def run(scenario: Scenario, folder: Path, programs: Path, seed: int, older: Path | None = None) -> None:
+def run(scenario: Scenario, folder: Path, programs: Path, seed: int = 1) -> None:
     """Leaves the record in `folder`, with the nodes' own logs under `net`."""
     folder.mkdir(parents=True)
-    with Rig(folder / "net", programs, older or programs, Journal(folder / "faults.jsonl"), scenario.is_closed) as rig:
+    with Rig(folder / "net", programs, Journal(folder / "faults.jsonl"), scenario.is_closed) as rig:
+        rig.journal.write("tries", promises=scenario.tries)
         scenario.start(rig)
         shared = ["--network", rig.network, "--seconds", scenario.seconds, "--seed", seed]
         record = [sys.executable, "-m", "blackbox", "record", *shared, "--out", folder, "--bin", programs]
@@ -35,7 +35,6 @@ def run(scenario: Scenario, folder: Path, programs: Path, seed: int, older: Path
         rig.note_who_is_not_ready()
         scenario.afterwards(rig)
         look_for_secrets(rig)
-    shutil.rmtree(rig.folder / "data")
 
 
 def build_sdk() -> None:

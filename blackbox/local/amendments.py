@@ -7,8 +7,7 @@ import time
 
 from ..journal import now
 from ..record.newcomer import NEWCOMER
-from . import faults
-from .rig import Node, Rig, free_ports
+from ..rig import Node, Rig, faults, free_ports
 
 INDEX = 2
 

@@ -16,7 +16,7 @@ from ..record.customer import Customer
 from ..record.http import call
 from ..record.purse import FUNDS, Purse
 from ..record.session import Session
-from .rig import Rig, wait_until
+from ..rig import Rig, wait_until
 
 MOST_HOLES, MADE = 32, 48
 PATIENCE_S, LOAD_S = 15, 20

@@ -1,10 +1,7 @@
 """The local runs. With 11 validators f = 2 and 9 make a quorum; with 6, f = 1 and 5 do."""
 
-import json
 import random
-import select
 import shutil
-import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -12,9 +9,9 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from ..journal import SECOND, liars
-from . import amendments, faults, hole_fills, lines, mirrors, privacy, pruning
-from . import disks as bad
-from .rig import PATIENCE_S, Rig, free_ports
+from ..rig import Rig, faults, free_ports, lines, mirrors, planned, privacy, pruning
+from ..rig import disks as bad
+from . import amendments, hole_fills
 
 VALIDATORS = 11
 FEW = 6
@@ -41,6 +38,7 @@ class Scenario:
     # Validators that may give a vote which is in no log.
     suspects: tuple[int, ...] = ()
     is_closed: bool = False
+    tries: str = ""
 
 
 def crashes(rig: Rig) -> None:
@@ -329,15 +327,10 @@ def hosted(seconds: int, *schedule: dict, validators: int = VALIDATORS, extras: 
         places = [f"--on={role}=127.0.0.1" for role in ("validator", "gateway", "archive", "bank")]
         plan = [f"--validators={validators}", "--archives=3", "--banks=2", f"--base-port={free_ports(100)}"]
         plan += ["--private", "--deliveries=2", "--on=delivery=127.0.0.1"] * rig.is_closed
-        subprocess.run([rig.lab, "plan", "--dir", rig.folder, *plan, *places], check=True, capture_output=True)
-        rig.become_auditor()
+        planned.plan(rig, *plan, *places)
         replaced = [{"at_s": 0, "kind": "kill", "archives": [2]}] * ("turncoat" in extras)
-        (rig.folder / "faults.json").write_text(json.dumps([*schedule, *replaced]))
         zero = int(time.time()) + HOST_HEAD_START_S
-        options = ["--host", "127.0.0.1", "--faults", rig.folder / "faults.json", "--start-at", zero]
-        host = rig.spawn("host", [rig.lab, "host", "--dir", rig.folder, *options], stdout=subprocess.PIPE)
-        if not (select.select([host.stdout], [], [], 10 * PATIENCE_S)[0] and host.stdout.readline()):
-            raise RuntimeError(f"the host did not start: see {rig.folder}/logs/host.log")
+        planned.host(rig, {"127.0.0.1"}, [*schedule, *replaced], "--start-at", zero)
         rig.journal.write("schedule", zero=zero * SECOND, faults=schedule)
         time.sleep(max(0, zero - time.time()))
 
@@ -421,3 +414,40 @@ SCENARIOS |= {f"closed-{name}": replace(SCENARIOS[name], is_closed=True) for nam
 
 # What the self-tests spoil.
 SMALLEST = Scenario(9, one_crash, start_few, extras=("wallets",))
+
+SPLITS = "D3 D33 D35 D37 D38 E2"
+# The promises that each puts to the test, besides those that every record does.
+TRIES = {
+    "amendments": "D44",
+    "backups": "D35 D36 D37 E2",
+    "bad-disks": "B13 B21 D17 D18 D45",
+    "chance": "B18 B19 D3 D28 D33 D34 D35 D36 D37 E2",
+    "checkouts": "D30 D33 D34",
+    "clock-steps": "D14",
+    "clocks-and-cuts": "B7 B10 D10 D13 D14",
+    "crashes": "B7 B10 B18 D13 D15 D16",
+    "delivery": "B18 D32",
+    "disks": "B19 B20 D10 D11 D15 D20 D21 D28",
+    "floods": "D41",
+    "forgetting": "D4 D9 D17 D19",
+    "hole-fills": "D42",
+    "holes": "D42",
+    "liars": "B9 B16",
+    "lost-history": "B13 B21 D19 D21",
+    "mirrors": "D18 D28",
+    "one-forgets": "D9 D13",
+    "orders": "B19 D28 E2 E4",
+    "overload": "D40",
+    "sdk": "D3 D35 D36 D38 D39 E2",
+    "splits": SPLITS,
+    "splits-and-crashes": f"{SPLITS} B18 B19 E4",
+    "splits-and-liars": f"{SPLITS} B9",
+    "splits-and-turncoat": f"{SPLITS} E4",
+    "strangers": "D45 D46",
+    "upgrade": "D16 D18",
+    "validator-lines": "B18 D10",
+    "witness-lines": "B18 D10",
+    "wallets": "D3 D35 D36 D38 D39 E2",
+}
+for name, scenario in SCENARIOS.items():
+    scenario.tries = TRIES.get(name.removeprefix("closed-"), "")

@@ -7,20 +7,20 @@ import queue
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .. import heavy, local
-from ..local.rig import wait_until
+from ..check.result import Result
 from ..processes import end_group, has_ended, signal_group
-from .results import ROOT, Result, table
+from ..rig import PROGRAMS, wait_until
+from ..rig.packets import APART
+from . import runs
 from .runs import EVERY, RECORDED, UNTIMED
+from .table import table
 
-# With a loopback of its own, a run cannot meet another's ports.
-APART = ["unshare", "--user", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 UNTIMED_FOR_EACH_JOB = 3
 HUNG_AFTER_S = 1500
 
@@ -29,10 +29,10 @@ def chosen(names: list[str]) -> list[str]:
     """A name is a run (`heavy/power`), its last part (`power`), or its first (`heavy`)."""
     found = []
     for name in names:
-        runs = [run for run in EVERY if name in (run, *run.split("/"))]
-        if not runs:
+        named = [run for run in EVERY if name in (run, *run.split("/"))]
+        if not named:
             raise SystemExit(f"nothing is named {name}: see --list")
-        found += runs
+        found += named
     return list(dict.fromkeys(found or EVERY))
 
 
@@ -48,7 +48,7 @@ def check(names: list[str], out: Path | None, scale: float | None, jobs: int) ->
     shares = [cores[job * len(cores) // jobs : (job + 1) * len(cores) // jobs] for job in range(jobs)]
     if scale is None and any(name.startswith("heavy/") for name in names):
         os.sched_setaffinity(0, shares[0])
-        scale = heavy.scale_that_fits()
+        scale = heavy.scale_that_fits(PROGRAMS)
         os.sched_setaffinity(0, cores)
         print(f"The heavy rates are scaled by {scale}", flush=True)
     try:
@@ -64,7 +64,7 @@ def check(names: list[str], out: Path | None, scale: float | None, jobs: int) ->
 def report(out: Path) -> bool:
     results = [Result.load(file) for file in sorted(out.glob("*/result.json"))]
     print("\n" + table(results))
-    return bool(results) and not any(result.broken or result.flaw for result in results)
+    return bool(results) and all(result.is_good for result in results)
 
 
 def _can_run_apart() -> bool:
@@ -89,14 +89,12 @@ def _run_all(names: list[str], shares: list[list[int]], out: Path, scale: float)
     free, running = queue.SimpleQueue(), set()
     for share in shares:
         free.put(share)
-    apart = APART if len(shares) > 1 and _can_run_apart() else []
+    # With a loopback of its own, a run cannot meet another's ports.
+    is_apart = len(shares) > 1 and _can_run_apart()
 
     def run(name: str, share: list[int]) -> None:
         began, folder = time.monotonic(), _new_folder(out, name)
-        argv = ["taskset", "-c", ",".join(map(str, share)), *apart, sys.executable, "-B", "-m", __name__]
-        with (folder / "output.txt").open("w") as output:
-            streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
-            process = subprocess.Popen([*argv, name, folder, str(scale)], cwd=ROOT, process_group=0, **streams)
+        process = runs.start(name, folder, scale, share, is_apart)
         running.add(process)
         wait_until(lambda: has_ended(process) or (folder / RECORDED).exists(), HUNG_AFTER_S)
         if (folder / RECORDED).exists():
@@ -106,10 +104,8 @@ def _run_all(names: list[str], shares: list[list[int]], out: Path, scale: float)
         running.discard(process)
         if not (folder / RECORDED).exists():
             free.put(share)
-        if not (folder / "result.json").exists():
-            Result(name, flaw=f"it was ended after {time.monotonic() - began:.0f} s").save(folder)
-        result = Result.load(folder / "result.json")
-        if not result.broken and not result.flaw:
+        result = runs.result(name, folder)
+        if result.is_good:
             shutil.rmtree(folder / "record", ignore_errors=True)
         print(f"{result.line()} ({time.monotonic() - began:.0f} s)", flush=True)
 

@@ -1,25 +1,25 @@
-"""The kinds of run: a heavy scenario, a light one, a story, a record beside a load, and an overload in the lab."""
+"""Every run by name. Most make a record for the judge. The others are programs that give a verdict of their own."""
 
-import json
 import os
 import subprocess
 import sys
 import traceback
-from dataclasses import replace
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
-from .. import heavy, local, stories
-from ..check import SLOW, judge
-from ..check.beside import BESIDE
-from ..heavy.rig import PROGRAMS
+from .. import heavy, local, machines, stories
+from ..check import judge
+from ..check.result import Result
 from ..heavy.scenarios import SCENARIOS as HEAVY
 from ..local.scenarios import SCENARIOS as LOCAL
-from ..tests import test_beside
-from . import of_heavy, of_local
-from .results import ROOT, Result
+from ..rig import PROGRAMS
+from ..rig.packets import APART
+from .table import ROOT
 
+# A run makes this file once its network has ended.
 RECORDED = "recorded"
-OVERLOAD = ROOT / "bench" / "overload"
 OVERLOADS = {
     "courier-timers-starve": "D40",
     "garbage-from-validators": "B6",
@@ -29,64 +29,73 @@ OVERLOADS = {
     "stand-alone-rebound": "B6 D40",
     "two-hung-gateways": "B6",
 }
-KINDS = {"heavy": HEAVY, "local": LOCAL, "beside": ["a-load"], "overload": OVERLOADS, "stories": stories.STORIES}
-EVERY = [f"{kind}/{name}" for kind, names in KINDS.items() for name in names]
+
+
+@dataclass
+class Program:
+    promises: str
+    # For Python.
+    arguments: list[str]
+    # How its last line begins if the promises held, and if they were broken.
+    verdicts: tuple[str, str]
+
+    def run(self, name: str) -> Result:
+        streams = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        environment = os.environ | {"TALLYLINE_BIN": str(PROGRAMS)}
+        done = subprocess.run([sys.executable, "-B", *self.arguments], text=True, env=environment, **streams)
+        print(done.stdout)
+        said = done.stdout.strip().rpartition("\n")[2]
+        result = Result(name, self.promises.split(), summary=f"`{' '.join(self.arguments)}` said: {said}")
+        if not said.startswith(self.verdicts[bool(done.returncode)]):
+            result.flaw = said
+        elif done.returncode:
+            result.fail(result.tried, said)
+        return result
+
+
+RECORDS: dict[str, Callable[..., object]] = {
+    **{f"heavy/{name}": partial(heavy.run, it) for name, it in HEAVY.items()},
+    **{f"local/{name}": partial(local.run, it) for name, it in LOCAL.items()},
+    **{f"beside/{name}": partial(machines.run, it) for name, it in machines.SCENARIOS.items()},
+    **{f"stories/{name}": partial(stories.run, it) for name, it in stories.STORIES.items()},
+}
+OTHERS = {f"overload/{it}": Program(OVERLOADS[it], [f"bench/overload/{it}.py"], ("ok", "BUG")) for it in OVERLOADS}
+OTHERS["migrate/format-1"] = Program("E6 D58", ["-m", "unittest", "upgrade.test_upgrade"], ("OK", "FAILED"))
+EVERY = [*RECORDS, *OTHERS]
 # These judge no time, so several share the cores.
-UNTIMED = {f"stories/{name}" for name, story in stories.STORIES.items() if not story.is_timed}
+UNTIMED = [f"stories/{name}" for name, story in stories.STORIES.items() if not story.is_timed]
+SHAPE_PACKETS = {f"stories/{name}" for name, story in stories.STORIES.items() if story.shapes_packets}
+SHAPE_PACKETS |= {f"heavy/{name}" for name, scenario in HEAVY.items() if scenario.is_apart}
 
 
-def _heavy(name: str, folder: Path, scale: float) -> Result:
-    verdict = heavy.run(HEAVY[name.partition("/")[2]], scale, folder / "record")
-    print(verdict.text())
-    return replace(of_heavy.result(name, verdict), scale=scale)
+def start(
+    name: str, folder: Path, scale: float = 1, cores: Sequence[int] = (), is_apart: bool = False
+) -> subprocess.Popen[bytes]:
+    """In a process of its own, which leaves its result in `folder`."""
+    argv = ["taskset", "-c", ",".join(map(str, cores))] * bool(cores) + APART * (is_apart or name in SHAPE_PACKETS)
+    argv += [sys.executable, "-B", "-m", __package__, name, str(folder), str(scale)]
+    with (folder / "output.txt").open("w") as output:
+        return subprocess.Popen(argv, cwd=ROOT, process_group=0, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
 
 
-def _local(name: str, folder: Path, _scale: float) -> Result:
-    record = folder / "record"
-    local.run(LOCAL[name.partition("/")[2]], record, PROGRAMS, seed=1)
-    # The judge needs one core for minutes, and no clock, so the next run may begin.
-    os.nice(19)
-    (folder / RECORDED).touch()
-    judge(record)
-    return of_local.result(name, json.loads((record / "verdict.json").read_text()))
-
-
-def _told(name: str, promises: str, code: int, said: str) -> Result:
-    """Of a program that exits with 1 if it saw them broken, and with more if it showed nothing."""
-    print(said)
-    result = Result(name, promises.split(), flaw=said if code not in (stories.HELD, stories.BROKEN) else None)
-    if code == stories.BROKEN:
-        result.fail(result.tried, said)
-    return result
-
-
-def _story(name: str, folder: Path, _scale: float) -> Result:
-    story = name.partition("/")[2]
-    return _told(name, stories.STORIES[story].promises, *stories.run(story, folder / "record", PROGRAMS))
-
-
-def _overload(name: str, _folder: Path, _scale: float) -> Result:
-    script = name.partition("/")[2]
-    done = subprocess.run([sys.executable, "-B", OVERLOAD / f"{script}.py"], capture_output=True, text=True)
-    said = (done.stdout or done.stderr).strip().rpartition("\n")[2]
-    has_verdict = said.startswith(("ok", "BUG"))
-    return _told(name, OVERLOADS[script], done.returncode if has_verdict else stories.NOT_SET_UP, said)
-
-
-def _beside(name: str, folder: Path, _scale: float) -> Result:
-    """The self-test's record, with the usual patience and the checks of time."""
-    (record := folder / "record").mkdir()
-    sample, result = test_beside.record(record, PROGRAMS, patience="overtime_s=0"), Result(name, ["B2", "B6"])
-    for check, each in BESIDE.items():
-        for finding in list(each.run(sample))[:1]:
-            result.fail(result.tried, f"{check}: {finding}", each.failure == SLOW)
-    return result
+def result(name: str, folder: Path) -> Result:
+    if not (folder / "result.json").exists():
+        Result(name, flaw=f"it ended with no result: {(folder / 'output.txt').read_text()[-200:]}").save(folder)
+    return Result.load(folder / "result.json")
 
 
 def run(name: str, folder: Path, scale: float) -> Result:
-    kinds = {"heavy": _heavy, "local": _local, "beside": _beside, "overload": _overload, "stories": _story}
+    scaled = {"scale": scale} if name.startswith("heavy/") else {}
     try:
-        return kinds[name.partition("/")[0]](name, folder, scale)
+        if name in OTHERS:
+            return OTHERS[name].run(name)
+        RECORDS[name](folder / "record", PROGRAMS, **scaled)
+        # The judge may need one core for minutes, and needs no clock, so the next run may begin.
+        os.nice(0 if name in UNTIMED else 19)
+        (folder / RECORDED).touch()
+        found = judge(folder / "record", name)
+        found.scale = scaled.get("scale", 1)
+        return found
     except Exception as error:
         traceback.print_exc()
         return Result(name, flaw=repr(error))

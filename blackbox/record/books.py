@@ -5,6 +5,7 @@ import base64
 import itertools
 import json
 import shutil
+from pathlib import Path
 
 from .http import call
 from .session import Session
@@ -21,6 +22,20 @@ async def settle_meanwhile(session: Session) -> None:
         await session.command("settle", "--statements", "books", timeout_s=20)
 
 
+def write_last_cut(folder: Path) -> list[Path]:
+    """Saves that of the last statement as `cut.json`, and returns the statements."""
+    if not (statements := sorted(folder.glob("books/statement-*.json"))):
+        return []
+    # Each statement carries only the loss notices that are new.
+    cuts = [json.loads(statement.read_text())["cut"] for statement in statements]
+    losses = sorted(
+        (loss for cut in cuts for loss in cut["losses"]),
+        key=lambda it: [it["lost"][k] for k in ("validator", "sequence", "bundle")],
+    )
+    (folder / "cut.json").write_text(json.dumps(cuts[-1] | {"losses": losses}))
+    return statements
+
+
 async def close(session: Session) -> None:
     """The last statement's cut is the log that every vote is looked for in, so no payment may be sent after it.
 
@@ -30,16 +45,8 @@ async def close(session: Session) -> None:
     await _spoil_receipts(session)
     session.closed = True
     await run("settle", "--statements", "books", step="settle")
-    statements = sorted(folder.glob("books/statement-*.json"))
-    if not statements:
+    if not (statements := write_last_cut(folder)):
         return
-    # Each statement carries only the loss notices that are new.
-    cuts = [json.loads(statement.read_text())["cut"] for statement in statements]
-    losses = sorted(
-        (loss for cut in cuts for loss in cut["losses"]),
-        key=lambda it: [it["lost"][k] for k in ("validator", "sequence", "bundle")],
-    )
-    (folder / "cut.json").write_text(json.dumps(cuts[-1] | {"losses": losses}))
     sources = ["network", *(f"archive-{i}" for i in range(len(session.network.archives)))]
     is_closed = session.network.is_closed
     await asyncio.gather(

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import http.client
 import json
 import re
 from collections.abc import AsyncIterator
@@ -55,6 +56,22 @@ async def call(method: str, url: str, body=None, token: str | None = None, timeo
         return Answer(int(head.split()[1]), json.loads(content))
     except (OSError, ValueError, IndexError):
         return Answer(0, {})
+
+
+def ask(method: str, url: str, body=None, token=None, timeout_s: float = 3) -> tuple[int, dict]:
+    """`call` for a thread. The status is 0 if there was no answer."""
+    host, _, path = url.removeprefix("http://").partition("/")
+    headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {token}"} if token else {})
+    connection = http.client.HTTPConnection(host, timeout=timeout_s)
+    try:
+        connection.request(method, "/" + path, body and json.dumps(body), headers)
+        answer = connection.getresponse()
+        content = answer.read()
+        return answer.status, json.loads(content) if content[:1] in (b"{", b"[") else {"text": content.decode()}
+    except (OSError, ValueError, http.client.HTTPException):
+        return 0, {}
+    finally:
+        connection.close()
 
 
 async def text(url: str) -> str:

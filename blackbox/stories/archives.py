@@ -6,7 +6,6 @@ import signal
 from collections import Counter
 from pathlib import Path
 
-from ..local.rig import Node
 from ..nowhere import nowhere
 from ..protocol.account import Account
 from ..protocol.payment import Payment
@@ -14,6 +13,7 @@ from ..protocol.signatures import merkle_root
 from ..protocol.wire import listed, sized
 from ..record.customer import Customer
 from ..record.direct import greet
+from ..rig import Node
 from .registry import story
 from .stage import Stage, expect, flip, need, verdict
 

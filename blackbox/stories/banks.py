@@ -4,8 +4,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from ..local import mirrors
-from ..local.rig import Node
+from ..rig import Node, mirrors
 from .registry import story
 from .stage import Stage, comes_true, expect, flip
 

@@ -8,7 +8,7 @@ import tomllib
 from typing import Any
 
 from ..journal import SECOND, now
-from ..local.lines import BACK, OUT, Line
+from ..rig.lines import BACK, OUT, Line
 from .registry import story
 from .stage import Stage, need, verdict
 

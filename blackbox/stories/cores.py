@@ -13,12 +13,11 @@ from typing import Any
 from xml.etree import ElementTree
 
 from ..journal import now
-from ..local import mirrors
-from ..local.rig import Node
 from ..protocol.account import TREASURY, Account
 from ..protocol.payment import pay_back_reference
 from ..record.customer import Customer, deposit, insist, withdraw
 from ..record.http import Answer, call, fetch
+from ..rig import Node, mirrors
 from .registry import story
 from .stage import FUNDS, Stage, expect, verdict
 

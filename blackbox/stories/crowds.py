@@ -14,7 +14,6 @@ from concurrent.futures import ProcessPoolExecutor
 from urllib.parse import urlsplit
 
 from ..journal import SECOND, now
-from ..local.rig import Node
 from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
 from ..protocol.wire import listed
@@ -23,6 +22,7 @@ from ..record.direct import Direct, place
 from ..record.http import call, gauge
 from ..record.impostors.link import Link
 from ..record.session import encoded
+from ..rig import Node
 from .registry import story
 from .stage import Stage, comes_true, expect, need, resident_mib, verdict
 

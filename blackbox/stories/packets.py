@@ -1,35 +1,18 @@
 """Lines that lose packets, which no proxy can, or are narrow. `tc` makes them on a loopback of the story's own."""
 
 import asyncio
-import os
 import re
 import signal
-import subprocess
 import time
 from pathlib import Path
 
 from ..journal import read
-from ..local.rig import Node
+from ..rig import Node
+from ..rig.packets import DISCARD, shell
 from .registry import story
-from .stage import NotSetUp, Stage, comes_true, need, verdict
+from .stage import Stage, comes_true, need, verdict
 
-# It is set for a process that has a network namespace to itself.
-OWN_NETWORK = "TALLYLINE_OWN_NETWORK"
 FAR = "127.0.9.1"
-
-
-def shell(command: str) -> str:
-    done = subprocess.run(command, shell=True, capture_output=True, text=True)
-    if done.returncode:
-        raise NotSetUp(f"this needs `ip` and `tc`, with veth, htb, u32 and mirred: {command}: {done.stderr}")
-    return done.stdout
-
-
-def prepare() -> None:
-    if not os.environ.get(OWN_NETWORK):
-        raise NotSetUp("this needs a network namespace of its own")
-    shell("ip link set lo up mtu 1500 && ip link add void type veth && ip link set void up")
-    shell("tc qdisc add dev lo clsact")
 
 
 async def lose_packets(nodes: list[Node], seconds: float) -> None:
@@ -38,7 +21,7 @@ async def lose_packets(nodes: list[Node], seconds: float) -> None:
     for port in ports:
         for end in ("dport", "sport"):
             match = f"protocol ip prio {port} u32 match ip {end} {port} 0xffff"
-            shell(f"tc filter add dev lo ingress {match} action mirred egress redirect dev void")
+            shell(f"tc filter add dev lo ingress {match} {DISCARD}")
     await asyncio.sleep(seconds)
     for port in ports:
         shell(f"tc filter del dev lo ingress prio {port}")

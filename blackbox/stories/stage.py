@@ -13,21 +13,17 @@ from pathlib import Path
 from typing import Any
 
 from ..journal import OVERTIME_S
-from ..local.rig import Node, Rig
 from ..protocol.payment import Payment
 from ..record import new_session
 from ..record.customer import Customer, ask_bank
 from ..record.http import Answer, call, gauge
+from ..rig import Node, NotSetUp, Rig
 
 FUNDS = 10**9
 
 
 class Broken(Exception):
     """A promise."""
-
-
-class NotSetUp(Exception):
-    """The story did not get as far as its case, so it shows nothing."""
 
 
 async def comes_true(condition: Callable[[], Any], seconds: float) -> bool:

@@ -1,38 +1,28 @@
 """The checks of a record made beside a large load can fail too. bench/machines.py makes one on loopback addresses."""
 
-import json
 import pickle
-import subprocess
-import sys
 import tempfile
 import unittest
 from dataclasses import replace
 from pathlib import Path
 
-from ..check.beside import BESIDE, SHARED, SLOW, Sample
+from .. import machines
+from ..check import History
+from ..check.beside import Sample
+from ..check.registry import SLOW, checks_of
 from ..journal import SECOND
-from ..local.rig import free_ports
-from . import PROGRAMS
+from ..rig import PROGRAMS
 
-HOSTS = [f"127.0.0.{number}" for number in range(2, 7)]
-LAYOUT = {"validators": 6, "groups": ["127.0.0.2..3"], "gateways": "127.0.0.2..3", "readers": "127.0.0.2"}
-LAYOUT |= {"archives": "127.0.0.3", "recorders": "127.0.0.4..6"}
-FAULTS = [{"kind": "empty_disk", "validators": [0], "at_s": 2, "for_s": 3}]
+BESIDE = checks_of(Sample)
 # Each wait ends as soon as it can. These only tell late, which is not judged here, from never.
 # The run `beside/a-load` has the usual limits.
 PATIENCE = "patience_s=120,catch_up_s=120,overtime_s=90"
 
 
-def record(folder: Path, programs: Path, patience: str = PATIENCE) -> Sample:
-    (folder / "layout.json").write_text(json.dumps(LAYOUT))
-    (folder / "faults.json").write_text(json.dumps(FAULTS))
-    command = [sys.executable, "bench/machines.py", f"--layout={folder}/layout.json", f"--out={folder}"]
-    command += [f"--programs={programs}", f"--port={free_ports(64)}"]
-    command.append(f"steady,rate=200,seconds=12,record=1,faults={folder}/faults.json,{patience}")
-    machines = [subprocess.Popen([*command, f"--host={host}", f"--work={folder / host}"]) for host in HOSTS]
-    for machine in machines:
-        machine.wait()
-    return Sample(*folder.glob("*-record"))
+def record(folder: Path) -> Sample:
+    scenario = machines.SCENARIOS["a-load"]
+    machines.run(replace(scenario, text=f"{scenario.text},{PATIENCE}"), folder / "record", PROGRAMS)
+    return Sample(folder / "record")
 
 
 def _events(h: Sample) -> list[dict]:
@@ -157,10 +147,10 @@ class EveryCheckCanFail(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         with tempfile.TemporaryDirectory() as folder:
-            cls.saved = pickle.dumps(record(Path(folder), PROGRAMS))
+            cls.saved = pickle.dumps(record(Path(folder)))
 
     def test_no_check_is_left_out(self):
-        self.assertEqual({*SPOILERS, *SHARED}, set(BESIDE))
+        self.assertEqual(set(SPOILERS), BESIDE.keys() - checks_of(History).keys())
 
     def test_the_true_record_has_no_wrong_answer(self):
         sample = pickle.loads(self.saved)

@@ -15,9 +15,9 @@ from ..check.history import Fault
 from ..heavy.record import Record
 from ..heavy.scenarios import SCENARIOS
 from ..journal import OVERTIME_S, SECOND
-from ..local.rig import Rig
 from ..record.checkouts import Checkouts, Shop
 from ..record.session import PATIENCE_S, Session
+from ..rig import Rig
 
 
 class Overdue(unittest.TestCase):
@@ -26,7 +26,7 @@ class Overdue(unittest.TestCase):
     def setUp(self):
         self.file = Path(self.enterContext(tempfile.TemporaryDirectory()), "events.jsonl")
         self.journal, ticks = journal.Journal(self.file), count(0, SECOND)
-        for module in ("journal", "local.rig", "record.checkouts", "record.session"):
+        for module in ("journal", "rig", "record.checkouts", "record.session"):
             self.enterContext(patch(f"blackbox.{module}.now", lambda: next(ticks)))
 
     def events(self) -> list[str]:

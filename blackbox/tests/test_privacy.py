@@ -9,8 +9,8 @@ import unittest
 from pathlib import Path
 
 from .. import journal
-from ..local.privacy import leaks, tripwires
-from ..local.rig import Rig, wait_until
+from ..rig import Rig, wait_until
+from ..rig.privacy import leaks, tripwires
 from .test_vectors import VECTORS
 
 
@@ -28,7 +28,7 @@ class Privacy(unittest.TestCase):
     def test_calling_a_validator_trips_its_wire(self):
         shutil.copy(VECTORS / "network.toml", self.folder)
         record = self.folder / "faults.jsonl"
-        true, wire = tripwires(Rig(self.folder, self.folder, self.folder, journal.Journal(record))).popitem()
+        true, wire = tripwires(Rig(self.folder, self.folder, journal.Journal(record))).popitem()
         socket.create_connection(wire.strip('"').split(":")).close()
         self.assertTrue(wait_until(lambda: journal.read(record)))
         self.assertEqual(journal.read(record)[0]["address"], true.strip('"'))

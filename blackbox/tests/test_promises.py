@@ -1,28 +1,32 @@
 """The table calls a promise held only if a whole run tried it and none broke it. No network runs here."""
 
 import unittest
+from types import SimpleNamespace as Fake
 
-from ..check import CHECKS, EXEMPTIONS
-from ..promises import chosen, of_heavy, of_local
-from ..promises.results import OTHER, PROMISES, Result, row, table
-from ..promises.runs import KINDS, OVERLOADS
+from ..check import CHECKS, light, weigh
+from ..check.result import OTHER, Result
+from ..local.scenarios import SCENARIOS
+from ..promises import chosen
+from ..promises.runs import EVERY, OTHERS
+from ..promises.table import PROMISES, row, table
 from ..stories import STORIES
 
 
 def local(scenario: str, findings=(), excused=()) -> Result:
-    verdict = {"findings": dict.fromkeys(CHECKS, []) | dict(findings)}
-    return of_local.result(f"local/{scenario}", verdict | {"excused": dict.fromkeys(EXEMPTIONS, []) | dict(excused)})
+    tried = f"{light.EVERY_RECORD} {SCENARIOS[scenario].tries}".split()
+    return weigh(scenario, tried, dict.fromkeys(CHECKS, []) | dict(findings), dict(excused))
 
 
 class Table(unittest.TestCase):
     def test_every_promise_of_the_list_has_a_row(self):
-        self.assertEqual(PROMISES, [f"{kind}{n + 1}" for kind, rows in zip("BDE", (21, 49, 6)) for n in range(rows)])
-        self.assertIn("0 held, 0 BROKEN, 76 not checked", table([]))
+        self.assertEqual(PROMISES, [f"{kind}{n + 1}" for kind, rows in zip("BDE", (21, 58, 6)) for n in range(rows)])
+        self.assertIn("0 held, 0 BROKEN, 85 not checked", table([]))
 
     def test_the_runs_name_only_promises_of_the_list(self):
-        named = [of_local.EVERY_RECORD, *of_local.TRIED.values(), *of_local.BY_NAME.values(), *of_heavy.ALSO]
-        named += [*OVERLOADS.values(), *(story.promises for story in STORIES.values())]
-        self.assertLessEqual(set(" ".join([*named, *of_local.BY_LABEL.values()]).split()), set(PROMISES))
+        named = [light.EVERY_RECORD, *(it.tries for it in SCENARIOS.values())]
+        named += [it.promises for it in (*OTHERS.values(), *STORIES.values())]
+        named += [promise for check in CHECKS.values() for promise in check.promises]
+        self.assertLessEqual(set(" ".join(named).split()), set(PROMISES))
 
     def test_one_broken_run_outweighs_a_later_pass(self):
         runs = [Result("a", ["B1"], {"B1": ["wrong"]}), Result("a", ["B1", "B2"])]
@@ -40,10 +44,15 @@ class Table(unittest.TestCase):
         self.assertIn("1 runs had less than their full rate, down to 5%", table([Result("a", scale=0.05), Result("b")]))
         self.assertNotIn("full rate", table([Result("b")]))
 
-    def test_every_local_check_reaches_the_table(self):
+    def test_every_check_reaches_the_table(self):
         self.assertEqual(local("disks").broken, {})
         for check in CHECKS:
             self.assertTrue(local("disks", {check: ["a case"]}).broken, check)
+
+    def test_a_story_that_goes_wrong_breaks_all_that_it_tries(self):
+        for held, broken in ((True, []), (False, ["D3", "D4"])):
+            name, told = "the_story_ends_as_it_must", Fake(events={"told": [{"held": held, "said": "so"}]})
+            self.assertEqual(list(weigh("a", ["D3", "D4"], {name: list(CHECKS[name].run(told))}, {}).broken), broken)
 
     def test_an_exemption_counts_unless_it_is_a_premise(self):
         self.assertIn("B6", local("crashes", excused={"P4 no_gateway_was_sound": ["`pay` took 3000 ms"]}).broken)
@@ -52,4 +61,4 @@ class Table(unittest.TestCase):
 
     def test_runs_are_chosen_by_either_part_of_their_name(self):
         self.assertEqual(chosen(["liars", "heavy/liars"]), ["heavy/liars", "local/liars"])
-        self.assertEqual(chosen(list(KINDS)), chosen([]))
+        self.assertEqual(chosen([name.partition("/")[0] for name in EVERY]), chosen([]))

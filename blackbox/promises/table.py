@@ -1,15 +1,13 @@
 """What each run showed of each promise, and the table of them all."""
 
-import json
 import re
 import textwrap
-from dataclasses import asdict, dataclass, field
 from pathlib import Path
+
+from ..check.result import LATE, OTHER, Result
 
 ROOT = Path(__file__).resolve().parents[2]
 PROMISES = re.findall(r"^\| ([BDE]\d+) \|", (ROOT / "docs" / "promise-list.md").read_text(), re.MULTILINE)
-# The row of a finding that is of no promise in the list.
-OTHER = "other"
 BEYOND = {
     "B12": "it needs many machines: see bench/",
     "E5": "`cargo xtask test` tries every route and link of a closed network",
@@ -17,36 +15,6 @@ BEYOND = {
     "D49": "`cargo xtask test` runs the README's commands",
 }
 NAMES_SHOWN = 4
-# Marks a finding about time alone, which a busy machine can cause.
-LATE = "late: "
-
-
-@dataclass
-class Result:
-    name: str
-    # The promises that this run put to the test.
-    tried: list[str] = field(default_factory=list)
-    broken: dict[str, list[str]] = field(default_factory=dict)
-    # Why the run could not be carried out as planned. It then shows nothing to hold, but its findings count.
-    flaw: str | None = None
-    # The share of its rate at which it ran.
-    scale: float = 1
-
-    def fail(self, promises, finding: str, is_late: bool = False) -> None:
-        finding = LATE * is_late + finding
-        for promise in promises or [OTHER]:
-            self.broken.setdefault(promise, []).append(finding)
-
-    def save(self, folder: Path) -> None:
-        (folder / "result.json").write_text(json.dumps(asdict(self), indent=1))
-
-    @staticmethod
-    def load(file: Path) -> "Result":
-        return Result(**json.loads(file.read_text()))
-
-    def line(self) -> str:
-        verdicts = [f"BROKEN {' '.join(self.broken)}"] * bool(self.broken) + ["NOT CARRIED OUT"] * bool(self.flaw)
-        return f"{self.name}: {', '.join(verdicts) or 'ok'}"
 
 
 def _some(names: list[str]) -> str:

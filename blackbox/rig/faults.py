@@ -17,8 +17,8 @@ from ..nowhere import nowhere
 from ..protocol.signatures import SecretKey
 from ..record.gibberish import say
 from ..record.http import gauge, text
+from . import Node, Rig, free_ports, wait_until
 from .lying_archive import lying_archive
-from .rig import Node, Rig, free_ports, wait_until
 
 
 def kill(rig: Rig, nodes: list[Node], seconds: float, kind="kill", meanwhile=None) -> None:

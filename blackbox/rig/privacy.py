@@ -10,7 +10,7 @@ import tomllib
 from pathlib import Path
 
 from ..record.http import text
-from .rig import PATIENCE_S, Rig
+from . import PATIENCE_S, Rig
 
 SECRET = re.compile(r'^(?:\w+ = ")?([0-9a-f]{64})', re.MULTILINE)
 OUTPUTS = ("*.log", "*.jsonl", "*.json", "net/logs/*")

@@ -8,8 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from . import faults
-from .rig import Node, Rig, wait_until
+from . import Node, Rig, faults, wait_until
 
 OUT, BACK = "out", "back"
 NARROW_BYTES_PER_S = 2000

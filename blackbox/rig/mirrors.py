@@ -14,9 +14,8 @@ from ..protocol.network import Network
 from ..protocol.payment import Payment
 from ..protocol.wire import decode
 from ..record.http import call
-from . import faults
+from . import Node, Rig, faults, wait_until
 from .lying_archive import lying_archive, without_payments
-from .rig import Node, Rig, wait_until
 
 PATIENCE_S = 10
 # A running bank rereads its journal once a minute.

@@ -18,8 +18,8 @@ from ..protocol.body import decode_body
 from ..protocol.network import Network
 from ..protocol.wire import Decoder
 from ..record.http import call, gauge
+from . import Node, Rig, wait_until
 from .pruning import receipts_of
-from .rig import Node, Rig, wait_until
 
 OWN_DISK = "mount -t tmpfs -o size=4g tmpfs {} && echo mounted && exec sleep 600"
 COMPLAINT = re.compile("cannot repair|is damaged")
@@ -252,3 +252,16 @@ def damage_the_only_copies(rig: Rig) -> None:
         named = "damage" in (rig.folder / "logs" / f"{archive}.log").read_text()
         counts = {"had": had, "has": has, "audit": audit}
         rig.journal.write("only copy damaged", nodes=[str(archive)], kept=kept, named=named, **counts)
+
+
+def snapshot(folder: Path) -> dict[Path, bytes | None]:
+    paths = (path for path in sorted(folder.rglob("*")) if not path.is_socket())
+    return {path: path.read_bytes() if path.is_file() else None for path in paths}
+
+
+def roll_back(folder: Path, files: dict[Path, bytes | None]) -> None:
+    """In place, so that the files keep their identity, as they do in a snapshot of a disk."""
+    for path in sorted(set(folder.rglob("*")) - files.keys(), reverse=True):
+        path.rmdir() if path.is_dir() else path.unlink()
+    for path, content in files.items():
+        path.mkdir(exist_ok=True) if content is None else path.write_bytes(content)

@@ -21,6 +21,11 @@ from ..record.auditor import become_auditor
 
 PATIENCE_S = 60
 BACK_WITHIN_S = 30
+PROGRAMS = Path(os.environ.get("PROGRAMS", "target/release")).resolve()
+
+
+class NotSetUp(Exception):
+    """A run did not get as far as its case, so it shows nothing."""
 
 
 @dataclass
@@ -42,7 +47,7 @@ class Node:
         return tomllib.loads(Path(self.argv[-1]).read_text())
 
     def is_ready(self) -> bool:
-        return is_ready(self.http)
+        return self.role == "reader" or is_ready(self.http)
 
     def _states(self) -> set[str]:
         threads = list(Path(f"/proc/{self.pid}/task").iterdir())
@@ -101,23 +106,31 @@ def free_ports(count: int) -> int:
 
 
 class Rig:
-    def __init__(self, folder: Path, programs: Path, older: Path, journal: Journal, is_closed: bool = False):
+    def __init__(self, folder: Path, programs: Path, journal: Journal, is_closed: bool = False):
         self.folder = folder
         self.network = folder / "network.toml"
         self.tallyline, self.lab = programs / "tallyline", programs / "tallyline-lab"
-        self.older = older / "tallyline"
+        self.older = Path(os.environ.get("OLDER_PROGRAMS", programs)).resolve() / "tallyline"
         self.journal, self.is_closed = journal, is_closed
         self.nodes: dict[str, Node] = {}
         # By node, the line through which others reach it, where a scenario has laid one.
         self.lines: dict = {}
         self.retired: set[str] = set()
         self.environment = dict(os.environ)
+        # The lab's hosts, where they run nodes. And by address, how a command is run on a machine that has a namespace.
+        self.hosts: list[subprocess.Popen] = []
+        self.entrances: dict[str, list[str]] = {}
+        self.has_ended = False
         self._children: list[subprocess.Popen] = []
+        # By id, the processes that should run until the rig kills them, and their names.
+        self._kept: dict[int, tuple[str, subprocess.Popen]] = {}
 
     def __enter__(self) -> "Rig":
         return self
 
     def __exit__(self, *_) -> None:
+        self._note_exits(list(self._kept))
+        self.has_ended = True
         for child in self._children:
             child.terminate()
             child.send_signal(signal.SIGCONT)
@@ -128,13 +141,37 @@ class Rig:
                 child.kill()
             for pipe in filter(None, (child.stdin, child.stdout)):
                 pipe.close()
+        for log in self.folder.glob("logs/*.log"):
+            with log.open(errors="replace") as lines:
+                for line in (line for line in lines if "panicked" in line):
+                    self.journal.write("panic", name=log.stem, said=line[:300])
+        for disks in ("data", "mirrors"):
+            shutil.rmtree(self.folder / disks, ignore_errors=True)
 
     def spawn(self, name: str, argv: list, **streams) -> subprocess.Popen:
+        if self.has_ended:  # A client's thread has outlived the run.
+            raise SystemExit
         logs = self.folder / "logs"
         with ((logs if logs.exists() else self.folder.parent) / f"{name}.log").open("a") as log:
             options = {"stdout": log, "stderr": log, "env": self.environment} | streams
-            self._children.append(subprocess.Popen(list(map(str, argv)), **options))
-        return self._children[-1]
+            self._children.append(child := subprocess.Popen(list(map(str, argv)), **options))
+        return child
+
+    def keep_running(self, name: str, argv: list, **streams) -> subprocess.Popen:
+        child = self.spawn(name, argv, **streams)
+        self._kept[child.pid] = name, child
+        return child
+
+    def _note_exits(self, pids: list[int]) -> None:
+        for name, child in filter(None, (self._kept.pop(pid, None) for pid in pids)):
+            if child.poll() is not None:
+                self.journal.write("exit", name=name, code=child.returncode, said=self.last_words(name))
+
+    def last_words(self, name: str) -> str:
+        return ((self.folder / "logs" / f"{name}.log").read_text(errors="replace").splitlines() or [""])[-1][-300:]
+
+    def not_ready(self) -> list[str]:
+        return [name for name, node in self.nodes.items() if not node.is_ready()]
 
     def load(self, name: str, *options) -> subprocess.Popen:
         """Starts the lab's load, whose report becomes part of the record."""
@@ -146,7 +183,7 @@ class Rig:
         self.spawn("devnet", [program or self.tallyline, "devnet", "--dir", self.folder, *shape])
         manifest = self.folder / "devnet.json"
         if not wait_until(manifest.exists):
-            raise RuntimeError(f"the devnet did not start: see {self.folder.parent}/devnet.log")
+            raise NotSetUp(f"the devnet did not start: see {self.folder.parent}/devnet.log")
         self.become_auditor()
         for entry in json.loads(manifest.read_text())["nodes"]:
             node = Node(**{field: entry[field] for field in Node.__annotations__})
@@ -158,7 +195,7 @@ class Rig:
             config.write_text("pay_back = false\n" + config.read_text())
         self.start(banks)
         if not wait_until(lambda: all(bank.is_ready() for bank in banks)):
-            raise RuntimeError(f"a bank did not start again: see {self.folder}/logs")
+            raise NotSetUp(f"a bank did not start again: see {self.folder}/logs")
 
     def become_auditor(self) -> None:
         self.environment |= become_auditor(Network.load(self.network), self.folder / "keys")
@@ -173,6 +210,10 @@ class Rig:
         yield
         returned = now()
         self._await_return(nodes, kind, BACK_WITHIN_S)
+        self.note_fault(kind, nodes, start, returned, **notes)
+
+    def note_fault(self, kind: str, nodes: list[Node], start: int, returned: int, **notes) -> None:
+        """It ends now. `returned` is when its nodes were started again, or thawed."""
         self.journal.write(
             "fault", kind=kind, nodes=list(map(str, nodes)), start=start, end=now(), returned=returned, **notes
         )
@@ -202,8 +243,9 @@ class Rig:
                 node.pid.signal(number)
 
     def kill(self, nodes: list[Node]) -> None:
+        self._note_exits([node.pid for node in nodes])
         self.signal(nodes, signal.SIGKILL)
-        wait_until(lambda: not any(node.is_alive() for node in nodes))
+        wait_until(lambda: not any(node.is_alive() for node in nodes), step_s=0.005)
 
     def exit_code(self, node: Node) -> int | None:
         """Of a node that the rig itself started, once it has ended."""
@@ -211,16 +253,23 @@ class Rig:
 
     def start(self, nodes: list[Node], config: Path | None = None, **options) -> None:
         for node in nodes:
-            node.pid = Pid(self.spawn(str(node), node.argv[:-1] + [config] if config else node.argv, **options).pid)
+            with contextlib.ExitStack() as files:
+                argv, output = node.argv[:-1] + [config] if config else node.argv, {}
+                if node.role == "reader":  # Each of its lives has a file in the record.
+                    life = len(list(self.folder.parent.glob(f"{node}.*.jsonl")))
+                    output["stdout"] = files.enter_context((self.folder.parent / f"{node}.{life}.jsonl").open("w"))
+                node.pid = Pid(self.keep_running(str(node), argv, **options, **output).pid)
 
     def snapshot(self, nodes: list[Node]) -> None:
-        """Copies their disks as they are at one instant."""
         with self.fault("snapshot", nodes):
-            self.signal(nodes, signal.SIGSTOP)
-            time.sleep(0.05)
-            for node in nodes:
-                shutil.copytree(node.data, f"{node.data}.old")
-            self.signal(nodes, signal.SIGCONT)
+            self.copy_at_one_instant(nodes, [Path(node.data) for node in nodes])
+
+    def copy_at_one_instant(self, nodes: list[Node], folders: list[Path]) -> None:
+        self.signal(nodes, signal.SIGSTOP)
+        time.sleep(0.05)
+        for folder in folders:
+            shutil.copytree(folder, f"{folder}.old")
+        self.signal(nodes, signal.SIGCONT)
 
     def roll_back(self, nodes: list[Node]) -> None:
         for node in nodes:
@@ -250,7 +299,7 @@ class Rig:
             node.argv[-1] = str(config)
         self.start(nodes)
         if not wait_until(lambda: all(node.is_ready() for node in self.nodes.values())):
-            raise RuntimeError(f"a node did not take {settings}: see {self.folder}/logs")
+            raise NotSetUp(f"a node did not take {settings}: see {self.folder}/logs")
 
     def note_who_is_not_ready(self) -> None:
         self._await_return(list(self.nodes.values()), "the end", 0)

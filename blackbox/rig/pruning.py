@@ -11,8 +11,7 @@ from ..protocol.proof import RECEIPT
 from ..record.http import Answer, call, gauge
 from ..record.impostors.forgery import Pieces
 from ..record.session import encoded
-from . import mirrors
-from .rig import Node, Rig, wait_until
+from . import Node, Rig, mirrors, wait_until
 
 SAMPLE = 300
 

@@ -1,0 +1,125 @@
+"""The product's own wallets and tills: bills, takings, requests and refunds."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from typing import Any
+from urllib.parse import parse_qsl, urlsplit
+
+from ...protocol.payment import Payment
+from ..registry import STUCK, check
+from .view import Bulk, Event
+
+
+def _commands(h: Bulk) -> list[Event]:
+    return [command for command in h.events["command"] if "wallet" in command]
+
+
+def paid(h: Bulk) -> list[Payment]:
+    return [event["payment"] for event in h.events["outgoing"]]
+
+
+def pay_backs(h: Bulk) -> dict[str, list[tuple[int, int]]]:
+    """Their numbers and amounts, by the id of the original."""
+    found = defaultdict(list)
+    for payment in paid(h):
+        if original := payment.pays_back:
+            found[original.id].append((original.number, payment.amount))
+    return found
+
+
+@check("B18")
+def no_command_crashes(h: Bulk) -> Iterator[str]:
+    yield from (f"{it['arguments']}: {it['error']}" for it in _commands(h) if it["code"] not in (0, 1, -9))
+
+
+@check("D38 D36 E2", STUCK)
+def a_wallets_last_balance_is_that_of_the_log(h: Bulk) -> Iterator[str]:
+    for it in h.commands("balance") if h.log else ():
+        right = h.balance(h.accounts[it["wallet"]])
+        if it["code"] or it["lines"][0]["spendable"] != right:
+            yield f"{it['wallet']} has {it['lines'] or it['error']}, not {right}"
+
+
+@check("D3 B19 D35 D36 D37")
+def no_bill_is_paid_twice(h: Bulk) -> Iterator[str]:
+    bills = Counter((str(it.payer), str(it.payee), it.reference) for it in paid(h) if it.payer != it.payee)
+    yield from (f"{bill}: {count}" for bill, count in bills.items() if count > 1)
+
+
+@check("D23", STUCK)
+def the_accounts_histories_are_those_of_the_audit(h: Bulk) -> Iterator[str]:
+    own = set(h.accounts.values())
+    yield from {it.id for it in paid(h) if h.log} ^ {id for id, terms in h.log.items() if terms.payer in own}
+
+
+@check("B7 D35", STUCK)
+def each_bill_is_paid_in_the_end(h: Bulk) -> Iterator[str]:
+    last = {(it["wallet"], *it["arguments"]): it for it in _commands(h) if it.get("bill") and not it.get("killed")}
+    yield from (f"{it['wallet']}: {it['lines']} {it['error']}" for it in last.values() if it["code"])
+
+
+def _terms(h: Bulk, id: str) -> tuple[Any, ...]:
+    return (it.payer, it.payee, it.amount) if (it := h.log.get(id)) else (None,) * 3
+
+
+@check("D6")
+def what_a_wallet_calls_paid_is_in_the_log(h: Bulk) -> Iterator[str]:
+    for command in (it for it in _commands(h) if it["arguments"][0] in ("pay", "refund") and not it["code"] and h.log):
+        asked = dict(zip(command["arguments"][1::2], command["arguments"][2::2]))
+        if "--request" in asked:
+            uri = urlsplit(asked["--request"])
+            asked |= {"--to": uri.path, "--amount": dict(parse_qsl(uri.query))["amount"]}
+        bill = (
+            h.accounts[command["wallet"]],
+            asked.get("--to") or _terms(h, asked["--payment"])[0],
+            int(asked["--amount"]),
+        )
+        if bill not in [_terms(h, line.get("id")) for line in command["lines"]]:
+            yield " ".join(command["arguments"])
+
+
+@check("D34")
+def no_more_goes_back_than_was_paid(h: Bulk) -> Iterator[str]:
+    yield from (id for id, backs in pay_backs(h).items() if h.log and sum(it for _, it in backs) > h.log[id].amount)
+
+
+@check("D32", STUCK)
+def each_till_shows_each_payment_once_with_its_terms(h: Bulk) -> Iterator[str]:
+    for name, shop in (item for item in h.accounts.items() if item[0].startswith("shop-") and h.log):
+        takings = [event for event in h.events["taking"] if event["wallet"] == name]
+        shown = Counter(event["id"] for event in takings)
+        real = Counter(id for id, it in h.log.items() if it.payee == shop != it.payer not in h.treasuries)
+        yield from (f"{name}: {id[:12]} {shown[id]} times" for id in (shown - real) + (real - shown))
+        false = (it for it in takings if _terms(h, it["id"]) != (it["payer"], it["payee"], it["amount"]))
+        yield from (f"{name} shows other terms for {it['id']}" for it in false)
+
+
+def outcomes(h: Bulk) -> list[tuple[tuple[str, bytes], tuple[str, str]]]:
+    """All that the shops said of requests, in order: the payee and reference, and the state and the payment."""
+    lines = (line for it in _commands(h) if it.get("request") for line in it["lines"] if "state" in line and h.log)
+    return [((line["payee"], line["reference"].encode()), (line["state"], line["id"])) for line in lines]
+
+
+@check("D33 B19")
+def no_requests_outcome_changes(h: Bulk) -> Iterator[str]:
+    """Of two right payments it may come to name the other, but only if one of them goes back."""
+    backs, last = pay_backs(h), dict[tuple[str, bytes], tuple[str, Any]]()
+    for key, outcome in outcomes(h):
+        before, last[key] = last.get(key, ("open", None)), outcome
+        ids = (before[1], outcome[1]) if before[0] == outcome[0] == "paid" else ()
+        is_exchanged = any(sum(amount for _, amount in backs[id]) == _terms(h, id)[2] for id in ids)
+        if before not in (outcome, ("open", None)) and not is_exchanged:
+            yield f"{key}: {before}, {outcome}"
+
+
+@check("D33", STUCK)
+def each_request_ends_and_its_money_is_kept_or_returned(h: Bulk) -> Iterator[str]:
+    backs, last = pay_backs(h), dict(outcomes(h))
+    yield from (f"{key} never ended" for key, (state, _) in last.items() if state == "open")
+    for payment in paid(h):
+        if outcome := last.get((str(payment.payee), payment.reference)):
+            is_kept = outcome[1] == payment.id
+            # Of one that paid no request, a refund may have returned a part already.
+            returned = sum(amount for number, amount in backs[payment.id] if number == 0 or not is_kept)
+            if returned != payment.amount * (not is_kept):
+                yield f"{payment.id[:12]} was both kept and returned, or neither"
