@@ -23,7 +23,7 @@ These decisions shape the system as it is today.
 11. [The upgrade](endings/upgrade.md): changing the format without losing anything stored.
 12. [The whole scheme as the benchmark](testing/whole-scheme.md), and [simulating money](endings/simulating-money.md): how speed and safety are judged.
 
-The rest of this page lists every entry.
+The rest of this page lists the entries by subject, with the superseded ones last in each.
 
 ## The protocol
 
@@ -53,13 +53,13 @@ The rest of this page lists every entry.
 - [Delivery nodes](wallets/delivery.md): how receipts reach 60,000 tills and 150 banks, and two collapses under overload.
 - [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives. *Partly superseded.*
 - [Wallets and tills that do not age](wallets/quick-clients.md): an index that can be thrown away, shared votes, and files of payments.
-- [A bill's turn](wallets/taken-points.md): why an old copy of a wallet pays no bill twice, whatever the archives say. *Superseded.*
 - [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups. *Partly superseded.*
 - [A wallet's saved state](wallets/purse.md): never paying a bill twice, across crashes and lost disks. *Partly superseded.*
 - [Old copies](wallets/old-copies.md): a wallet or a till that is put back from a backup, or whose disk fills. *Partly superseded.*
+- [The TypeScript SDK](wallets/typescript-sdk.md): a second implementation, and the vectors that hold both to the document.
+- [A bill's turn](wallets/taken-points.md): why an old copy of a wallet pays no bill twice, whatever the archives say. *Superseded.*
 - [A frozen archive](wallets/frozen-archive.md): how long a wallet waits to learn that it is an old snapshot, and what that buys. *Superseded.*
 - [Keeps](wallets/keeps.md): how a till had the validators record each outcome. *Superseded.*
-- [The TypeScript SDK](wallets/typescript-sdk.md): a second implementation, and the vectors that hold both to the document.
 
 ## Overload
 
@@ -152,12 +152,12 @@ The rest of this page lists every entry.
 - [Paying back](banks/paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember. *Partly superseded.*
 - [The treasury](banks/treasury.md): deposits and orders as payments, so that the books follow from the log.
 - [Following at the peak](banks/following-at-the-peak.md): one source of proofs, and why a bank's cost follows the bundles.
-- [Markers](banks/markers.md): how a bank on an old disk learned what it had decided. *Superseded.*
 - [A bank's mirror](banks/bank-mirror.md): why it holds credits too, and how each copy mends the other. *Partly superseded.*
 - [A bank's core system](banks/core-systems.md): the journal as a stream, and statements that never change.
 - [The audit](banks/audit.md): copy first, then compute, so that every source gives one digest.
 - [Statements](banks/statements.md): they keep their own copy of the log, and an index of what is settled.
 - [Statements after a fork](banks/statements-after-a-fork.md): when a source cannot recompute one, and what can be done.
+- [Markers](banks/markers.md): how a bank on an old disk learned what it had decided. *Superseded.*
 
 ## Testing
 
@@ -179,63 +179,7 @@ The rest of this page lists every entry.
 - [Votes beyond the cut](testing/votes-beyond-the-cut.md): a failed black-box check that was the checker's own fault.
 - [Overload, from outside](testing/overload-from-outside.md): giving a network a capacity small enough to check in full. *Partly superseded.*
 - [Wallets, disks and floods, from outside](testing/checking-wallets-from-outside.md): impostors, disks that really fill, and the checker's wrong guesses.
-- [The independent check](testing/independent-check.md): each promise against what clients got, here and beside the peak load, and the misses.
-- [The check after the first fixes](testing/check-after-first-fixes.md): each promise of the list, as held, broken or not checked.
-- [The check after the second fixes](testing/check-after-second-fixes.md): the same, with four new bugs.
-- [The check after the third fixes](testing/check-after-third-fixes.md): the same, with no new bug.
-- [The check after the fourth fixes](testing/check-after-fourth-fixes.md): the same, with a second judge that rebuilds the logs, on a machine too busy to judge times.
-- [The check after the fifth fixes](testing/check-after-fifth-fixes.md): a shorter one, with the readiness of archives and witnesses, and no new bug.
-- [The check after the sixth fixes](testing/check-after-sixth-fixes.md): every script, a new second judge, the rates that ten cores carry, and no new bug.
-- [The check after the last fixes](testing/check-after-the-last-fixes.md): outcomes, times on quiet cores, seeds and fuzzing.
-- [The black box on format 2](testing/black-box-on-format-2.md): split votes, a lying archive, and devices that share a key.
-- [One black box](testing/one-black-box.md): two checks under one command, what became stricter, and the first runs of the new scenarios.
-- [The black box's changed tests, reviewed](testing/attacks-second-blackbox.md): nine places tightened, and three changes not shown to be as strict.
-- [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
-- [Attacks on the storage fixes](testing/attacks-storage.md): three faults found, and the changed tests reviewed.
-- [Attacks on the fixes to banks and tills](testing/attacks-banks-and-tills.md): no money made, three faults in tills, and the changed tests reviewed.
-- [Attacks on keeps](testing/attacks-second-till.md): no money lost, and the rules that no test had pinned.
-- [Attacks on batches and on a bank's names](testing/attacks-second-wallet.md): nothing paid twice, three faults fixed and one left, and the changed tests reviewed.
-- [Attacks on the wallet's turn](testing/attacks-wallets.md): a stranded sweep, two stalls, one way to pay twice, and the changed tests reviewed.
-- [Attacks on readers, audits and operations](testing/attacks-readers-and-operations.md): four faults found, and the changed tests reviewed.
-- [Attacks on the second fixes to archives and audits](testing/attacks-second-archive.md): an audit that never confirmed a payment, and three races in tests.
-- [The attackers' own changes, reviewed](testing/attacks-second-late.md): three suspicions confirmed, one of them fixed, and one more that was only read.
-- [Attacks on the last fixes](testing/attacks-second-last.md): two faults in a gateway, both fixed.
-- [The remaining changed tests](testing/changed-tests-reviewed.md): three judges that excuse more than they need, and the rest.
-- [Changed fault tests](testing/changed-tests.md): each one against its original, and which are weaker.
-- [The tests that changed with format 2](testing/review-of-changed-tests.md): a verdict on each, and three faults of the bank that restored tests show.
-- [Money, by chance and by the book](testing/money-by-chance.md): a randomised test on real processes, and each recovery procedure under load.
-- [Attacks on the operator's procedures](testing/attacks-operators-procedures.md): backups, full disks, skips and new network files, each with a crash or a slip.
-- [The procedures again](testing/operators-procedures-together.md): several at once, across builds, and a second attempt at a restore.
-- [Attacks on the archives' fixes for liars](testing/attacks-archive-fixes.md): a first record that names a predecessor, and forged copies that stall the writer.
-- [Attacks on the fixes of the one second](testing/attacks-second-courier.md), and [on connections, starts, quotas and budgets](testing/attacks-second-limits.md).
-- Fresh attacks on [the core](testing/core-last-round.md) and on [the clients](testing/attacks-third-clients.md), and [the check by a tester](testing/check-by-a-tester.md).
-- Attacks on the fixes that followed: [gateways and couriers](testing/gateways-couriers-and-pay.md), [batches and releases](testing/batches-and-releases.md), [keeps](testing/attacks-keeps.md),
-  [an archive's skips and refusals](testing/archive-skips-copies-and-refusals.md), [deposits and pay-backs](testing/attacks-deposits-amendments-and-pay-backs.md), and [the last ones](testing/the-last-fixes.md).
-- [Wallets, tills and banks once more](testing/attacks-fourth-clients.md): standing faults, many commands on one folder, and pay-backs that never went.
-- [Wallets, tills, the browser and the explorer](testing/attacks-fifth-clients.md): a killed browser, a full disk, and journals of other accounts.
-- [Attacks on signing a postdated payment again](testing/attacks-on-redating.md): a vote that one liar splits, and a cancel that hides a paid bill.
-- [The operator's procedures once more](testing/operators-skips-and-alerts.md): skips, restores and alerts.
-- [Lost files of a bank's journal](testing/lost-files-of-a-banks-journal.md): what it repairs, and when it refuses to start.
-- [Lost files and unmounted disks](testing/lost-files-and-unmounted-disks.md): what the scrubs of a bank and a validator miss.
-- [The core on lines that lose packets or are narrow](testing/core-on-real-lines.md), and on full disks.
-- [Slow and dripping peers](testing/slow-and-dripping-peers.md), and links that are replaced.
-- [The core with power cuts, more validators and a wrong clock](testing/core-with-power-cuts-and-more-validators.md).
-- [An archive's skips, mending and readiness](testing/skips-mending-and-readiness.md), with six and eleven validators.
-- [The same payments from many origins](testing/same-payments-from-many-origins.md), and skips past a lost bundle.
-- [Tests that had failed on an overloaded machine](testing/tests-on-a-starved-machine.md), run again while starved.
-- [Self-tests that hold](testing/self-tests-that-hold.md): why the black box's own tests failed now and then.
-- [Banks with no archive, and a witness's readiness](testing/banks-with-no-archive-and-witness-readiness.md).
-- [Rival drafts, a backlog's pace, and a till with a fast clock](testing/rival-drafts-pacing-and-fast-tills.md).
-- [Lost files of a log, and an archive's readiness](testing/lost-files-and-an-archives-readiness.md), with a full allowance of sessions.
-- [A log that leapt forward, and scattered bundles](testing/leapt-logs-and-scattered-bundles.md): an archive that takes a log for read too early.
-- [Clients with floors and overlapping calls](testing/clients-with-floors-and-overlapping-calls.md): a balance of nothing, and a bill that a restored wallet refuses.
-- [Aborts, prepared payments and a large deposit](testing/aborts-prepared-payments-and-a-large-deposit.md): six small fixes to the clients held, and a restored bank refuses a deposit near 2⁶³.
-- [Lost records of drafts](testing/lost-records-of-drafts.md): disks replaced in turn while rivals sign, and a last resort that forgets a draft.
-- [The start mark, replaced folders and a till that gives way](testing/start-mark-and-a-till-that-gives-way.md): a witness that is ready before it is whole.
-- [Lost files, drafts and descriptors](testing/lost-files-drafts-and-descriptors.md): a copy that floods a slow link, and two ways in which a validator still stopped.
-- [Couriers in a crowd, and a validator that is short of descriptors](testing/couriers-in-a-crowd-and-open-files.md), with a bank that has lost its oldest file.
-- [Archives with a validator out, deposits and cancels](testing/archives-with-a-validator-out.md): a deposit beyond the end of the line, and a refund that waits for no cancel.
-- [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
+- [Checks and reviews](testing/README.md) lists each run of the checks, and each attempt to break a fix.
 
 ## Measurements of earlier versions
 
