@@ -2,6 +2,14 @@
 //!
 //! An archive that is not ready may give what proves itself, but never says that something is missing or that a list has ended.
 //! The test `an_archive_that_is_not_ready_says_so_on_every_route` holds every route in [`Api`] to that.
+//!
+//! After a start it *lacks* a log until it has reached that validator, and holds all that the validator had then. Meanwhile:
+//!
+//! - An undecided payment from before the start is `catching_up`, if an unheard validator or archive could make it final, or if it
+//!   is a transfer that β more noes would kill. A list that may lack such a payment, or shows it as undecided, has a `horizon`.
+//! - An unseen id is `catching_up` until the other archives are copied, and then `unknown_payment` with `unheard` and a `horizon`.
+//! - A bank's exceptions have a `horizon` until it has every log, has copied the others, and has no such transfer of that bank's.
+//! - Evidence and amendments are `catching_up` until it has heard every other archive, but it gives any amendment that it holds.
 
 mod accounts;
 mod amendments;

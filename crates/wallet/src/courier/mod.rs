@@ -3,6 +3,11 @@
 //! The [`Dispatcher`] decides. It sits behind one lock, which is never held while hashing, encoding or
 //! checking a receipt, so a submission reaches its link's queue on the caller's own thread, and each route
 //! verifies its receipts on a task of its own.
+//!
+//! It adds to the retry rule, though safety needs none of this. If a link is not up within 200 ms, it uses that gateway's HTTP API
+//! until it is. From an age of 400 ms, while no link is up and speaking, each copy also goes straight to the validators. It has 512
+//! backlog copies under way, and more while their proofs come within 500 ms. They keep to one gateway for 4 s, so that they share
+//! votes. It sends no hedge to a gateway that has been slow or busy since the payment left.
 
 mod backlog;
 mod delivery;
