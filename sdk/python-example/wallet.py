@@ -83,7 +83,7 @@ class Wallet:
                     if proof.payment.amount != amount:
                         raise Refused(f"This bill has been paid already, with {proof.payment.amount}.")
                     return proof
-            if death and deadline - now() < 5_000_000:
+            if death and deadline - now() < 1_000_000:
                 return death
             if self.known + amount > allowance.limit:
                 raise Refused(f"The account can spend only {max(0, allowance.limit - self.known)} now.")

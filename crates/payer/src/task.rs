@@ -134,7 +134,7 @@ pub enum Declined {
     #[error("payment {0} is dead")]
     Dead(PaymentId),
     #[error(
-        "under 5 s of the time given were left once earlier payments and the bank had been waited for, so nothing was signed"
+        "too little of the time given was left once earlier payments and the bank had been waited for, so nothing was signed"
     )]
     TooLate,
     #[error(

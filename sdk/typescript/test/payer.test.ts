@@ -284,16 +284,37 @@ test("a cancel under a generation that is revoked gives way to a fresh one", () 
   );
 });
 
-test("a deadline does not move when its bill is signed again, and nothing is signed with under 5 s left", () => {
+test("a deadline does not move when its bill is signed again, and nothing is signed with under a second left", () => {
   const wallet = new Subject();
   const task = wallet.bill({ withinMs: 8000 });
-  for (const ms of [0, 3000]) {
+  for (const ms of [0, 3000, 7000]) {
     const id = wallet.sign(task, at(ms));
     equal(wallet.terms(id).deadline, at(8000).time);
     wallet.kill(id);
     wallet.list();
   }
-  throws(() => wallet.sign(task, at(3001)), { code: "expired" });
+  throws(() => wallet.sign(task, at(7001)), { code: "expired" });
+});
+
+test("a bill needs 5 s when it is asked for, and may spend all but one of them on catching up", () => {
+  const wallet = new Subject();
+  throws(() => wallet.pay({ expiresAt: at(4999).time }), { code: "expired" });
+  const task = wallet.bill({ expiresAt: at(5000).time });
+  equal(wallet.terms(wallet.sign(task, at(4000))).deadline, at(5000).time);
+});
+
+test("no payment joins a run while 16,384 are open", () => {
+  const wallet = new Subject();
+  const join = (count: number) => {
+    const { run } = wallet.payer.plan(
+      at(0),
+      Array.from({ length: count }, () => wallet.bill({ amount: 1n })),
+    );
+    return run?.commit(run.terms.map((terms) => ({ terms, signature: "00".repeat(64) })))?.length ?? 0;
+  };
+  wallet.payer.allow({ ...ALLOWANCE, limit: 20_000n });
+  const joined = Array.from({ length: 34 }, () => join(500));
+  deepEqual([joined.slice(-3), wallet.ledger.transfers.size], [[500, 384, 0], 16_384]);
 });
 
 test("a request's reference gives the dates, even if it is typed by hand on a slow clock", () => {

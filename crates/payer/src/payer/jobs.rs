@@ -22,6 +22,8 @@ pub(super) struct Job {
     pub topics: Vec<Topic>,
     /// The first question to the bank after it arrived.
     pub bank_serial: u64,
+    /// When it arrived.
+    pub asked_at: Timestamp,
     /// When it arrived, or its last payment died.
     pub since: Timestamp,
     /// The first list that was asked for after that.
@@ -155,6 +157,7 @@ impl Payer {
             topics,
             task,
             bank_serial: self.bank.question.next_serial(),
+            asked_at: now.steady,
             since: now.steady,
             list_serial,
             payment: None,

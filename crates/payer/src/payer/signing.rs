@@ -16,7 +16,7 @@ use super::jobs::Job;
 use crate::line::Names;
 use crate::{Bill, Declined, Entry, Now, Record, Task, Ticket, Topic};
 
-/// Nothing is signed that has less than this left to live.
+/// A bill must have this long left when it is asked for. Catching up with another device may use all of it but [`PROMISED`].
 pub const LEAST_LIFETIME: Duration = Duration::from_secs(5);
 /// No payment joins a run while so many are open. All of them may split, and validators keep only so many later votes for an account.
 const MAX_OPEN: usize = 16_384;
@@ -131,13 +131,13 @@ impl Payer {
         let earlier =
             RequestReference::parse(&bill.reference).filter(|it| last.is_some_and(|last| it.dates_fit(last)));
         let expires_at = bill.expires_at.or(request.or(earlier).map(|it| it.expires_at));
-        let mut lifetime = MAX_LIFETIME;
+        let (mut lifetime, waited) = (MAX_LIFETIME, now.steady.since(job.asked_at));
         for (left, declined) in [
             (expires_at.map(|end| end.since(issued_at)), Declined::Expired),
             (job.end_of_time(now.steady).map(|end| end.since(now.steady)), Declined::TooLate),
         ] {
             lifetime = lifetime.min(left.unwrap_or(lifetime));
-            if lifetime < LEAST_LIFETIME {
+            if lifetime < LEAST_LIFETIME.saturating_sub(waited).max(PROMISED) {
                 return Err(declined);
             }
         }

@@ -114,3 +114,33 @@ fn an_expired_request_is_refused_unless_another_device_has_paid_it() {
         assert_eq!((world.perform(&mut phone, task), world.paid().len()), (expected, is_paid.into()));
     }
 }
+
+#[test]
+fn a_device_that_has_missed_anothers_payment_catches_up_within_the_shortest_deadline() {
+    for (is_request, archive_is_back_s, is_paid) in
+        [(false, 0, true), (false, 2, true), (true, 2, true), (false, 5, false)]
+    {
+        for knows_that_it_is_behind in [false, true] {
+            let mut world = World::new();
+            let ([mut phone, mut tablet], request) = ([(); 2].map(|()| world.device()), request(&world));
+            world.pay(&mut tablet, 30, "gas").unwrap();
+            if knows_that_it_is_behind {
+                phone.payer.handle_doubt();
+            }
+            (world.now, world.archive_is_up) = (world.now + 55 * SECOND, false);
+            let bill = Bill { within: Some(5 * SECOND), ..world.bill(10, "rent") };
+            let ticket = world.ask(&mut phone, Task::Pay(if is_request { (&request).into() } else { bill }));
+            let latest = world.now + (5 + u32::from(knows_that_it_is_behind && !is_request)) * SECOND;
+            world.run(&mut phone, SECOND / 10);
+            world.now = world.now + archive_is_back_s * SECOND;
+            world.archive_is_up = true;
+            let answer = world.finish(&mut phone, ticket);
+            assert_eq!(
+                (answer.is_ok(), world.paid().len()),
+                (is_paid, 1 + usize::from(is_paid)),
+                "{answer:?}"
+            );
+            assert!(answer.ok().flatten().is_none_or(|id| phone.terms(id).deadline <= latest));
+        }
+    }
+}

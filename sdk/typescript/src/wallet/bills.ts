@@ -12,8 +12,10 @@ import { opensAt, parseReference } from "../protocol/request.js";
 import { type Ledger, type OutgoingPayment, subjectOf } from "./ledger.js";
 import type { Judgement, Now, Task } from "./payer.js";
 
-/** A payment with fewer microseconds than this to its deadline might well die of it. */
+/** A bill must have so many microseconds left when it is asked for. */
 export const LEAST_LIFETIME = 5_000_000n;
+/** Catching up with another device may use all but these, in which a payment is promised to be confirmed. */
+const LAST_CHANCE = 1_000_000n;
 /** How long a bill may wait for its first signature before its `withinMs` starts to run. */
 const GRACE_MS = 1000;
 
@@ -23,7 +25,7 @@ export interface Bill {
   amount: bigint;
   /** Up to 90 bytes. With the payee it names the bill, so that asking to pay it again pays nothing more. */
   reference?: string | Uint8Array;
-  /** The latest deadline, in microseconds since the Unix epoch. Nothing is signed in the 5 s before it. */
+  /** The latest deadline, in microseconds since the Unix epoch. It must be at least 5 s away. */
   expiresAt?: bigint;
   /** The latest deadline, counted from now: 5,000 to 3,600,000. A bill that misses it is not signed again unasked. */
   withinMs?: number;
@@ -52,6 +54,7 @@ export class BillTask implements Task {
   readonly #opensAt: bigint = 0n;
   /** When `withinMs` starts to run, on the steady clock. */
   #startMs: number;
+  readonly #askedMs: number;
 
   constructor(
     private readonly ledger: Ledger,
@@ -62,6 +65,7 @@ export class BillTask implements Task {
   ) {
     [this.payee, this.#amount, this.#reference] = [parseAddress(payee), amount, referenceBytes(reference)];
     [this.expiresAt, this.#withinMs, this.#startMs] = [expiresAt, withinMs, now.steadyMs + GRACE_MS];
+    this.#askedMs = now.steadyMs;
     verifyAccount(this.payee);
     ensure(this.payee !== payer, "to_self", "a payment to oneself is a cancel, and moves no money");
     ensureAmount(amount);
@@ -95,12 +99,13 @@ export class BillTask implements Task {
         ? MAX_LIFETIME
         : BigInt(Math.round((startMs - now.steadyMs + this.#withinMs) * 1000));
     const deadline = least(issuedAt + left, this.expiresAt);
-    if (least(left, deadline - now.time) < LEAST_LIFETIME) {
+    const waited = BigInt(Math.round((now.steadyMs - this.#askedMs) * 1000));
+    if (least(left, deadline - now.time) < greatest(LEAST_LIFETIME - waited, LAST_CHANCE)) {
       if (this.ledger.isBehind) return { wait: { for: "history" } };
       if (this.ledger.old.isShort) return { wait: { for: "old_receipts" } };
       throw new TallylineError(
         "expired",
-        "under 5 s are left to pay the bill, and this wallet knows of no payment for it",
+        "too little time is left to pay the bill, and this wallet knows of no payment for it",
       );
     }
     if (now.isChecked && issuedAt > now.time + MAX_ISSUED_AHEAD)
