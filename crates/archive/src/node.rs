@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tallyline_gateway::LastResort;
 use tallyline_link::{AccessList, Listener};
 use tallyline_protocol::{MAX_PROOF_BYTES_PER_VOTE, Network, SecretKey, wire};
 use tallyline_service::amendments::Amendments;
@@ -58,8 +59,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
         Listener::bind_for(access_list, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
 
     let amendments = Amendments::open(&network, &config.data);
+    let last_resort = LastResort::start(&amendments, config.http.max_connections)?;
     let (plan, mended) = Default::default();
-    let node = Node { config, network, amendments, identity, listener, plan, mended, shutdown };
+    let node = Node { config, network, amendments, identity, listener, last_resort, plan, mended, shutdown };
     let (mut ended, mut has_rebuilt) = (node.run_once(server).await, false);
     while !node.shutdown.is_triggered() {
         match ended {
@@ -82,6 +84,7 @@ struct Node {
     amendments: Amendments,
     identity: SecretKey,
     listener: Listener,
+    last_resort: LastResort,
     plan: Arc<SalvagePlan>,
     /// The entries that have stopped it. One that does so again wants more than mending.
     mended: Mutex<BTreeSet<u64>>,
@@ -145,7 +148,12 @@ impl Node {
             move || writer.run(&inbox, &transmits, &metrics, &stop)
         });
         let serving = async {
-            let routes = http::routes(frontend.clone(), self.amendments.clone(), self.identity.clone());
+            let routes = http::routes(
+                frontend.clone(),
+                self.amendments.clone(),
+                self.identity.clone(),
+                &self.last_resort,
+            );
             let proof_bytes =
                 MAX_PROOF_BYTES.min(2 * MAX_PROOF_BYTES_PER_VOTE * self.network.quorum().validators());
             Ok(server.allowing_bodies_of(proof_bytes * 4 / 3).serve(routes, stop.clone()).await?)

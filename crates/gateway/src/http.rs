@@ -54,10 +54,20 @@ struct Posted {
 }
 
 pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives, parking: Parking) -> Router {
+    payment_routes(network.clone(), relay, archives, parking)
+        .route("/v1/network", get(describe_network).with_state(network))
+        .merge(tallyline_service::http::openapi(Document::openapi()))
+}
+
+pub(crate) fn payment_routes(
+    network: Arc<Network>,
+    relay: Relay,
+    archives: Archives,
+    parking: Parking,
+) -> Router {
     Router::new()
         .route("/v1/payments", post(submit))
         .route("/v1/payments/batch", post(crate::batch::submit_batch))
-        .route("/v1/network", get(describe_network))
         .with_state(Arc::new(Api {
             network,
             relay,
@@ -67,7 +77,6 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives, pa
             origins: RandomState::default(),
             refusals: RefusalPace::new(Instant::now()).into(),
         }))
-        .merge(tallyline_service::http::openapi(Document::openapi()))
 }
 
 /// Submits a payment and waits for its receipt, or for a proof that it will never have one.
@@ -138,8 +147,8 @@ async fn submit(
         (status = "4XX", description = "`rate_limited`.", body = Problem, content_type = "application/problem+json"),
     )
 )]
-async fn describe_network(State(api): State<Arc<Api>>) -> Json<NetworkDescription> {
-    Json(NetworkDescription::from(&*api.network))
+async fn describe_network(State(network): State<Arc<Network>>) -> Json<NetworkDescription> {
+    Json(NetworkDescription::from(&*network))
 }
 
 impl<S: Send + Sync> FromRequest<S> for Posted {

@@ -9,6 +9,7 @@ mod config;
 mod edges;
 mod followers;
 mod http;
+mod last_resort;
 mod links;
 mod metrics;
 mod parking;
@@ -18,6 +19,7 @@ mod reputation;
 use std::sync::Arc;
 
 pub use config::Config;
+pub use last_resort::LastResort;
 use tallyline_link::Listener;
 use tallyline_relay::{BUNDLERS, Listed, Relay};
 use tallyline_service::amendments::Amendments;

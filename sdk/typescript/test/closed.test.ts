@@ -2,7 +2,7 @@ import { deepEqual, equal, rejects } from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { accountOf, fetchAllowance, parsePass, readVeils, SecretKey, Till } from "@tallyline/sdk";
 import { applicantOf, application, isPassOf } from "../src/protocol/pass.js";
-import { Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, promisedMs } from "./devnet.js";
 import { cases, network, outcome } from "./vectors.js";
 
 test("the vectors of passes, applications and veils", () => {
@@ -68,5 +68,19 @@ describe("on a closed network", { timeout: 3 * PATIENCE_MS }, () => {
     equal(await tablet.balance(), 800n);
     await shop.refund(tea.id);
     await eventually("it has come back", async () => (await phone.returned(tea.id)) === 100n);
+  });
+
+  test("two devices pay in turn while every gateway is dead", async () => {
+    const [key, payee] = [await devnet.customer(), accountOf(0, (await devnet.customer()).publicKey)];
+    for (const index of devnet.network.gateways.keys())
+      process.kill(devnet.node("gateway", index).pid, "SIGKILL");
+    for (const [reference, left] of [
+      ["gas", 990n],
+      ["rent", 980n],
+    ] as const) {
+      const wallet = await devnet.wallet(key, { journal: inMemory() });
+      await wallet.pay({ payee, amount: 10n, reference }, { signal: AbortSignal.timeout(promisedMs(1000)) });
+      equal(await wallet.balance(), left);
+    }
   });
 });

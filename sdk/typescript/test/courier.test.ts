@@ -2,6 +2,7 @@
 
 import { deepEqual, rejects } from "node:assert/strict";
 import { test } from "node:test";
+import { setImmediate as nextTurn } from "node:timers/promises";
 import { hex } from "@scure/base";
 import { Courier, decode, Payment } from "@tallyline/sdk";
 import { cases, network } from "./vectors.js";
@@ -47,4 +48,35 @@ test("a payment goes to the gateway that was found ready, with no header that ne
     ["b/ready", undefined],
     ["b/v1/payments?attempt=first", { accept: "application/octet-stream" }],
   ]);
+});
+
+test("copies go to the archives as well only while no gateway answers", async (t) => {
+  const gateways = [0, 1, 2, 3, 4].map((at) => ({ http: `gateway-${at}` }));
+  const listed = Object.create(network, { gateways: { value: gateways } });
+  const { bytes } = cases("payments.jsonl")[0];
+  let nowMs = 0;
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => nowMs);
+  const timesAtArchives = async (gateway: (url: string) => Promise<Response>) => {
+    const [began, stop, times] = [nowMs, new AbortController(), new Map<number, string>()];
+    t.mock.method(globalThis, "fetch", (url: string) => {
+      if (/^archive.*attempt/.test(url)) times.set(nowMs - began, url.slice(0, 9));
+      return url.startsWith("gateway") ? gateway(url) : hang();
+    });
+    const courier = new Courier(listed, { archives: ["archive-0", "archive-1"] });
+    const delivery = courier.deliver(decode(Payment, hex.decode(bytes)), { id: "", signal: stop.signal });
+    while (nowMs < began + 900) {
+      for (let turn = 0; turn < 8; turn++) await nextTurn(t.mock.timers.tick(0));
+      nowMs += 25;
+      t.mock.timers.tick(25);
+    }
+    stop.abort();
+    await rejects(delivery);
+    return [[...times.keys()], new Set(times.values()).size];
+  };
+  const hang = () => new Promise<Response>(() => {});
+  const busy = async () => new Response('{"code":"busy"}', { status: 503 });
+  deepEqual(await timesAtArchives(hang), [[600, 700], 2]);
+  deepEqual(await timesAtArchives(() => Promise.reject(new Error("refused"))), [[0, 500, 600, 700], 2]);
+  deepEqual(await timesAtArchives((url) => (url.endsWith("first") ? hang() : busy())), [[], 0]);
 });

@@ -6,8 +6,11 @@ import { Till, type TillOptions, type Wallet } from "@tallyline/sdk";
 import { frames } from "../src/client/http.js";
 import { decode } from "../src/protocol/codec.js";
 import { Page } from "../src/protocol/parcel.js";
-import { Devnet, eventually, inMemory, PATIENCE_MS, stranger } from "./devnet.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, promisedMs, stranger } from "./devnet.js";
 import { frame, liar, says } from "./liar.js";
+
+/** Less than a till takes to give up a silent stream, or to visit the archives, so only the other source can bring a payment. */
+const PATIENT_MS = 10_000;
 
 type Change = (page: Page) => Partial<Page>;
 
@@ -102,7 +105,7 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
       for (const role of ["ids=false", "ids=true"]) {
         const { nodes, sell } = await open(t, true);
         for (const node of nodes) if (node.paths[0]?.includes(role)) node.change = change;
-        await sell(1000);
+        await sell(promisedMs(1000, PATIENT_MS));
       }
     });
 
@@ -110,7 +113,7 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
     for (const role of ["ids=false", "ids=true"]) {
       const { nodes, sell } = await open(t, true);
       await devnet.pausing("delivery", [nodes.findIndex(({ paths }) => paths[0]?.includes(role))], () =>
-        sell(1000),
+        sell(promisedMs(1000, PATIENT_MS)),
       );
     }
   });
@@ -118,9 +121,9 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
   test("goes on with the other node when one dies, and with the archives when both have", async (t) => {
     const [blind, usual] = [await open(t, true), await open(t, false)];
     process.kill(devnet.node("delivery", 0).pid, "SIGKILL");
-    await blind.sell(1000);
+    await blind.sell(promisedMs(1000, PATIENT_MS));
     process.kill(devnet.node("delivery", 1).pid, "SIGKILL");
     // The archives sync their disks first. The minute's visit would take far longer than this.
-    await usual.sell(10_000);
+    await usual.sell(PATIENT_MS);
   });
 });

@@ -25,12 +25,16 @@ import { digest } from "../src/protocol/signature.js";
 import { bundleRoot, stampLeaf } from "../src/protocol/vote.js";
 
 const root = fileURLToPath(new URL("../../..", import.meta.url));
-export const TALLYLINE = resolve(root, process.env.CARGO_TARGET_DIR ?? "target", "debug/tallyline");
+export const TALLYLINE =
+  process.env.TALLYLINE_PROGRAM ?? resolve(root, process.env.CARGO_TARGET_DIR ?? "target", "debug/tallyline");
 
 const MAX_DEPOSIT = 2n ** 48n;
 
 /** Long, because these tests are about answers and the machine may be busy. */
 export const PATIENCE_MS = 120_000;
+
+/** A time that is promised. It is judged only by `npm run test:timed`, which needs the machine to itself. Other runs allow `otherwiseMs`. */
+export const promisedMs = (ms: number, otherwiseMs = PATIENCE_MS) => (process.env.TIMED ? ms : otherwiseMs);
 
 export async function eventually(what: string, holds: () => unknown): Promise<void> {
   for (const deadline = Date.now() + PATIENCE_MS; !(await holds()); await sleep(50)) {

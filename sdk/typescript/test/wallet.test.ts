@@ -24,7 +24,7 @@ import {
 import { post } from "../src/client/http.js";
 import { paymentId } from "../src/protocol/payment.js";
 import { proofFile } from "../src/protocol/proof.js";
-import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, promisedMs, TALLYLINE } from "./devnet.js";
 import { EMPTY, liar, says } from "./liar.js";
 
 describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
@@ -664,6 +664,26 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const wallet = await devnet.wallet(await devnet.customer(), options);
     await devnet.pausing("gateway", [0], () => wallet.pay(bill(5n)));
     ok(!failed.includes(gateway(0)));
+  });
+
+  test("pays a bill and a run through an archive while every gateway is frozen", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    await devnet.pausing("gateway", [...devnet.network.gateways.keys()], async () => {
+      for (const count of [1, 20]) {
+        const bills = Array.from({ length: count }, (_, at) => bill(1n, `bill ${at} of ${count}`));
+        const signal = AbortSignal.timeout(promisedMs(1000));
+        await Promise.all(bills.map((it) => wallet.pay(it, { signal })));
+      }
+    });
+    equal(await wallet.balance(), 979n);
+  });
+
+  test("catches up with another device within the shortest deadline", async () => {
+    const key = await devnet.customer();
+    const [phone, tablet] = [await devnet.wallet(key), await devnet.wallet(key, { journal: inMemory() })];
+    await tablet.pay(bill(30n, "gas"));
+    await phone.pay({ ...bill(10n, "rent"), withinMs: 5000 });
+    equal(await phone.balance(), 960n);
   });
 
   test("fails over past gateways that are down or lie", async (t) => {

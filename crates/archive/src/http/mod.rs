@@ -33,6 +33,7 @@ use axum::response::Html;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Serialize;
+use tallyline_gateway::LastResort;
 use tallyline_protocol::{Retry, SecretKey};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::Status;
@@ -94,7 +95,12 @@ type Answer<T> = Result<T, Problem>;
 )]
 struct Api;
 
-pub(crate) fn routes(frontend: Frontend, amendments: Amendments, identity: SecretKey) -> Router {
+pub(crate) fn routes(
+    frontend: Frontend,
+    amendments: Amendments,
+    identity: SecretKey,
+    last_resort: &LastResort,
+) -> Router {
     let monitor = frontend.metrics.monitor.router();
     let keeper = passes::Revocations {
         frontend: frontend.clone(),
@@ -133,8 +139,9 @@ pub(crate) fn routes(frontend: Frontend, amendments: Amendments, identity: Secre
         .with_state(frontend)
         .layer(Extension(amendments))
         .layer(Extension(turns::Turns::default()))
+        .merge(last_resort.routes.clone())
         .merge(monitor)
-        .merge(tallyline_service::http::openapi(Api::openapi()));
+        .merge(tallyline_service::http::openapi(Api::openapi().merge_from(LastResort::openapi())));
     doors::guard(routes, doors::ARCHIVE, keeper)
 }
 

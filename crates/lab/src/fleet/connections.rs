@@ -22,8 +22,10 @@ const MAX_IDLE: usize = 4000;
 const READ_BYTES: usize = 16 << 10;
 
 pub struct Connections {
+    /// The gateways', and then the archives'.
     addresses: Vec<String>,
-    /// By gateway, with the most recently used last.
+    gateways: usize,
+    /// By server, with the most recently used last.
     idle: Mutex<Vec<Vec<TcpStream>>>,
 }
 
@@ -41,14 +43,26 @@ pub enum Reply {
 
 impl Connections {
     pub fn new(network: &Network) -> Self {
-        let gateways = network.file().gateways.iter();
-        let addresses: Vec<_> = gateways.map(|it| it.http.trim_start_matches("http://").to_owned()).collect();
-        Self { idle: Mutex::new(addresses.iter().map(|_| Vec::new()).collect()), addresses }
+        let gateways = network.file().gateways.len();
+        let servers = network.file().gateways.iter().chain(&network.file().archives);
+        let addresses: Vec<_> = servers.map(|it| it.http.trim_start_matches("http://").to_owned()).collect();
+        Self { idle: Mutex::new(addresses.iter().map(|_| Vec::new()).collect()), addresses, gateways }
     }
 
     /// Posts a payment to a gateway, whose number may be beyond the end of the list.
     pub async fn post(&self, gateway: usize, attempt: Attempt, payment: &Payment) -> Reply {
-        let gateway = gateway % self.addresses.len();
+        self.post_to(gateway % self.gateways, attempt, payment).await
+    }
+
+    /// The same, to an archive.
+    pub async fn post_to_archive(&self, archive: usize, attempt: Attempt, payment: &Payment) -> Reply {
+        match archive.checked_rem(self.addresses.len() - self.gateways) {
+            Some(archive) => self.post_to(self.gateways + archive, attempt, payment).await,
+            None => Reply::NotConnected,
+        }
+    }
+
+    async fn post_to(&self, gateway: usize, attempt: Attempt, payment: &Payment) -> Reply {
         let Ok(mut stream) = self.take(gateway).await else { return Reply::NotConnected };
         let (host, body) = (&self.addresses[gateway], wire::encode(payment));
         let attempt = ["first", "retry", "backlog"][attempt as usize];

@@ -77,6 +77,7 @@ impl Driver {
     pub async fn run(
         mut self,
         gateway: Option<Listed>,
+        is_standing_by: bool,
         bundlers: Vec<usize>,
         mut submitted: mpsc::Receiver<Submission>,
         mut echoed: mpsc::Receiver<Submission>,
@@ -88,6 +89,7 @@ impl Driver {
         for (validator, _) in network.validators() {
             let mut link = ValidatorLink::new(network.clone(), validator, identity.clone(), report.clone());
             (link.writers, link.reassures) = (writers.clone(), bundlers.is_empty());
+            link.submits = !is_standing_by;
             links.spawn(link.run(self.connected.subscribe()));
         }
         let (tell, mut heard) = mpsc::channel(QUEUED_EVENTS);

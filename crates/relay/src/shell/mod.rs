@@ -69,6 +69,20 @@ impl Relay {
         gateway: Option<Listed>,
         measured: impl FnMut(Measure) + Send + 'static,
     ) -> Self {
+        Self::start_as(amended, gateway, false, measured)
+    }
+
+    /// A relay for the times when no gateway answers. It links as a stranger, and a validator that only it can reach still declares a gap.
+    pub fn stand_by(amended: watch::Receiver<Arc<Network>>) -> Self {
+        Self::start_as(amended, None, true, |_| {})
+    }
+
+    fn start_as(
+        amended: watch::Receiver<Arc<Network>>,
+        gateway: Option<Listed>,
+        is_standing_by: bool,
+        measured: impl FnMut(Measure) + Send + 'static,
+    ) -> Self {
         let network = amended.borrow().clone();
         let [(submissions, submitted), (echoes, echoed)] =
             [(); 2].map(|()| mpsc::channel(QUEUED_SUBMISSIONS));
@@ -88,7 +102,13 @@ impl Relay {
             count_answering,
             Box::new(measured),
         );
-        tokio::spawn(driver.run(gateway, place.map(bundlers_of).unwrap_or_default(), submitted, echoed));
+        tokio::spawn(driver.run(
+            gateway,
+            is_standing_by,
+            place.map(bundlers_of).unwrap_or_default(),
+            submitted,
+            echoed,
+        ));
         Self {
             doors: Arc::new(Doors { network, submissions, echoes }),
             sessions,

@@ -50,6 +50,8 @@ pub(super) struct ValidatorLink {
     pub writers: Option<Handle>,
     /// Whether the validator is to be told that the line works. Bundlers do that for their edges.
     pub reassures: bool,
+    /// Whether the validator is to take this link as a way by which payments come.
+    pub submits: bool,
     events: mpsc::Sender<(ValidatorIndex, Event)>,
     /// Shown in each greeting, so that a validator whose disks have both gone back finds out.
     newest_vote: Option<(BundleRoot, Vote)>,
@@ -65,7 +67,17 @@ impl ValidatorLink {
         events: mpsc::Sender<(ValidatorIndex, Event)>,
     ) -> Self {
         let rate = SharedRate::new(LIARS_BYTES_PER_S / network.quorum().byzantine().max(1) as u32);
-        Self { network, validator, identity, writers: None, reassures: true, events, newest_vote: None, rate }
+        Self {
+            network,
+            validator,
+            identity,
+            writers: None,
+            reassures: true,
+            submits: true,
+            events,
+            newest_vote: None,
+            rate,
+        }
     }
 
     /// `connected` is how many links the relay has.
@@ -97,14 +109,15 @@ impl ValidatorLink {
         self.rate.spend(BYTES_PER_HANDSHAKE).await;
         let (stranded, (mut receiver, mut sender)) = (link.stranded(), link.split());
         let newest_vote = self.newest_vote.clone();
-        let greeting = Greeting { network: self.network.id(), newest_seal: None, newest_vote, submits: true };
+        let greeting =
+            Greeting { network: self.network.id(), newest_seal: None, newest_vote, submits: self.submits };
         sender.send(&ToValidator::Greeting(Box::new(greeting))).await?;
         if !matches!(self.next(&mut receiver).await?, FromValidator::Welcome { .. }) {
             return Err(Error::Malformed("a validator must begin with its welcome".to_owned()));
         }
 
         let (outbox, mut drain) = outbox(OUTBOX_BYTES);
-        if self.reassures {
+        if self.reassures && self.submits {
             // It lets the validator tell a quiet network from a line that has stalled.
             drain = drain.repeating(wire::encode(&ToValidator::STILL_HERE), STILL_HERE);
         }

@@ -49,6 +49,8 @@ pub const ARCHIVE: Table = &[
     ("POST", "/v1/amendments", Anyone),
     ("GET", "/v1/amendments/{bank}", Anyone),
     ("GET", "/v1/validators/{index}/log", Anyone),
+    ("POST", "/v1/payments", Anyone),
+    ("POST", "/v1/payments/batch", Anyone),
     ("POST", "/v1/receipts", Anyone),
     ("POST", "/v1/releases", Anyone),
     ("GET", "/v1/pass", ByPayment),

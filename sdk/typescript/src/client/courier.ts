@@ -14,11 +14,18 @@ import { checkFate, type Fate, type Paid } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
 import { quickly } from "../protocol/signature.js";
 import { call, fromBase64, post, touch } from "./http.js";
-import { type Attempt, attemptAt, FIRST_DEADLINE_MS, patienceMs, pauseMs } from "./retry.js";
+import {
+  type Attempt,
+  attemptAt,
+  FIRST_DEADLINE_MS,
+  patienceMs,
+  pauseMs,
+  turnsToAnArchive,
+} from "./retry.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
 
 export interface CourierOptions {
-  /** Base URLs, in order of preference. By default, the network file's gateways from a random one on. */
+  /** Base URLs, in order of preference. By default, the network file's gateways from a random one on, and the archives while none of those answers. */
   gateways?: readonly string[];
   /** Base URLs. By default, the network file's archives. */
   archives?: readonly string[];
@@ -65,8 +72,6 @@ type Status = { proof?: string };
 
 /** How long an archive is asked to wait for a payment's end. A browser has few connections to each. */
 const LONG_POLL_MS = 1000;
-/** How long the first gateway has for a run, before the next is tried as well. */
-const RUN_PATIENCE_MS = 1000;
 /** No honest refusal names more. */
 const MAX_HOLES = 16;
 /** As many gateways as a payment tries within its second. */
@@ -75,6 +80,8 @@ const MAX_CONNECTED = 4;
 export class Courier {
   readonly archives: readonly string[];
   #gateways: readonly string[];
+  /** The servers that take payments while no gateway answers. */
+  readonly #lastResorts: readonly string[];
 
   constructor(
     private readonly network: Network,
@@ -84,6 +91,7 @@ export class Courier {
     const first = Math.floor(Math.random() * listed.length);
     this.#gateways = options.gateways ?? [...listed.slice(first), ...listed.slice(0, first)];
     this.archives = options.archives ?? network.archives.map(({ http }) => http);
+    this.#lastResorts = options.gateways ? [] : this.archives;
     ensure(this.#gateways.length > 0, "no_gateway", "there is no gateway to pay through");
   }
 
@@ -121,47 +129,28 @@ export class Courier {
     }
   }
 
-  /** Sends a run to one gateway after another, ever more slowly, until the signal aborts. It brings only receipts. */
-  deliverAll({ signal, unpaid, onReceipts, onOverdue }: Run): Promise<void> {
-    const [gateways, started] = [this.#gateways, performance.now()];
-    const ask = async (gateway: string, attempt: Attempt) => {
-      const [payments, verified] = [unpaid(), [] as [Paid[], Uint8Array][]];
-      if (payments.size === 0) return;
+  /** Sends a run by the retry rule, until the signal aborts. It brings only receipts. */
+  async deliverAll({ signal, unpaid, onReceipts, onOverdue }: Run): Promise<void> {
+    const ask = async (server: string, attempt: Attempt) => {
+      const payments = unpaid();
       try {
-        const answer = await post(
-          gateway,
-          `/v1/payments/batch?attempt=${attempt}`,
-          encode(Body, [...payments.values()]),
-          signal,
-        );
-        for (const batch of decode(list(bytes), answer))
-          verified.push([
-            await quickly(() => verifyBatch(this.network, decode(ReceiptBatch, batch), payments)),
-            batch,
-          ]);
-      } catch (error) {
-        if (!signal.aborted) this.options.onSetback?.(gateway, error);
+        const path = `/v1/payments/batch?attempt=${attempt}`;
+        const answer =
+          payments.size > 0 && (await post(server, path, encode(Body, [...payments.values()]), signal));
+        for (const batch of answer ? decode(list(bytes), answer) : []) {
+          const receipts = await quickly(() =>
+            verifyBatch(this.network, decode(ReceiptBatch, batch), payments),
+          );
+          await pause(0, signal);
+          signal.throwIfAborted();
+          onReceipts(receipts, batch);
+        }
+        ensure(unpaid().size === 0, "refused", "some payments of a run have no receipt yet");
+      } finally {
+        if (!signal.aborted) onOverdue();
       }
-      for (const [receipts, batch] of verified) {
-        await pause(0, signal);
-        if (!signal.aborted) onReceipts(receipts, batch);
-      }
-      if (!signal.aborted) onOverdue();
-      else if (verified.length > 0) this.#prefer(gateway);
     };
-    return new Promise((resolve, reject) => {
-      const send = (copy: number) => {
-        if (signal.aborted) return resolve();
-        const ageMs = performance.now() - started;
-        const attempt = copy === 0 ? "first" : ageMs < RUN_PATIENCE_MS ? "retry" : "backlog";
-        const asked = ask(gateways[copy % gateways.length] ?? "", attempt).catch(reject);
-        const refused = asked.then(() => pause(backoffMs(copy), signal));
-        void Promise.race([refused, pause(RUN_PATIENCE_MS * Math.min(2 ** copy, 8), signal)]).then(() =>
-          send(copy + 1),
-        );
-      };
-      send(0);
-    });
+    await until(this.#retry({ signal }, ask), signal).catch(() => {});
   }
 
   /** Sends a payment once, for the sake of validators that missed it. */
@@ -170,13 +159,24 @@ export class Courier {
     await sent.catch((error) => this.options.onSetback?.(gateway, error));
   }
 
-  /** Follows the retry rule. Earlier copies may still bring the proof. */
   #send(delivery: Delivery): Promise<Fate> {
+    return this.#retry(delivery, async (server, attempt) =>
+      checkFate(this.network, delivery.id, await this.#submit(delivery, server, attempt)),
+    );
+  }
+
+  /** Follows the retry rule until `ask` succeeds. Earlier copies may still bring the proof. */
+  #retry<T>(
+    delivery: DeliveryOptions & { signal: AbortSignal },
+    ask: (server: string, attempt: Attempt) => Promise<T>,
+  ): Promise<T> {
     const [gateways, started] = [this.#gateways, performance.now() - (delivery.ageMs ?? 0)];
     const age = () => performance.now() - started;
     let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
     // The unanswered copy that is no hedge. A hedge's failure changes nothing.
     let [awaited, isAsNew] = [undefined as number | undefined, true];
+    // Whether a gateway has answered, in the first second or else since the last copy.
+    let [isHeard, archiveTurn] = [false, Math.floor(Math.random() * this.#lastResorts.length)];
     delivery.signal.addEventListener("abort", () => clearTimeout(timer));
     return new Promise((resolve) => {
       const schedule = (ms: number) => {
@@ -191,13 +191,21 @@ export class Courier {
         if (awaited === undefined || attempt === "backlog") awaited = copy;
         isAsNew = false;
         const gateway = gateways[copy % gateways.length] ?? "";
+        if (!isHeard && this.#lastResorts.length > 0 && turnsToAnArchive(age(), copy, gateways.length)) {
+          const archive = this.#lastResorts[archiveTurn++ % this.#lastResorts.length] ?? "";
+          ask(archive, attemptAt(age(), true)).then(resolve, (error) =>
+            this.#setback(delivery, archive, error),
+          );
+        }
+        if (attempt === "backlog") isHeard = false;
         try {
-          resolve(await checkFate(this.network, delivery.id, await this.#submit(delivery, gateway, attempt)));
+          resolve(await ask(gateway, attempt));
           this.#prefer(gateway);
         } catch (error) {
           this.#setback(delivery, gateway, error);
-          if (copy !== awaited) return;
           const failure = error instanceof TallylineError ? error : undefined;
+          isHeard ||= failure?.code !== "unreachable";
+          if (copy !== awaited) return;
           awaited = undefined;
           isAsNew = failure?.code === "unreachable" && attempt === "first" && copies < gateways.length;
           schedule(pauseMs(attempt, age(), failure?.members.retry_after_ms));
@@ -256,7 +264,7 @@ export class Courier {
     this.#gateways = [gateway, ...this.#gateways.filter((other) => other !== gateway)];
   }
 
-  #setback({ signal }: Delivery, server: string, error: unknown): void {
+  #setback({ signal }: Pick<Delivery, "signal">, server: string, error: unknown): void {
     if (!signal.aborted) this.options.onSetback?.(server, error);
   }
 }

@@ -3,7 +3,8 @@
 export type Attempt = "first" | "retry" | "backlog";
 
 export const FIRST_DEADLINE_MS = 500;
-const HEDGES_MS = [FIRST_DEADLINE_MS, 600, 700];
+const LAST_RESORT_MS = 600;
+const HEDGES_MS = [FIRST_DEADLINE_MS, LAST_RESORT_MS, 700];
 const PROMISED_MS = 1000;
 const LONGEST_BACKOFF_MS = 4000;
 const LONGEST_RETRY_AFTER_MS = 30_000;
@@ -11,7 +12,8 @@ const LONGEST_RETRY_AFTER_MS = 30_000;
 const clamp = (value: number, least: number, most: number) => Math.min(Math.max(value, least), most);
 
 /** A timer can fire a little early, and that must not pass for the next hedge's time. */
-const untilHedgeMs = (ageMs: number) => HEDGES_MS.map((at) => at - ageMs).find((ms) => ms > 5);
+const EARLY_MS = 5;
+const untilHedgeMs = (ageMs: number) => HEDGES_MS.map((at) => at - ageMs).find((ms) => ms > EARLY_MS);
 
 /** What to tell a gateway about a copy. It `isAsNew` if every copy so far had no connection or lost it, and some gateway is still untried. */
 export function attemptAt(ageMs: number, isAsNew: boolean): Attempt {
@@ -29,4 +31,12 @@ export function pauseMs(refused: Attempt, ageMs: number, askedMs: unknown): numb
   if (refused === "first") return 0;
   const asked = typeof askedMs === "number" ? askedMs : 0;
   return untilHedgeMs(ageMs) ?? Math.min(ageMs, clamp(asked, LONGEST_BACKOFF_MS, LONGEST_RETRY_AFTER_MS));
+}
+
+/**
+ * Whether the next copy also goes to an archive, if no gateway has answered the `copies` so far. A second gateway that was merely
+ * short of room would have refused by then.
+ */
+export function turnsToAnArchive(ageMs: number, copies: number, gateways: number): boolean {
+  return copies >= gateways || (copies > 0 && ageMs + EARLY_MS >= LAST_RESORT_MS);
 }

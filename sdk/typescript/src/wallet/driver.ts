@@ -363,7 +363,11 @@ export class Driver {
           ),
         onReceipts: (receipts, batch) => {
           this.#verified = new Map(receipts.map((paid) => [paid.id, paid]));
-          this.payer.handleReceipts(now(), receipts, batch);
+          try {
+            this.payer.handleReceipts(now(), receipts, batch);
+          } catch (error) {
+            this.stop(error);
+          }
         },
       });
     } catch (error) {
