@@ -122,8 +122,9 @@ fn a_device_that_has_missed_anothers_payment_catches_up_within_the_shortest_dead
     {
         for knows_that_it_is_behind in [false, true] {
             let mut world = World::new();
-            let ([mut phone, mut tablet], request) = ([(); 2].map(|()| world.device()), request(&world));
+            let [mut phone, mut tablet] = [(); 2].map(|()| world.device());
             world.pay(&mut tablet, 30, "gas").unwrap();
+            let request = request(&world);
             if knows_that_it_is_behind {
                 phone.payer.handle_doubt();
             }
