@@ -1,17 +1,19 @@
 // How quick the SDK is, with the votes of 150 validators from scripted servers.
 //
 //   cargo run --release -p tallyline-wallet --example speed -- serve FOLDER DELAY_MS &
-//   npx tsx sdk/typescript/bench/speed.ts FOLDER receipts | pay BILLS | open
+//   npx tsx sdk/typescript/bench/speed.ts FOLDER receipts | pay BILLS | open | fill-till TAKINGS | open-till
 
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { appendFileSync, readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { monitorEventLoopDelay } from "node:perf_hooks";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { accountOf, Network, SecretKey, Wallet } from "@tallyline/sdk";
+import { accountOf, encode, Network, Payment, SecretKey, Till, Wallet } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
+import { JournalWriter } from "../src/journal/journal.js";
+import { paymentId } from "../src/protocol/payment.js";
 import { timeReceipts } from "./receipts.js";
 
 /** How many bills are asked for at a time. */
@@ -22,6 +24,10 @@ const read = (name: string) => readFileSync(`${folder}/${name}`, "utf8").trim();
 const [network, key] = [Network.fromToml(read("network.toml")), new SecretKey(read("seed"))];
 const open = async () =>
   Wallet.open({ network, key, bank: 0, journal: await FileJournal.open(`${folder}/journal`) });
+
+const SHOP = accountOf(1, "9".repeat(64));
+const openTill = async () =>
+  Till.open({ network, account: SHOP, journal: await FileJournal.open(`${folder}/till`) });
 
 async function receipts(): Promise<void> {
   const given = [read("network.toml"), read("receipts").split("\n")] as const;
@@ -60,19 +66,43 @@ async function pay(bills: number): Promise<void> {
         reference: `wage-${month}-${at}`,
       });
   };
+  const showDelays = (when: string) => {
+    const [p99, most] = [delays.percentile(99), delays.max].map((ns) => (ns / 1e6).toFixed(0));
+    console.log(`${when}, the event loop waited ${p99} ms at p99, and ${most} at most`);
+    delays.reset();
+  };
   delays.enable();
+  // Node loads `fetch` and compiles the SDK meanwhile.
+  setTimeout(showDelays, 1000, "in the first second").unref();
   while (next < bills && callers.push(caller()) < CALLERS) if (callers.length % 100 === 0) await nextTurn();
   await Promise.all(callers);
-  const [seconds, ms] = [(performance.now() - began) / 1000, (ns: number) => (ns / 1e6).toFixed(0)];
+  const seconds = (performance.now() - began) / 1000;
   console.log(`${bills} bills in ${seconds.toFixed(3)} s: ${(bills / seconds).toFixed(0)} a second`);
-  console.log(`the event loop waited ${ms(delays.percentile(99))} ms at p99, and ${ms(delays.max)} at most`);
+  showDelays("afterwards");
   await wallet.close();
+}
+
+/** Writes a till's journal, after `pay`. It leaves out the receipts, which opening never reads, and which would take 14 GB for a million. */
+async function fillTill(takings: number): Promise<void> {
+  const wallet = await open();
+  const { payment } = await wallet.pay({ payee: SHOP, amount: 1n }).finally(() => wallet.close());
+  const append = async (line: string) => appendFileSync(`${folder}/till`, `${line}\n`);
+  const journal = { read: async () => [], append, close: async () => {} };
+  const writer = new JournalWriter(journal, `a till of ${SHOP} on network ${network.id}`);
+  for (let offset = 0n; offset < takings; offset++) {
+    const terms = { ...payment.terms, offset };
+    const encoded = Buffer.from(encode(Payment, { ...payment, terms })).toString("base64");
+    await writer.write({ id: paymentId(network, terms), payment: encoded, proof: "", cursors: {} });
+  }
+  for (const { http } of network.archives) await writer.write({ queue: http, done: takings });
+  await (await openTill()).close();
 }
 
 if (what === "receipts") await receipts();
 else if (what === "pay") await pay(Number(count));
+else if (what === "fill-till") await fillTill(Number(count));
 else {
-  const [began, wallet] = [performance.now(), await open()];
+  const [began, opened] = [performance.now(), await (what === "open-till" ? openTill() : open())];
   console.log(`opened in ${(performance.now() - began).toFixed(1)} ms`);
-  await wallet.close();
+  await opened.close();
 }

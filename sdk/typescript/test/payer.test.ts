@@ -3,10 +3,10 @@
 import { deepEqual, equal, match, notEqual, ok, throws } from "node:assert/strict";
 import { test } from "node:test";
 import { accountOf, type Bill, NotSigned } from "@tallyline/sdk";
-import { rangeOf } from "../src/protocol/payment.js";
+import { paymentId, rangeOf } from "../src/protocol/payment.js";
 import { makeRequest } from "../src/protocol/request.js";
 import { areRivals } from "../src/protocol/rivals.js";
-import type { LedgerEntry } from "../src/wallet/ledger.js";
+import { added, type LedgerEntry } from "../src/wallet/ledger.js";
 import type { Task } from "../src/wallet/payer.js";
 import { ACCOUNT, ALLOWANCE, at, Device, death, OTHER, receipt, received, release } from "./device.js";
 import { network } from "./vectors.js";
@@ -310,7 +310,11 @@ test("no payment joins a run while 16,384 are open", () => {
       at(0),
       Array.from({ length: count }, () => wallet.bill({ amount: 1n })),
     );
-    return run?.commit(run.terms.map((terms) => ({ terms, signature: "00".repeat(64) })))?.length ?? 0;
+    return (
+      run?.commit(
+        run.terms.map((terms) => added(paymentId(network, terms), { terms, signature: "00".repeat(64) })),
+      )?.length ?? 0
+    );
   };
   wallet.payer.allow({ ...ALLOWANCE, limit: 20_000n });
   const joined = Array.from({ length: 34 }, () => join(500));

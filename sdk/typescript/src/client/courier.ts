@@ -5,7 +5,7 @@
 
 import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
-import { ReceiptBatch, verifyBatch } from "../protocol/batch.js";
+import { ReceiptBatch, verifyVotes } from "../protocol/batch.js";
 import { Body } from "../protocol/body.js";
 import { bytes, decode, encode, type Hex, list } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
@@ -22,6 +22,7 @@ import {
   pauseMs,
   turnsToAnArchive,
 } from "./retry.js";
+import { inSlices, nextTurn } from "./slices.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
 
 export interface CourierOptions {
@@ -52,8 +53,8 @@ interface Run {
   signal: AbortSignal;
   /** Those that still want a receipt, by id. */
   unpaid: () => ReadonlyMap<Hex, Payment>;
-  /** Given verified receipts, and the encoded batch that they came in. */
-  onReceipts: (receipts: Paid[], batch: Uint8Array) => void;
+  /** Given verified receipts, and the batch that they came in, in base64. */
+  onReceipts: (receipts: Paid[], batch: string) => void;
   /** A gateway has answered, and left some without a receipt. */
   onOverdue: () => void;
 }
@@ -138,12 +139,15 @@ export class Courier {
         const answer =
           payments.size > 0 && (await post(server, path, encode(Body, [...payments.values()]), signal));
         for (const batch of answer ? decode(list(bytes), answer) : []) {
-          const receipts = await quickly(() =>
-            verifyBatch(this.network, decode(ReceiptBatch, batch), payments),
+          const decoded = decode(ReceiptBatch, batch);
+          await nextTurn();
+          const verify = await quickly(() => verifyVotes(this.network, decoded));
+          const text = base64.encode(batch);
+          const receipts = await inSlices(decoded.entries, (entries) =>
+            quickly(() => verify(entries, payments)),
           );
-          await pause(0, signal);
           signal.throwIfAborted();
-          onReceipts(receipts, batch);
+          onReceipts(receipts, text);
         }
         ensure(unpaid().size === 0, "refused", "some payments of a run have no receipt yet");
       } finally {

@@ -8,7 +8,7 @@ export interface Waiting {
 const listeners = new WeakMap<AbortSignal, Set<() => void>>();
 
 /** Who is told when a signal aborts. They share one event listener, since Node warns of a leak once a signal has eleven. */
-function listenersOf(signal: AbortSignal): Set<() => void> {
+export function listenersOf(signal: AbortSignal): Set<() => void> {
   const told = listeners.get(signal) ?? new Set();
   if (!listeners.has(signal)) {
     listeners.set(signal, told);

@@ -27,6 +27,14 @@ export function verifyBatch(
   batch: ReceiptBatch,
   payments: ReadonlyMap<Hex, Payment>,
 ): Paid[] {
+  return verifyVotes(network, batch)(batch.entries, payments);
+}
+
+/** The first half of `verifyBatch`. It returns the second, which may be given the batch's entries a few at a time. */
+export function verifyVotes(
+  network: Network,
+  batch: ReceiptBatch,
+): (entries: BatchEntry[], payments: ReadonlyMap<Hex, Payment>) => Paid[] {
   for (const { bundle, votes } of batch.certificates) {
     ensure(
       votes.length <= 8 * network.validators.length,
@@ -39,39 +47,41 @@ export function verifyBatch(
     votes.every(({ ballot }) => ballot.round === 0 && ballot.exclusions.length === 0),
   );
   const shared = new Map<number, ReturnType<typeof confirmationBy>>();
-  return batch.entries.flatMap((entry) => {
-    const [{ id, places }, payment] = [entry, payments.get(entry.id)];
-    if (!payment) return [];
-    ensure(
-      places.length <= batch.certificates.length,
-      "bad_path",
-      "a payment has more places than there are bundles",
-    );
-    for (const { certificate, place } of places)
+  return (entries, payments) =>
+    entries.flatMap((entry) => {
+      const [{ id, places }, payment] = [entry, payments.get(entry.id)];
+      if (!payment) return [];
       ensure(
-        bundleRoot(id, place) === batch.certificates[certificate]?.bundle,
+        places.length <= batch.certificates.length,
         "bad_path",
-        "a path leads to another bundle",
+        "a payment has more places than there are bundles",
       );
-    // An id leaves out the signature. A quorum vouches for that only if every bundle has the same.
-    const own = signatureHash(payment);
-    if (places.some(({ place }) => place.signatureHash !== own)) verifyPayment(network, payment);
+      for (const { certificate, place } of places)
+        ensure(
+          bundleRoot(id, place) === batch.certificates[certificate]?.bundle,
+          "bad_path",
+          "a path leads to another bundle",
+        );
+      // An id leaves out the signature. A quorum vouches for that only if every bundle has the same.
+      const own = signatureHash(payment);
+      if (places.some(({ place }) => place.signatureHash !== own)) verifyPayment(network, payment);
 
-    const only = places.length === 1 ? places.find(({ certificate }) => isUnanimous[certificate]) : undefined;
-    const confirmation =
-      (only && shared.get(only.certificate)) ?? count(network, partsOf(network, batch, entry));
-    if (only) shared.set(only.certificate, confirmation);
-    let proof: Uint8Array | undefined;
-    return {
-      ...confirmation,
-      id,
-      payment,
-      get proof() {
-        proof ??= receiptIn(network, batch, entry, payment);
-        return proof;
-      },
-    };
-  });
+      const only =
+        places.length === 1 ? places.find(({ certificate }) => isUnanimous[certificate]) : undefined;
+      const confirmation =
+        (only && shared.get(only.certificate)) ?? count(network, partsOf(network, batch, entry));
+      if (only) shared.set(only.certificate, confirmation);
+      let proof: Uint8Array | undefined;
+      return {
+        ...confirmation,
+        id,
+        payment,
+        get proof() {
+          proof ??= receiptIn(network, batch, entry, payment);
+          return proof;
+        },
+      };
+    });
 }
 
 /** An entry's receipt as a proof file. It is as good as the batch is. */

@@ -26,6 +26,7 @@ export function payBackReference({ original, number }: PayBack): Uint8Array {
 
 /** What a payment returns, if it is a pay-back. */
 export function payBackOf({ reference }: Pick<Terms, "reference">): PayBack | undefined {
+  if (reference[0] !== 0xff) return undefined;
   const [, original, number = ""] = hex.encode(reference).match(/^ff(.{64})(.{4})$/) ?? [];
   return original ? { original, number: Number.parseInt(number, 16) } : undefined;
 }

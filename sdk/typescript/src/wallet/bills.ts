@@ -49,6 +49,7 @@ export class BillTask implements Task {
   readonly returned = new Set<Hex>();
   readonly #amount: bigint;
   readonly #reference: Uint8Array;
+  readonly #subject: string;
   readonly #withinMs: number | undefined;
   /** A payment that is issued earlier does not pay the request that the reference names. */
   readonly #opensAt: bigint = 0n;
@@ -83,6 +84,9 @@ export class BillTask implements Task {
     const isPossible =
       withinMs === undefined || (withinMs * 1000 >= LEAST_LIFETIME && withinMs * 1000 <= MAX_LIFETIME);
     ensure(isPossible, "malformed", "`withinMs` is from 5,000 to 3,600,000");
+    this.#subject = subjectOf({ payee: this.payee, reference: this.#reference });
+    // The disk is read now, and not for a whole run in one turn of the event loop.
+    if (this.#reference.length > 0) ledger.about(this.#subject);
     // A request's reference may have been typed by hand, and its till still wants the request's dates.
     const request = parseReference(this.#reference);
     if (request && now.time < request.expiresAt)
@@ -127,7 +131,7 @@ export class BillTask implements Task {
     const { ledger } = this;
     const hasReference = ({ payment }: OutgoingPayment) =>
       equalBytes(payment.terms.reference, this.#reference);
-    const alike = ledger.about(subjectOf({ payee: this.payee, reference: this.#reference }));
+    const alike = ledger.about(this.#subject);
     const same = alike.filter((it) => hasReference(it) && it.payment.terms.amount === this.#amount);
     const own = same.find(({ state }) => state === "confirmed") ?? same[0];
     if (own) return follow(ledger, own);

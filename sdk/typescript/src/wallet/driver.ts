@@ -7,18 +7,19 @@ import { fetchTime, PATIENCE_MS } from "../client/archives.js";
 import { fetchTotals } from "../client/bank.js";
 import { Courier, type CourierOptions } from "../client/courier.js";
 import { FIRST_DEADLINE_MS } from "../client/retry.js";
-import { backoffMs, pause, Scope } from "../client/time.js";
+import { inSlices, nextTurn, SLICE, Turnstile } from "../client/slices.js";
+import { backoffMs, listenersOf, pause, Scope } from "../client/time.js";
 import { ensure, TallylineError } from "../error.js";
 import type { Journal } from "../journal/journal.js";
 import { type Account, parseAccount } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { isCancel, type Payment, paymentId } from "../protocol/payment.js";
+import { isCancel, paymentId } from "../protocol/payment.js";
 import { checkFate, type Fate, type Settlement } from "../protocol/proof.js";
 import { type Range, total } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { type HistoryReader, readHistory } from "./history.js";
-import type { Ledger, OutgoingPayment } from "./ledger.js";
+import { added, type Ledger, type OutgoingPayment } from "./ledger.js";
 import { heldBack } from "./old-line.js";
 import { MAX_RUN_BILLS, type Now, Payer, type Task, type Unsigned } from "./payer.js";
 import { Store } from "./store.js";
@@ -28,8 +29,6 @@ import { NotSigned, type Wait } from "./wait.js";
 const WINDOW = 16;
 /** More transfers than this are signed by the platform, and sent in one request. */
 const FEW = 8;
-/** So many payments are prepared for signing between two turns of the event loop. */
-const SLICE = 128;
 /** Only so many waiters are looked at, however many there are. */
 const FRONT = 2 * MAX_RUN_BILLS;
 /** How a bank says that this key may spend nothing. */
@@ -89,6 +88,8 @@ export class Driver {
   readonly #together = new Map<Hex, { scope: Scope; left: number; isFresh: boolean }>();
   /** The proofs that are being taken in, so that their callers need not verify them again. */
   #verified = new Map<Hex, Fate>();
+  /** What callers do once they are answered takes time too. */
+  readonly #answered = new Turnstile();
   #isSigning = false;
   #nextFillMs = 0;
   #isDue = false;
@@ -152,6 +153,7 @@ export class Driver {
       if (!fate) this.ensureOpen();
     }
     await this.store.saved();
+    await this.#answered.pass();
     if (fate) return fate;
     const proof = await this.store.proofOf(id);
     if (proof) return checkFate(this.options.network, id, proof);
@@ -230,8 +232,8 @@ export class Driver {
     if (this.#isDue) return;
     this.#isDue = true;
     // With many callers, the event loop gets a turn first.
-    const soon = this.#waiters.size + this.#wanted.size > SLICE ? setTimeout : queueMicrotask;
-    soon(() => {
+    const soon = this.#waiters.size + this.#wanted.size > SLICE ? nextTurn() : Promise.resolve();
+    void soon.then(() => {
       this.#isDue = false;
       try {
         if (!this.#open.signal.aborted && !this.#isSigning) this.#advance();
@@ -244,7 +246,8 @@ export class Driver {
   async #wait(wish: Pick<Waiter, "task" | "check" | "wantsTurn">, signal?: AbortSignal): Promise<Hex> {
     this.ensureOpen();
     signal?.throwIfAborted();
-    const patience = new Scope(signal).endAfter(this.patienceMs);
+    let giveUp = () => {};
+    const timer = setTimeout(() => giveUp(), this.patienceMs);
     const id = await new Promise<Hex>((resolve, reject) => {
       // It leaves the set as it is answered, so nothing is signed for a caller who has been told otherwise.
       const waiter: Waiter = {
@@ -252,7 +255,7 @@ export class Driver {
         resolve: (id) => this.#waiters.delete(waiter) && resolve(id),
         reject: (error) => this.#waiters.delete(waiter) && reject(error),
       };
-      patience.signal.addEventListener("abort", () => {
+      giveUp = () => {
         if (!this.#waiters.has(waiter)) return;
         const isCalledOff = signal?.aborted && signal.reason?.name !== "TimeoutError";
         waiter.reject(
@@ -260,11 +263,15 @@ export class Driver {
             ? signal?.reason
             : new NotSigned(waiter.wait ?? this.payer.wait(now()) ?? { for: "turn" }),
         );
-      });
+      };
+      if (signal) listenersOf(signal).add(giveUp);
       this.#waiters.add(waiter);
       this.#repeats.clear();
       this.wake();
-    }).finally(patience.end);
+    }).finally(() => {
+      clearTimeout(timer);
+      if (signal) listenersOf(signal).delete(giveUp);
+    });
     await this.store.saved();
     return id;
   }
@@ -325,14 +332,14 @@ export class Driver {
     if (run.terms.length <= FEW) ids = this.payer.sign(run);
     else {
       this.#isSigning = true;
-      const payments: Promise<Payment>[] = [];
-      for (const terms of run.terms) {
-        const signing = key.signQuickly("tl/payment", paymentId(network, terms));
-        if (payments.push(signing.then((signature) => ({ terms, signature }))) % SLICE === 1)
-          await pause(0, this.#open.signal);
-      }
-      const signed = await Promise.all(payments);
-      await pause(0, this.#open.signal);
+      const signing = await inSlices(run.terms, (slice) =>
+        slice.map(async (terms) => {
+          const id = paymentId(network, terms);
+          return added(id, { terms, signature: await key.signQuickly("tl/payment", id) });
+        }),
+      );
+      const signed = await Promise.all(signing);
+      await nextTurn();
       this.#isSigning = false;
       if (waiters.every((waiter) => this.#waiters.has(waiter))) ids = run.commit(signed);
     }

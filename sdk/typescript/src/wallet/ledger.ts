@@ -13,6 +13,8 @@ import { covers, greatest, joined, overlap, type Range } from "../protocol/range
 import { appearance } from "../protocol/reference.js";
 import { OldLine, type Opening } from "./old-line.js";
 
+const MAX_UNUSED = 16_384;
+
 /** A payment from the wallet's account. */
 export interface OutgoingPayment {
   readonly id: Hex;
@@ -44,6 +46,19 @@ export type LedgerEntry =
   | { allowance: string }
   | { top: string }
   | { behind: boolean };
+
+/** A payment in each of the forms that the ledger keeps. */
+export interface Added {
+  id: Hex;
+  payment: Payment;
+  encoded: string;
+}
+
+export const added = (id: Hex, payment: Payment): Added => ({
+  id,
+  payment,
+  encoded: base64.encode(encode(Payment, payment)),
+});
 
 export type LedgerSnapshot = ReturnType<Ledger["snapshot"]>;
 
@@ -80,6 +95,8 @@ export class Ledger {
   readonly calledOff = new Map<Hex, "owner" | "wallet">();
   /** The payments that are in any set above. The others are only rows. */
   readonly #live = new Map<Hex, { outgoing: OutgoingPayment; encoded: string; isAdopted: boolean }>();
+  /** Subjects that have been looked up, and have no payment. A bill is judged several times, and the disk is read once. */
+  readonly #unused = new Set<string>();
   readonly #ids: RowList<Hex[]>;
 
   constructor(
@@ -114,7 +131,10 @@ export class Ledger {
 
   /** The payments with a subject that are not dead. See `subjectOf`. */
   about(subject: string): OutgoingPayment[] {
+    if (this.#unused.has(subject)) return [];
     const ids = this.rows.get(`subject ${subject}`)?.split(" ") ?? [];
+    if (this.#unused.size >= MAX_UNUSED) this.#unused.clear();
+    if (ids.length === 0) this.#unused.add(subject);
     return ids.map((id) => this.get(id)).filter(({ state }) => state !== "dead");
   }
 
@@ -155,16 +175,17 @@ export class Ledger {
     for (const [id, by] of saved.calledOff) this.calledOff.set(id, by);
   }
 
-  apply(entry: LedgerEntry): void {
+  /** Whoever has just `signed` an entry's payments can spare it decoding and hashing them. */
+  apply(entry: LedgerEntry, signed?: Added[]): void {
     if ("signed" in entry) {
-      const ids = entry.signed.map((payment) => this.#add(payment).id);
+      const ids = (signed ?? entry.signed.map((it) => this.#decode(it))).map((it) => this.#add(it).id);
       this.#ids.push(ids);
       for (const id of entry.held ? ids : []) this.held.add(id);
     } else if ("adopted" in entry) {
-      const outgoing = this.#add(entry.adopted, true);
+      const outgoing = this.#add(this.#decode(entry.adopted), true);
       this.#ids.push([outgoing.id]);
       this.#endIfOvertaken(outgoing);
-    } else if ("inherited" in entry) this.#ids.push([this.#add(entry.inherited).id]);
+    } else if ("inherited" in entry) this.#ids.push([this.#add(this.#decode(entry.inherited)).id]);
     else if ("lapsed" in entry) {
       const outgoing = this.get(entry.lapsed);
       this.#end(outgoing, isCancel(outgoing.payment.terms) ? "released" : "dead");
@@ -207,13 +228,13 @@ export class Ledger {
     if (!this.#sets.some((set) => set.has(outgoing))) this.#live.delete(outgoing.id);
   }
 
-  #add(encoded: string, isAdopted = false): OutgoingPayment {
+  #decode(encoded: string): Added {
     const payment = decode(Payment, base64.decode(encoded));
-    const outgoing: OutgoingPayment = {
-      id: paymentId(this.network, payment.terms),
-      payment,
-      state: "pending",
-    };
+    return { id: paymentId(this.network, payment.terms), payment, encoded };
+  }
+
+  #add({ id, payment, encoded }: Added, isAdopted = false): OutgoingPayment {
+    const outgoing: OutgoingPayment = { id, payment, state: "pending" };
     this.#live.set(outgoing.id, { outgoing, encoded, isAdopted });
     this.rows.set(`payment ${outgoing.id}`, `${encoded} pending`);
     if (isAdopted) this.rows.set(`adopted ${outgoing.id}`);
@@ -225,6 +246,7 @@ export class Ledger {
     if (payment.terms.reference.length > 0 && !isCancel(payment.terms)) {
       const subject = subjectOf(payment.terms);
       this.rows.set(`subject ${subject}`, [...this.about(subject), outgoing].map(({ id }) => id).join(" "));
+      this.#unused.delete(subject);
     }
     return outgoing;
   }

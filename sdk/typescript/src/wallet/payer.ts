@@ -9,7 +9,7 @@ import { base64, hex } from "@scure/base";
 import { TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
 import { Allowance } from "../protocol/allowance.js";
-import { encode, type Hex } from "../protocol/codec.js";
+import { decode, encode, fixed, type Hex } from "../protocol/codec.js";
 import { diedOfDeadline } from "../protocol/death.js";
 import type { Network } from "../protocol/network.js";
 import {
@@ -17,6 +17,7 @@ import {
   MAX_ISSUED_AHEAD,
   MAX_LIFETIME,
   Payment,
+  paymentId,
   rangeOf,
   signPayment,
   type Terms,
@@ -35,7 +36,15 @@ import {
 } from "../protocol/range.js";
 import { areRivals, runOf } from "../protocol/rivals.js";
 import type { SecretKey } from "../protocol/signature.js";
-import { claimOf, type Ledger, type LedgerEntry, type OutgoingPayment, subjectOf } from "./ledger.js";
+import {
+  type Added,
+  added,
+  claimOf,
+  type Ledger,
+  type LedgerEntry,
+  type OutgoingPayment,
+  subjectOf,
+} from "./ledger.js";
 import { heldBack, type Opening } from "./old-line.js";
 import type { Wait } from "./wait.js";
 
@@ -43,6 +52,8 @@ import type { Wait } from "./wait.js";
 export const MAX_RUN_BILLS = 512;
 /** No payment joins a run while so many are open. */
 const MAX_OPEN = 16_384;
+const SALT_BYTES = 16;
+const Salt = fixed(SALT_BYTES);
 const RANDOM_RUN_MS = 3_600_000;
 /** After this many runs in a row with no receipt, the next waits. */
 const QUICK_RUNS = 2;
@@ -82,7 +93,7 @@ export interface Unsigned {
   tasks: Task[];
   terms: Terms[];
   /** Records the run, and returns its ids. If the wallet has meanwhile learned what bears on it, it does nothing. */
-  commit(payments: Payment[]): Hex[] | undefined;
+  commit(payments: Added[]): Hex[] | undefined;
 }
 
 /** The drafts that are to be signed together, and where they start and end. */
@@ -177,7 +188,11 @@ export class Payer {
 
   /** Signs and records a run that has just been planned. */
   sign({ terms, commit }: Unsigned): Hex[] {
-    return commit(terms.map((it) => signPayment(this.network, this.key, it))) ?? [];
+    return (
+      commit(
+        terms.map((it) => added(paymentId(this.network, it), signPayment(this.network, this.key, it))),
+      ) ?? []
+    );
   }
 
   /** The first half of `advance`. A task has no step if it is in the run, or must wait for it. */
@@ -283,8 +298,8 @@ export class Payer {
     this.#recordFate(machine, fate);
   }
 
-  /** Verified receipts for payments that the ledger has, and the encoded batch that they all came in. */
-  handleReceipts(now: Now, receipts: Paid[], batch: Uint8Array): void {
+  /** Verified receipts for payments that the ledger has, and the batch that they all came in, in base64. */
+  handleReceipts(now: Now, receipts: Paid[], batch: string): void {
     const { transfers, adopted } = this.ledger;
     const run = receipts[0]?.payment.terms.run ?? null;
     const hasNoRivals =
@@ -296,7 +311,7 @@ export class Payer {
       );
       if (confirmed.length === 0) return;
       this.#fruitlessRuns = 0;
-      this.record({ confirmed, atMs: Number(now.time / 1000n), receipts: base64.encode(batch) });
+      this.record({ confirmed, atMs: Number(now.time / 1000n), receipts: batch });
     } else for (const paid of receipts) this.handleFate(now, paid);
   }
 
@@ -386,11 +401,11 @@ export class Payer {
     }
   }
 
-  record(entry: LedgerEntry): void {
+  record(entry: LedgerEntry, signed?: Added[]): void {
     const isReceipt =
       "state" in entry && entry.state === "confirmed" && this.ledger.transfers.has(this.ledger.get(entry.id));
     if (!(isReceipt || "confirmed" in entry || "allowance" in entry)) this.#upsets++;
-    this.ledger.apply(entry);
+    this.ledger.apply(entry, signed);
     this.save(entry);
   }
 
@@ -461,20 +476,23 @@ export class Payer {
     const isRandom = bySubject.size === 0 && !isHeld;
     const run = joining ?? (isRandom ? hex.encode(randomBytes(16)) : bills.length > 1 ? runOf(bills) : null);
     const [tasks, upsets] = [[...drafts.keys()], this.#upsets];
-    const commit = (payments: Payment[]) => {
+    const commit = (payments: Added[]) => {
       if (upsets !== this.#upsets) return undefined;
       if (!joining) {
         this.#fruitlessRuns++;
         this.#randomRun = run && isRandom ? { run, end, sinceMs: now.steadyMs } : undefined;
       }
       if (this.#randomRun) this.#randomRun.end = end;
-      this.record({ signed: payments.map(encoded), ...(isHeld && { held: true }) });
+      this.record({ signed: payments.map((it) => it.encoded), ...(isHeld && { held: true }) }, payments);
       for (const task of tasks) task.onSigned?.(now);
-      return [...this.ledger.transfers].slice(-payments.length).map(({ id }) => id);
+      return payments.map(({ id }) => id);
     };
+    const salts = randomBytes(SALT_BYTES * bills.length);
     return {
       tasks,
-      terms: bills.map(({ start, end: _, ...draft }) => this.#terms(draft, start, run)),
+      terms: bills.map((bill, at) =>
+        this.#terms(bill, bill.start, run, salts.subarray(SALT_BYTES * at, SALT_BYTES * (at + 1))),
+      ),
       commit,
     };
   }
@@ -485,20 +503,28 @@ export class Payer {
     return signPayment(this.network, this.key, this.#terms(draft, start, null));
   }
 
-  #terms(draft: Draft, offset: bigint, run: Hex | null): Terms {
+  #terms(
+    { payee, amount, reference, issuedAt, deadline }: Draft,
+    offset: bigint,
+    run: Hex | null,
+    salt: Uint8Array = randomBytes(SALT_BYTES),
+  ): Terms {
     const { allowance, known } = this.ledger;
     if (!allowance) throw new Error("a wallet signs only with an allowance");
-    const [salt, network] = [hex.encode(randomBytes(16)), this.network.tag];
     return {
       format: 2,
-      network,
+      network: this.network.tag,
       payer: this.account,
-      ...draft,
+      payee,
+      amount,
+      reference,
+      issuedAt,
+      deadline,
       offset,
       known: least(known, offset),
       run,
-      salt,
-      allowance,
+      salt: decode(Salt, salt),
+      allowance: { ...allowance },
     };
   }
 
