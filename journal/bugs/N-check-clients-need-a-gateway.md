@@ -1,6 +1,6 @@
 # With every gateway down, only Rust wallets can pay
 
-Status: open
+Status: fixed
 
 **Found by.** The promise check.
 
@@ -12,12 +12,26 @@ up to 3.3 s. `tallyline pay` had its receipt within 560 ms.
 **Is it a broken promise?** Yes. D39 speaks only of a wallet "with a sound gateway listed", and D40 and D44 are not about routes. But B6, and with it B15, makes no exception for gateways, and X9 refuses that excuse "while the payer can
 reach the validators". A program that uses the SDK could reach them, if the SDK spoke their protocol. A browser never can, since it cannot open a link.
 
-**Fix.** None, because no small one exists. Validators take payments only on links. The SDK would need a second transport (TLS with pinned keys, and the links' frames) and a second relay, which packs bundles, counts
-votes, fetches earlier bundles and builds receipts. That is some 3,000 lines in Rust. The other ways are a payment route in the validators' HTTP, which still needs that relay in the SDK, or one in the archives, which makes them gateways
-under another name. Each is a new feature. Turning on the last resort in the lab's couriers would pass the script, and do nothing for the SDK, so it was left off.
+**Fix.** Each archive serves the gateway's two payment routes, with the gateway's own code (`gateway/src/last_resort.rs`). The SDK adds an archive to each copy from 600 ms on, or once it has tried every gateway, unless some gateway has answered.
+A gateway that is only short of room refuses the copy of 500 ms at once, so an overload does not move to the archives. The SDK's runs had a retry rule of their own, which gave one hung gateway a whole second. They now follow the common one.
 
-**Tests.** `promises/clients-need-a-gateway`, with the lab's wallets. The SDK's payments were not timed.
+| Option | Why not |
+|---|---|
+| The SDK speaks the links' protocol | A second relay of some 3,000 lines, and nothing for browsers |
+| Validators take payments over HTTP | The SDK still needs that relay, and a browser 150 connections. A relay inside each validator would have validators talk to each other. |
+| An archive's `lookup` sends a payment that nobody has voted on | Its lane gathers for 250 ms and takes 100 a second. It names no holes, and asking about a payment must not pay it. |
+| The payer's bank, or a delivery node | A bank is one server, and 150 of them would take most of the validators' places for strangers. A network need list no delivery node. |
+| The archive's relay links with the archive's key | The public could use up the share, and the logged noes, with which the archive ends split payments. |
+| It links only when a payment comes | Four round trips of handshakes do not fit in the 400 ms that are left. |
 
-**Cost.** None.
+The relay greets validators as a client that does not submit. Otherwise a validator that every gateway had lost would no longer declare a gap.
 
-**What remains.** All of it. The payments confirm once a gateway is back. A gateway keeps no state, so a bank that uses the SDK can run one of its own beside it.
+The lab's wallets now do as the product's do: its couriers have the last resort, and its stand-alone wallets turn to the archives. At first only the honest courier had it. `heavy/no-gateway` then kept the second, with 446 ms
+at most, but eight rivals that the other courier could not send took 5.9 s to end.
+
+**Tests.** The SDK's "pays a bill and a run through an archive while every gateway is frozen", which failed first, "two devices pay in turn while every gateway is dead", on a closed network, and "copies go to the archives as well only while no gateway answers".
+`npm run test:timed` holds the first two to a second. `heavy/no-gateway` has 1,000 payments a second.
+
+**Cost.** A thread in each archive, and one of each validator's 256 places for strangers. If gateways are too starved even to refuse, archives get up to two more requests for each late payment, beside the three look-ups that it already brought.
+
+**What remains.** With every gateway and every archive down, the SDK waits. So it does if the only gateways that answer refuse falsely, as the Rust wallet does. Frozen gateways cost each run of bills 600 ms, and strangers share about 900 payments a second.

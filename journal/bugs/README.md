@@ -167,7 +167,8 @@ The scripts that they name are gone, and [a table](../testing/reproductions-reti
 |  | [A bank that restarted while every archive was down gave no allowance](N-bank-restarts-with-no-archive.md) | fixed |
 |  | [An abandoned draft kept an added bank from starting](N-bank-second-index.md) | fixed |
 |  | [An audit lacked an honest payment whose receipt was handed in](N-check-audit-lacks-handed-in.md) | fixed |
-|  | [With every gateway down, only Rust wallets can pay](N-check-clients-need-a-gateway.md) | open |
+|  | [With every gateway down, only Rust wallets can pay](N-check-clients-need-a-gateway.md) | fixed |
+|  | [A device that was behind could not keep a short deadline](N-clients-short-deadline.md) | fixed |
 |  | [A forker's later votes keep a payment from the validators that missed it](N-check-forkers-votes-stop-resending.md) | fixed |
 |  | [A lost payment that had been deposited was credited again when its receipt came back](N-check-lost-history-makes-money.md) | fixed |
 |  | [A final payment with lost votes and one vote left is never settled](N-check-lost-votes-with-one-left.md) | fixed |

@@ -99,17 +99,20 @@ impl Fleet {
     ) -> Result<Self> {
         let gateways = network.file().gateways.len();
         let prefer = shard.gateways(gateways);
-        let options = CourierOptions { prefer: prefer.clone(), seed: shard.index, ..Default::default() };
+        let options = CourierOptions {
+            prefer: prefer.clone(),
+            seed: shard.index,
+            last_resort: true,
+            ..Default::default()
+        };
         let ((sender, news), rivals) = (channel(), Rivals::default());
         let (complain, complaints) = sync_channel(MAX_COMPLAINTS);
-        let [courier, cheats] =
-            [CourierOptions { last_resort: true, ..options.clone() }, options].map(|options| {
-                let (courier, deliveries) =
-                    Courier::start(network.clone(), Route::gateways(network), options);
-                let senders = (sender.clone(), complain.clone());
-                tokio::spawn(stamp_deliveries(network.clone(), deliveries, senders, rivals.clone()));
-                courier
-            });
+        let [courier, cheats] = [options.clone(), options].map(|options| {
+            let (courier, deliveries) = Courier::start(network.clone(), Route::gateways(network), options);
+            let senders = (sender.clone(), complain.clone());
+            tokio::spawn(stamp_deliveries(network.clone(), deliveries, senders, rivals.clone()));
+            courier
+        });
         let spare = start.map_or(Duration::MAX, |start| start.since(clock::now() + SIGNING_TIME));
         if tokio::time::timeout(CONNECT_PATIENCE.min(spare), courier.wait_connected(gateways)).await.is_err()
         {
