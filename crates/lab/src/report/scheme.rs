@@ -119,6 +119,7 @@ impl Heard {
         self.payments = self.payments.union(other.payments);
         self.requests_paid += other.requests_paid;
         self.after_votes.absorb(&other.after_votes);
+        self.timed.extend(&other.timed);
         self.lateness.absorb(&other.lateness);
         other.waits.iter().for_each(|(second, waits)| self.waits.entry(*second).or_default().absorb(waits));
     }

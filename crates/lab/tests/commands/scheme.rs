@@ -32,6 +32,7 @@ fn the_books_balance_after_a_node_of_every_role_has_been_killed() {
     assert_eq!((&report["tills"], &report["books_balance"]), (&json!(40), &json!(true)));
     assert_eq!(report["till_payments"], report["honest_confirmed"]);
     assert!(report["till_way"]["by_node"][1]["check_ms"].is_number());
+    assert!(report["till_way"]["all"]["after_payer"]["max_ms"].is_number());
 }
 
 #[test]
