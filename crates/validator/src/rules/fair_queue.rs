@@ -1,29 +1,39 @@
-//! The waiting bundles of one class of senders, served so that each busy sender gets an equal number of payments.
+//! The waiting bundles of one class of senders, served so that none can crowd out the others.
 //!
-//! This is self-clocked fair queueing. A bundle is tagged with how much its sender will have been served once it is
+//! This is self-clocked fair queueing. Each sender's next bundle is tagged with how much the sender will have been served once that is
 //! done, and the lowest tag goes next. So a sender that asks for little waits for little. Equal tags go in order of arrival.
+//!
+//! A sender may get several shares if its queue is that many times as long as the others', so that all wait about equally long.
 
 use std::collections::{BTreeMap, VecDeque};
 
 pub(super) struct FairQueue<S, T> {
+    most_shares: usize,
     /// No queue is empty.
-    queues: BTreeMap<S, VecDeque<Tagged<T>>>,
+    queues: BTreeMap<S, Queue<T>>,
     cost: usize,
     /// The tag of the last item served.
     served: u64,
     arrivals: u64,
 }
 
-struct Tagged<T> {
+struct Queue<T> {
+    items: VecDeque<Queued<T>>,
+    cost: usize,
+    /// That of its first item.
     tag: u64,
+}
+
+struct Queued<T> {
     arrival: u64,
     cost: usize,
     item: T,
 }
 
 impl<S: Copy + Ord, T> FairQueue<S, T> {
-    pub fn new() -> Self {
-        Self { queues: BTreeMap::new(), cost: 0, served: 0, arrivals: 0 }
+    /// No sender is served more than `most_shares` times as fast as another that waits.
+    pub fn new(most_shares: usize) -> Self {
+        Self { most_shares, queues: BTreeMap::new(), cost: 0, served: 0, arrivals: 0 }
     }
 
     /// Of all that waits.
@@ -33,25 +43,34 @@ impl<S: Copy + Ord, T> FairQueue<S, T> {
 
     /// Each sender with its next item, and that item's place in the order of service.
     pub fn fronts(&self) -> impl Iterator<Item = ((u64, u64), S, &T)> {
-        self.queues.iter().map(|(&sender, queue)| ((queue[0].tag, queue[0].arrival), sender, &queue[0].item))
+        self.queues
+            .iter()
+            .map(|(&sender, Queue { items, tag, .. })| ((*tag, items[0].arrival), sender, &items[0].item))
     }
 
     pub fn push(&mut self, sender: S, cost: usize, item: T) {
-        let queue = self.queues.entry(sender).or_default();
-        let tag = queue.back().map_or(self.served, |last| last.tag.max(self.served)) + cost as u64;
+        let empty = Queue { items: VecDeque::new(), cost: 0, tag: self.served + cost as u64 };
+        let queue = self.queues.entry(sender).or_insert(empty);
         self.arrivals += 1;
-        queue.push_back(Tagged { tag, arrival: self.arrivals, cost, item });
+        queue.items.push_back(Queued { arrival: self.arrivals, cost, item });
+        queue.cost += cost;
         self.cost += cost;
     }
 
     /// Takes a sender's next item.
     pub fn pop(&mut self, sender: S) -> Option<T> {
+        let others = self.queues.len().checked_sub(1)?;
         let queue = self.queues.get_mut(&sender)?;
-        let Tagged { tag, cost, item, .. } = queue.pop_front()?;
-        if queue.is_empty() {
-            self.queues.remove(&sender);
+        let (own, usual) = (queue.cost, (self.cost - queue.cost) / others.max(1));
+        let Queued { cost, item, .. } = queue.items.pop_front()?;
+        (queue.cost, self.cost, self.served) = (own - cost, self.cost - cost, self.served.max(queue.tag));
+        match queue.items.front() {
+            Some(next) => {
+                queue.tag +=
+                    (next.cost * usual / own).clamp(next.cost.div_ceil(self.most_shares), next.cost) as u64
+            }
+            None => _ = self.queues.remove(&sender),
         }
-        (self.cost, self.served) = (self.cost - cost, self.served.max(tag));
         Some(item)
     }
 
@@ -68,12 +87,13 @@ impl<S: Copy + Ord, T> FairQueue<S, T> {
 
     /// Takes out those of a sender's items that are `unwanted`, in order.
     pub fn remove(&mut self, sender: S, unwanted: impl Fn(&T) -> bool) -> Vec<T> {
-        let queue = self.queues.remove(&sender).unwrap_or_default();
-        let (removed, kept): (VecDeque<_>, _) = queue.into_iter().partition(|tagged| unwanted(&tagged.item));
-        if !kept.is_empty() {
-            self.queues.insert(sender, kept);
+        let Some(Queue { items, cost, tag }) = self.queues.remove(&sender) else { return Vec::new() };
+        let (removed, items): (VecDeque<_>, _) = items.into_iter().partition(|queued| unwanted(&queued.item));
+        let freed = removed.iter().map(|queued| queued.cost).sum::<usize>();
+        if !items.is_empty() {
+            self.queues.insert(sender, Queue { items, cost: cost - freed, tag });
         }
-        self.cost -= removed.iter().map(|tagged| tagged.cost).sum::<usize>();
-        removed.into_iter().map(|tagged| tagged.item).collect()
+        self.cost -= freed;
+        removed.into_iter().map(|queued| queued.item).collect()
     }
 }

@@ -5,7 +5,7 @@
 //! shed a different bundle would waste all the work that the others did. The queue is bounded by each link's credit
 //! instead, and a sender that sees it grow sends less.
 //!
-//! Senders get equal shares. Strangers can open any number of connections, so they share one budget and are never
+//! Senders take turns. Strangers can open any number of connections, so they share one budget and are never
 //! batched with listed senders, whose batches a forgery would spoil.
 //!
 //! A stranger can give each validator bundles of its own, and readers fetch only [`LONE_BYTES_PER_S`] of those for each log.
@@ -50,6 +50,10 @@ const PENALTY: Duration = Duration::from_secs(2);
 
 /// Finding the forgery in a batch costs about this many times what checking it did.
 const FORGERY_COST: usize = 4;
+
+/// How many shares a listed sender with a long queue may get. A gateway judges the network's room by its own delay. With equal shares,
+/// quiet gateways would see none, and their backlog would take the room that a busy one's new payments need.
+const MOST_SHARES: usize = 4;
 
 /// The most payments in an express batch, and so in a bundle that may go in one.
 const EXPRESS_BATCH: usize = 128;
@@ -125,9 +129,9 @@ impl Intake {
     pub fn new(quotas: Quotas) -> Self {
         Self {
             quotas,
-            listed: FairQueue::new(),
-            strangers: FairQueue::new(),
-            proposals: FairQueue::new(),
+            listed: FairQueue::new(MOST_SHARES),
+            strangers: FairQueue::new(1),
+            proposals: FairQueue::new(1),
             ahead_of_proposals: 0,
             suspended: BTreeMap::new(),
             forgers: BTreeMap::new(),

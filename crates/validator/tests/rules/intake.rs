@@ -109,6 +109,19 @@ fn busy_senders_get_equal_numbers_of_payments_whatever_their_bundles_size() {
 }
 
 #[test]
+fn a_gateway_s_share_follows_its_queue_up_to_four_times_another_s() {
+    for (times_as_long, shares) in [(2, 2), (20, 4)] {
+        let mut intake = Intake::new(Quotas::default());
+        for (sender, bundles) in [(0, 100 * times_as_long), (1, 100)] {
+            let sent = of_size(Sender::Listed(sender), 100);
+            (0..bundles).for_each(|_| intake.handle_submission(sent.clone()));
+        }
+        let served = std::iter::from_fn(|| intake.poll_batch(MS)).flatten().take(50 * (1 + shares));
+        assert!(served.filter(|sent| sent.sender == Sender::Listed(1)).count().abs_diff(50) <= 1);
+    }
+}
+
+#[test]
 fn a_batch_gathers_for_one_seal_interval_but_a_full_one_never_waits() {
     let (mut intake, sent) = (Intake::new(Quotas::default()), of_size(Sender::Listed(0), 200));
     intake.handle_submission(sent.clone());
