@@ -2,6 +2,8 @@
 //!
 //! A gateway serves new payments first, but they share the link with the backlog, and then the courier's own processors, which
 //! the gateway cannot see. So the backlog has a congestion window, timed from a copy's departure to its verified receipt.
+//!
+//! A payment that found no room rests for seconds. Every proof since the last such refusal shows that there is room again, and ends one rest.
 
 use std::collections::VecDeque;
 
@@ -20,11 +22,21 @@ pub(super) struct BacklogWindow {
     open: HashMap<PaymentId, Timestamp>,
     /// The same, oldest first, among some that no longer count.
     departures: VecDeque<(Timestamp, PaymentId)>,
+    /// When a copy of any kind was last proved before a second one was due.
+    prompt_at: Timestamp,
+    /// How many rests may end early.
+    pub wakings: usize,
 }
 
 impl BacklogWindow {
     pub fn new() -> Self {
-        Self { size: NARROWEST, open: HashMap::default(), departures: VecDeque::new() }
+        Self {
+            size: NARROWEST,
+            open: HashMap::default(),
+            departures: VecDeque::new(),
+            prompt_at: Timestamp::ZERO,
+            wakings: 0,
+        }
     }
 
     /// When there will be room, if there is none now. A copy counts for a second at most, since a liar may keep it for ever.
@@ -45,12 +57,18 @@ impl BacklogWindow {
         self.open.remove(&id);
     }
 
-    /// In a round trip the window doubles if it is in use, or halves if a new payment would have had a second copy by then.
-    pub fn handle_proof(&mut self, now: Timestamp, id: PaymentId) {
-        let Some(sent) = self.open.remove(&id) else { return };
-        if now.since(sent) > FIRST_DEADLINE {
+    /// A copy of any kind that was `sent` then has its proof. In a round trip the window doubles if it is in use, or halves if every
+    /// proof is late. While some are prompt, the others were parked or met a stall, and this courier is not the bottleneck.
+    pub fn handle_proof(&mut self, now: Timestamp, id: PaymentId, sent: Timestamp) {
+        let is_late = now.since(sent) > FIRST_DEADLINE;
+        self.prompt_at = if is_late { self.prompt_at } else { now };
+        self.wakings += 1;
+        if self.open.remove(&id).is_none() {
+            return;
+        }
+        if now.since(self.prompt_at) > FIRST_DEADLINE {
             self.size = NARROWEST.max(self.size - 0.5);
-        } else if self.open.len() as f64 >= self.size / 2.0 {
+        } else if !is_late && self.open.len() as f64 >= self.size / 2.0 {
             self.size += 1.0;
         }
     }
