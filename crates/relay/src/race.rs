@@ -110,6 +110,12 @@ impl Race {
         let (ways, mut way) = (self.ways.len(), home);
         for _ in 1..ways {
             let is_full = self.ways[way].is_full(now);
+            // A winner that has since become slower than the loser shows that the validators are full.
+            let delay = |way: usize| self.ways[way].delay(now, self.wait);
+            let is_worse = |it: Detour| it.limit > 1 && delay(it.by) > delay(way).max(self.late());
+            if self.ways[way].detour.is_some_and(is_worse) {
+                break;
+            }
             let detour = &mut self.ways[way].detour;
             detour.take_if(|it| {
                 !is_usable(it.by) || !is_full && it.limit > 1 && now.since(it.taken_at) > OUTAGE
@@ -122,7 +128,7 @@ impl Race {
 
     /// Whether any way takes so long that wallets send second copies.
     pub(crate) fn is_slow(&self, now: Timestamp) -> bool {
-        self.ways.iter().any(|way| way.delay(now, self.wait) > LATE.max(self.usual() * 3 / 2) + LATE / 2)
+        self.ways.iter().any(|way| way.delay(now, self.wait) > self.late() + LATE / 2)
     }
 
     /// Whether a way has been short of room or of a quorum at any time `since`. A copy there would not help a payment that left then.
@@ -169,7 +175,7 @@ impl Race {
         }
         self.quickest.add(now, counted, OUTAGE);
         // A slow winner shows a slow network more than a better way.
-        if took > LATE.max(self.usual() * 3 / 2) {
+        if took > self.late() {
             return Vec::new();
         }
         // After a stall, whichever way happens to be back first is no better than the rest.
@@ -199,6 +205,10 @@ impl Race {
 
     fn is_late(&self, now: Timestamp, way: usize) -> bool {
         self.ways[way].delay(now, self.wait) > (self.usual() + MARGIN).min(2 * ROUND)
+    }
+
+    fn late(&self) -> Duration {
+        LATE.max(self.usual() * 3 / 2)
     }
 
     fn usual(&self) -> Duration {

@@ -110,6 +110,7 @@ impl Dispatcher {
     pub fn handle_connected(&mut self, now: Timestamp, validator: ValidatorIndex) {
         self.fanout.handle_link(now, validator, true);
         self.collector.handle_link(validator);
+        self.window.handle_links(self.connected() >= self.network.quorum().size());
         if self.fanout.has_quorum(now) {
             self.window.handle_reconnected(now);
         }
@@ -119,6 +120,7 @@ impl Dispatcher {
     pub fn handle_disconnected(&mut self, now: Timestamp, validator: ValidatorIndex) {
         self.fanout.handle_link(now, validator, false);
         self.collector.handle_link(validator);
+        self.window.handle_links(self.connected() >= self.network.quorum().size());
     }
 
     /// Takes a message from a validator's link. It may be anything at all.

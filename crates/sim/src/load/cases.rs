@@ -105,6 +105,20 @@ impl Size {
         validators[..(self.validators - 1) / 5].to_vec()
     }
 
+    /// The peak, with the nearest validators frozen from second 2 to 10, so that all but one of the rest are needed. The last few have machines
+    /// to themselves that stand still for a third of the time, up to 200 ms at once. In what is left they check so many hundredths of the peak.
+    /// Witnesses are as slow as those that were measured on such machines.
+    pub fn starved(self, capacity_percent: &[u32]) -> Load {
+        let mut load = self.steady(12, PEAK).with(s(2)..s(10), Trouble::Frozen(self.nearest()));
+        for (validator, percent) in load.validators.iter_mut().rev().zip(capacity_percent) {
+            validator.machine = load.machines.len();
+            validator.cores = 1.5 * (load.costs.payment * (PEAK / 100 * percent)).as_secs_f64();
+            load.machines.push(Machine { stolen_percent: 33, longest_stall: ms(200), ..load.machines[0] });
+        }
+        load.validators.iter_mut().for_each(|validator| validator.witness_round_trip += ms(40));
+        Load { drain: s(20), ..load }
+    }
+
     /// Every named run.
     pub fn cases(self) -> Vec<(String, Load)> {
         let named =
@@ -127,6 +141,7 @@ impl Size {
             ("reference", self.steady(10, PEAK)),
             ("frozen", self.steady(15, PEAK).with(s(3)..s(12), Trouble::Frozen(faulty()))),
             ("frozen-150k", self.steady(15, 150_000).with(s(3)..s(12), Trouble::Frozen(faulty()))),
+            ("frozen-starved", self.starved(&[90, 100, 110, 110, 120, 130])),
             ("outage", self.outage([Phase::new(s(25), PEAK)])),
             ("outage-rebound", self.outage_with_rebound()),
             ("leap-frozen", self.leap(Trouble::Frozen(faulty()))),

@@ -94,9 +94,8 @@ fn a_crowded_bundler_keeps_what_it_can_send_and_the_rest_goes_to_another() {
     assert!(figures.latency_ms(100, ..) < 1000 && figures.latency_ms(99, 2000..) < 200);
 }
 
-/// Validators can check half of what is offered for three seconds. A known miss: a second later, the slowest new payment takes 1,146 ms.
+/// Validators can check half of what is offered for three seconds.
 #[test]
-#[should_panic(expected = "a new payment was late")]
 fn an_overload_that_comes_through_edges_is_confirmed_at_capacity_and_ends_with_its_cause() {
     let phases = vec![Phase::new(ms(3000), 6400), Phase::new(ms(4000), 1600)];
     let mut load = Load { phases, ..edges(7000) };

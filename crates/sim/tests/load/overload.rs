@@ -85,7 +85,7 @@ fn nor_do_three_when_each_wallet_is_alone() {
 /// One validator of six is frozen, and the network is nearly idle.
 #[test]
 fn a_quorum_that_is_slow_and_not_full_costs_no_payment_its_second() {
-    for late_ms in [300, 400, 500] {
+    for late_ms in [300, 400, 500, 600, 650] {
         let slow = Trouble::Lie(vec![0], Conduct::Late(ms(late_ms)));
         let figures = run(small(6, 2, 1, 1000, 5000).with(ms(1000)..ms(9000), slow));
         assert!(figures.latency_ms(100, ..) < 1000, "{late_ms} ms late");
@@ -177,16 +177,38 @@ fn payers_who_have_little_time_to_spare_catch_up() {
     assert!(run(load).latency_ms(100, 9000..) < 1000);
 }
 
-/// The capacity is 240,000 a second. After an outage of 4 s the load rebounds to 80% of that, and one gateway of four dies.
-#[test]
-fn lone_wallets_keep_their_second_after_an_outage_and_the_backlog_takes_nine_tenths_of_what_is_spare() {
+/// The capacity is 240,000 a second. After an outage of 4 s the load rebounds to 80% of that, and one gateway in four dies.
+#[track_caller]
+fn lone_wallets_rebound(network: Load) {
+    let dead = Trouble::GatewaysKilled((1..network.gateways.len()).step_by(4).collect());
     for outage in [Trouble::Frozen, Trouble::Killed] {
         let phases = vec![Phase::new(ms(5000), 128_000), Phase::new(ms(8000), 192_000)];
-        let load = Load { phases, wallets_are_alone: true, ..small(6, 4, 20, 0, 13_000) };
+        let load = Load { phases, wallets_are_alone: true, ..network.clone() };
         let load = load.with(ms(1000)..ms(5000), outage(vec![0, 1]));
-        let figures = load.with(ms(5000)..ms(60_000), Trouble::GatewaysKilled(vec![1])).run().unwrap();
+        let figures = load.with(ms(5000)..ms(60_000), dead.clone()).run().unwrap();
         println!("{figures}");
         assert!(figures.unconfirmed() == 0 && figures.latency_ms(100, 5000..) < 1000);
         assert!(figures.confirmed(7000..13_000) >= 6 * (192_000 + 48_000 * 9 / 10));
     }
+}
+
+#[test]
+fn lone_wallets_keep_their_second_after_an_outage_and_the_backlog_takes_nine_tenths_of_what_is_spare() {
+    lone_wallets_rebound(small(6, 4, 20, 0, 13_000));
+}
+
+#[test]
+fn so_they_do_when_one_gateway_has_six_times_the_payers_of_most() {
+    let mut load = small(6, 8, 20, 0, 13_000);
+    (load.gateways[0].weight, load.gateways[3].weight) = (6, 2);
+    lone_wallets_rebound(load);
+}
+
+#[test]
+fn so_they_do_through_uneven_edges() {
+    let mut load = Load { listed_gateways: 150, ..small(6, 32, 10, 0, 13_000) };
+    for (place, gateway) in (0..).zip(&mut load.gateways) {
+        gateway.weight = 4000 / (4 + 13 * place % 32);
+    }
+    lone_wallets_rebound(load);
 }

@@ -1,6 +1,6 @@
 //! What a stall costs, and what validators cost that cannot keep up. Most can check twice as fast as payments come.
 
-use tallyline_sim::load::{Figures, Load, PEAK, Trouble};
+use tallyline_sim::load::{Figures, Load, PEAK, Size, Trouble};
 
 use crate::networks::{cores_for, ms, run, small, stuttering};
 
@@ -151,6 +151,14 @@ fn second_copies_do_not_turn_stuttering_machines_into_an_overload() {
     let figures = run(Load { seed: 2, ..stuttering(uneven(&[120; 4], 3000), 2, 60) });
     assert!(figures.latency_ms(99, ..) < 300 && figures.latency_ms(100, ..) < 1000);
     assert!(copies(&figures) < figures.due(..) / 100);
+}
+
+/// Six validators have little to spare and stutter, so that most bundles are late. Three of them stand still just as they come to be needed.
+#[test]
+fn a_backlog_drains_among_stuttering_validators_that_are_all_needed() {
+    let load = Size { validators: 20, gateways: 4, scale: 8 }.starved(&[110, 120, 120, 130, 130, 130]);
+    let figures = run(load.with(ms(2000)..ms(2800), Trouble::Frozen(vec![17, 18, 19])));
+    assert!(figures.latency_ms(99, ..) < 4000);
 }
 
 #[test]
