@@ -19,6 +19,8 @@ use crate::scenario::WARM_UP;
 
 /// The wallets whose bank signs whatever floor and generation the schemers like.
 const CROOKS: [u64; 4] = [50, 51, 52, 53];
+/// A wallet of an honest bank that signs everything as one run.
+pub(crate) const RUNNER: u64 = 54;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Plot {
@@ -26,7 +28,8 @@ pub(crate) enum Plot {
     CrookedBank,
     /// A device is cloned while a payment is open, and then each copy is asked for the same bills in another order.
     Clone,
-    /// A payment dies far above the wallet's line, with yeses that it has no reason to look for.
+    /// A payment dies far above the wallet's line, with yeses that it has no reason to look for. On another line, a run
+    /// goes on with a payment that knows less than its last, and the bank's floor arrives before that has ended.
     FarAhead,
     /// Two validators reach their limit of holes in the settled part of a line.
     Holes,
@@ -36,10 +39,12 @@ pub(crate) enum Plot {
     Seizure,
 }
 
-/// What a schemer does at a set time. All but the first use the first holder's key.
+/// What a schemer does at a set time. All but the first three use the first holder's key.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Move {
     Crook(u64),
+    BeginRun,
+    ExtendRun,
     FarAhead,
     Holes,
     Revoke,
@@ -60,7 +65,10 @@ impl Scenario {
         match plot {
             Plot::CrookedBank => scenario.crook(),
             Plot::Clone => scenario.clone_a_busy_device(),
-            Plot::FarAhead => scenario.moves.push((late, Address::Schemer, Move::FarAhead)),
+            Plot::FarAhead => {
+                let moves = [(WARM_UP, Move::BeginRun), (late, Move::FarAhead), (late, Move::ExtendRun)];
+                scenario.moves.extend(moves.map(|(at, step)| (at, Address::Schemer, step)));
+            }
             Plot::Holes => {
                 (scenario.holders[0].has_floors, scenario.holders[0].cheats) = (false, false);
                 scenario.moves.push((late, Address::Schemer, Move::Holes));

@@ -11,7 +11,8 @@ use super::Schemer;
 use crate::context::Context;
 use crate::dice::ms;
 use crate::holders::{Holder, LANDLORD};
-use crate::plots::Move;
+use crate::plots::{Move, RUNNER};
+use crate::services::allowed_floor;
 
 /// A crook's line has so many payments.
 const CROOKS_PAYMENTS: usize = 10;
@@ -40,8 +41,29 @@ impl Schemer {
         let (quorum, landlord) = (scenario.network.quorum(), scenario.sample.account(LANDLORD));
         let everyone = context.dice().shuffled(0..quorum.validators());
         let blocking = quorum.validators() - quorum.size() + 1;
+        let of_the_run = |offset, known| Terms {
+            known: Offset(known),
+            run: Some(Run([1; 16])),
+            ..scenario.sample.terms(RUNNER, LANDLORD, offset, 1).dated(now)
+        };
         match step {
             Move::Crook(wallet) => self.crook(context, wallet),
+            Move::BeginRun => self.show(context, RUNNER, &[of_the_run(0, 0), of_the_run(1, 1)], &everyone),
+            Move::ExtendRun => {
+                // Those who miss it are too few to support a no, so it can end only by their yeses in round 1.
+                let last = Terms { deadline: now + BRIEFLY, ..of_the_run(2, 0) };
+                self.show(context, RUNNER, &[last], &everyone[blocking..]);
+                let (sample, payer) = (&scenario.sample, last.payer);
+                let floor = allowed_floor(&payer, &context.services().ledgers);
+                let grant = Grant { floor, ..last.allowance.grant() };
+                let allowance = grant.sign(&sample.network, &sample.bank_key(payer.bank), &payer);
+                self.show(
+                    context,
+                    RUNNER,
+                    &[Terms { payee: payer, allowance, ..of_the_run(3, 3) }],
+                    &everyone,
+                );
+            }
             Move::Revoke => self.revoke(context, holder),
             Move::FarAhead => {
                 let next = next_cancel(context, holder)?;
@@ -51,7 +73,7 @@ impl Schemer {
                     deadline: now + BRIEFLY,
                     ..next
                 };
-                self.show(context, holder, &[terms], &everyone[..blocking]);
+                self.show(context, holder.wallet, &[terms], &everyone[..blocking]);
             }
             Move::Holes => {
                 let (next, (two, rest)) = (next_cancel(context, holder)?, everyone.split_at_checked(2)?);
@@ -59,12 +81,12 @@ impl Schemer {
                 let points = 2 * scenario.setting.pace.most_holes as u64 + 1;
                 for (first, validator) in (0..).zip(two) {
                     let half = Vec::from_iter((first..points).step_by(2).map(at));
-                    self.show(context, holder, &half, &[rest, &[*validator]].concat());
+                    self.show(context, holder.wallet, &half, &[rest, &[*validator]].concat());
                 }
                 // Both say no to this one, so the wallet's next payment is next to a hole at both.
                 self.show(
                     context,
-                    holder,
+                    holder.wallet,
                     &[Terms { payee: landlord, deadline: now + BRIEFLY, ..at(points) }],
                     rest,
                 );
@@ -77,18 +99,18 @@ impl Schemer {
                     deadline: request.expires_at,
                     ..next
                 };
-                self.show(context, holder, &[terms], &everyone[if to_all { 0 } else { blocking }..]);
+                self.show(context, holder.wallet, &[terms], &everyone[if to_all { 0 } else { blocking }..]);
             }
         }
         Some(())
     }
 
     /// Signs those of the terms that are valid, and sends them in one bundle.
-    fn show(&self, context: &mut Context, holder: &Holder, terms: &[Terms], to: &[usize]) {
+    fn show(&self, context: &mut Context, wallet: u64, terms: &[Terms], to: &[usize]) {
         let (scenario, network) = (context.scenario.clone(), context.scenario.network.clone());
         let valid = terms.iter().filter(|terms| terms.check(&network).is_ok());
         let payments: Vec<_> =
-            valid.map(|terms| terms.sign(&network, &scenario.sample.wallet(holder.wallet))).collect();
+            valid.map(|terms| terms.sign(&network, &scenario.sample.wallet(wallet))).collect();
         if !payments.is_empty() {
             payments.iter().for_each(|&payment| _ = context.signed(payment));
             let bundle = Bundle::new(&network, payments);
