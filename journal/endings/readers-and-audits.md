@@ -29,3 +29,12 @@ any later payment may have `known` 0, so its voters now travel with it through t
 A payment with noes and no yes is listed only once it is dead. Nobody ends such a payment, so it would otherwise stay `pending` for ever.
 
 Neither audits nor statements work out releases: a release moves no money between banks, and an audit cannot see deposits, so it could check no limit.
+
+## Deaths that a reader cannot count
+
+A reader that started after a payment was confirmed listed its late rival as pending for good. So did one that had forgotten the winner, ten minutes on.
+Archives stop at a death by rivals, so the loser never gets noes of its own. A reader now asks every archive for proofs of its stuck payments: 256 ids a second, and at once again after an answer that proves something.
+Two tests in `reader/tests/reader/missed.rs` failed before that. The questions are not merged with those for receipts, which are kept for ever and which liars could then fill.
+
+A stranger's reader is not helped. The proof has both payments' terms, and even the bare fact that two ids are rivals says that they have one payer.
+Archives could instead propose a no for every such loser, so that the logs end it by id. But a liar's yes on any spent range would then cost every validator a later vote, from the quota that real splits need.

@@ -67,5 +67,8 @@ impl Core {
         if let Some(ids) = self.view.poll_inquiry(now) {
             self.follower.ask_for_receipts(ids);
         }
+        if let Some(ids) = self.view.poll_inquest(now) {
+            self.follower.ask_for_deaths(&ids);
+        }
     }
 }

@@ -37,6 +37,7 @@ struct Archive {
     ends: Vec<Sequence>,
     owes_heads: bool,
     owes_receipts: bool,
+    owes_deaths: bool,
     /// The logs of which it owes a page, in order, and since when.
     owed: VecDeque<(ValidatorIndex, Timestamp)>,
     /// How long its last page took.
@@ -140,6 +141,19 @@ impl Backfill {
     /// Says whether they were asked for.
     pub(super) fn handle_receipts(&mut self, archive: usize) -> bool {
         std::mem::take(&mut self.archives[archive].owes_receipts)
+    }
+
+    pub(super) fn ask_for_deaths(&mut self, ids: &[PaymentId]) {
+        for (index, archive) in self.archives.iter_mut().enumerate() {
+            if archive.is_up && !std::mem::replace(&mut archive.owes_deaths, true) {
+                self.transmits.push_back((index, ToArchive::Deaths(ids.to_vec())));
+            }
+        }
+    }
+
+    /// Says whether they were asked for.
+    pub(super) fn handle_deaths(&mut self, archive: usize) -> bool {
+        std::mem::take(&mut self.archives[archive].owes_deaths)
     }
 
     pub(super) fn handle_timeout(&mut self, need: impl Fn(ValidatorIndex) -> Need, now: Timestamp) {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
-    Body, Bundle, Evidence, LossNotice, Receipt, Seal, Sequence, Timestamp, ValidatorIndex, VeiledReceipt,
-    VerifiedRecord,
+    Body, Bundle, DeathProof, Evidence, LossNotice, Receipt, Seal, Sequence, Timestamp, ValidatorIndex,
+    VeiledReceipt, VerifiedRecord,
 };
 
 /// What a [`crate::Follower`] yields.
@@ -35,6 +35,8 @@ pub enum Followed {
     Receipts(Vec<Receipt>, Vec<Body>),
     /// The same, to a stranger on a closed network.
     VeiledReceipts(Vec<VeiledReceipt>, Vec<Body>),
+    /// An archive's answer to [`crate::Follower::ask_for_deaths`], unchecked.
+    Deaths(Vec<DeathProof>),
 }
 
 /// How far one validator's log has been followed.

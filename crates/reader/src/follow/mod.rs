@@ -175,6 +175,9 @@ impl Follower {
             FromArchive::Receipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
                 self.followed.push_back(Followed::Receipts(receipts, bodies));
             }
+            FromArchive::Deaths(_, proofs) if self.backfill.handle_deaths(archive) => {
+                self.followed.push_back(Followed::Deaths(proofs));
+            }
             FromArchive::VeiledReceipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
                 self.followed.push_back(match self.sight {
                     Sight::Veiled => Followed::VeiledReceipts(receipts, bodies),
@@ -269,6 +272,11 @@ impl Follower {
     /// Asks the next archive that is connected, and owes no such answer, for receipts. There may be none.
     pub fn ask_for_receipts(&mut self, ids: Vec<PaymentId>) {
         self.backfill.ask_for_receipts(ids);
+    }
+
+    /// Asks every archive that is connected, and owes no such answer, for proofs of death.
+    pub fn ask_for_deaths(&mut self, ids: &[PaymentId]) {
+        self.backfill.ask_for_deaths(ids);
     }
 
     /// The next thing for the consumer.

@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Bundle, Evidence, Fate, MAX_ISSUED_AHEAD, Network, PaymentId, Place, Round, Standing, Timestamp,
-    ValidatorSet,
+    Bundle, DeathProof, Evidence, Fate, MAX_ISSUED_AHEAD, Network, PaymentId, Place, Round, Standing,
+    Timestamp, ValidatorSet,
 };
 
 use super::cast::Cast;
@@ -24,7 +24,7 @@ use super::rounds::Filing;
 use super::store::Store;
 use super::validity::{self, Unchecked};
 use super::{accuse, proofs};
-use crate::event::{Event, Timing};
+use crate::event::{Death, Event, Timing};
 
 /// About 7 ms of work. More in one turn would delay the stamps that make checking needless.
 const CHECKS_PER_TURN: usize = 512;
@@ -118,6 +118,17 @@ impl Counter {
     /// Where a payment has its entry, if it has been listed or found dead.
     pub(super) fn reported(&self, id: &PaymentId) -> Option<Key> {
         self.store.search(id).filter(|&key| self.store.entry(key).fate.is_some())
+    }
+
+    /// The same, if it is listed and has not ended.
+    pub(super) fn waiting(&self, id: &PaymentId) -> Option<Key> {
+        self.store.search(id).filter(|&key| self.store.entry(key).is_waiting() && self.store.id(key) == *id)
+    }
+
+    /// Reports a waiting payment as dead by someone else's proof, which has been verified.
+    pub(super) fn handle_death(&mut self, key: Key, proof: DeathProof) {
+        self.store.entry_mut(key).fate = Some(Fate::Dead);
+        self.report.push(Event::Dead(self.store.seen(key), Death(Arc::new(move || proof.clone()))));
     }
 
     /// Reports what the votes against a payment show.

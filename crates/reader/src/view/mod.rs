@@ -18,6 +18,7 @@ mod crosscheck;
 mod disputes;
 mod heads;
 mod index;
+mod inquests;
 mod inquiries;
 mod lost_votes;
 mod offered;
@@ -134,6 +135,7 @@ impl View {
             Followed::Heads(seals) => seals.into_iter().for_each(|seal| self.handle_seal(seal)),
             Followed::Receipts(receipts, bodies) => self.take_inquiry_answer(&receipts, bodies, now),
             Followed::VeiledReceipts(receipts, bodies) => self.take_inquiry_answer(&receipts, bodies, now),
+            Followed::Deaths(proofs) => self.take_deaths(proofs),
             Followed::Pruned(..) | Followed::Answer(..) => {}
         }
     }
@@ -218,6 +220,12 @@ impl View {
         if self.catching_up { None } else { self.recovery.inquiries.poll(&mut self.counter.store.past, now) }
     }
 
+    /// Payments whose proofs of death to ask the archives for.
+    pub fn poll_inquest(&mut self, now: Timestamp) -> Option<Vec<PaymentId>> {
+        let inquests = self.recovery.inquests.as_mut().filter(|_| !self.catching_up)?;
+        inquests.poll(|id| self.counter.waiting(id).is_some(), now)
+    }
+
     /// Whether so many payments are waiting that logs should not be read ahead of a quorum.
     pub fn is_short_of_memory(&self) -> bool {
         self.retention.is_short_of_memory()
@@ -253,7 +261,7 @@ impl View {
             .then(|| Receipt(Backing::new(store, key, round, voters).endorsement()))
     }
 
-    /// The proof that a payment is dead.
+    /// The proof that a payment is dead, if the logs that were read give one.
     #[doc(hidden)]
     pub fn death_proof(&self, id: &PaymentId) -> Option<DeathProof> {
         let (store, key) = (&self.counter.store, self.counter.reported(id)?);
@@ -353,6 +361,19 @@ impl View {
             self.recovery.inquiries.handle_decided(&id);
         }
         self.recovery.inquiries.handle_answer(!receipts.is_empty(), &mut self.counter.store.past, now);
+    }
+
+    /// Takes an archive's answer to [`Self::poll_inquest`], up to the first proof that is false.
+    fn take_deaths(&mut self, proofs: Vec<DeathProof>) {
+        let Some(inquests) = &mut self.recovery.inquests else { return };
+        for proof in proofs {
+            let Some(key) = self.counter.waiting(&proof.payment.id(&self.network)) else { continue };
+            if proof.verify(&self.network).is_err() {
+                return;
+            }
+            self.counter.handle_death(key, proof);
+            inquests.handle_proof();
+        }
     }
 
     fn review(&mut self, round: &[Review], now: Timestamp) {

@@ -1,4 +1,4 @@
-//! Getting the votes that a pending payment lacks: from validators, by sending it again, and from archives, as a receipt.
+//! Getting the votes that a pending payment lacks: from validators, by sending it again, and from archives, as a proof.
 
 use tallyline_protocol::{
     Choice, Network, Payment, PaymentId, Quorum, Round, Timestamp, ValidatorIndex, ValidatorSet,
@@ -8,6 +8,7 @@ use super::counter::Counter;
 use super::coverage::is_quorum_with_liars;
 use super::disputes::Dispute;
 use super::index::{BundleKey, Key};
+use super::inquests::Inquests;
 use super::inquiries::{Inquiries, Priority};
 use crate::options::Options;
 use crate::resend::Resender;
@@ -18,6 +19,8 @@ pub(super) struct Recovery {
     /// Unless re-sending is turned off.
     pub(super) resender: Option<Resender<Key>>,
     pub(super) inquiries: Inquiries,
+    /// A stranger has none, since a proof of death shows terms.
+    pub(super) inquests: Option<Inquests>,
     /// The bundle that each validator stamped last.
     pub(super) last_stamped: Vec<BundleKey>,
     quorum: Quorum,
@@ -30,6 +33,7 @@ impl Recovery {
         Self {
             resender: (options.resend && options.sight(network).is_whole()).then(Resender::default),
             inquiries: Inquiries::new(network.file().archives.len(), options.memory_bytes),
+            inquests: options.sight(network).is_whole().then(Inquests::default),
             last_stamped: vec![BundleKey::default(); network.quorum().validators()],
             quorum: network.quorum(),
             late_at: Timestamp::ZERO,
@@ -50,11 +54,12 @@ impl Recovery {
         }
     }
 
-    /// Sends a stuck payment to the validators that have not spoken.
+    /// Sends a stuck payment to the validators that have not spoken, and has the archives asked how it has ended.
     pub(super) fn handle_stuck(&mut self, counter: &Counter, stuck: &Dispute, now: Timestamp) {
         self.resend(stuck, ValidatorSet::all(self.quorum));
+        let id = counter.store.id(stuck.key);
+        self.inquests.iter_mut().for_each(|inquests| inquests.add(id));
         if counter.coverage.may_be_final(&counter.store, stuck.key) {
-            let id = counter.store.id(stuck.key);
             let _else_at_its_next_review =
                 self.inquiries.add(id, self.priority(counter, &id, counter.store.voters(stuck.key)), now);
         }

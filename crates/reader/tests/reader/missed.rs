@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 
-use tallyline_protocol::{Bundle, LostBody, PaymentId, Receipt, Stamp, Timestamp, ValidatorIndex};
+use tallyline_protocol::{
+    Bundle, DeathProof, LostBody, PaymentId, Receipt, Stamp, Timestamp, ValidatorIndex,
+};
 use tallyline_reader::{Begin, Followed, Line, Options};
 
 use crate::rig::{Rig, Serves, ms};
@@ -266,4 +268,54 @@ fn an_archive_cannot_rewind_a_starting_reader() {
         assert!(records <= 11 * 25, "{records}");
         assert_eq!((confirmed(&rig).len(), rig.core.view.past_perfect()), (4 * 19, at(10) + ms(900)));
     }
+}
+
+/// A reader that starts after so many payments were confirmed. The validator that missed them then stamps a rival of each.
+fn after_the_rivals(archives: &[Serves], payers: u64) -> Rig {
+    let mut rig = open([0; 11], archives, Begin::Newest);
+    rig.connect();
+    rig.run(ms(200));
+    let bundle = |amount| {
+        Bundle::new(
+            &rig.sample.network,
+            (0..payers).map(|it| rig.sample.payment(1 + it, 0, 0, amount)).collect(),
+        )
+    };
+    let (winners, losers) = (bundle(10), bundle(7));
+    let proof = |(index, &loser)| DeathProof::new(loser, vec![rig.sample.receipt(&winners, index).0]);
+    rig.deaths = losers.payments().iter().enumerate().map(proof).collect();
+    rig.bodies.insert(losers.root(), losers.body().clone());
+    rig.seal(10..11, at(13), &[crate::stage::stamp(&losers, &[])]);
+    rig.seal(0..10, at(13), &[]);
+    rig
+}
+
+fn dead(rig: &Rig) -> usize {
+    rig.lines.iter().filter(|line| matches!(line, Line::Dead { .. })).count()
+}
+
+#[test]
+fn a_payment_whose_rival_was_stamped_before_the_start_dies_by_an_archives_proof() {
+    for archives in HOSTILE {
+        let mut rig = after_the_rivals(archives, 300);
+        rig.run(ms(5000));
+        assert_eq!(dead(&rig), 300);
+        let asked = rig.deaths_asked;
+        rig.run(ms(20_000));
+        assert_eq!((dead(&rig), rig.deaths_asked), (300, asked));
+    }
+}
+
+#[test]
+fn a_false_proof_kills_nothing_and_archives_are_asked_at_a_fixed_pace_until_one_has_the_true_one() {
+    let mut rig = after_the_rivals(&[Serves::Rubbish], 1000);
+    rig.deaths.drain(..999);
+    rig.run(ms(5000));
+    assert_eq!(dead(&rig), 0);
+    assert!((1..=4 * 256).contains(&rig.deaths_asked), "{}", rig.deaths_asked);
+    rig.run(ms(30_000));
+    assert_eq!(dead(&rig), 0);
+    rig.archives[0] = Serves::Honestly;
+    rig.run(ms(15_000));
+    assert_eq!(dead(&rig), 1);
 }

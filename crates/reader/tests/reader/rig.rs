@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromArchive, FromValidator, ToArchive, ToValidator};
-use tallyline_protocol::{Body, Bundle, BundleRoot, Receipt, Signature, Stamp, Timestamp, ValidatorIndex};
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, DeathProof, Receipt, Signature, Stamp, Timestamp, ValidatorIndex,
+};
 use tallyline_reader::{Core, Followed, Follower, Line, Options};
 use tallyline_stand_in::{Conduct, Cursor, Liar, Signer, Validator};
 
@@ -23,6 +25,8 @@ pub struct Rig {
     pub archives: Vec<Serves>,
     pub receipts: Vec<Receipt>,
     pub receipts_asked: usize,
+    pub deaths: Vec<DeathProof>,
+    pub deaths_asked: usize,
     pub lines: Vec<Line>,
     pub validators: Vec<Peer>,
     pub bodies: HashMap<BundleRoot, Body>,
@@ -83,6 +87,8 @@ impl Rig {
             bodies,
             receipts,
             receipts_asked: 0,
+            deaths: Vec::new(),
+            deaths_asked: 0,
             followed,
             lines,
             now: at(0),
@@ -93,7 +99,7 @@ impl Rig {
         }
     }
 
-    /// Archives have every true log and body, and [`Self::receipts`].
+    /// Archives have every true log and body, [`Self::receipts`] and [`Self::deaths`].
     fn archive_answers(&self, serves: Serves, question: ToArchive) -> Vec<FromArchive> {
         let log = |validator: ValidatorIndex| &self.validators[validator.as_usize()].log;
         let page = |validator, from| {
@@ -129,6 +135,15 @@ impl Rig {
                 let roots = found.iter().map(|it| it.0.parts[0].place.bundle(&id(it)).unwrap());
                 let bodies = roots.filter_map(|root| self.bodies.get(&root).cloned());
                 vec![FromArchive::Receipts(found.clone(), bodies.collect())]
+            }
+            (ToArchive::Deaths(ids), _) => {
+                let asked =
+                    self.deaths.iter().filter(|it| ids.contains(&it.payment.id(&self.sample.network)));
+                let mut found: Vec<_> = asked.take(16).cloned().collect();
+                if matches!(serves, Serves::Rubbish) {
+                    found.iter_mut().for_each(|proof| _ = proof.rivals[0].parts[0].votes.pop());
+                }
+                vec![FromArchive::Deaths(Default::default(), found)]
             }
             _ => vec![FromArchive::Receipts(Vec::new(), Vec::new())],
         }
@@ -198,8 +213,10 @@ impl Rig {
                 }
             }
             while let Some((archive, question)) = self.core.follower.poll_archive_transmit() {
-                if let ToArchive::Receipts(ids) = &question {
-                    self.receipts_asked += ids.len();
+                match &question {
+                    ToArchive::Receipts(ids) => self.receipts_asked += ids.len(),
+                    ToArchive::Deaths(ids) => self.deaths_asked += ids.len(),
+                    _ => {}
                 }
                 for answer in self.archive_answers(self.archives[archive], question) {
                     self.send(Answer::Archive(archive, answer));

@@ -9,7 +9,7 @@ use tallyline_protocol::{
     Body, BundleRoot, Fate, LossNotice, PaymentId, Receipt, Seal, SealHash, Sequence, ValidatorIndex,
     VerifiedRecord,
 };
-use tallyline_reader::Followed;
+use tallyline_reader::{Death, Followed};
 
 use super::reports::Report;
 use super::{Judge, Promise};
@@ -21,6 +21,7 @@ pub(super) struct Archived {
     logs: BTreeMap<ValidatorIndex, Vec<Arc<VerifiedRecord>>>,
     bodies: BTreeMap<BundleRoot, Body>,
     receipts: BTreeMap<PaymentId, Receipt>,
+    pub deaths: BTreeMap<PaymentId, Death>,
     losses: Vec<LossNotice>,
 }
 
@@ -65,7 +66,7 @@ impl Judge {
 
     /// What the archive answers a reader.
     pub fn ask_archive(&mut self, question: ToArchive) -> Vec<FromArchive> {
-        let Archived { logs, bodies, receipts, losses } = &self.archived;
+        let Archived { logs, bodies, receipts, deaths, losses } = &self.archived;
         let log = |validator| logs.get(&validator).map_or(&[][..], Vec::as_slice);
         let page = |validator, from| {
             let records = log(validator).iter().skip(from).take(64);
@@ -105,11 +106,15 @@ impl Judge {
                     )],
                 )
             }
+            ToArchive::Deaths(ids) => {
+                let found = ids.iter().find_map(|id| deaths.get(id)).map(Death::proof);
+                let what = if found.is_some() { "deaths from the archive" } else { "deaths denied" };
+                (what, vec![FromArchive::Deaths(Default::default(), found.into_iter().collect())])
+            }
             // Only another archive asks these.
             ToArchive::Imported(_)
             | ToArchive::Branches(..)
             | ToArchive::FirstHeld(_)
-            | ToArchive::Deaths(_)
             | ToArchive::Confirmed { .. }
             | ToArchive::Parcels(_) => return Vec::new(),
             ToArchive::Heads | ToArchive::NewestSeal(_) => {

@@ -125,6 +125,7 @@ impl Judge {
                 self.require(proved == Ok(seen.id()), Promise::P8, || {
                     format!("{by:?} proves {proved:?} dead")
                 });
+                self.archived.deaths.extend((by.address == Address::ARCHIVE).then_some((seen.id(), death)));
                 self.called_dead(by.address, seen.id());
             }
             Event::PastPerfect(point) => {
