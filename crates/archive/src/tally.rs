@@ -2,6 +2,7 @@
 //!
 //! Votes are kept for each bundle and not for each payment, which is what makes 18 million a second affordable.
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,8 @@ pub(crate) struct Verdicts {
     pub invalid: Bitmap,
     /// Void payments that have gained no yes of round 0 here since they were reported to their bank.
     pub reported: Bitmap,
+    /// Whether any payment has ever been among those. If not, no death that needs these votes has been reported.
+    pub has_had_reports: bool,
     /// Payments on which a validator has contradicted itself in this bundle, until the evidence is taken.
     pub suspect: Bitmap,
     /// Payments that are confirmed, but perhaps not in a cut: by an imported receipt, or with the vote of a forker.
@@ -86,6 +89,13 @@ pub(crate) struct Trust {
     pub forgers: ValidatorSet,
     /// Then any stamp does, since the archive may once have answered from it.
     pub is_catching_up: bool,
+}
+
+/// Payments of one bundle that have the same votes in it, but for those of the `ignored`.
+pub(crate) struct Alike {
+    pub positions: Bitmap,
+    pub votes: Tally,
+    pub ignored: ValidatorSet,
 }
 
 /// What new stamps on a bundle mean for the index.
@@ -362,19 +372,35 @@ impl BundleTally {
         Sponsors::among(quorum, self.voters.iter().map(|it| ValidatorIndex(it as u16)).collect())
     }
 
-    /// The open payments that have just the same votes here as the middle one, and those votes.
-    pub fn alike(&self) -> Option<(Bitmap, Tally)> {
+    /// The open payments that have just the same votes here as the middle one. A liar could leave that one alone by voting
+    /// differently on each, so up to `spare` validators are ignored if that gains over a thirty-second of the payments.
+    pub fn alike(&self, spare: usize) -> Option<Alike> {
         let is_sound = |&index: &usize| {
             !self.verdicts.suspect.contains(index)
                 && self.forged().is_none_or(|forged| !forged.contains(index))
         };
-        let mut alike = Vec::from_iter(self.open().filter(is_sound));
-        let (&middle, mut votes) = (alike.get(alike.len() / 2)?, Tally::default());
+        let open = Vec::from_iter(self.open().filter(is_sound));
+        let (&middle, mut unlike) = (open.get(open.len() / 2)?, BTreeMap::<_, Bitmap>::new());
         for ballot in self.ballots.iter().filter(|it| !it.is_plain() || !it.exclusions().is_empty()) {
-            alike.retain(|&index| ballot.choice(index) == ballot.choice(middle));
+            let choice = ballot.choice(middle);
+            for &index in open.iter().filter(|&&index| ballot.choice(index) != choice) {
+                unlike.entry(ballot.validator).or_default().insert(index);
+            }
         }
-        self.count_into(&mut votes, middle, ValidatorSet::default());
-        Some((alike.into_iter().collect(), votes))
+        let mut unlike = Vec::from_iter(unlike);
+        unlike.sort_by_cached_key(|(_, positions)| positions.iter().count());
+        let (heeded, most_uneven) = unlike.split_at(unlike.len().saturating_sub(spare));
+        let mut positions = heeded.iter().fold(Bitmap::from_iter(open), |left, it| without(&left, &it.1));
+        let (most, mut ignored, mut votes) =
+            (positions.iter().count(), ValidatorSet::default(), Tally::default());
+        for (validator, differing) in most_uneven {
+            match without(&positions, differing) {
+                left if left.iter().count() >= most - most / 32 => positions = left,
+                _ => _ = ignored.insert(*validator),
+            }
+        }
+        self.count_into(&mut votes, middle, ignored);
+        Some(Alike { positions, votes, ignored })
     }
 
     /// The payments with votes here that are not accounted for: pending ones, and any that has gained a vote since it was ruled out.
@@ -387,6 +413,12 @@ impl BundleTally {
             || !self.verdicts.suspect.is_empty()
             || !self.verdicts.awaits_logs.is_empty()
             || self.open().next().is_some()
+    }
+
+    /// The same for some payments of a bundle that has been checked.
+    pub fn needs_review_of(&self, positions: &Bitmap) -> bool {
+        let Verdicts { suspect, awaits_logs, .. } = &self.verdicts;
+        suspect.iter().chain(awaits_logs.iter()).chain(self.open()).any(|index| positions.contains(index))
     }
 
     pub fn is_open(&self, index: usize) -> bool {

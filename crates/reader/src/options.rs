@@ -31,7 +31,7 @@ impl Begin {
     }
 }
 
-/// A reader's settings. The defaults suit a payee at the network's peak. Only tests change the hidden ones.
+/// A reader's settings. The defaults suit a payee at the network's peak. Only archives and tests change the hidden ones.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Where to start.
@@ -46,6 +46,10 @@ pub struct Options {
     /// See [`LONE_BYTES_PER_S`].
     #[doc(hidden)]
     pub lone_bytes_per_s: u64,
+    /// What all logs together may have beyond that while too few for a quorum are arriving. An archive saves this up, so that it
+    /// holds what the last validators of an outage have stamped by the time that the others are back.
+    #[doc(hidden)]
+    pub outage_bytes: u64,
     /// How long a confirmed or dead payment's votes are remembered, memory permitting.
     #[doc(hidden)]
     pub retention: Duration,
@@ -75,6 +79,7 @@ impl Default for Options {
             identity: None,
             skip_holes: false,
             lone_bytes_per_s: LONE_BYTES_PER_S,
+            outage_bytes: 0,
             retention: Duration::from_secs(600),
             pending_retention: Duration::from_secs(3600),
             memory_bytes: 1200 << 20,

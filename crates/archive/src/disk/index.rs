@@ -28,7 +28,7 @@ use crate::tally::{BundleTally, HeldBallot, News, Trust};
 pub(crate) const TABLES: u8 = 23;
 /// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
 /// checkpoint, or the rule for which rows exist changes.
-const LAYOUT: &[u8] = b"archive index 8\n";
+const LAYOUT: &[u8] = b"archive index 9\n";
 
 #[cfg(test)]
 thread_local! {
@@ -106,8 +106,10 @@ pub(crate) type Stamped = (Address, News);
 
 /// A bundle's payments, for any thread to read.
 pub(crate) trait Payments: Send + Sync + 'static {
-    /// The terms and the id at a position that exists.
-    fn at(&self, index: usize) -> (&Terms, PaymentId);
+    /// The terms at a position that exists.
+    fn terms(&self, index: usize) -> &Terms;
+    /// The id there, which may have to be hashed.
+    fn id(&self, index: usize) -> PaymentId;
 }
 
 /// What another archive can be asked for.
@@ -160,10 +162,7 @@ fn defer<const N: usize, V: Value, R: IntoIterator<Item = ([u64; N], V)>>(
         return;
     }
     let (payments, positions) = (payments.clone(), positions.clone());
-    let rows_at = move |index| {
-        let (terms, id) = payments.at(index);
-        rows(index, terms, &id)
-    };
+    let rows_at = move |index| rows(index, payments.terms(index), &payments.id(index));
     table.defer(move || positions.iter().flat_map(rows_at).collect());
 }
 
@@ -427,10 +426,11 @@ impl Index {
     }
 
     /// The work of making deferred rows, in like shares for as many threads. Each says whether it found any.
-    pub const SETTLERS: [fn(&Self) -> bool; 3] = [
+    pub const SETTLERS: [fn(&Self) -> bool; 4] = [
         |index| index.voted.settle() | index.unvoted.settle() | index.incoming.settle(),
         |index| index.outgoing.settle(),
         |index| index.references.settle(),
+        |index| index.deaths.settle() | index.once_ruled_out.settle(),
     ];
 
     pub fn mark_checked(&self, bundle: Address, forged: &Bitmap) -> Result<Stamped> {
@@ -470,7 +470,8 @@ impl Index {
     /// Takes a vote in a [doubtful](News::doubtful) copy. If the payment was ever ruled out, it is valid, and is listed again.
     /// Then this returns the bundle whose review can decide it.
     pub fn list_again(&self, copy: Location, terms: &Terms, id: &PaymentId) -> Result<Option<Address>> {
-        let Some(reviewed) = self.once_ruled_out.get([id_tag(id)])? else { return Ok(None) };
+        let rows = self.once_ruled_out.scan([id_tag(id)]..=[id_tag(id)], Direction::Ascending, 1)?;
+        let Some(&(_, reviewed)) = rows.first() else { return Ok(None) };
         self.references.scatter(reference_keys(terms, id).map(|key| (key, copy)).collect::<Vec<_>>());
         self.tallies.update([reviewed.address().0], |BundleTally { verdicts, .. }| {
             for marks in [&mut verdicts.ruled_out, &mut verdicts.dead_alone] {
@@ -532,7 +533,10 @@ impl Index {
         }
         for copy in self.voted(id_tag(id)) {
             let copy = copy?;
-            self.tallies.update([copy.address().0], |tally| tally.verdicts.reported.insert(copy.index()))?;
+            self.tallies.update([copy.address().0], |BundleTally { verdicts, .. }| {
+                verdicts.reported.insert(copy.index());
+                verdicts.has_had_reports = true;
+            })?;
         }
         Ok(())
     }
@@ -542,20 +546,27 @@ impl Index {
         &self,
         report: Address,
         bundle: Address,
-        dead: &[(usize, &Terms, PaymentId)],
+        dead: &Bitmap,
+        payments: impl Payments,
     ) -> Result<()> {
-        let positions: Bitmap = dead.iter().map(|&(index, ..)| index).collect();
         self.tallies.update([bundle.0], |BundleTally { verdicts, .. }| {
             for marks in [&mut verdicts.reported, &mut verdicts.ruled_out, &mut verdicts.dead_alone] {
-                marks.unite(&positions);
+                marks.unite(dead);
             }
+            verdicts.has_had_reports = true;
         })?;
-        self.deaths.scatter(dead.iter().map(|(index, _, id)| ([id_tag(id), report.location(*index).0], ())));
-        self.exceptions.insert(
-            dead.iter().map(|(index, terms, _)| ([terms.payer.bank.0.into(), report.location(*index).0], ())),
-        );
-        self.once_ruled_out.insert(dead.iter().map(|(index, _, id)| ([id_tag(id)], bundle.location(*index))));
-        self.references.hide(dead.iter().flat_map(|(_, terms, id)| reference_keys(terms, id)));
+        let (payments, dead) = (Arc::new(payments), dead.clone());
+        defer(&self.deaths, &payments, &dead, move |index, _, id| {
+            [([id_tag(id), report.location(index).0], ())]
+        });
+        defer(&self.once_ruled_out, &payments, &dead, move |index, _, id| {
+            [([id_tag(id)], bundle.location(index))]
+        });
+        let bank = |index| payments.terms(index).payer.bank.0.into();
+        self.exceptions.insert(dead.iter().map(|index| ([bank(index), report.location(index).0], ())));
+        self.references.defer_hiding(move || {
+            dead.iter().flat_map(|index| reference_keys(payments.terms(index), &payments.id(index))).collect()
+        });
         Ok(())
     }
 

@@ -25,8 +25,8 @@ const MAX_PAGE_ROWS: usize = 4096;
 /// The writer makes deferred rows itself once this many lots of them wait.
 const MAX_DEFERRED: usize = 256;
 
-/// Makes some rows.
-type Deferred<const N: usize, V> = Box<dyn FnOnce() -> Vec<([u64; N], V)> + Send>;
+/// Makes or hides some rows.
+type Deferred<const N: usize, V> = Box<dyn FnOnce(&Table<N, V>) + Send>;
 
 /// What a table can hold.
 pub(crate) trait Value: Clone + Serialize + DeserializeOwned {}
@@ -82,8 +82,23 @@ impl<const N: usize, V: Value> Table<N, V> {
 
     /// [`Self::scatter`], with the work left to [`Self::settle`].
     pub fn defer(&self, rows: impl FnOnce() -> Vec<([u64; N], V)> + Send + 'static) {
+        self.leave(Box::new(|table| table.scatter(rows())));
+    }
+
+    /// Leaves it to [`Self::settle`] to remove rows that a checkpoint has probably seen. That reads nothing, and always leaves a mark.
+    pub fn defer_hiding(&self, keys: impl FnOnce() -> Vec<[u64; N]> + Send + 'static) {
+        self.leave(Box::new(|table| {
+            let (keys, mut layers) = (keys(), table.layers.write());
+            for key in keys {
+                layers.open.remove(&key);
+                layers.open.hide(key);
+            }
+        }));
+    }
+
+    fn leave(&self, work: Deferred<N, V>) {
         let mut deferred = self.deferred.lock();
-        deferred.push(Box::new(rows));
+        deferred.push(work);
         if deferred.len() >= MAX_DEFERRED {
             drop(deferred);
             self.settle();
@@ -95,7 +110,7 @@ impl<const N: usize, V: Value> Table<N, V> {
         let _turn = self.settling.lock();
         let deferred = std::mem::take(&mut *self.deferred.lock());
         let is_any = !deferred.is_empty();
-        deferred.into_iter().for_each(|rows| self.scatter(rows()));
+        deferred.into_iter().for_each(|work| work(self));
         is_any
     }
 
@@ -108,16 +123,6 @@ impl<const N: usize, V: Value> Table<N, V> {
             self.layers.write().open.hide(key);
         }
         Ok(())
-    }
-
-    /// The same for rows that a checkpoint has probably seen. It reads nothing, and always leaves a mark.
-    pub fn hide(&self, keys: impl IntoIterator<Item = [u64; N]>) {
-        self.settle();
-        let mut layers = self.layers.write();
-        for key in keys {
-            layers.open.remove(&key);
-            layers.open.hide(key);
-        }
     }
 
     pub fn get(&self, key: [u64; N]) -> Result<Option<V>> {

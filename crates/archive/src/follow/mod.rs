@@ -32,6 +32,8 @@ use crate::metrics::{Contact, Metrics};
 use crate::store::Store;
 use crate::writer::{Input, Stall};
 
+/// The bodies of over a million payments, which is what validators log for one archive after an outage.
+const OUTAGE_BYTES: u64 = 384 << 20;
 const UPKEEP: Duration = Duration::from_millis(50);
 /// A log that has brought no record for this long has stopped.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -70,7 +72,7 @@ impl Following {
         let network = store.network.clone();
         let links = Links::start(&network, Some(identity));
         let begin = Begin::After(store.summary.read().heads());
-        let options = Options { begin, ..Options::default() };
+        let options = Options { begin, outage_bytes: OUTAGE_BYTES, ..Options::default() };
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
             stalls: Stalls::new(stalls, links.now()),

@@ -13,6 +13,7 @@ mod branches;
 mod case;
 mod contradictions;
 mod doubts;
+mod ended_lots;
 mod lots;
 mod receipts;
 mod recover;
@@ -38,7 +39,7 @@ use tallyline_reader::Followed;
 pub(crate) use thread::Input;
 
 use self::doubts::Doubts;
-use self::lots::TidyLines;
+use self::ended_lots::EndedLots;
 pub(crate) use self::searches::Found;
 use self::searches::Searches;
 use crate::address::{Address, Bitmap};
@@ -64,7 +65,7 @@ pub(crate) struct Writer {
     pub searches: Arc<Searches>,
     /// The payments that a review had no time for.
     unfinished: BTreeMap<Address, Bitmap>,
-    tidy_lines: TidyLines,
+    ended_lots: EndedLots,
     /// The latest time that the writer has been given.
     now: Duration,
 }
@@ -83,8 +84,12 @@ struct Indexer {
 }
 
 impl Payments for (Arc<Contents>, Arc<Network>) {
-    fn at(&self, index: usize) -> (&Terms, PaymentId) {
-        (&self.0.payments()[index].terms, self.0.id(index, &self.1))
+    fn terms(&self, index: usize) -> &Terms {
+        &self.0.payments()[index].terms
+    }
+
+    fn id(&self, index: usize) -> PaymentId {
+        self.0.id(index, &self.1)
     }
 }
 

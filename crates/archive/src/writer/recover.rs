@@ -71,9 +71,9 @@ impl Writer {
 
         let appender = journal.append_from(end, JOURNAL_FILE_BYTES)?;
         let opened = Entry::Opened { network: store.network.id(), run: tallyline_protocol::random::value() };
-        let ((searches, unfinished, tidy_lines, now), proposer) =
+        let ((searches, unfinished, ended_lots, now), proposer) =
             (Default::default(), Proposer::new(store.network.clone(), None));
-        let mut writer = Self { store, appender, indexer, proposer, searches, unfinished, tidy_lines, now };
+        let mut writer = Self { store, appender, indexer, proposer, searches, unfinished, ended_lots, now };
         writer.commit(&[opened])?;
         // A run that was forgotten would send its cursors back to the very beginning.
         journal.sync()?;

@@ -58,9 +58,13 @@ impl Writer {
         Ok(Some(Due { bundle, only: self.unfinished.remove(&bundle), may_be_a_lot: true }))
     }
 
-    /// Reviews the next bundle that is due, and says whether there was one.
+    /// Reviews the next bundle that is due, or else the lots that have ended. Says whether there was any.
     pub fn review_next(&mut self, now: Duration) -> Result<bool> {
-        self.poll_due(now)?.map_or(Ok(false), |due| self.review(due).map(|_| true))
+        let due = if self.ended_lots.is_full() { None } else { self.poll_due(now)? };
+        match due {
+            Some(due) => self.review(due).map(|_| true),
+            None => self.announce_lots(),
+        }
     }
 
     fn poll_bundle(&mut self, now: Duration) -> Result<Option<Address>> {
@@ -119,9 +123,19 @@ impl Writer {
         Due { bundle, mut only, may_be_a_lot }: Due,
         found: Option<&Found>,
     ) -> Result<Bitmap> {
-        let lot = if may_be_a_lot { self.review_lot(bundle)? } else { Bitmap::default() };
-        if !lot.is_empty() {
-            only = Some(without(&only.unwrap_or_else(|| (0..MAX_BUNDLE_PAYMENTS).collect()), &lot));
+        if may_be_a_lot {
+            // What a long search has found would not keep.
+            let rest = found.is_none().then(|| Due { bundle, only: only.clone(), may_be_a_lot: false });
+            let lot = self.review_lot(bundle, rest)?;
+            if !lot.is_empty() {
+                let rest = without(&only.unwrap_or_else(|| (0..MAX_BUNDLE_PAYMENTS).collect()), &lot);
+                if !self.store.index.tally(bundle, |tally| tally.needs_review_of(&rest))? {
+                    return Ok(Bitmap::default());
+                }
+                only = Some(rest);
+            }
+        } else if !self.store.index.tally(bundle, BundleTally::needs_review)? {
+            return self.close_if_done(bundle).map(|()| Bitmap::default());
         }
         let (store, since) = (self.store.clone(), self.indexer.review_queue.since(bundle));
         let awaits_logs = store.index.tally(bundle, |tally| !tally.verdicts.awaits_logs.is_empty())?;
@@ -147,7 +161,7 @@ impl Writer {
         &mut self,
         Findings { outcome, void, evidence, unfinished, logged, ruled_out, .. }: Findings,
     ) -> Result<()> {
-        let (store, bundle) = (self.store.clone(), outcome.bundle);
+        let bundle = outcome.bundle;
         if !unfinished.is_empty() {
             self.unfinished.entry(bundle).or_default().unite(&unfinished);
         }
@@ -159,8 +173,13 @@ impl Writer {
         let ruled_out = (!ruled_out.is_empty()).then_some(Entry::RuledOut(bundle, ruled_out));
         let rest = void.into_iter().map(Entry::Void).chain(ruled_out).chain(logged);
         self.commit(&Vec::from_iter(outcome.into_iter().chain(rest)))?;
+        self.close_if_done(bundle)
+    }
+
+    /// Takes this bundle, and any that has changed, out of the review queue if it has nothing open.
+    fn close_if_done(&mut self, bundle: Address) -> Result<()> {
         for bundle in std::mem::take(&mut self.indexer.touched).into_iter().chain([bundle]) {
-            if !store.index.tally(bundle, BundleTally::needs_review)? {
+            if !self.store.index.tally(bundle, BundleTally::needs_review)? {
                 self.indexer.review_queue.close(bundle);
                 self.indexer.doubts.clear(bundle);
             }

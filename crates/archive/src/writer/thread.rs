@@ -157,6 +157,7 @@ impl Writer {
                     }
                     metrics.reviews.inc();
                 }
+                self.announce_lots()?;
                 rest_until = Instant::now() + began.elapsed();
             }
             while let Some(transmit) = self.proposer.poll_transmit(started.elapsed()) {

@@ -16,6 +16,7 @@ use super::losses::Losses;
 use super::source::Peer;
 use super::sources::{Offer, SLOW_ANSWER, Sources};
 use super::wanted::{WantList, Wanted};
+use crate::options::Options;
 use crate::timing::TICK;
 
 #[derive(Debug)]
@@ -31,9 +32,9 @@ pub(super) struct Bodies {
 }
 
 impl Bodies {
-    pub(super) fn new(quorum: Quorum, archives: usize, lone_bytes_per_s: u64) -> Self {
+    pub(super) fn new(quorum: Quorum, archives: usize, options: &Options) -> Self {
         let (sources, (wanted, losses, charges, gained_at)) =
-            (Sources::new(quorum, archives, lone_bytes_per_s), Default::default());
+            (Sources::new(quorum, archives, options), Default::default());
         Self { sources, byzantine: quorum.byzantine(), wanted, held: Held::new(), losses, charges, gained_at }
     }
 

@@ -41,7 +41,7 @@ pub use self::followed::{Followed, Progress};
 use self::pace::Pace;
 pub(crate) use self::source::Peer;
 use crate::options::{Begin, Options};
-use crate::timing::TICK;
+use crate::timing::{REQUEST_TIMEOUT, TICK};
 
 /// Follows all validators, with no I/O. Feed it with `handle_*`, then call [`Self::handle_timeout`], which
 /// does the work in batches, then drain both `poll_*`. With no input, call it every [`Self::TICK`].
@@ -54,6 +54,8 @@ pub struct Follower {
     bodies: Bodies,
     backfill: Backfill,
     pace: Pace,
+    /// When a quorum of logs was last arriving, or else the start.
+    had_quorum_at: Timestamp,
     checks: CheckQueue,
     accused: BTreeSet<(ValidatorIndex, &'static str)>,
     transmits: VecDeque<(ValidatorIndex, ToValidator)>,
@@ -75,9 +77,10 @@ impl Follower {
                 .validators()
                 .map(|(validator, _)| Chain::new(validator, pace.most_saved(), start, now))
                 .collect(),
-            bodies: Bodies::new(network.quorum(), archives, options.lone_bytes_per_s),
+            bodies: Bodies::new(network.quorum(), archives, options),
             backfill: Backfill::new(archives, validators),
             pace,
+            had_quorum_at: now,
             checks: CheckQueue::default(),
             accused: BTreeSet::new(),
             transmits: VecDeque::new(),
@@ -240,7 +243,12 @@ impl Follower {
             self.transmits.extend(again.map(|start| (chain.validator, ToValidator::Follow(start))));
         }
         let needed_debtors = self.pace.needed_debtors(&self.chains, &self.bodies, now);
-        self.bodies.handle_timeout(self.pace.backlog_at, needed_debtors, now);
+        if needed_debtors.is_some() {
+            self.had_quorum_at = now;
+        } else if now.since(self.had_quorum_at) >= REQUEST_TIMEOUT {
+            self.bodies.sources.handle_outage(now);
+        }
+        self.bodies.handle_timeout(self.pace.backlog_at, needed_debtors.unwrap_or(0), now);
         for (peer, requests) in self.bodies.sources.take_requests() {
             match peer {
                 Peer::Validator(validator) => {

@@ -86,12 +86,12 @@ impl Pace {
         SAVED_TURNS * self.extra()
     }
 
-    /// How many of the logs that have overspent on lone bundles would make a quorum with those that are moving, if any would.
-    pub(super) fn needed_debtors(&self, chains: &[Chain], bodies: &Bodies, now: Timestamp) -> usize {
+    /// How many of the logs that have overspent on lone bundles would make a quorum with those that are moving. In an outage not even all would.
+    pub(super) fn needed_debtors(&self, chains: &[Chain], bodies: &Bodies, now: Timestamp) -> Option<usize> {
         let in_debt = |chain: &&Chain| bodies.sources.is_in_debt(chain.validator);
         let moves = |chain: &&Chain| !in_debt(chain) && chain.position(self.until, now).is_some();
         let (moving, debtors) = (chains.iter().filter(moves).count(), chains.iter().filter(in_debt).count());
-        self.quorum.size().checked_sub(moving).filter(|&needed| needed <= debtors).unwrap_or(0)
+        Some(self.quorum.size().saturating_sub(moving)).filter(|&needed| needed <= debtors)
     }
 
     fn extra(&self) -> isize {

@@ -16,7 +16,8 @@
 //! of those, so they are paid for from a budget for each validator. A validator that overspends holds up only
 //! its own log. An honest one keeps strangers within that budget, but cannot tell to whom else a gateway sends a bundle. So
 //! the budgets never hold up more than β logs, or one that a quorum needs: every log in debt is then forgiven as much as one
-//! that must be honest or is needed. Liars get no more than that, and cannot bring it about.
+//! that must be honest or is needed. Liars get no more than that, and cannot bring it about. Nor can they bring
+//! about an outage, in which the logs in debt share [one more budget](crate::Options::outage_bytes).
 
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -27,7 +28,9 @@ use tallyline_protocol::{BundleRoot, Quorum, Sequence, Timestamp, ValidatorIndex
 use super::losses::Losses;
 use super::source::{Peer, Source};
 use super::wanted::Wanted;
+use crate::options::Options;
 use crate::timing::{HEARTBEAT, MAX_ROUND_TRIP, TICK};
+use crate::token_bucket::TokenBucket;
 
 /// After so many tries the archives join in.
 const STAMPER_TRIES: u32 = 3;
@@ -40,6 +43,7 @@ pub(super) struct Sources {
     byzantine: usize,
     validators: Vec<Source>,
     archives: Vec<Source>,
+    outage_budget: TokenBucket,
     /// How far the logs that a quorum needs had been read, when they last had a backlog.
     backlog_at: Timestamp,
     /// A time for an answer that β + 1 validators match, so that liars cannot shorten it on their own. They can
@@ -59,12 +63,17 @@ pub(super) struct Offer {
 }
 
 impl Sources {
-    pub(super) fn new(quorum: Quorum, archives: usize, lone_bytes_per_s: u64) -> Self {
+    pub(super) fn new(
+        quorum: Quorum,
+        archives: usize,
+        &Options { lone_bytes_per_s, outage_bytes, .. }: &Options,
+    ) -> Self {
         let validators = (0..).map(ValidatorIndex).take(quorum.validators());
         Self {
             byzantine: quorum.byzantine(),
             validators: validators.map(|at| Source::new(Peer::Validator(at), lone_bytes_per_s)).collect(),
             archives: (0..archives).map(|at| Source::new(Peer::Archive(at), lone_bytes_per_s)).collect(),
+            outage_budget: TokenBucket::new(lone_bytes_per_s, outage_bytes),
             backlog_at: Timestamp::ZERO,
             near: Duration::ZERO,
             own_queueing: Duration::ZERO,
@@ -137,6 +146,19 @@ impl Sources {
         if let Some(last) = debtors.iter().take(filled).next_back() {
             let bytes = last.lone_budget.shortfall();
             debtors.into_iter().for_each(|debtor| debtor.lone_budget.refund(bytes));
+        }
+    }
+
+    /// Too few logs for a quorum are arriving.
+    pub(super) fn handle_outage(&mut self, now: Timestamp) {
+        self.outage_budget.advance(now);
+        if self.outage_budget.is_spent() {
+            return;
+        }
+        for debtor in self.validators.iter_mut().filter(|it| it.is_in_debt()) {
+            let bytes = debtor.lone_budget.shortfall();
+            self.outage_budget.spend(bytes);
+            debtor.lone_budget.refund(bytes);
         }
     }
 

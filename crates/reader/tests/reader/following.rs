@@ -140,7 +140,11 @@ fn liars_earn_nothing_back_by_stamping_one_anothers_bundles_again_and_again() {
 /// How many lone bundles of 40 kB are fetched in 10 s, when each of the first `debtors` stamps one every 100 ms, and the
 /// last `silent` say nothing. A budget pays for about 20, and the overdraft for a few more.
 fn lone_bundles_fetched(debtors: u16, silent: u16) -> usize {
-    let mut rig = live(&Options { lone_bytes_per_s: 45_000, ..Options::default() });
+    lone_bundles_fetched_with(0, debtors, silent)
+}
+
+fn lone_bundles_fetched_with(outage_bytes: u64, debtors: u16, silent: u16) -> usize {
+    let mut rig = live(&Options { lone_bytes_per_s: 45_000, outage_bytes, ..Options::default() });
     let payment = rig.sample.payment(0, 1, 0, 1);
     for turn in 0..100 {
         for debtor in 0..debtors {
@@ -160,6 +164,15 @@ fn lone_bundles_fetched(debtors: u16, silent: u16) -> usize {
 fn a_log_that_a_quorum_needs_is_not_held_up_by_its_budget() {
     assert!(lone_bundles_fetched(1, 2) >= 95);
     assert!(lone_bundles_fetched(1, 1) < 30, "the other nine are a quorum");
+}
+
+#[test]
+fn what_is_saved_for_an_outage_is_spent_only_in_one_and_only_once() {
+    assert!(lone_bundles_fetched_with(0, 1, 10) < 30);
+    assert!(lone_bundles_fetched_with(1 << 30, 1, 10) >= 95);
+    assert!(lone_bundles_fetched_with(1 << 30, 1, 1) < 30, "the other nine are a quorum");
+    let shared = lone_bundles_fetched_with(50 * 40_000, 2, 9);
+    assert!((2 * 30..2 * 30 + 70).contains(&shared), "{shared}");
 }
 
 #[test]

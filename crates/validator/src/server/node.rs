@@ -25,7 +25,7 @@ use super::repairing::repair;
 use super::witness::{WitnessDialer, WitnessLink};
 use super::{Clocks, Error};
 use crate::rules::{
-    Checked, Client, Intake, Phase, ReconcileError, Release, Salt, Stamper, Submission, check_batch,
+    Checked, Client, Intake, Phase, ReconcileError, Release, Salt, Sender, Stamper, Submission, check_batch,
 };
 
 /// How often the log is pruned and scrubbed, and the gauges are set.
@@ -33,6 +33,8 @@ const HOUSEKEEPING: Duration = Duration::from_millis(500);
 
 /// A copy of a payment that comes within this many rounds of housekeeping has no signature checked, at any rate.
 const KNOWN_FOR_ROUNDS: u64 = 4;
+/// What an archive sends comes again in a proposal, once the other archives have had their turns. That takes so many times as long.
+const ARCHIVES_WEIGHT: u64 = 4;
 
 /// What the loop's own background work comes back with.
 enum Finished {
@@ -68,6 +70,8 @@ pub(super) struct Node {
     known: Arc<KnownValid>,
     /// How many payments had been stamped at the last housekeeping.
     payments_before: u64,
+    /// How many archives have sent since.
+    from_archives: u64,
     salt: Salt,
     is_pruning: bool,
     clients: HashMap<Client, (Answers, bool)>,
@@ -93,6 +97,7 @@ impl Node {
             checking: 0,
             known: Arc::default(),
             payments_before: 0,
+            from_archives: 0,
             is_pruning: false,
             clients: HashMap::default(),
             short_of_room: false,
@@ -172,6 +177,8 @@ impl Node {
         let (network, seconds) = (self.parts.amendments.network(), self.parts.metrics.verify_seconds.clone());
         let (known, me) = (self.known.clone(), self.parts.feed.identity.index);
         let salt = self.salt;
+        let from_archives = batch.iter().filter(|sent| matches!(sent.sender, Sender::Archive(_)));
+        self.from_archives += from_archives.map(|sent| sent.body.cost() as u64).sum::<u64>();
         self.checking += 1;
         self.parts.intake.handle_busy(self.checking);
         self.work.spawn_blocking(move || {
@@ -358,7 +365,9 @@ impl Node {
         let Parts { metrics, stamper, feed, pruning, .. } = &self.parts;
         metrics.show(stamper);
         let payments_before = std::mem::replace(&mut self.payments_before, metrics.payments.get());
-        self.known.make_room_for((KNOWN_FOR_ROUNDS * (self.payments_before - payments_before)) as usize);
+        let lately = self.payments_before - payments_before
+            + ARCHIVES_WEIGHT * std::mem::take(&mut self.from_archives);
+        self.known.make_room_for((KNOWN_FOR_ROUNDS * lately) as usize);
         metrics.first_sequence.set(feed.first().0 as i64);
         metrics.clients.set(self.clients.len() as i64);
         metrics.witness_connected.set(i64::from(self.witness.is_some()));

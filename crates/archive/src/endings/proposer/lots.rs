@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// And after this long it may be tried once more.
 const REMEMBERED: Duration = Duration::from_secs(60);
 
-/// Most of a bundle's payments: overdue transfers that are valid, and all have the same votes in it.
+/// Most of a bundle's payments: overdue transfers that are valid, and all have the same votes in it from the validators that are heeded.
 #[derive(Clone, Copy, Debug)]
 pub struct Lot<'a, K> {
     /// The caller's name for the bundle.
@@ -72,6 +72,12 @@ impl<K: Copy + Ord> Lots<K> {
 }
 
 impl<K: Copy + Ord> Proposer<K> {
+    /// How many validators' votes a lot can do without, and still get a quorum.
+    pub fn spare_validators(&self) -> usize {
+        let quorum = self.network.quorum();
+        self.logs.live.len().saturating_sub(quorum.size()).min(quorum.byzantine())
+    }
+
     /// Like [`Self::consider`], for a lot.
     pub fn consider_lot<V: Votes>(
         &mut self,

@@ -14,6 +14,7 @@ use tallyline_protocol::{
 use tallyline_reader::Followed;
 use tallyline_store::FaultyDisk;
 
+use crate::address::Address;
 use crate::config::DEFAULT_CHECKPOINT_KIB;
 use crate::endings::{Proposer, Transmit};
 use crate::fuzzing::script::review;
@@ -49,6 +50,8 @@ struct World {
     down: Range<usize>,
     /// These vote against whatever is proposed.
     liars: Range<usize>,
+    /// These vote in round 0 on only some payments of a bundle, each on others.
+    uneven: Range<usize>,
     in_flight: VecDeque<(Duration, usize, Transmit)>,
     unshown: Vec<Arc<Bundle>>,
     reviews_per_tick: usize,
@@ -114,7 +117,7 @@ impl World {
             |index| Some(Archive::open(&sample, index, FaultyDisk::new(), tempfile::tempdir().unwrap()));
         let (archives, validators) =
             ((0..3).map(open).collect(), (0..validators).map(|_| Validator::default()).collect());
-        let (now, down, liars, in_flight, unshown, sent) = Default::default();
+        let (now, down, liars, uneven, in_flight, unshown, sent) = Default::default();
         Self {
             sample,
             now,
@@ -122,6 +125,7 @@ impl World {
             validators,
             down,
             liars,
+            uneven,
             in_flight,
             unshown,
             sent,
@@ -146,9 +150,11 @@ impl World {
     fn submit(&mut self, to: impl IntoIterator<Item = usize>, payments: &[Payment]) {
         let (bundle, time) = (Arc::new(Bundle::new(&self.sample.network, payments.to_vec())), self.time());
         for validator in to {
+            let heeds =
+                |index: usize| !self.uneven.contains(&validator) || (index >> (validator % 2)) & 1 == 0;
             let (validator, mut ballot) = (&mut self.validators[validator], Ballot::default());
             for (index, payment) in payments.iter().enumerate() {
-                match validator.first_round(&payment.terms, time) {
+                match validator.first_round(&payment.terms, time).filter(|_| heeds(index)) {
                     None => ballot.abstain(index),
                     Some(Choice::No) => ballot.say_no(index),
                     Some(Choice::Yes) => {}
@@ -639,6 +645,24 @@ fn a_large_backlog_ends_once_though_an_archive_is_down_and_some_payments_have_co
                 .exceptions(rival.terms.payer.bank, Default::default())
                 .unwrap();
             assert!(!page.verify(&world.sample.network).unwrap().void.is_empty());
+        }
+    }
+}
+
+#[test]
+fn liars_who_vote_unevenly_break_up_no_lot() {
+    for (up, confirmed, down) in [(2, 0, 0..0), (4, 0, 0..0), (7, 2000, 0..0), (4, 0, 9..10)] {
+        let mut world = World::new(11);
+        leave_a_large_backlog(&mut world, up);
+        world.run_for(6950);
+        (world.down, world.uneven) = (down, 9..11);
+        world.run_for(4000);
+        world.assert_ended(confirmed, 2000 - confirmed);
+        assert!(world.sent.iter().all(|&(.., count)| count == 50), "{:?}", world.sent);
+        for Archive { writer, .. } in world.archives.iter().flatten() {
+            let tallies = writer.store.index.tallies_in(Address(0)..writer.store.summary.read().end);
+            let in_lots: usize = tallies.map(|it| it.unwrap().1.verdicts.dead_alone.iter().count()).sum();
+            assert_eq!(in_lots as u64, 2000 - confirmed);
         }
     }
 }
