@@ -56,7 +56,7 @@ struct Schedule {
     since: Duration,
     issued_at: Timestamp,
     sponsors: Sponsors,
-    /// Whether it has had a stamp since it last came up, and since a quorum came back.
+    /// Whether it has had a stamp since it last came up, and since a quorum came back, or has a lot under way.
     has_news: bool,
 }
 
@@ -122,6 +122,12 @@ impl ReviewQueue {
             self.close(bundle);
             self.schedule(bundle, Schedule { due, ..schedule });
         }
+    }
+
+    /// The same for a lot that is under way. It goes before the rest of the backlog, while validators still know its payments.
+    pub fn continue_at(&mut self, bundle: Address, due: Duration) {
+        self.schedules.entry(bundle).and_modify(|schedule| schedule.has_news = true);
+        self.bring_forward(bundle, due);
     }
 
     /// Since when a bundle has been open. One that is not held is old.

@@ -103,7 +103,7 @@ impl Writer {
         };
         match self.proposer.consider_lot(lot, &mut votes, self.now)? {
             Ok(again) => {
-                again.into_iter().for_each(|due| self.indexer.review_queue.bring_forward(bundle, due))
+                again.into_iter().for_each(|due| self.indexer.review_queue.continue_at(bundle, due))
             }
             Err(NoProgress) => return Ok(Bitmap::default()),
         }
