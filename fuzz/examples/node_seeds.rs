@@ -77,7 +77,7 @@ fn write_http(history: &History, receipt: &[u8]) {
     let request = PaymentRequest::new(&[7; 32], payee, Amount(5), "tea", SystemClock.now(), 1).unwrap();
     let reference = json!(request.reference);
     let paths = [
-        format!("/v1/accounts/{payer}/settled?from=1&brief=true"),
+        format!("/v1/accounts/{payer}/settled?from=1"),
         format!("/v1/expiry?payee={payee}&amount=5&reference={}", reference.as_str().unwrap()),
         format!("/v1/accounts/{payer}/payments?direction=outgoing&limit=1&cursor={page}"),
         format!("/v1/accounts/{payee}/payments?direction=incoming&limit=2"),

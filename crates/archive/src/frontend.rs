@@ -39,6 +39,8 @@ pub(crate) enum Pool {
     Delivery,
     /// The proofs of accounts' lines.
     Lines,
+    /// Banks' surveys of their accounts' lines.
+    Surveys,
     /// Banks' feeds.
     Feeds,
     /// Logs and bodies.
@@ -64,7 +66,7 @@ pub(crate) struct Frontend {
     pub stalls: Arc<[Stall]>,
     /// Triggered when a read finds a block of the index that fails its checksum.
     pub index_damaged: Shutdown,
-    pools: Arc<[Semaphore; 11]>,
+    pools: Arc<[Semaphore; 12]>,
 }
 
 impl Frontend {

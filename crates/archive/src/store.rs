@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal, account_tag};
-use crate::query::{Announcements, Certificates};
+use crate::query::{Announcements, Certificates, KnownConfirmed};
 use crate::recall::Recall;
 use crate::recent::Recent;
 use crate::scrubber::Needed;
@@ -26,6 +26,7 @@ pub(crate) struct Store {
     pub needed: Mutex<Needed>,
     pub announcements: Mutex<Announcements>,
     pub certificates: Mutex<Certificates>,
+    pub known_confirmed: Mutex<KnownConfirmed>,
     /// By account tag. There is at most one entry for each open stream.
     subscribers: Mutex<HashMap<u64, watch::Sender<()>>>,
 }
@@ -49,6 +50,7 @@ impl Store {
             needed: Mutex::default(),
             announcements: Mutex::default(),
             certificates: Mutex::default(),
+            known_confirmed: Mutex::default(),
             subscribers: Mutex::default(),
         }
     }

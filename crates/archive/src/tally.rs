@@ -201,10 +201,13 @@ impl BundleTally {
         let is_new = |index, choice| {
             !earlier.iter().any(|it| it.round() == said.round() && it.choice(index) == Some(choice))
         };
-        let mut unconfirmed = (0..self.size).filter(|&index| !self.verdicts.confirmed.contains(index));
         said.round() <= MAX_ROUND
             && self.has_room_after(earlier.len())
-            && unconfirmed.any(|index| said.choice(index).is_some_and(|choice| is_new(index, choice)))
+            && self.unconfirmed().any(|index| said.choice(index).is_some_and(|choice| is_new(index, choice)))
+    }
+
+    pub fn unconfirmed(&self) -> impl Iterator<Item = usize> {
+        (0..self.size).filter(|&index| !self.verdicts.confirmed.contains(index))
     }
 
     /// Two stamps for each payment and each round are more than any honest validator can be made to cast.

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tallyline_protocol::{Account, BankIndex, Network, PublicKey, SecretKey, Term, Timestamp};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, Unsettled};
@@ -14,6 +15,7 @@ use tokio::sync::{oneshot, watch};
 use crate::books::{Books, Entry, Fact, Key, Rows, Standing};
 use crate::directory::Directory;
 use crate::disk::{Database, Journal, JournalReader};
+use crate::floors::Floors;
 use crate::teller::{Refused, Request, Teller};
 use crate::writer::{self, Status, Work, Writer};
 use crate::{Config, Error, Result};
@@ -25,6 +27,7 @@ pub struct Bank {
     /// What the bank shows to archives and delivery nodes.
     pub passes: Passes,
     pub directory: Arc<Directory>,
+    pub floors: Mutex<Floors>,
     pub status: watch::Sender<Status>,
     /// How many copies of the journal had to be repaired before they could be opened.
     pub repaired_at_start: u64,
@@ -57,9 +60,24 @@ impl Bank {
             (Writer::new(teller, journal, directory.clone(), monitor), mpsc::channel());
         let (status, began) = (writer.status.clone(), writer.began);
         let passes = Passes::of_bank(network.clone(), index, key.clone());
-        let bank =
-            Self { network, index, key, passes, directory, status, repaired_at_start, began, writer: sender };
+        let bank = Self {
+            network,
+            index,
+            key,
+            passes,
+            directory,
+            floors: Mutex::default(),
+            status,
+            repaired_at_start,
+            began,
+            writer: sender,
+        };
         Ok(Some((bank, writer, inbox)))
+    }
+
+    /// For how long this process has run.
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
     }
 
     /// Has the writer do something, and returns once all that it did or saw is durable. An error stops the bank.
@@ -109,6 +127,7 @@ impl Bank {
     /// Takes what a feed proves, durably. `resume` is the feed's name and its next cursor, if that is to be kept. A crash may put
     /// a cursor back by some seconds.
     pub async fn take_feed(&self, feed: &Feed, resume: Option<(String, String)>) -> Result<()> {
+        self.watch_floors(feed);
         let confirmed = feed
             .confirmed
             .iter()
@@ -122,6 +141,16 @@ impl Bank {
             Ok(())
         })
         .await
+    }
+
+    fn watch_floors(&self, feed: &Feed) {
+        let (mut floors, now) = (self.floors.lock(), self.age());
+        for terms in feed.confirmed.iter().map(|(_, it)| &it.terms).filter(|it| it.payer.bank == self.index) {
+            floors.handle_confirmed(now, terms.payer.key, terms.claim());
+        }
+        for void in feed.void.iter().filter(|void| void.payer.bank == self.index) {
+            floors.handle_dispute(void.payer.key, void.range);
+        }
     }
 
     /// The journal as it is now.

@@ -31,7 +31,7 @@ use std::time::Duration;
 pub use config::{Config, OpeningDeposit};
 pub use disk::Journal;
 pub use error::{Error, Result};
-pub use floors::{FloorStep, Floors, surveyed_floor};
+pub use floors::{Floors, Raise};
 use tallyline_service::api::bank::Release;
 use tallyline_service::api::client;
 use tallyline_service::http::Server;

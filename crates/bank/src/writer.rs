@@ -20,7 +20,6 @@ use tokio::sync::{oneshot, watch};
 use crate::books::{Books, Fact};
 use crate::directory::Directory;
 use crate::disk::{Database, Journal};
-use crate::floors::Floors;
 use crate::teller::{Action, Calendar, Phase, Refused, Teller, Ticket};
 use crate::{Error, Result};
 
@@ -34,7 +33,6 @@ pub struct Writer {
     pub teller: Teller<Database>,
     pub journal: Journal,
     /// Its times are [`Self::age`]s.
-    pub floors: Floors,
     pub callers: HashMap<Ticket, oneshot::Sender<Result<(), Refused>>>,
     /// Whether the config's opening orders have been carried out.
     pub has_opened: bool,
@@ -146,27 +144,12 @@ impl Writer {
             incomplete: monitor
                 .gauge("bank_incomplete", "1 while the bank waits for its operator after a skip"),
         };
-        let (floors, callers, has_opened, status) = Default::default();
-        Self {
-            teller,
-            journal,
-            floors,
-            callers,
-            has_opened,
-            status,
-            directory,
-            began: Instant::now(),
-            metrics,
-        }
+        let (callers, has_opened, status) = Default::default();
+        Self { teller, journal, callers, has_opened, status, directory, began: Instant::now(), metrics }
     }
 
     pub fn now(&self) -> Now {
         now(self.began)
-    }
-
-    /// For how long this process has run.
-    pub fn age(&self) -> Duration {
-        self.began.elapsed()
     }
 
     pub fn take(&mut self, facts: impl IntoIterator<Item = Fact>) -> Result<()> {
@@ -223,27 +206,22 @@ impl Writer {
     }
 
     fn count(&mut self, facts: &[Fact]) {
-        let (bank, age, metrics) = (self.teller.books.treasury().bank, self.age(), &self.metrics);
+        let (bank, metrics) = (self.teller.books.treasury().bank, &self.metrics);
         let saved_at = SystemClock.now();
         for fact in facts {
-            match fact {
-                Fact::Void(payer, ..) => self.floors.handle_activity(age, payer.key, true),
-                Fact::Confirmed(entry) if entry.payer != entry.payee => {
-                    let is_own = entry.by_bank && entry.payer.bank == bank;
-                    if entry.payer.bank == bank {
-                        self.floors.handle_activity(age, entry.payer.key, false);
-                    }
-                    if entry.payer.is_treasury() {
-                        metrics.treasury_payments.inc();
-                    } else if entry.payee.bank == bank && !entry.payee.is_treasury() {
-                        metrics.credited.inc();
-                        metrics.credit_delay.observe(saved_at.since(entry.timestamp).as_secs_f64());
-                    }
-                    if is_own && PayBack::from_reference(&entry.reference).is_some() {
-                        metrics.pay_backs.inc();
-                    }
+            if let Fact::Confirmed(entry) = fact
+                && entry.payer != entry.payee
+            {
+                let is_own = entry.by_bank && entry.payer.bank == bank;
+                if entry.payer.is_treasury() {
+                    metrics.treasury_payments.inc();
+                } else if entry.payee.bank == bank && !entry.payee.is_treasury() {
+                    metrics.credited.inc();
+                    metrics.credit_delay.observe(saved_at.since(entry.timestamp).as_secs_f64());
                 }
-                _ => {}
+                if is_own && PayBack::from_reference(&entry.reference).is_some() {
+                    metrics.pay_backs.inc();
+                }
             }
         }
         let head = self.teller.books.head();

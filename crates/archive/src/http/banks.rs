@@ -9,7 +9,9 @@ use axum::{Extension, Json};
 use tallyline_protocol::BankIndex;
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{FeedPage, FeedQuery, Position, Positions};
+use tallyline_service::api::archive::{
+    FeedPage, FeedQuery, MAX_SURVEYED, Position, Positions, Survey, Surveyed,
+};
 
 use super::amendments::require_all;
 use super::turns::{Kind, Turn, Turns};
@@ -58,6 +60,25 @@ pub(super) async fn exceptions(
     let turn = || turns.take(client, Kind::Exceptions(bank));
     long_poll(&frontend, Pool::Exceptions, turn, query, |context, cursor| context.exceptions(bank, cursor))
         .await
+}
+
+/// How far the archive holds a receipt or a release for every point, for some of a bank's accounts.
+#[utoipa::path(post, path = "/v1/banks/{bank}/survey", params(("bank" = u16, Path, maximum = 65535)), request_body = Survey,
+    responses((status = 200, body = Surveyed), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn survey(
+    State(frontend): State<Frontend>,
+    Path(bank): Path<u16>,
+    Json(Survey { lines }): Json<Survey>,
+) -> Answer<Json<Surveyed>> {
+    if lines.len() > MAX_SURVEYED {
+        return Err(Problem::bad_request(
+            "too_many_lines",
+            format!("a survey has at most {MAX_SURVEYED} lines"),
+        ));
+    }
+    frontend.require_ready()?;
+    let lines = frontend.query(Pool::Surveys, |context| context.survey(BankIndex(bank), &lines)).await?;
+    Ok(Json(Surveyed { lines }))
 }
 
 fn known_bank(frontend: &Frontend, amendments: &Amendments, bank: u16) -> Answer<BankIndex> {

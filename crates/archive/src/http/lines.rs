@@ -20,11 +20,8 @@ pub(super) async fn settled(
     Query(query): Query<SettledQuery>,
 ) -> Answer<Json<Settled>> {
     let (account, readiness) = (parse("account", &account)?, frontend.require_ready());
-    let (from, is_brief) = (query.from.unwrap_or_default(), query.brief);
-    let page = frontend.query(Pool::Lines, |context| {
-        if is_brief { context.settled_briefly(&account, from) } else { context.settled(&account, from) }
-    });
-    let page = page.await?;
+    let from = query.from.unwrap_or_default();
+    let page = frontend.query(Pool::Lines, |context| context.settled(&account, from)).await?;
     match readiness {
         Err(behind) if page.proofs.is_empty() => Err(behind),
         readiness => Ok(Json(Settled { more: page.more || readiness.is_err(), ..page })),

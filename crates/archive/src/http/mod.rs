@@ -84,6 +84,7 @@ type Answer<T> = Result<T, Problem>;
         requests::expiry,
         banks::feed,
         banks::exceptions,
+        banks::survey,
         banks::positions,
         amendments::list,
         amendments::newest,
@@ -130,6 +131,7 @@ pub(crate) fn routes(
         .route("/v1/expiry", get(requests::expiry).layer(Extension(Arc::new(identity))))
         .route("/v1/banks/{bank}/feed", get(banks::feed))
         .route("/v1/banks/{bank}/exceptions", get(banks::exceptions))
+        .route("/v1/banks/{bank}/survey", post(banks::survey))
         .route("/v1/positions", get(banks::positions))
         .route("/v1/amendments", get(amendments::list).post(amendments::publish))
         .route("/v1/amendments/{bank}", get(amendments::newest))

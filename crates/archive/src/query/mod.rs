@@ -12,6 +12,7 @@ mod parcels;
 mod proof;
 mod request;
 mod settled;
+mod survey;
 
 pub(crate) use announced::Announcements;
 pub(crate) use context::Contents;
@@ -19,3 +20,4 @@ pub(crate) use context::QueryContext;
 pub(crate) use history::HistoryCursor;
 pub(crate) use judgement::Judgement;
 pub(crate) use parcels::Certificates;
+pub(crate) use survey::KnownConfirmed;

@@ -1,10 +1,8 @@
 //! Which points of an account's line are spent or released, with a proof for each.
 
-use std::cmp::Reverse;
-
 use tallyline_protocol::{
     Account, Choice, Fate, Format, Kind, MAX_RELEASE_PAYMENTS, Offset, ProofFile, Release, ReleaseProof,
-    Round, Run, ValidatorSet, released,
+    Round, ValidatorSet, released,
 };
 use tallyline_service::api::archive::Settled;
 use tallyline_service::api::text::Base64;
@@ -18,8 +16,6 @@ use crate::known_payment::KnownPayment;
 /// A page ends at whichever of these it reaches first.
 const PAGE_PROOFS: usize = 256;
 const PAGE_BYTES: usize = 1 << 20;
-/// A brief page ends once it has read this much, which takes a few tenths of a second.
-const BRIEF_WORK: usize = 1 << 15;
 
 /// What settles a point.
 enum Ground {
@@ -76,25 +72,9 @@ impl QueryContext<'_> {
         Ok(Settled { more: false, ..page })
     }
 
-    /// How far the points from `from` on are settled, with only the two receipts that allow the highest floor: that of the
-    /// transfer with the highest `known`, and the same among those of other runs.
-    pub fn settled_briefly(&mut self, payer: &Account, from: Offset) -> Result<Settled> {
-        let (mut to, mut more, mut best) = (from, true, Vec::<Box<KnownPayment>>::new());
-        while more && self.work < BRIEF_WORK {
-            let ground = self.ground(payer, to)?;
-            (to, more, self.work) =
-                (ground.as_ref().map_or(to, |&(_, end)| end), ground.is_some(), self.work + 1);
-            if let Some((Ground::Confirmed(known), _)) = ground
-                && known.payment.terms.kind() == Kind::Transfer
-            {
-                best.push(known);
-                best.sort_by_key(|known| Reverse(known.payment.terms.known));
-                best.dedup_by(|lower, higher| Run::same(lower.payment.terms.run, higher.payment.terms.run));
-                best.truncate(2);
-            }
-        }
-        let proofs = best.iter().rev().map(|known| self.receipt(known)).collect::<Result<_>>()?;
-        Ok(Settled { proofs, to: to.0, more })
+    /// The first point after `point` that its receipt or release does not settle, if it has one.
+    pub(super) fn settled_past(&mut self, payer: &Account, point: Offset) -> Result<Option<Offset>> {
+        Ok(self.ground(payer, point)?.map(|(_, end)| end))
     }
 
     /// Whether the archive can prove, with few proofs, all that `release` does.

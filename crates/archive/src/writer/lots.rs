@@ -102,9 +102,7 @@ impl Writer {
             stampers,
         };
         match self.proposer.consider_lot(lot, &mut votes, self.now)? {
-            Ok(again) => {
-                again.into_iter().for_each(|due| self.indexer.review_queue.continue_at(bundle, due))
-            }
+            Ok(again) => again.into_iter().for_each(|due| self.indexer.review_queue.continue_at(bundle, due)),
             Err(NoProgress) => return Ok(Bitmap::default()),
         }
         Ok(positions)

@@ -2,7 +2,9 @@
 
 use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{BundleRoot, Record, Reference, Sequence, Terms, ValidatorIndex};
-use tallyline_service::api::archive::{BundleBody, History, LogPage, PaymentStatus};
+use tallyline_service::api::archive::{
+    BundleBody, History, LogPage, MAX_SURVEYED, PaymentStatus, Reached, Survey, Surveyed, SurveyedLine,
+};
 
 use crate::rig::{Bank, Rig, eventually};
 
@@ -183,6 +185,24 @@ async fn logs_and_bodies_come_back_as_they_were_signed() {
     assert!(
         matches!(ask(ToArchive::Heads).await, FromArchive::Heads(heads) if heads.iter().flatten().count() == 6)
     );
+}
+
+#[tokio::test]
+async fn a_bank_surveys_a_bounded_number_of_its_accounts_at_once() {
+    let rig = Rig::new().await;
+    rig.stamp(&[rig.payment(0, 1, 0, 5), rig.payment(0, 1, 5, 5)], 0..6, &[]);
+    let (_archive, payer) = (rig.start(0).await, rig.account(0));
+    rig.catch_up(0).await;
+    let survey = async |bank: u16, count| {
+        let lines = vec![SurveyedLine { key: payer.key, from: 0, until: u64::MAX }; count];
+        rig.post::<Surveyed>(&format!("/v1/banks/{bank}/survey"), &Survey { lines }).await.map(|it| it.lines)
+    };
+    assert_eq!(
+        survey(payer.bank.0, MAX_SURVEYED).await.unwrap(),
+        [Reached { to: 10, more: false }; MAX_SURVEYED]
+    );
+    assert_eq!(survey(payer.bank.0 + 1, 1).await.unwrap(), [Reached { to: 0, more: false }]);
+    assert_eq!(survey(payer.bank.0, MAX_SURVEYED + 1).await.unwrap_err().code, "too_many_lines");
 }
 
 #[tokio::test]

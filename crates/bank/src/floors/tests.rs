@@ -1,13 +1,15 @@
-//! One account's steps, with an archive that the test plays.
+//! Surveys and raises, with an archive that the test plays.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver};
 
 use axum::Json;
-use axum::routing::get;
+use axum::routing::post;
 use tallyline_protocol::sample::{Sample, archive_at};
-use tallyline_protocol::{Bundle, FLOOR_AGE, NetworkFile, Round, Terms};
+use tallyline_protocol::{Bundle, FLOOR_AGE, Network, NetworkFile, Round, Terms};
+use tallyline_service::api::archive::{Feed, Reached};
 use tallyline_service::api::client;
-use tallyline_service::api::text::Base64;
 use tallyline_service::{HttpConfig, NodeKeys, Shutdown};
 use tokio::net::TcpListener;
 
@@ -64,51 +66,55 @@ fn started_bank(
     (Arc::new(bank), actions)
 }
 
-/// The archive shows three payments with so many votes. Returns the allowance's floor after each step, and the floor that was carried.
-async fn floors(voters: u16, had_a_dispute: bool) -> (Vec<u64>, Option<u64>) {
-    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
-    let (network, account) = (&sample.network, sample.account(0));
-    let bundle = Bundle::new(network, [0, 10, 20].map(|offset| sample.payment(0, 1, offset, 10)).into());
-    let proof =
-        |index| ProofFile::Receipt(Receipt(sample.endorsement(&bundle, index, 0..voters))).encode(network);
-    let page = Settled { proofs: (0..3).map(proof).map(Base64).collect(), to: 30, more: false };
-    let routes = axum::Router::new().route("/v1/accounts/{account}/settled", get(Json(page)));
+/// Each of so many payers has made three payments, and the archive holds proofs up to `filed`, ten points in each answer. Returns
+/// their floors, the floor that was carried, and how many questions the archive got.
+async fn floors(payers: usize, filed: u64, had_a_dispute: bool) -> (BTreeSet<u64>, Option<u64>, usize) {
+    let (sample, folder, questions) =
+        (Sample::new(1, 6), tempfile::tempdir().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let (network, counter) = (&sample.network, questions.clone());
+    let answer = async move |Json(Survey { lines }): Json<Survey>| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        let reached = lines.iter().map(|line| filed.min(line.from + 10));
+        Json(Surveyed { lines: reached.map(|to| Reached { to, more: to < filed }).collect() })
+    };
+    let routes = axum::Router::new().route("/v1/banks/0/survey", post(answer));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (bank, actions) =
         started_bank(&sample, folder.path(), format!("http://{}", listener.local_addr().unwrap()));
     tokio::spawn(async { axum::serve(listener, routes).await });
 
-    let paid = [0, 1, 2].map(|index| confirmed(&sample, &bundle, index));
-    let pay = bank.tell(move |writer| {
-        had_a_dispute.then(|| writer.floors.handle_activity(Duration::ZERO, account.key, true));
-        writer.take(paid)
-    });
-    pay.unwrap();
-    let floor =
-        async || bank.with(move |writer| writer.teller.books.standing(&account.key)).await.unwrap().floor.0;
-    let (http, mut floors) = (client::new().unwrap(), vec![floor().await]);
-    for _ in 0..2 {
-        // The treasury has paid too, and so has steps of its own.
-        let step = bank.with(move |writer| {
-            let later = writer.age() + FLOOR_AGE;
-            Ok(std::iter::from_fn(|| writer.floors.poll(later)).find(|step| step.account == account.key))
-        });
-        take_step(&bank, &http, step.await.unwrap().unwrap()).await.unwrap();
-        floors.push(floor().await);
-        // An account whose survey allowed nothing is watched again only once it is active.
-        let be_active = bank.tell(move |writer| {
-            writer.floors.handle_activity(Duration::ZERO, account.key, false);
-            Ok(())
-        });
-        be_active.unwrap();
+    let payers = Vec::from_iter((0..).filter(|&payer| sample.account(payer).bank == bank.index).take(payers));
+    let mut feed = Feed::default();
+    for &payer in &payers {
+        let bundle =
+            Bundle::new(network, [0, 10, 20].map(|offset| sample.payment(payer, 1, offset, 10)).into());
+        let proved = |(index, &payment)| (sample.receipt(&bundle, index).verify(network).unwrap(), payment);
+        feed.confirmed.extend(bundle.payments().iter().enumerate().map(proved));
+        if had_a_dispute {
+            bank.floors.lock().handle_dispute(sample.account(payer).key, Range::below(Offset(5)));
+        }
     }
+    bank.take_feed(&feed, None).await.unwrap();
+    let (http, later) = (client::new().unwrap(), bank.age() + FLOOR_AGE);
+    while survey(&bank, &http, || later).await.unwrap() > 0 {}
+    assert_eq!(raise(&bank, later).await.unwrap(), 0);
+    while raise(&bank, later + FLOOR_AGE).await.unwrap() > 0 {}
+    let keys = Vec::from_iter(payers.iter().map(|&payer| sample.account(payer).key));
+    let floors = bank
+        .with(move |writer| keys.iter().map(|key| Ok(writer.teller.books.standing(key)?.floor.0)).collect());
+    let floors = floors.await.unwrap();
     let carried = payments(actions.try_iter()).find(|it| it.sign(network, &bank.key).verify(network).is_ok());
-    (floors, carried.map(|cancel| cancel.allowance.floor.0))
+    (floors, carried.map(|cancel| cancel.allowance.floor.0), questions.load(Ordering::Relaxed))
 }
 
 #[tokio::test]
-async fn a_floor_rises_on_true_receipts_and_is_carried_after_a_dispute() {
-    assert_eq!(floors(4, true).await, (vec![0, 0, 0], None));
-    assert_eq!(floors(5, false).await, (vec![0, 0, 10], None));
-    assert_eq!(floors(5, true).await, (vec![0, 0, 10], Some(10)));
+async fn a_floor_rises_once_the_archives_hold_its_proofs_and_is_carried_after_a_dispute() {
+    assert_eq!(floors(1, 20, true).await, ([0].into(), None, 3));
+    assert_eq!(floors(1, 30, false).await, ([10].into(), None, 3));
+    assert_eq!(floors(1, 30, true).await, ([10].into(), Some(10), 3));
+}
+
+#[tokio::test]
+async fn a_thousand_accounts_share_each_question() {
+    assert_eq!(floors(MAX_SURVEYED + 1, 30, false).await, ([10].into(), None, 2 * 3));
 }

@@ -71,6 +71,7 @@ pub const ARCHIVE: Table = &[
     ("GET", "/v1/accounts/{account}/old-receipts", Account),
     ("GET", "/v1/banks/{bank}/feed", Bank),
     ("GET", "/v1/banks/{bank}/exceptions", Bank),
+    ("POST", "/v1/banks/{bank}/survey", Bank),
     ("POST", "/v1/banks/{bank}/receipts", Bank),
     ("GET", "/v1/positions", Members),
     ("GET", "/v1/evidence", Members),

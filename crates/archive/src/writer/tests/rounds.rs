@@ -7,9 +7,11 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
     Amount, Ballot, Bundle, Choice, Expired, Offset, PayBack, Payment, PaymentRequest, Reference,
-    ReleaseProof, Round, Stamp, Terms, Timestamp, VoidVotes, highest_floor, wire,
+    ReleaseProof, Round, Stamp, Terms, Timestamp, VoidVotes, wire,
 };
-use tallyline_service::api::archive::{Awaited, PaymentStatus, RequestState, Settlement, State};
+use tallyline_service::api::archive::{
+    Awaited, PaymentStatus, RequestState, Settlement, State, SurveyedLine,
+};
 
 use super::Bank;
 use super::incomplete::Stage;
@@ -241,22 +243,49 @@ fn a_release_with_a_liars_hidden_votes_ends_the_payments_on_its_points() {
     }
 }
 
+/// What a survey of these payers' lines answers, and how much it reads.
+fn survey(stage: &Stage, payers: Range<u64>, points: Range<u64>) -> (Vec<(u64, bool)>, usize) {
+    let (mut context, mut reached) = (QueryContext::new(&stage.writer.store), Vec::new());
+    for payer in payers.map(|payer| stage.sample.account(payer)) {
+        let line = SurveyedLine { key: payer.key, from: points.start, until: points.end };
+        reached.extend(context.survey(payer.bank, &[line]).unwrap().iter().map(|it| (it.to, it.more)));
+    }
+    (reached, context.work)
+}
+
 #[test]
-fn a_brief_page_allows_the_same_floor_as_all_the_receipts() {
+fn a_survey_goes_as_far_as_the_proofs_do() {
     let mut stage = Stage::new();
-    let sign = |(offset, known, run)| {
-        let run = Some(tallyline_protocol::Run([run; 16]));
-        Terms { known: Offset(known), run, ..stage.sample.terms(0, 1, offset, 1) }
-            .sign(&stage.sample.network, &stage.sample.wallet(0))
-    };
-    let line = [(0, 0, 1), (1, 1, 2), (2, 1, 2), (3, 3, 3), (4, 4, 3), (5, 4, 3), (7, 7, 4)].map(sign);
-    stage.stamp(0..5, &line);
-    let payer = stage.sample.account(0);
-    let page = QueryContext::new(&stage.writer.store).settled_briefly(&payer, Offset(0)).unwrap();
-    let claim = |proof| if let Settlement::Spent(it) = proof { it.payment().terms.claim() } else { panic!() };
-    let claims: Vec<_> = page.verify(&stage.sample.network, &payer).unwrap().into_iter().map(claim).collect();
-    assert_eq!((page.to, page.more, claims.len()), (6, false, 2));
-    assert_eq!(highest_floor(claims, Offset(6)), highest_floor(line.map(|it| it.terms.claim()), Offset(6)));
+    let [first, second, cancel, open, fifth, beyond_a_gap] = [(1, 0), (1, 1), (0, 2), (1, 3), (1, 4), (1, 6)]
+        .map(|(payee, at)| stage.sample.payment(0, payee, at, 1));
+    let other_cancel = Terms { reference: Reference::new(b"other").unwrap(), ..cancel.terms };
+    let other_cancel = other_cancel.sign(&stage.sample.network, &stage.sample.wallet(0));
+    stage.stamp(0..5, &[first, second, fifth, beyond_a_gap]);
+    stage.stamp(0..3, &[cancel, open]);
+    for (more_votes, to) in [(None, 2), (Some(other_cancel), 3), (Some(open), 5)] {
+        more_votes.into_iter().for_each(|payment| stage.stamp(3..5, &[payment]));
+        let proved = QueryContext::new(&stage.writer.store).settled(&stage.sample.account(0), Offset(0));
+        assert_eq!((survey(&stage, 0..2, 0..7).0, proved.unwrap().to), (vec![(to, false), (0, false)], to));
+    }
+}
+
+#[test]
+fn a_survey_reads_one_row_for_each_payment_and_one_tally_for_each_bundle() {
+    let (mut stage, payers, bundles) = (Stage::new(), 120, 36);
+    for at in 0..bundles {
+        stage.stamp(0..5, &Vec::from_iter((0..payers).map(|payer| stage.sample.payment(payer, 1000, at, 1))));
+    }
+    let surveys = (0..payers).map(|payer| survey(&stage, payer..payer + 1, 0..bundles));
+    let work: usize = surveys.inspect(|it| assert_eq!(it.0, [(bundles, false)])).map(|it| it.1).sum();
+    assert_eq!(work as u64, payers * bundles + 16 * (payers + bundles));
+}
+
+#[test]
+fn a_survey_of_a_long_line_goes_on_where_it_stopped() {
+    let mut stage = Stage::new();
+    let line = Vec::from_iter((0..5000).map(|at| stage.sample.payment(0, 1, at, 1)));
+    line.chunks(1000).for_each(|bundle| stage.stamp(0..5, bundle));
+    assert_eq!([0, 4096].map(|from| survey(&stage, 0..1, from..5000).0), [[(4096, true)], [(5000, false)]]);
 }
 
 #[test]

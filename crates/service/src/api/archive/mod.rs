@@ -17,6 +17,7 @@
 //! | `GET /v1/accounts/{account}/incoming` | [`CursorQuery`] → server-sent `payment` events, each an [`Incoming`] |
 //! | `GET`, `POST /v1/accounts/{account}/receipts`; `POST /v1/banks/{bank}/receipts` | See [`super::delivery`] |
 //! | `GET /v1/banks/{bank}/feed`, `…/exceptions` | [`FeedQuery`] → [`FeedPage`] |
+//! | `POST /v1/banks/{bank}/survey` | [`Survey`] → [`Surveyed`] |
 //! | `GET /v1/bundles/{root}` | [`BundleBody`] |
 //! | `GET /v1/validators/{index}/log` | [`LogQuery`] → [`LogPage`] |
 //! | `GET /v1/amendments`, `…/{bank}`; `POST /v1/amendments` | [`Amended`] banks; one signed amendment; takes one |
@@ -36,6 +37,7 @@ mod payments;
 mod positions;
 mod settled;
 mod status;
+mod survey;
 
 pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, SearchQuery};
 pub use amendments::Amended;
@@ -49,6 +51,7 @@ pub use payments::{
 pub use positions::{Position, Positions};
 pub use settled::{Filed, OldReceiptsQuery, Settled, SettledQuery, Settlement};
 pub use status::{Gap, Status, ValidatorStatus};
+pub use survey::{MAX_SURVEYED, Reached, Survey, Surveyed, SurveyedLine};
 
 /// A stream of incoming payments is never silent for longer than this, so that a client can tell a dead connection.
 pub const KEEP_ALIVE: std::time::Duration = std::time::Duration::from_secs(15);

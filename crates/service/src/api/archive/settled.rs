@@ -15,9 +15,6 @@ pub struct SettledQuery {
     /// The first point: 0 unless told.
     #[param(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
     pub from: Option<Offset>,
-    /// Whether to give only the two receipts that allow the highest floor. Such a page covers many more payments.
-    #[serde(default)]
-    pub brief: bool,
 }
 
 /// Asks for an account's receipts of format 1.
