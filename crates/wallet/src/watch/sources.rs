@@ -19,8 +19,8 @@ const VISIT_EVERY: Duration = Duration::from_secs(60);
 /// A lane that has moved tries its own node again after a time in this range, so that restarts leave the load even.
 const AWAY_FOR: Range<Duration> = Duration::from_secs(120)..Duration::from_secs(600);
 
-/// The longest that a lane waits before it connects again. It leaves time within the second, in case the other lane's node hangs.
-const SPARED_FOR: Duration = Duration::from_millis(600);
+/// The longest that a lane waits before it connects again, while the other lane's node brings the payments.
+const SPARED_FOR: Duration = Duration::from_secs(3);
 
 /// Keeps one lane on a delivery node that answers.
 pub(super) async fn follow_nodes(shared: Arc<Shared>, lane: usize) {
