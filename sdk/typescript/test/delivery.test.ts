@@ -118,6 +118,25 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
     }
   });
 
+  test("has its second node send what the first is late with", async (t) => {
+    const [{ network }, account] = [devnet, stranger()];
+    const count = async (node: number, name: string) => {
+      const metrics = await (await fetch(`${network.delivery[node]?.http}/metrics`)).text();
+      return Number(new RegExp(`^tallyline_delivery_${name}_total (\\d+)`, "m").exec(metrics)?.[1]);
+    };
+    const atBoth = async (name: string) => (await count(0, name)) + (await count(1, name));
+    const opened = await atBoth("streams_opened");
+    const till = await Till.open({ network, account, journal: inMemory() });
+    t.after(() => till.close());
+    await eventually("it has two streams", async () => (await atBoth("streams_opened")) >= opened + 2);
+    for (const node of [0, 1])
+      await devnet.pausing("delivery", [node], async () => {
+        const { id } = await wallet.pay({ payee: account, amount: 1n });
+        deepEqual((await till.next()).id, id);
+      });
+    ok((await atBoth("receipts_hedged")) > 0);
+  });
+
   test("goes on with the other node when one dies, and with the archives when both have", async (t) => {
     const [blind, usual] = [await open(t, true), await open(t, false)];
     process.kill(devnet.node("delivery", 0).pid, "SIGKILL");

@@ -56,6 +56,16 @@ export class Roles {
     return !this.#hasNode && this.archives.every(({ state }) => state === "down");
   }
 
+  /** The URL of the node whose late proofs this source is to send. */
+  hedgedBy(source: Source): string | undefined {
+    return source.isArchive || source === this.#leadNode ? undefined : this.#leadNode?.url;
+  }
+
+  /** Whether payments still come while this lane has no stream. */
+  canSpare(lane: Source): boolean {
+    return this.lanes.some((other) => other !== lane && other.state === "level");
+  }
+
   /** How long a payment that this source names is left for another to bring. */
   graceMs(source: Source): number {
     if (this.lead === source || (this.lead?.state !== "open" && this.lead?.state !== "level")) return 0;

@@ -14,6 +14,8 @@ import { GRACE_MS, type Roles, type Source } from "./roles.js";
 
 /** A stream is read no further while so many of its pages wait. */
 const MAX_WAITING_PAGES = 256;
+/** A stream that names a former lead is opened again within this time, since all that lead's tills have just moved. */
+const RENEWED_WITHIN_MS = 10_000;
 
 export const receiptsPath = (account: Account): string => `/v1/accounts/${account}/receipts`;
 
@@ -38,7 +40,7 @@ export interface Watch {
   handleListed(archive: Source, ids: readonly Hex[]): void;
 }
 
-/** The stream must send proofs in place of ids, or the reverse; or an archive has been read to its end; or it is busy or catching up. */
+/** The stream must send proofs in place of ids, or the reverse, or name another lead; or an archive has been read to its end; or it is busy or catching up. */
 export type Ending = "newRole" | "read" | "behind";
 
 export class Stream {
@@ -55,11 +57,15 @@ export class Stream {
   /** It throws if the source fails or lies. */
   async read(): Promise<Ending> {
     const { watch, source } = this;
-    const proves = watch.roles.lead === source;
+    const [proves, hedged] = [watch.roles.lead === source, watch.roles.hedgedBy(source)];
     const ending = new Promise<Ending>((end, fail) => {
       void watch
         .when(() => (watch.roles.lead === source) !== proves, this.#scope.signal)
         .then(() => end("newRole"));
+      watch
+        .when(() => watch.roles.hedgedBy(source) !== hedged, this.#scope.signal)
+        .then(() => pause(RENEWED_WITHIN_MS * Math.random(), this.#scope.signal))
+        .then(() => end("newRole"), fail);
       this.#receive(proves, end, fail).catch(fail);
     });
     return until(ending, this.signal).finally(this.#scope.end);
@@ -73,6 +79,8 @@ export class Stream {
   ): Promise<void> {
     const [{ watch, source }, { signal }, waiting] = [this, this.#scope, [] as Promise<void>[]];
     const query = new URLSearchParams({ ids: String(!proves), cursor: source.cursor });
+    const lead = watch.listener.network.delivery.find(({ http }) => http === watch.roles.hedgedBy(source));
+    if (lead) query.set("lead", lead.link_key);
     for await (const frame of frames(
       source.url,
       `${receiptsPath(watch.listener.account)}?${query}`,

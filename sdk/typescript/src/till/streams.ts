@@ -20,6 +20,8 @@ const VISIT_EVERY_MS = 60_000;
 const LEAST_VISIT_MS = 500;
 /** A lane that has moved tries its own node again after one to five times this, so that restarts leave the load even. */
 const AWAY_MS = 120_000;
+/** The longest that a lane waits before it connects again, while the other lane's node brings the payments. */
+const SPARED_MS = 3000;
 /** A stream that has lasted this long had served well. */
 const STEADY_MS = 1000;
 
@@ -125,8 +127,12 @@ export class Streams implements Watch {
       const ending = await this.#follow(lane, stay.signal).finally(stay.end);
       if (ending === "newRole") continue;
       // A stream that had served well is resumed, since only its node can tell whether this device has missed anything.
-      if (ending === "broken") failures = 0;
-      else this.roles.move(lane, ending === "stopped" ? "first" : "next");
+      if (ending === "broken") {
+        failures = 0;
+        // All the tills of a node that has died are here at once.
+        const spared = new Scope(signal).endAfter(SPARED_MS * Math.random());
+        await this.when(() => !this.roles.canSpare(lane), spared.signal).finally(spared.end);
+      } else this.roles.move(lane, ending === "stopped" ? "first" : "next");
       await pause(backoffMs(failures++), signal);
     }
   }
