@@ -69,6 +69,11 @@ The programs were those of `3f50a231`, and [docs/performance.md](../../docs/perf
 - **With 29 paused, capacity fell below the load.** Only one validator is then spare, and the worst machines had lost 38% of their time. Gateways parked and refused as designed, and every payment had its receipt in the end.
 - **150 gateways with a wallet for each payment took 745 ms,** falling from 819 in the first second to 328 in the sixth. Nine of the sixteen shards had 212 to 319. The wallets start with no connections, and one gateway's machine lost half of its time.
 
+## The fifth question, written before the run
+
+[A smaller run](../validators/the-slowest-validator.md) showed that one starved machine held up four validators: its own two, and the two whose witnesses it had. Real banks would not share machines so.
+With a machine for each validator, the new window, and delivery nodes that hedge for one another, are payer and till within 300 ms, also with 29 out? And do 150 gateways come near the floor?
+
 ## What to try next
 
 1. A validator's cost is what decides these runs. About half of it is Ed25519, and the `dist` profile with `.cargo/ifma.toml` should give 9%.

@@ -247,7 +247,9 @@ impl Memory {
     /// Fetches the next few accounts, if those fetched before end at `index`.
     fn warm(&self, facts: &[Facts], index: usize) {
         if index.is_multiple_of(WARMED) {
-            self.ranges.warm(facts[index..].iter().take(WARMED).map(|facts| facts.key));
+            // Another core wrote the facts, so they are fetched too.
+            self.ranges
+                .warm(facts[index..].iter().take(WARMED).map(|&facts| std::hint::black_box(facts).key));
         }
     }
 

@@ -16,6 +16,7 @@ mod rebuilding;
 mod rows;
 mod shard;
 mod slice;
+mod starts;
 #[cfg(test)]
 mod tests;
 
@@ -39,7 +40,7 @@ pub(super) use slice::Slice;
 
 const TWO_TO_THE_32: f64 = (1u64 << 32) as f64;
 
-/// Where a key names its bank. Its first bytes choose the shard, and its last the bucket.
+/// Where a key names its bank. Its first bytes choose the shard, and its last the slot.
 const BANK_AT: usize = 4;
 
 /// A salted hash of an account, with its bank in it. Half the size of the account, and nobody else can aim it at one shard.

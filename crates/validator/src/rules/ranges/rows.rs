@@ -8,10 +8,10 @@
 use std::hint::black_box;
 use std::ops::Range;
 
-use hashbrown::HashTable;
 use smallvec::SmallVec;
 
 use super::AccountKey;
+use super::starts::Starts;
 
 /// So many accounts are fetched from memory together. Those of a whole bundle would be out of the nearest caches again when their turn came.
 pub(in crate::rules) const WARMED: usize = 32;
@@ -27,8 +27,9 @@ const STALE: u16 = 1 << 15;
 pub(super) struct Rows {
     bytes: Vec<u8>,
     stale_bytes: usize,
-    /// Where each live row starts.
-    starts: HashTable<u32>,
+    live_rows: usize,
+    /// It has every live row, and some stale ones.
+    starts: Starts,
 }
 
 struct Row {
@@ -41,7 +42,8 @@ impl Rows {
     /// `None` unless every stretch is whole live rows, with keys that differ and sound values.
     pub(super) fn load(stretches: &[&[u8]], is_sound: impl Fn(&[u8]) -> bool) -> Option<Self> {
         let (mut table, mut end) = (Self { bytes: stretches.concat(), ..Self::default() }, 0);
-        table.starts = HashTable::with_capacity(rows(&table.bytes).count());
+        table.live_rows = rows(&table.bytes).count();
+        table.starts = Starts::with_room_for(table.live_rows);
         for stretch in stretches {
             let stretch_end = end + stretch.len();
             while end < stretch_end {
@@ -49,7 +51,7 @@ impl Rows {
                 if row.is_stale || table.find(row.key).is_some() || !is_sound(&table.bytes[row.value()]) {
                     return None;
                 }
-                note_start(&mut table.starts, row.key, end);
+                table.starts.add(row.key, end);
                 end = row.at.end;
             }
         }
@@ -70,24 +72,25 @@ impl Rows {
     }
 
     pub(super) fn len(&self) -> usize {
-        self.starts.len()
+        self.live_rows
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (AccountKey, &[u8])> {
         rows(&self.bytes).filter(|row| !row.is_stale).map(|row| (row.key, &self.bytes[row.value()]))
     }
 
-    /// Brings into the processor's cache what searches for these keys will read. A search reads three places in turn. Each step
-    /// is taken for all the keys before the next, so that they share its wait for memory.
+    /// Brings into the processor's cache what these keys' votes will read and write. Each step is taken for all the keys
+    /// before the next, so that they share its wait for memory.
     pub(super) fn warm<'a>(searches: impl Iterator<Item = (&'a Self, AccountKey)>) {
-        let begun: SmallVec<[_; WARMED]> =
-            searches.map(|(table, key)| (&table.bytes, table.starts.iter_hash(hash(key)))).collect();
-        let found: SmallVec<[_; WARMED]> =
-            begun.into_iter().filter_map(|(bytes, mut starts)| Some((bytes, starts.next()?))).collect();
-        let ends = found.iter().map(|&(bytes, &start)| {
-            bytes[start as usize] ^ bytes[(start as usize + 2 * HEAD_BYTES).min(bytes.len() - 1)]
-        });
-        black_box(ends.fold(0, |all, byte| all ^ byte));
+        let searches: SmallVec<[_; WARMED]> = searches.collect();
+        touch(searches.iter().map(|&(table, key)| {
+            let [first, last] = table.starts.searched(key);
+            [first, last, table.bytes.last().unwrap_or(&0)]
+        }));
+        touch(searches.iter().filter_map(|&(table, key)| {
+            let row = &table.bytes[table.starts.of(key).next()?..];
+            Some([&row[0], row.get(2 * HEAD_BYTES).unwrap_or(&0)])
+        }));
     }
 
     pub(super) fn get(&self, key: AccountKey) -> Option<&[u8]> {
@@ -105,7 +108,8 @@ impl Rows {
         let length =
             u16::try_from(value.len()).ok().filter(|&length| length < STALE).expect("values are short");
         self.make_room(HEAD_BYTES + value.len());
-        note_start(&mut self.starts, key, self.bytes.len());
+        self.starts.add(key, self.bytes.len());
+        self.live_rows += 1;
         [&key.0[..], &length.to_le_bytes(), value]
             .into_iter()
             .for_each(|part| self.bytes.extend_from_slice(part));
@@ -113,17 +117,16 @@ impl Rows {
 
     pub(super) fn remove(&mut self, key: AccountKey) {
         let Some(row) = self.find(key) else { return };
-        let start = self.starts.find_entry(hash(key), |&start| start as usize == row.at.start);
-        start.expect("it has just been found").remove();
+        self.live_rows -= 1;
         let length = row.value().len() as u16 | STALE;
         self.bytes[row.at.clone()][KEY_BYTES..HEAD_BYTES].copy_from_slice(&length.to_le_bytes());
         self.stale_bytes += row.at.len();
     }
 
     fn find(&self, key: AccountKey) -> Option<Row> {
-        let &start =
-            self.starts.find(hash(key), |&start| self.bytes[start as usize..].starts_with(&key.0))?;
-        Some(Row::read(&self.bytes, start as usize).expect("rows are whole"))
+        let mut rows =
+            self.starts.of(key).map(|start| Row::read(&self.bytes, start).expect("rows are whole"));
+        rows.find(|row| row.key == key && !row.is_stale)
     }
 
     /// Makes room for one more row.
@@ -135,11 +138,10 @@ impl Rows {
             self.save().into_iter().for_each(|stretch| bytes.extend_from_slice(stretch));
             (self.bytes, have_moved) = (bytes, std::mem::take(&mut self.stale_bytes) > 0);
         }
-        // The index could grow by itself, but it would read the keys in no order.
-        if have_moved || self.starts.len() == self.starts.capacity() {
-            self.starts = HashTable::with_capacity(self.len() + self.len() / SPARE_PART + 1);
+        if have_moved || self.starts.is_full() {
+            self.starts = Starts::with_room_for(self.live_rows + 1);
             for row in rows(&self.bytes).filter(|row| !row.is_stale) {
-                note_start(&mut self.starts, row.key, row.at.start);
+                self.starts.add(row.key, row.at.start);
             }
         }
     }
@@ -163,14 +165,10 @@ fn rows(bytes: &[u8]) -> impl Iterator<Item = Row> {
     std::iter::successors(Row::read(bytes, 0), |row| Row::read(bytes, row.at.end))
 }
 
-fn note_start(starts: &mut HashTable<u32>, key: AccountKey, start: usize) {
-    let start = u32::try_from(start).expect("quotas keep a shard far below 4 GiB");
-    starts.insert_unique(hash(key), start, |_| unreachable!("room is made first"));
-}
-
-/// A key is a salted hash already. Its first bytes chose the shard, so its last are used here.
-fn hash(key: AccountKey) -> u64 {
-    u64::from_le_bytes(*key.0.last_chunk().expect("16 bytes hold 8"))
+/// Reads these bytes in a loop so short that the processor asks for them all at once.
+fn touch<'a, const N: usize>(bytes: impl Iterator<Item = [&'a u8; N]>) {
+    let bytes: SmallVec<[_; WARMED]> = bytes.collect();
+    black_box(bytes.as_flattened().iter().fold(0, |all, &byte| all ^ byte));
 }
 
 #[cfg(test)]
