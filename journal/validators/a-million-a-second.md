@@ -45,6 +45,17 @@ With 15 million new accounts at 337,000 a second, a validator peaked at 1,609 Mi
 **Fetching accounts 32 at a time.** A whole bundle's were fetched together, and the profile still showed misses when their turn came. With IFMA on a busy machine, in turn, the stamping thread took
 1.36, 1.16 and 1.18 µs before, and 1.02, 1.00 and 1.10 after. A quarter of what is left grows the table, since nearly every payer of a short run is new.
 
+**Rows in place of buckets.** Allocating, growing and fetching the buckets of the range table took 57% of the stamping thread. Now a shard's rows lie end to end, with an index beside them.
+Each cell is that thread's µs a payment, in turn with buckets, on a busy machine with IFMA. Memory was 2 to 12% higher with 4 million accounts.
+
+| | Buckets | Rows |
+|---|---|---|
+| With `hashbrown` as the index | 1.16, 1.17, 1.10 | 1.16, 1.16, 1.06 |
+| The same, both with huge pages | 0.96, 0.95, against 1.05, 1.00 without | 0.94, 1.05 |
+| **With tag and start in one slot, and a vote's facts and the rows' end fetched ahead too** | 1.06, 1.08, 1.08 | 0.99, 1.01, 0.91 |
+
+The first try only moved the waits for memory, from the allocator to the index's two arrays and the end of the rows. Huge pages stay off, since they took a fifth more memory here and three times as much in small nodes.
+
 ## What failed, and wrong guesses
 
 - That the links were most of the thread's work, and that moving them would give 0.9 to 1.2 million. They were a third.

@@ -6,3 +6,25 @@ With 29 validators out, a payment waits for the second slowest of the other 121.
 
 No machine in that run was over 85% busy. A validator's own disk took 4 ms on average and its witness 24, though both write the same bytes, and on one machine they take alike.
 Where do the other 20 ms go, and what gives out first in a validator whose host is short of time? That needs real lines between the two, so 16 validators run on eight machines, with three paused.
+
+## What was seen
+
+The programs were those of `a6ac7ed7`. Each machine had eight cores, two validators and two witnesses, 80 ms from 16 gateways. All 13 that were not paused were needed.
+
+| Payments a second | Congestion control | p50 and p99 of each run, ms | A witness's mean time, ms |
+|---|---|---|---|
+| 120,000 | BBR | 136, 257 | 10 |
+| 160,000 | BBR | 498, 13,173; 496, 7,438; 264, 1,499 | 25 to 32 |
+| 160,000 | CUBIC | 274, 733; 432, 2,425 | 28 and 29 |
+
+- **The line to the witness is what gives out first.** It carries 330 to 360 bytes a payment on one connection, where the 16 gateways' lines carry 230 together. Each end's tunnel waits for a turn on
+  a crowded machine, so its round trip went from 1 ms to 23, with nearly all of its window in flight.
+- **One starved machine held up four validators:** its own two, and the two whose witnesses it had. In one run, validators that checked and synced in 7 and 2 ms waited 33 to 48 for a witness.
+  With one validator to spare, that machine sets the network's pace. So later runs give each validator a machine, as real banks would.
+- **The seconds of p99 were the gateways' doing.** The network carried about 150,000 a second on average, and new payments took half a second. But what had been parked in one slow second waited for ten more.
+  The simulator then showed the same, and the gateways' window was rebuilt.
+
+## Wrong guesses
+
+- That BBR was the cause, since it holds a line to four packets now and then. CUBIC's runs were better here, but not [at 300,000 a second](../measurements/highest-rate.md), and runs of one kind differ by more than the kinds do.
+- That the stamping thread was full. It took 30 to 40% of a core.
