@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::link::PATIENCE;
@@ -34,6 +35,8 @@ pub(crate) struct Activity {
     is_waiting: AtomicBool,
     /// Whether the owner is reading, and the peer should speak unasked.
     is_listening: AtomicBool,
+    /// Either of those has changed. An idle link needs no timer until then.
+    changed: Notify,
 }
 
 impl Activity {
@@ -44,10 +47,19 @@ impl Activity {
 
     pub(crate) fn handle_write(&self) {
         self.is_waiting.store(true, Ordering::Relaxed);
+        self.changed.notify_one();
     }
 
     pub(crate) fn set_listening(&self, is_listening: bool) {
         self.is_listening.store(is_listening, Ordering::Relaxed);
+        self.changed.notify_one();
+    }
+
+    /// Returns once the peer should say something.
+    async fn expects_peer(&self) {
+        while !self.is_waiting.load(Ordering::Relaxed) && !self.is_listening.load(Ordering::Relaxed) {
+            self.changed.notified().await;
+        }
     }
 
     pub(crate) fn reads(&self) -> u64 {
@@ -75,11 +87,9 @@ pub(crate) async fn dial(addresses: &[SocketAddr]) -> (io::Result<TcpStream>, bo
 pub(crate) async fn stranded(activity: &Activity, peer: SocketAddr) {
     loop {
         sleep(INTERVAL).await;
+        activity.expects_peer().await;
         let reads = activity.reads();
         let is_silent = || activity.reads() == reads;
-        if !activity.is_waiting.load(Ordering::Relaxed) && !activity.is_listening.load(Ordering::Relaxed) {
-            continue;
-        }
         sleep(2 * INTERVAL).await;
         let (mut was_cut, mut failures, began) = (false, 0, Instant::now());
         while is_silent() {

@@ -144,6 +144,14 @@ impl Link {
         }
     }
 
+    /// Has the kernel probe a quiet peer only after half a minute. It is for links that are many, and that their client watches itself.
+    pub fn probing_seldom(mut self) -> Self {
+        let stream = self.receiver.stream.unsplit(self.sender.stream);
+        let _fails_only_if_the_link_has = tcp::tune(stream.get_ref().0.get_ref(), 12 * PATIENCE);
+        (self.receiver.stream, self.sender.stream) = tokio::io::split(stream);
+        self
+    }
+
     /// A count of the answers that the client waits for, which its server keeps. The link is not idle while there are any.
     pub fn awaited(&self) -> Awaited {
         Awaited::new(self.sender.slot.clone())

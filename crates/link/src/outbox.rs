@@ -111,11 +111,12 @@ impl Drain {
     /// [`Self::run`], leaving the sender open for a last word.
     pub async fn run_on(mut self, sender: &mut Sender) -> Result<()> {
         while let Some((frame, cost)) = self.next().await {
-            sender.feed(&frame).await?;
-            self.room.add_permits(cost as usize);
             if self.queued.is_empty() {
-                sender.flush().await?;
+                sender.send_frame(&frame).await?;
+            } else {
+                sender.feed(&frame).await?;
             }
+            self.room.add_permits(cost as usize);
         }
         Ok(())
     }

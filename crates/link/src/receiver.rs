@@ -22,7 +22,7 @@ const FIRST_ALLOCATION_BYTES: usize = 64 << 10;
 /// The incoming half of a link.
 #[derive(Debug)]
 pub struct Receiver<S = ReadHalf<Stream>> {
-    stream: S,
+    pub(crate) stream: S,
     max_frame: usize,
     // The frame in progress lives here and not in a future, which is what makes reading cancel-safe.
     prefix: [u8; 4],

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Buf;
 use serde::Serialize;
 use tallyline_protocol::wire;
 use tokio::io::{AsyncWriteExt, WriteHalf};
@@ -23,7 +24,7 @@ const FAREWELL_PATIENCE: Duration = Duration::from_millis(100);
 /// [`Error::Truncated`] and the peer never sees a spliced frame.
 #[derive(Debug)]
 pub struct Sender {
-    stream: WriteHalf<Stream>,
+    pub(crate) stream: WriteHalf<Stream>,
     gathered: Vec<u8>,
     torn: bool,
     pub(crate) slot: Option<Arc<Slot>>,
@@ -37,14 +38,9 @@ impl Sender {
 
     /// Adds a frame, which may not leave until [`Sender::flush`].
     pub async fn feed(&mut self, frame: &[u8]) -> Result<()> {
-        let (bytes, max_bytes) = (frame.len(), farewell::MARK as usize - 1);
-        if bytes > max_bytes {
-            return Err(Error::Oversized { bytes, max_bytes });
-        }
-        let prefix = (bytes as u32).to_be_bytes();
+        self.announce(frame)?;
         // Only the start of a large frame is copied; the rest is encrypted from where it lies.
         let (start, rest) = frame.split_at(frame.len().min(GATHER_BYTES));
-        self.gathered.extend_from_slice(&prefix);
         self.gathered.extend_from_slice(start);
         if self.gathered.len() >= GATHER_BYTES { self.write(rest).await } else { Ok(()) }
     }
@@ -55,10 +51,16 @@ impl Sender {
         Ok(self.stream.flush().await?)
     }
 
+    /// Feeds a frame and flushes, without copying the frame.
+    pub(crate) async fn send_frame(&mut self, frame: &[u8]) -> Result<()> {
+        self.announce(frame)?;
+        self.write(frame).await?;
+        Ok(self.stream.flush().await?)
+    }
+
     /// Encodes one message, feeds it and flushes.
     pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<()> {
-        self.feed(&wire::encode(message)).await?;
-        self.flush().await
+        self.send_frame(&wire::encode(message)).await
     }
 
     /// Flushes, and tells the peer that nothing more will come. The other direction stays open.
@@ -75,14 +77,22 @@ impl Sender {
         }
     }
 
+    fn announce(&mut self, frame: &[u8]) -> Result<()> {
+        let (bytes, max_bytes) = (frame.len(), farewell::MARK as usize - 1);
+        if bytes > max_bytes {
+            return Err(Error::Oversized { bytes, max_bytes });
+        }
+        self.gathered.extend_from_slice(&(bytes as u32).to_be_bytes());
+        Ok(())
+    }
+
     async fn write(&mut self, rest: &[u8]) -> Result<()> {
         if std::mem::replace(&mut self.torn, true) {
             self.gathered.clear();
             return Err(Error::Truncated);
         }
         self.activity.handle_write();
-        self.stream.write_all(&self.gathered).await?;
-        self.stream.write_all(rest).await?;
+        self.stream.write_all_buf(&mut self.gathered.chain(rest)).await?;
         self.gathered.clear();
         self.torn = false;
         self.slot.iter().for_each(|slot| slot.touch());

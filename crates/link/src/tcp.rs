@@ -2,10 +2,11 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
 
 const BACKLOG: u32 = 4096;
 const UNSENT_BYTES: u32 = 128 << 10;
@@ -26,7 +27,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 /// Keeps the kernel from holding megabytes for a peer that does not read, or that sends more than is read.
 ///
 /// Bytes on their way to the peer are not limited. The peer can send about `window_bytes` in a round trip.
-pub fn hold_little(stream: &TcpStream, window_bytes: usize) -> io::Result<()> {
+pub fn hold_little(stream: &impl AsFd, window_bytes: usize) -> io::Result<()> {
     let socket = SockRef::from(stream);
     #[cfg(target_os = "linux")]
     socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
@@ -37,9 +38,9 @@ pub fn hold_little(stream: &TcpStream, window_bytes: usize) -> io::Result<()> {
 ///
 /// `TCP_USER_TIMEOUT` would cover a connection with unacknowledged bytes too, but it also ends one whose peer is alive and only
 /// not reading. So a client uses [`crate::Link::stranded`], and a server leaves such a connection to the kernel or to its [`crate::Slots`].
-pub fn tune(stream: &TcpStream, patience: Duration) -> io::Result<()> {
-    stream.set_nodelay(true)?;
+pub fn tune(stream: &impl AsFd, patience: Duration) -> io::Result<()> {
     let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
     let probe = (patience / 4).max(Duration::from_secs(1));
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(probe * 2).with_interval(probe).with_retries(3))
 }

@@ -106,6 +106,7 @@ impl ValidatorLink {
         let info =
             self.network.validator(self.validator).expect("links are made for the network's validators");
         let link = connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES).await?;
+        let link = if self.reassures { link } else { link.probing_seldom() };
         self.rate.spend(BYTES_PER_HANDSHAKE).await;
         let (stranded, (mut receiver, mut sender)) = (link.stranded(), link.split());
         let newest_vote = self.newest_vote.clone();

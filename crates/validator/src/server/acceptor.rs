@@ -78,6 +78,7 @@ async fn accept(listener: Listener, strangers: Handle, shared: Shared) {
         if let Some(number) = listed.iter().position(|&key| link.peer() == Some(key)) {
             let gateways = shared.feed.identity.network.file().gateways.len();
             let sender = number.checked_sub(gateways).map_or(Sender::Listed(number), Sender::Archive);
+            let link = if number < gateways { link.probing_seldom() } else { link };
             connections.spawn(serve(shared, client, sender, rates[number].clone(), link));
         } else {
             let serving = serve(shared, client, Sender::Stranger(client), strangers_rate.clone(), link);
