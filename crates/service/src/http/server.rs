@@ -46,6 +46,9 @@ impl Server {
     pub async fn bind(mut config: HttpConfig) -> io::Result<Self> {
         let tls = config.tls.as_ref().map(acceptor).transpose().map_err(io::Error::other)?;
         let listener = tcp::listen(config.listen)?;
+        // Each connection inherits these.
+        tcp::tune(&listener, PATIENCE)?;
+        tcp::hold_little(&listener, MAX_BUFFER_BYTES)?;
         config.listen = listener.local_addr()?;
         Ok(Self { config, listener, tls, max_body_bytes: Box::new(|_| MAX_BODY_BYTES), slots: Slots::new })
     }
@@ -90,7 +93,7 @@ impl Server {
                 continue;
             };
             let Some(slot) = slots.take(client.ip()).map(Arc::new) else { continue };
-            let connection = Connection { client, slot, guard: guard.clone(), shutdown: shutdown.clone() };
+            let connection = Connection { client, slot, guard: guard.clone(), shutdown: shutdown.child() };
             let tls = self.tls.clone();
             connections.spawn(async move {
                 tokio::select! {
@@ -116,8 +119,6 @@ struct Connection {
 
 impl Connection {
     async fn run(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
-        tcp::tune(&socket, PATIENCE)?;
-        tcp::hold_little(&socket, MAX_BUFFER_BYTES)?;
         match tls {
             Some(tls) => self.answer(timeout(PATIENCE, tls.accept(socket)).await??).await,
             None => self.answer(socket).await,
@@ -156,10 +157,15 @@ fn acceptor(files: &TlsFiles) -> Result<TlsAcceptor, ConfigError> {
         })?;
     let key = PrivateKeyDer::from_pem_slice(read_private(&files.key)?.as_bytes())
         .map_err(|_| ConfigError::new(&files.key, "not a PEM private key"))?;
-    let config =
-        rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-            .map_err(|error| ConfigError::new(&files.certificate, error))?;
+    // Most processors have instructions for SHA-256, and few for the SHA-384 that goes with AES-256. It is a tenth of a handshake.
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    provider.cipher_suites.sort_by_key(|it| it.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    let mut config = rustls::ServerConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(|error| ConfigError::new(&files.certificate, error))?;
+    config.ignore_client_order = true;
+    // The cache holds a few hundred sessions, so a busy server could resume none. Tickets would only cost each client a packet.
+    config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
 }
