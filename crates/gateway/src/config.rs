@@ -24,6 +24,13 @@ pub struct Config {
     pub http: HttpConfig,
 }
 
+impl Config {
+    /// How many runtime threads should serve wallets. Spare ones cost wake-ups, but a handshake is several times the work of a request.
+    pub fn threads(&self) -> usize {
+        if self.http.tls.is_some() { 8 } else { 3 }
+    }
+}
+
 impl NodeConfig for Config {
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         [&mut self.network, &mut self.keys].into_iter().chain(self.http.paths())

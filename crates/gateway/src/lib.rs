@@ -17,11 +17,13 @@ mod refusals;
 mod reputation;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 pub use config::Config;
 pub use last_resort::LastResort;
+use parking_lot::Mutex;
 use tallyline_link::Listener;
-use tallyline_relay::{BUNDLERS, Listed, Relay};
+use tallyline_relay::{BUNDLERS, INTERVAL, Listed, Relay};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::client::CallError;
 use tallyline_service::http::Server;
@@ -33,10 +35,10 @@ use crate::archives::Archives;
 use crate::metrics::Metrics;
 use crate::parking::Parking;
 
-/// The runtime threads that a gateway should have, which serve wallets. The relay and signatures have their own.
-pub const THREADS: usize = 3;
 /// A bundler encrypts and sends every bundle once for each validator, and has a thread for each so many of those.
 const VALIDATORS_PER_WRITER: usize = 32;
+/// How often a busy relay's thread looks for more work.
+const WAKES_PER_INTERVAL: u32 = 16;
 
 /// Why a gateway cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -72,13 +74,17 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let monitor = Monitor::new();
     let metrics = Metrics::new(&monitor);
     let amendments = Amendments::new(network.clone());
-    let is_edge = place.is_some_and(|place| place >= BUNDLERS);
-    let writers = if is_edge { 0 } else { network.quorum().validators() / VALIDATORS_PER_WRITER };
-    let (relay, _running) = on_own_threads(writers, |writers| {
-        Relay::start_measured(amendments.watch(), Some(Listed { identity, writers }), move |it| {
-            metrics.take(it)
-        })
-    })?;
+    let start = |writers| {
+        let measured = move |measure| metrics.take(measure);
+        Relay::start_measured(amendments.watch(), Some(Listed { identity, writers }), measured)
+    };
+    // An edge's relay has little to do, and on the wallets' threads a payment reaches it without waking another.
+    let (relay, _running) = if place.is_some_and(|place| place >= BUNDLERS) {
+        (start(None), None)
+    } else {
+        let (relay, running) = on_own_threads(network.quorum().validators() / VALIDATORS_PER_WRITER, start)?;
+        (relay, Some(running))
+    };
     let routes = http::routes(network.clone(), relay.clone(), Archives::new(network.clone())?, parking);
     let routes = doors::guard(routes.merge(monitor.router()), doors::GATEWAY, network.clone());
     tokio::select! {
@@ -95,7 +101,18 @@ fn on_own_threads(
     writers: usize,
     start: impl FnOnce(Option<Handle>) -> Relay,
 ) -> std::io::Result<(Relay, oneshot::Sender<()>)> {
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    // Many validators' answers come one by one, thousands of times a second, and being woken for each costs more than taking it.
+    let woken = Mutex::new(Instant::now());
+    let gather = move || {
+        let mut woken = woken.lock();
+        std::thread::sleep((INTERVAL / WAKES_PER_INTERVAL).saturating_sub(woken.elapsed()));
+        *woken = Instant::now();
+    };
+    let mut runtime = Builder::new_current_thread();
+    if writers > 0 {
+        runtime.on_thread_park(gather);
+    }
+    let runtime = runtime.enable_all().build()?;
     let build =
         || Builder::new_multi_thread().worker_threads(writers).thread_name("writer").enable_time().build();
     let writers = (writers > 0).then(build).transpose()?;

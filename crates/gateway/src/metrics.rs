@@ -7,11 +7,17 @@ use tallyline_relay::{Measure, Relay, Stage};
 use tallyline_service::Monitor;
 
 pub(crate) struct Metrics {
+    request: Histogram,
+    queue: Histogram,
+    screen: Histogram,
+    forward: Histogram,
     wait: Histogram,
     pack: Histogram,
+    send: Histogram,
     answers: Histogram,
     check: Histogram,
     whole: Histogram,
+    reply: Histogram,
     bundle_payments: Histogram,
     joined: Counter,
     confirmed: Counter,
@@ -31,15 +37,21 @@ pub(crate) struct Metrics {
 
 impl Metrics {
     pub fn new(monitor: &Monitor) -> Self {
-        let stage = |name, help| monitor.histogram(&format!("gateway_{name}_seconds"), help);
+        let stage = |name, help| stage(monitor, name, help);
         let counter = |name, help| monitor.counter(&format!("gateway_{name}"), help);
         let sizes = Histogram::new(exponential_buckets(1.0, 2.0, 11));
         Self {
+            request: stage("request", "From reading one posted payment to having its answer"),
+            queue: stage("queue", "From a client's handing over payments to the relay's taking them"),
+            screen: stage("screen", "From the arrival of a batch's oldest payment to its forwarding"),
+            forward: stage("forward", "From forwarding a batch's oldest payment to a bundler's proof"),
             wait: stage("wait", "From the arrival of a bundle's oldest payment to its cut"),
             pack: stage("pack", "Checking and packing a bundle's payments"),
+            send: stage("send", "Encrypting a bundle and writing it to every validator's link"),
             answers: stage("answers", "From sending a bundle to a quorum's answers"),
             check: stage("check", "From a quorum's answers to a bundle's first receipts"),
             whole: stage("bundle", "From the arrival of a bundle's oldest payment to its last reply"),
+            reply: stage("reply", "From making replies until the last of their clients' tasks has its own"),
             bundle_payments: monitor.register("gateway_bundle_payments", "Payments in a bundle", sizes),
             joined: counter("joined_payments", "Submissions of a payment that was already in hand"),
             confirmed: counter("confirmed_payments", "Payments that got a receipt"),
@@ -94,13 +106,25 @@ impl Metrics {
 
     fn stage(&self, stage: Stage) -> &Histogram {
         match stage {
+            Stage::Request => &self.request,
+            Stage::Queue => &self.queue,
+            Stage::Screen => &self.screen,
+            Stage::Forward => &self.forward,
             Stage::Wait => &self.wait,
             Stage::Pack => &self.pack,
+            Stage::Send => &self.send,
             Stage::Answers => &self.answers,
             Stage::Check => &self.check,
             Stage::Whole => &self.whole,
+            Stage::Reply => &self.reply,
         }
     }
+}
+
+/// A histogram with the usual buckets and one between each two, since a payment's aim lies within a doubling of its round trip.
+pub(crate) fn stage(monitor: &Monitor, name: &str, help: &str) -> Histogram {
+    let buckets = exponential_buckets(0.00025, 2.0, 16).flat_map(|bound| [bound, 1.5 * bound]);
+    monitor.register(&format!("gateway_{name}_seconds"), help, Histogram::new(buckets))
 }
 
 /// Keeps the gateway ready while a quorum answers on its links.

@@ -127,6 +127,11 @@ impl Job {
         matches!(self.size(), (1..=4, 0))
     }
 
+    /// Whether new payments wait for it, and no known forger has had a hand in it.
+    pub(crate) fn is_urgent(&self) -> bool {
+        matches!(self.kind, Kind::OwnVotes | Kind::Payments)
+    }
+
     /// Does the work.
     pub fn run(self, network: &Network) -> Done {
         let outcome = match self.work {

@@ -24,19 +24,31 @@ pub enum Output {
     Measure(Measure),
 }
 
-/// A part of a bundle's life.
+/// A part of a payment's way through a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// From the arrival of its oldest payment to its cut.
+    /// All of it, for a payment that came alone.
+    Request,
+    /// From a session's handing over payments to the relay's taking them.
+    Queue,
+    /// Before forwarding: from the arrival of a batch's oldest payment until the batch is checked.
+    Screen,
+    /// From forwarding a batch's oldest payment to a bundler's proof of it.
+    Forward,
+    /// From the arrival of a bundle's oldest payment to its cut.
     Wait,
     /// Checking its payments and packing them.
     Pack,
+    /// From then until every link has taken it.
+    Send,
     /// From sending it to having answers from a quorum.
     Answers,
     /// From then to its first proofs.
     Check,
     /// From the arrival of its oldest payment to the end of its last.
     Whole,
+    /// From making replies until the last of their sessions has taken its own.
+    Reply,
 }
 
 /// One observation.

@@ -62,8 +62,9 @@ pub fn witness(args: LogArgs) -> Result<()> {
 }
 
 pub fn gateway(args: Args) -> Result<()> {
-    use tallyline_gateway::{Config, THREADS, run};
-    serve(THREADS, Config::load(&args.config)?, run)
+    use tallyline_gateway::{Config, run};
+    let config = Config::load(&args.config)?;
+    serve(config.threads(), config, run)
 }
 
 pub fn archive(args: Args) -> Result<()> {

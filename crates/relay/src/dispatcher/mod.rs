@@ -24,14 +24,14 @@ use crate::flight::Flight;
 use crate::intake::{Intake, Line};
 use crate::job::{Done, Job, Kind, Outcome, Packed, Work};
 use crate::output::{Measure, Output, Stage};
-use crate::timing::{INTERVAL, SLACK};
+use crate::timing::{INTERVAL, ROUND, SLACK};
 use crate::window::Window;
 
 /// The state of one relay.
 #[derive(Debug)]
 pub struct Dispatcher {
     network: Arc<Network>,
-    /// If it is an edge, most payments go no further than this.
+    /// At an edge, most payments go no further than this.
     edge: Option<Edge>,
     clients: Clients,
     intake: Intake,
@@ -77,6 +77,11 @@ impl Dispatcher {
     /// The same for the gateway at this `place` in the network file, which may have [bundlers](crate::bundlers_of).
     pub fn at(network: Arc<Network>, place: usize) -> Self {
         Self { edge: Edge::at(place), ..Self::new(network) }
+    }
+
+    /// Whether it leaves bundling to others, as a rule.
+    pub(crate) fn is_edge(&self) -> bool {
+        self.edge.is_some()
     }
 
     /// How many validators have a link.
@@ -193,7 +198,10 @@ impl Dispatcher {
 
     /// When to call [`Self::handle_timeout`], if nothing else happens first.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let sweep = (self.pending() > 0).then_some(self.next_sweep.max(self.polled_at))?;
+        // Payments that are at other gateways have only long timeouts here.
+        let sweep =
+            if self.clients.payments_awaited() > 0 { self.next_sweep } else { self.next_sweep + ROUND };
+        let sweep = (self.pending() > 0).then_some(sweep.max(self.polled_at))?;
         // A cut that was due at the last poll is waiting for a worker or the window, not for time.
         let cuts =
             Line::BOTH.into_iter().flat_map(|line| self.dues(self.polled_at, line)).map(|(_, due)| due);

@@ -20,7 +20,7 @@ use crate::clients::{Clients, Registered};
 use crate::flight::MAX_HOLES;
 use crate::intake::{Intake, Line, Waiting};
 use crate::job::{Screened, Work};
-use crate::output::{Measure, Output};
+use crate::output::{Measure, Output, Stage};
 use crate::race::Race;
 
 /// How many gateways cut bundles as a rule. At 120,000 payments a second each sends 2 Gbit/s.
@@ -29,6 +29,8 @@ pub const BUNDLERS: usize = 16;
 const PEERS: usize = 3;
 /// How many payments may be at all its ways together. It is what a bundler's queues hold.
 const MAX_HELD: usize = 1 << 16;
+/// An edge that has this many payments at a bundler turns to the next. That is about 4,000 a second, or half a bundler's share of the peak.
+const SHARE: usize = 512;
 /// One batch of proofs in so many is audited, unless too many wait for that.
 const BATCHES_PER_AUDIT: u64 = 8;
 const MAX_QUEUED_AUDITS: usize = 16;
@@ -118,6 +120,7 @@ impl Edge {
     pub fn handle_screened(&mut self, now: Timestamp, screened: Screened) {
         self.intake.handle_checked(now, &screened.conduct);
         self.clients.fail(screened.failed);
+        self.time(now, Stage::Screen, screened.valid.iter().map(|(copy, _)| copy.since).min());
         self.send(now, screened.valid.into_iter().map(|(copy, _)| copy));
     }
 
@@ -174,7 +177,7 @@ impl Edge {
         if let Some(liar) = bundler.filter(|_| !is_well_formed(&batch)) {
             return self.handle_lie(now, liar);
         }
-        let (mut keys, mut newest) = (Vec::new(), None);
+        let (mut keys, mut oldest, mut newest) = (Vec::new(), now, None);
         batch.entries.retain(|entry| {
             // A way from which a payment was moved may prove it after all.
             let held = self.ways.iter_mut().enumerate().find_map(|(at, it)| Some((at, it.take(&entry.id)?)));
@@ -185,12 +188,14 @@ impl Edge {
                 self.race.handle_closed(at, sent);
             }
             keys.push(copy.key());
+            oldest = oldest.min(sent);
             true
         });
         if keys.is_empty() {
             return;
         }
         self.clients.pass_on(choice, &batch, &keys);
+        self.time(now, Stage::Forward, bundler.map(|_| oldest));
         // A bundler cannot choose the microsecond in which its batch is read.
         let is_drawn = (now.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32).is_multiple_of(BATCHES_PER_AUDIT);
         if let Some(bundler) = bundler.filter(|_| is_drawn && self.audits.len() < MAX_QUEUED_AUDITS) {
@@ -246,8 +251,14 @@ impl Edge {
         }
     }
 
+    fn time(&mut self, now: Timestamp, stage: Stage, began: Option<Timestamp>) {
+        self.outputs.extend(began.map(|began| Output::Measure(Measure::Took(stage, now.since(began)))));
+    }
+
+    /// The first bundler that has less than its share, or else the one that has least.
     fn home(&self) -> usize {
-        self.ways.iter().position(Way::is_usable).expect("its own relay is always usable")
+        let usable = (0..self.own_way()).filter(|&way| self.ways[way].is_usable());
+        usable.min_by_key(|&way| self.ways[way].len().max(SHARE)).unwrap_or(self.own_way())
     }
 
     fn own_way(&self) -> usize {

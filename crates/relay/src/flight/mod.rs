@@ -1,7 +1,7 @@
 //! One bundle, from when it is sent until each of its payments has a proof or is given up.
 //!
-//! There are two tallies. Votes enter `claimed` as they arrive, and are checked only once they could make a
-//! quorum there, so that one batch of about α signatures usually settles the bundle. They enter `checked` only
+//! There are two tallies. Votes enter `claimed` as they arrive, and are checked in two batches: most of a quorum while the
+//! farthest validators are still answering, and the rest once they could complete it. They enter `checked` only
 //! after that, and proofs come from `checked` alone.
 //!
 //! A payment that a validator has stamped before has its vote on an earlier bundle. Such votes wait in `cited`
@@ -38,6 +38,9 @@ use crate::window::Sent;
 
 /// The source that is the flight's own bundle.
 pub(crate) const OWN: usize = 0;
+
+/// A quorum's last so many votes are checked apart, so that payments wait only for those.
+const LAST_VOTES: usize = 24;
 
 /// Counts up, so flights sort by age.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -269,11 +272,14 @@ impl Flight {
         }
     }
 
-    /// The sources whose unchecked votes could now complete a quorum. Each is named once for each check.
+    /// The sources whose unchecked votes could now complete a quorum, or most of one. Each is named once for each check.
     pub fn sources_to_check(&mut self) -> Vec<usize> {
+        let (own, early) = (&mut self.sources[OWN], self.quorum.size().saturating_sub(LAST_VOTES));
         let in_reach = self.claimed.ended(self.open).all();
         if in_reach.is_empty() {
-            return Vec::new();
+            let is_due = early >= LAST_VOTES && !own.checking && own.unchecked.len() >= early;
+            own.checking |= is_due;
+            return Vec::from_iter(is_due.then_some(OWN));
         }
         let mut due = Vec::new();
         for (number, source) in self.sources.iter_mut().enumerate() {
@@ -289,10 +295,13 @@ impl Flight {
     }
 
     pub fn begin_check(&mut self, source: usize) -> (BundleRoot, Vec<HeldVote>) {
-        let source = &mut self.sources[source];
-        let mut votes = std::mem::take(&mut source.unchecked);
-        votes.retain(|held| held.concerns(self.open));
-        (source.root, votes)
+        let (source, needed) = (&mut self.sources[source], self.quorum.size());
+        // Votes that came while the check was queued are left out, if the earlier ones would confirm everything.
+        let confirms_all = |held: &&HeldVote| (self.open - held.says(Choice::Yes)).is_empty();
+        let missing = needed.saturating_sub(source.good.iter().filter(confirms_all).count());
+        let suffices = source.unchecked.iter().take(missing).filter(confirms_all).count() == missing;
+        let taken = if suffices && missing > 0 { missing } else { source.unchecked.len() };
+        (source.root, source.unchecked.drain(..taken).filter(|held| held.concerns(self.open)).collect())
     }
 
     /// Whether these are the first of its payments to get a proof.

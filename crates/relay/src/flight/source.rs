@@ -48,7 +48,7 @@ pub(super) struct Source {
     layout: Layout,
     votes_taken: Vec<u8>,
     pub unchecked: Vec<HeldVote>,
-    /// Whether a check is queued or running. One at a time is enough: the first nearly always ends the matter.
+    /// Whether a check is queued or running. One at a time is enough.
     pub checking: bool,
     pub good: Vec<HeldVote>,
 }

@@ -16,18 +16,20 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use super::Listed;
 use super::bundler_link::{self, BundlerLink};
+use super::keepalives::Keepalives;
 use super::session::{Sessions, Submission};
+use super::stopwatch::Stopwatches;
 use super::validator_link::{Event, ValidatorLink};
-use crate::timing::PROBE;
-use crate::{Certified, Dispatcher, Done, Measure, Output};
+use crate::timing::{INTERVAL, PROBE};
+use crate::{Certified, Dispatcher, Done, Job, Measure, Output, Stage};
 
 const QUEUED_EVENTS: usize = 512;
 /// How many events or submissions are taken before the others get a look.
 const TURN: usize = 64;
 /// Where the dispatcher's clock starts. It takes zero for long ago.
 const START: Timestamp = Timestamp(1 << 32);
-/// A gateway sends a keepalive on each link that has been quiet for a whole [`PROBE`]. A validator that has said nothing for this many is silent.
-const SILENT_AFTER_INTERVALS: u8 = 4;
+/// Jobs may take one part in so many of this thread's time. The rest go to other threads.
+const PARTS_OF_TIME: u32 = 3;
 
 pub(super) struct Driver {
     network: watch::Receiver<Arc<Network>>,
@@ -36,14 +38,17 @@ pub(super) struct Driver {
     certified: broadcast::Sender<Arc<Certified>>,
     connected: watch::Sender<usize>,
     answering: watch::Sender<usize>,
-    /// By validator: how many keepalive intervals have begun since it was last heard.
-    quiet_for: Vec<u8>,
+    keepalives: Keepalives,
+    pub stopwatches: Stopwatches,
+    stopped: std::sync::mpsc::Receiver<Measure>,
     measured: Box<dyn FnMut(Measure) + Send>,
     /// By validator. Dropping one ends its link.
     outboxes: Vec<Option<Outbox>>,
     /// The same for bundlers, by their places in the network file.
     bundlers: BTreeMap<usize, Outbox>,
     jobs: JoinSet<Done>,
+    /// When the jobs that ran here will have been paid for. A wallet's relay has no thread to spend.
+    paid_until: Option<Instant>,
     epoch: Instant,
 }
 
@@ -57,19 +62,22 @@ impl Driver {
         answering: watch::Sender<usize>,
         measured: Box<dyn FnMut(Measure) + Send>,
     ) -> Self {
-        let outboxes = vec![None; network.borrow().quorum().validators()];
+        let (quorum, (stopwatches, stopped)) = (network.borrow().quorum(), Stopwatches::new());
         Self {
+            keepalives: Keepalives::new(quorum, dispatcher.is_edge()),
             network,
             dispatcher,
             sessions,
             certified,
             connected,
             answering,
-            quiet_for: vec![0; outboxes.len()],
+            stopwatches,
+            stopped,
             measured,
-            outboxes,
+            outboxes: vec![None; quorum.validators()],
             bundlers: BTreeMap::new(),
             jobs: JoinSet::new(),
+            paid_until: None,
             epoch: Instant::now(),
         }
     }
@@ -86,9 +94,10 @@ impl Driver {
         let mut links = JoinSet::new();
         let network = self.network.borrow().clone();
         let (identity, writers) = gateway.map_or((None, None), |it| (Some(it.identity), it.writers));
+        self.paid_until = identity.is_some().then_some(self.epoch);
         for (validator, _) in network.validators() {
             let mut link = ValidatorLink::new(network.clone(), validator, identity.clone(), report.clone());
-            (link.writers, link.reassures) = (writers.clone(), bundlers.is_empty());
+            (link.writers, link.reassures) = (writers.clone(), !self.dispatcher.is_edge());
             link.submits = !is_standing_by;
             links.spawn(link.run(self.connected.subscribe()));
         }
@@ -138,7 +147,8 @@ impl Driver {
         let now = self.now();
         self.dispatcher.handle_clock(now, Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default());
         match submission {
-            Submission::Copies { session, copies, is_echo } => {
+            Submission::Copies { session, copies, is_echo, since } => {
+                (self.measured)(Measure::Took(Stage::Queue, since.elapsed()));
                 is_echo.store(self.dispatcher.handle_copies(now, session, copies) == 0, Relaxed);
             }
             Submission::Forwarded { session, copies } => {
@@ -160,7 +170,7 @@ impl Driver {
     }
 
     fn take(&mut self, validator: ValidatorIndex, event: Event) {
-        if std::mem::take(&mut self.quiet_for[validator.as_usize()]) > SILENT_AFTER_INTERVALS {
+        if self.keepalives.handle_heard(validator) {
             self.count_answering();
         }
         match event {
@@ -178,40 +188,50 @@ impl Driver {
         self.count_answering();
     }
 
-    /// A paused validator keeps its link open. The keepalive asks for no places, which it answers without its disk.
+    /// The keepalive asks for no places, which a validator answers without its disk.
     fn send_keepalives(&mut self) {
         let nothing = PlacesWanted { bundle: BundleRoot([0; 32]), ids: Vec::new(), stamps: Vec::new() };
         let keepalive = wire::encode(&ToValidator::GetPlaces(Box::new(nothing)));
-        for validator in (0..self.quiet_for.len() as u16).map(ValidatorIndex) {
-            let quiet_for = &mut self.quiet_for[validator.as_usize()];
-            *quiet_for = quiet_for.saturating_add(1);
-            if *quiet_for == 2 {
-                self.send(validator, keepalive.clone());
-            }
+        for validator in self.keepalives.handle_interval() {
+            self.send(validator, keepalive.clone());
         }
         self.count_answering();
     }
 
     fn count_answering(&mut self) {
-        let (now, validators) = (self.now(), (0..self.quiet_for.len() as u16).map(ValidatorIndex));
-        let unheard = validators.clone().filter(|it| self.quiet_for[it.as_usize()] > SILENT_AFTER_INTERVALS);
+        let (now, validators) = (self.now(), (0..self.outboxes.len() as u16).map(ValidatorIndex));
+        let unheard = validators.clone().filter(|&it| self.keepalives.is_silent(it));
         self.dispatcher.handle_unheard(unheard.collect());
         self.answering.send_replace(validators.filter(|&it| !self.dispatcher.is_silent(now, it)).count());
     }
 
     fn carry_out(&mut self) {
         while let Some(job) = self.dispatcher.poll_job(self.now()) {
-            let network = self.network.borrow().clone();
-            if job.is_quick() {
-                let done = job.run(&network);
-                self.dispatcher.handle_done(self.now(), done);
-            } else {
-                self.jobs.spawn_blocking(move || job.run(&network));
-            }
+            self.pass_on_outputs();
+            self.start(job);
         }
+        self.pass_on_outputs();
+        self.stopped.try_iter().for_each(&mut self.measured);
+    }
+
+    /// Waking another thread and being woken again can take longer than a job, so it runs here while this one has time to spare.
+    fn start(&mut self, job: Job) {
+        let (network, began) = (self.network.borrow().clone(), Instant::now());
+        let has_time = self.jobs.is_empty() && self.paid_until.is_some_and(|until| until < began + INTERVAL);
+        if job.is_quick() || has_time && job.is_urgent() {
+            let done = job.run(&network);
+            self.paid_until = self.paid_until.map(|until| until.max(began) + began.elapsed() * PARTS_OF_TIME);
+            self.dispatcher.handle_done(self.now(), done);
+        } else {
+            self.jobs.spawn_blocking(move || job.run(&network));
+        }
+    }
+
+    fn pass_on_outputs(&mut self) {
+        let (mut sends, mut replying) = (Vec::new(), None);
         while let Some(output) = self.dispatcher.poll_output() {
             match output {
-                Output::Send(validator, frame) => self.send(validator, frame),
+                Output::Send(validator, frame) => sends.push((validator, frame)),
                 Output::Forward(bundler, payments) => {
                     if self
                         .bundlers
@@ -221,7 +241,11 @@ impl Driver {
                         self.take_from_bundler(bundler, bundler_link::Event::Down);
                     }
                 }
-                Output::Reply(session, reply) => self.sessions.reply(session, reply),
+                Output::Reply(session, reply) => {
+                    let stopwatch =
+                        replying.get_or_insert_with(|| Arc::new(self.stopwatches.start(Stage::Reply)));
+                    self.sessions.reply(session, (reply, stopwatch.clone()));
+                }
                 Output::Certified(certified) => _ = self.certified.send(certified),
                 Output::Measure(measure) => {
                     if let Measure::Distrusted(validator) = measure {
@@ -235,6 +259,12 @@ impl Driver {
                     (self.measured)(measure);
                 }
             }
+        }
+        for same in sends.chunk_by(|(_, one), (_, next)| std::ptr::eq(&one[..], &next[..])) {
+            // Only a new bundle goes to several validators at once.
+            let frame = same[0].1.clone();
+            let frame = if same.len() > 1 { self.stopwatches.sending(frame) } else { frame };
+            same.iter().for_each(|&(validator, _)| self.send(validator, frame.clone()));
         }
     }
 

@@ -2,11 +2,13 @@
 //!
 //! One task owns the dispatcher and never waits for a socket. Each validator's link has a task of its own, which
 //! reads it on the same thread: a bundle brings an answer from every validator, and passing each between threads would cost more than reading it.
-//! Encrypting and sending a bundle for each may be left to other threads, and jobs run on the runtime's blocking ones.
+//! Encrypting and sending a bundle for each may be left to other threads, and so are the jobs for which this one has no time.
 
 mod bundler_link;
 mod driver;
+mod keepalives;
 mod session;
+mod stopwatch;
 mod validator_link;
 
 use std::sync::Arc;
@@ -22,7 +24,7 @@ use tokio::sync::{broadcast, mpsc, watch};
 pub use validator_link::URGENT_REDIAL;
 
 use crate::timing::TIMEOUT;
-use crate::{Certified, Client, Dispatcher, Measure, Origin, bundlers_of};
+use crate::{Certified, Client, Dispatcher, Measure, Origin, Stage, bundlers_of};
 
 /// Submissions are taken in microseconds, so this only has to cover a hiccup.
 const QUEUED_SUBMISSIONS: usize = 256;
@@ -102,15 +104,11 @@ impl Relay {
             count_answering,
             Box::new(measured),
         );
-        tokio::spawn(driver.run(
-            gateway,
-            is_standing_by,
-            place.map(bundlers_of).unwrap_or_default(),
-            submitted,
-            echoed,
-        ));
+        let stopwatches = driver.stopwatches.clone();
+        let bundlers = place.map(bundlers_of).unwrap_or_default();
+        tokio::spawn(driver.run(gateway, is_standing_by, bundlers, submitted, echoed));
         Self {
-            doors: Arc::new(Doors { network, submissions, echoes }),
+            doors: Arc::new(Doors { network, submissions, echoes, stopwatches }),
             sessions,
             certified,
             connected,
@@ -141,6 +139,7 @@ impl Relay {
         attempt: Attempt,
         payment: Payment,
     ) -> Result<Ending, Failure> {
+        let _stopwatch = self.doors.stopwatches.start(Stage::Request);
         let (submitter, mut replies) = self.session_from(Some(origin));
         submitter.submit(attempt, vec![payment]).await;
         let mut unanswered = Unanswered(&submitter, Some(&payment));

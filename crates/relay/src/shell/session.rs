@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use tallyline_protocol::wire::{Attempt, Forwarded, FromGateway};
 use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
+use super::stopwatch::{Stopwatch, Stopwatches};
 use crate::Client;
 use crate::intake::Waiting;
 
@@ -19,6 +21,9 @@ const QUEUED_REPLIES: usize = 2048;
 const LONG_QUEUE: usize = 32;
 const SHORT_TURN_PAYMENTS: usize = 16;
 
+/// Replies that are made together share a stopwatch, which so runs until the last of them is taken.
+type Reply = (FromGateway, Arc<Stopwatch>);
+
 /// What a session tells the relay's task. Payments are hashed before they get there.
 pub(super) enum Submission {
     /// The task sets `is_echo` if none of them was new to it, and otherwise clears it.
@@ -26,6 +31,7 @@ pub(super) enum Submission {
         session: u64,
         copies: Vec<Waiting>,
         is_echo: Arc<AtomicBool>,
+        since: Instant,
     },
     Forwarded {
         session: u64,
@@ -40,6 +46,7 @@ pub(super) struct Doors {
     pub network: Arc<Network>,
     pub submissions: mpsc::Sender<Submission>,
     pub echoes: mpsc::Sender<Submission>,
+    pub stopwatches: Stopwatches,
 }
 
 /// The half of a session that takes payments.
@@ -57,7 +64,7 @@ pub(super) struct Unanswered<'a>(pub &'a Submitter, pub Option<&'a Payment>);
 #[derive(Debug)]
 pub struct Replies {
     session: u64,
-    replies: mpsc::Receiver<FromGateway>,
+    replies: mpsc::Receiver<Reply>,
     sessions: Sessions,
 }
 
@@ -67,7 +74,7 @@ pub(super) struct Sessions(Arc<Mutex<Open>>);
 #[derive(Debug, Default)]
 struct Open {
     newest: u64,
-    senders: HashMap<u64, mpsc::Sender<FromGateway>>,
+    senders: HashMap<u64, mpsc::Sender<Reply>>,
 }
 
 impl Submitter {
@@ -84,8 +91,9 @@ impl Submitter {
             let Client { session, origin } = self.client;
             let copy = |payment| Waiting::new(&self.doors.network, origin, attempt, payment);
             let copies = payments.by_ref().take(turn).map(copy).collect();
+            let (is_echo, since) = (self.is_echo.clone(), Instant::now());
             let _runtime_has_stopped =
-                door.send(Submission::Copies { session, copies, is_echo: self.is_echo.clone() }).await;
+                door.send(Submission::Copies { session, copies, is_echo, since }).await;
         }
     }
 
@@ -116,12 +124,12 @@ impl Drop for Unanswered<'_> {
 impl Replies {
     /// The next reply, or `None` once this session has fallen too far behind or the relay has stopped. Cancel-safe.
     pub async fn next(&mut self) -> Option<FromGateway> {
-        self.replies.recv().await
+        self.replies.recv().await.map(|(reply, _)| reply)
     }
 
     /// The next reply, if one is ready.
     pub fn try_next(&mut self) -> Option<FromGateway> {
-        self.replies.try_recv().ok()
+        self.replies.try_recv().ok().map(|(reply, _)| reply)
     }
 }
 
@@ -141,7 +149,7 @@ impl Sessions {
         (session, Replies { session, replies, sessions: self.clone() })
     }
 
-    pub fn reply(&self, session: u64, reply: FromGateway) {
+    pub fn reply(&self, session: u64, reply: Reply) {
         let senders = &mut self.0.lock().senders;
         if senders.get(&session).is_some_and(|sender| sender.try_send(reply).is_err()) {
             senders.remove(&session);

@@ -94,6 +94,16 @@ fn a_crowded_bundler_keeps_what_it_can_send_and_the_rest_goes_to_another() {
     assert!(figures.latency_ms(100, ..) < 1000 && figures.latency_ms(99, 2000..) < 200);
 }
 
+/// One edge has 15,000 payments a second, and no bundler's link carries more than 9,000.
+#[test]
+fn a_busy_edge_spreads_its_payments_before_any_bundler_is_late() {
+    let mut load = Load { phases: vec![Phase::new(ms(1000), 15_000)], ..edges(1000) };
+    load.gateways[BUNDLERS + 1..].iter_mut().for_each(|edge| edge.weight = 0);
+    load.gateways[..BUNDLERS].iter_mut().for_each(|bundler| bundler.machine.bytes_per_s = 6 * 220 * 9000);
+    load.validators.iter_mut().for_each(|validator| validator.cores = cores_for(60_000));
+    assert!(unaided(load).latency_ms(99, ..) < 170);
+}
+
 /// Validators can check half of what is offered for three seconds.
 #[test]
 fn an_overload_that_comes_through_edges_is_confirmed_at_capacity_and_ends_with_its_cause() {
