@@ -11,10 +11,12 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter, defaultdict
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 from scenarios import AT_S, EARLY_S, RIVAL_AFTER_S
+
+GATEWAY_LEGS = ["request", "queue", "screen", "forward", "wait", "pack", "send", "answers", "check", "reply"]
 
 
 def lab(programs, *arguments):
@@ -43,6 +45,7 @@ def judge(run, programs):
         if f"--rival-after-s={RIVAL_AFTER_S}" in scenario["load"]:
             report["late_rivals"] = late_rivals(folder, report, scenario)
         report["stages_ms"], report["counters"] = metrics(folder)
+        report["stages_p99_ms"], report["slowest_nodes"] = tails(folder)
         report["readers_slow_until_s"] = [slow_until(path, report) for path in sorted(folder.glob("watch-*.json"))]
     report["bytes_per_payment"] = bytes_per_payment(machines, report["honest_confirmed"])
     report.update(recovery(report, scenario))
@@ -80,17 +83,39 @@ def late_rivals(folder, report, scenario):
 
 def counts(path):
     text = path.read_text() if path.exists() else ""
-    found = re.findall(r"^(\S+_(?:seconds_sum|seconds_count|total)(?:\{.*\})?) (\S+)$", text, re.M)
+    found = re.findall(r"^(\S+_(?:seconds_sum|seconds_count|seconds_bucket|total)(?:\{.*\})?) (\S+)$", text, re.M)
     return Counter({name.removeprefix("tallyline_"): float(value) for name, value in found})
+
+
+def grown(path):
+    """What a node has counted from the load's start. Counts that have fallen are a new process's."""
+    after, before = counts(path), counts(path.with_suffix(".before"))
+    return after - before if after >= before else after
+
+
+def p99_ms(counted, stage):
+    """It is interpolated within its bucket."""
+    prefix = f'{stage}_seconds_bucket{{le="'
+    buckets = sorted((float(name[len(prefix) : -2]), count) for name, count in counted.items() if name.startswith(prefix))
+    rank = 0.99 * buckets[-1][1]
+    (low, below), (high, count) = next(pair for pair in pairwise([(0, 0), *buckets]) if pair[1][1] >= rank)
+    return round(1000 * (low + (min(high, 2 * low or high) - low) * (rank - below) / (count - below)), 1)
+
+
+def tails(folder):
+    """Each timed stage's p99, and the three nodes at which its mean was longest, with their means and p99s."""
+    nodes = {path.stem: grown(path) for path in folder.glob("*.metrics")}
+    sums, slowest = sum(nodes.values(), Counter()), {}
+    for stage in sorted(name.removesuffix("_seconds_count") for name in sums if name.endswith("_seconds_count")):
+        timed = {node: it for node, it in nodes.items() if it[f"{stage}_seconds_count"]}
+        means = Counter({node: 1000 * it[f"{stage}_seconds_sum"] / it[f"{stage}_seconds_count"] for node, it in timed.items()})
+        slowest[stage] = {node: [round(mean, 1), p99_ms(timed[node], stage)] for node, mean in means.most_common(3)}
+    return {stage: p99_ms(sums, stage) for stage in slowest}, slowest
 
 
 def metrics(folder):
     """The mean of every timed stage, and the sum of every counter, from the load's start, over the nodes that were running at the end."""
-    sums = Counter()
-    for path in folder.glob("*.metrics"):
-        after, before = counts(path), counts(path.with_suffix(".before"))
-        # Counts that have fallen are a new process's.
-        sums.update(after - before if after >= before else after)
+    sums = sum(map(grown, folder.glob("*.metrics")), Counter())
     stages = {
         name.replace("_seconds_sum", ""): round(1000 * total / sums[name.replace("_sum", "_count")], 1)
         for name, total in sorted(sums.items())
@@ -168,6 +193,11 @@ def brief(name, report):
         "credit p99": scenario["banks"] and ms(report.get("credit_p99_ms")),
         "TILLS DISAGREE": scenario["banks"] and not report.get("tills_agree"),
         "BOOKS DIFFER": report.get("books") and report["books"]["differences"][:3],
+        "gateway mean/p99": ", ".join(
+            f"{leg} {ms(report['stages_ms'][stage], report['stages_p99_ms'][stage])}"
+            for leg in GATEWAY_LEGS
+            if (stage := f"gateway_{leg}") in report["stages_ms"]
+        ),
         "late p99": ms(report["fleet_lateness"]["p99_ms"]),
         "confirms": report["throughput"] and share(report["throughput"], scenario["capacity"]),
         "over 1 s": slow_until_s and f"{report['over_1s']} until {'the end' if never else f'{slow_until_s} s {calm}'}",

@@ -17,6 +17,7 @@ import re
 import select
 import shutil
 import signal
+import ssl
 import subprocess
 import sys
 import threading
@@ -36,10 +37,14 @@ READY_S = 15
 #: How much longer a shard may wait for its tills than for its receipts.
 TILLS_S = 30
 LOG_TAIL_BYTES = 30_000
+#: Gateways' certificates are self-signed.
+OPENER = urllib.request.build_opener(
+    urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=ssl._create_unverified_context())
+)
 
 
 def get(url):
-    with suppress(OSError), urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=1) as answer:
+    with suppress(OSError), OPENER.open(url, timeout=1) as answer:
         return answer.read()
 
 
@@ -170,6 +175,7 @@ class Run:
         options += [f"--validators={scenario.validators}", f"--gateways={scenario.gateways}"]
         options += [f"--archives={len(self.layout.archives)}", *(f"--set={setting}" for setting in scenario.set)]
         options += [f"--banks={scenario.banks}", f"--deliveries={len(self.layout.deliveries)}"] * bool(scenario.banks)
+        options += ["--tls"] * scenario.tls
         printed, _ = self.lab("plan", *options, *self.layout.plan_options(scenario, speeds)).communicate()
         if not printed:
             sys.exit((self.results / f"plan-{self.host}.log").read_text())
@@ -335,8 +341,9 @@ class Run:
             (self.rivals / host).write_bytes(receipts)
 
     def url(self, node):
-        port = (self.net / "config" / f"{node}.toml").read_text().split("[http]")[1].split('"')[1].split(":")[1]
-        return f"http://{self.host}:{port}"
+        config = (self.net / "config" / f"{node}.toml").read_text()
+        port = config.split("[http]")[1].split('"')[1].split(":")[1]
+        return f"{'https' if '[http.tls]' in config else 'http'}://{self.host}:{port}"
 
     def archived(self):
         """How many payments this machine's archive has confirmed."""

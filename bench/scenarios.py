@@ -59,6 +59,8 @@ class Scenario:
     record: int = 0
     #: Milliseconds by which the machines of the first `f` validators really step their clocks, half each way.
     step_ms: int = 0
+    #: 1 for gateways to serve HTTPS, which only the lab's own wallets can then use.
+    tls: int = 0
     #: Further options for `tallyline-lab load` and `host`, and settings for `plan`.
     load: list = field(default_factory=list)
     host: list = field(default_factory=list)
@@ -142,6 +144,7 @@ def catalogue(n, f, gateways):
         "gateways-150": {"gateways": 150},
         "uneven-gateways": {"gateways": 150, "load": ["--uneven-gateways"]},
         "wallets": wallets,
+        "phones": {**wallets, "tls": 1, "load": [*wallets["load"], "--connect=ahead"]},
         "twice-peak": {"rate": 240_000},
         **{f"flood-{kind}": {"flood": kind} for kind in FLOODS},
     }

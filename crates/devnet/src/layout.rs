@@ -39,12 +39,13 @@ pub(crate) fn place(dir: &Path, plan: &Plan) -> Result<Vec<Node>> {
             Some(host) => (host.clone(), Ipv4Addr::UNSPECIFIED),
             None => (Ipv4Addr::LOCALHOST.to_string(), Ipv4Addr::LOCALHOST),
         };
+        let tls = plan.tuning.get(&id.role).and_then(|keys| keys.get("http")?.get("tls"));
         Node {
             id,
             address: format!("{host}:{port}"),
             listen: SocketAddr::from((interface, port)),
             spare_port: port + 2,
-            http: format!("http://{host}:{}", port + 1),
+            http: format!("{}://{host}:{}", tls.map_or("http", |_| "https"), port + 1),
             http_listen: SocketAddr::from((interface, port + 1)),
             host,
             config: dir.join(format!("config/{id}.toml")),

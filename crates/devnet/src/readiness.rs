@@ -15,7 +15,16 @@ pub struct Probe(reqwest::Client);
 impl Probe {
     /// A client that goes straight to the nodes, whatever proxy the environment names.
     pub fn new() -> Self {
-        let builder = || reqwest::Client::builder().no_proxy().timeout(TIMEOUT);
+        Self::with(reqwest::Client::builder)
+    }
+
+    /// The same for the nodes of a test network, whose certificates nobody has signed.
+    pub fn taking_any_certificate() -> Self {
+        Self::with(|| reqwest::Client::builder().tls_danger_accept_invalid_certs(true))
+    }
+
+    fn with(builder: fn() -> reqwest::ClientBuilder) -> Self {
+        let builder = || builder().no_proxy().timeout(TIMEOUT);
         Self(tallyline_service::api::client::build(builder).expect("the TLS backend starts"))
     }
 

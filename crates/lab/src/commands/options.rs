@@ -13,7 +13,7 @@ use tallyline_protocol::{MAX_LIFETIME, Network, SecretKey, Timestamp};
 use tallyline_service::{NodeKeys, Passes};
 
 use crate::clock::parse_seconds;
-use crate::fleet::{FleetOptions, Presigned};
+use crate::fleet::{Connect, FleetOptions, Presigned};
 use crate::scheme::Merchants;
 use crate::usage::Usage;
 use crate::workload::{BuiltIn, During, Shape, Shard, Signer, Source, Workload};
@@ -57,9 +57,12 @@ pub struct LoadOptions {
     /// The share of resends, hedges, double spends, overdrafts and forgeries together
     #[arg(long, default_value_t = 0.0, value_parser = percent)]
     mischief_percent: f64,
-    /// The share sent by stand-alone wallets over HTTP, each verifying its receipt alone
+    /// The share sent by stand-alone wallets over HTTP. Beyond 1%, they share their checks of votes
     #[arg(long, default_value_t = 1.0, value_parser = percent)]
     standalone_percent: f64,
+    /// When each of those gets its connection
+    #[arg(long, value_enum, default_value_t = Connect::Shared)]
+    connect: Connect,
     /// Send the second payment of a double spend this long after the first, to try the validators' memory
     #[arg(long, default_value = "0", value_parser = parse_seconds)]
     rival_after_s: Duration,
@@ -176,6 +179,7 @@ impl LoadOptions {
         FleetOptions {
             with_tills: merchants.map(|merchants| merchants.with_tills.clone()),
             standalone_share: self.standalone_percent / 100.0,
+            connect: self.connect,
             uneven_gateways: self.uneven_gateways,
             rival_after: self.rival_after_s,
             split_percents: self.split_percent.clone(),

@@ -1,18 +1,25 @@
-//! The stand-alone wallets' HTTP connections: one request at a time on each, and all kept for the next wallet.
+//! The stand-alone wallets' HTTP connections, with one request at a time on each.
 //!
 //! One machine stands in for thousands of phones, so it must stay cheap just when requests pile up. A general client
 //! does not: its pools have no common bound, and each connection that it closes keeps a port from use for a minute.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tallyline_protocol::wire::{self, Attempt, MAX_FRAME_BYTES};
-use tallyline_protocol::{Network, Payment};
+use tallyline_protocol::{Network, Payment, ServiceInfo};
 use tallyline_service::api::BINARY;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::lookup_host;
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
+
+use super::dialing::{Dialer, Stream};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
@@ -21,12 +28,31 @@ const MAX_IDLE: usize = 4000;
 /// Enough for a usual receipt.
 const READ_BYTES: usize = 16 << 10;
 
+/// When a stand-alone wallet gets its connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Connect {
+    /// It takes over an earlier wallet's, as behind a bank's proxy.
+    Shared,
+    /// It opens its own, and asks for /ready, before its payer presses pay.
+    Ahead,
+    /// It opens its own when the payment is due.
+    Late,
+}
+
 pub struct Connections {
-    /// The gateways', and then the archives'.
-    addresses: Vec<String>,
+    connect: Connect,
+    dialer: Dialer,
+    /// The gateways, and then the archives.
+    servers: Vec<Server>,
     gateways: usize,
     /// By server, with the most recently used last.
-    idle: Mutex<Vec<Vec<TcpStream>>>,
+    idle: Mutex<Vec<VecDeque<Stream>>>,
+}
+
+struct Server {
+    host: String,
+    has_tls: bool,
+    addresses: OnceCell<Vec<SocketAddr>>,
 }
 
 /// What became of a request.
@@ -42,29 +68,53 @@ pub enum Reply {
 }
 
 impl Connections {
-    pub fn new(network: &Network) -> Self {
-        let gateways = network.file().gateways.len();
-        let servers = network.file().gateways.iter().chain(&network.file().archives);
-        let addresses: Vec<_> = servers.map(|it| it.http.trim_start_matches("http://").to_owned()).collect();
-        Self { idle: Mutex::new(addresses.iter().map(|_| Vec::new()).collect()), addresses, gateways }
+    pub fn new(network: &Network, connect: Connect) -> Arc<Self> {
+        let server = |it: &ServiceInfo| {
+            let (scheme, host) = it.http.split_once("://").unwrap_or(("http", &it.http));
+            Server { host: host.to_owned(), has_tls: scheme == "https", addresses: OnceCell::new() }
+        };
+        let file = network.file();
+        let servers: Vec<_> = file.gateways.iter().chain(&file.archives).map(server).collect();
+        let idle = Mutex::new(servers.iter().map(|_| VecDeque::new()).collect());
+        Arc::new(Self { connect, dialer: Dialer::new(), servers, gateways: file.gateways.len(), idle })
+    }
+
+    /// Opens a connection for a wallet that is yet to pay.
+    pub async fn open_ahead(self: Arc<Self>, gateway: usize) -> io::Result<()> {
+        let mut stream = self.open(gateway).await?;
+        if self.connect == Connect::Ahead {
+            let request = format!("GET /ready HTTP/1.1\r\nhost: {}\r\n\r\n", self.servers[gateway].host);
+            timeout(REQUEST_TIMEOUT, exchange(&mut stream, request.as_bytes())).await??;
+        }
+        self.put_back(gateway, stream);
+        Ok(())
     }
 
     /// Posts a payment to a gateway, whose number may be beyond the end of the list.
-    pub async fn post(&self, gateway: usize, attempt: Attempt, payment: &Payment) -> Reply {
+    pub async fn post(self: &Arc<Self>, gateway: usize, attempt: Attempt, payment: &Payment) -> Reply {
+        if (self.connect, attempt) == (Connect::Ahead, Attempt::First) {
+            // Payers open their wallets as fast as others pay.
+            tokio::spawn(self.clone().open_ahead(gateway % self.gateways));
+        }
         self.post_to(gateway % self.gateways, attempt, payment).await
     }
 
     /// The same, to an archive.
     pub async fn post_to_archive(&self, archive: usize, attempt: Attempt, payment: &Payment) -> Reply {
-        match archive.checked_rem(self.addresses.len() - self.gateways) {
+        match archive.checked_rem(self.servers.len() - self.gateways) {
             Some(archive) => self.post_to(self.gateways + archive, attempt, payment).await,
             None => Reply::NotConnected,
         }
     }
 
-    async fn post_to(&self, gateway: usize, attempt: Attempt, payment: &Payment) -> Reply {
-        let Ok(mut stream) = self.take(gateway).await else { return Reply::NotConnected };
-        let (host, body) = (&self.addresses[gateway], wire::encode(payment));
+    async fn post_to(&self, server: usize, attempt: Attempt, payment: &Payment) -> Reply {
+        let is_shared = self.connect == Connect::Shared;
+        let stream = match (is_shared || attempt == Attempt::First).then(|| self.take(server)).flatten() {
+            Some(stream) => Ok(stream),
+            None => self.open(server).await,
+        };
+        let Ok(mut stream) = stream else { return Reply::NotConnected };
+        let (host, body) = (&self.servers[server].host, wire::encode(payment));
         let attempt = ["first", "retry", "backlog"][attempt as usize];
         let head = format!(
             "POST /v1/payments?attempt={attempt} HTTP/1.1\r\nhost: {host}\r\naccept: {BINARY}\r\n\
@@ -73,7 +123,9 @@ impl Connections {
         );
         match timeout(REQUEST_TIMEOUT, exchange(&mut stream, &[head.as_bytes(), &body].concat())).await {
             Ok(Ok(reply)) => {
-                self.put_back(gateway, stream);
+                if is_shared {
+                    self.put_back(server, stream);
+                }
                 reply
             }
             Ok(Err(_)) => Reply::Broken,
@@ -81,33 +133,40 @@ impl Connections {
         }
     }
 
-    async fn take(&self, gateway: usize) -> io::Result<TcpStream> {
-        let is_open = |stream: &TcpStream| {
-            stream.try_read(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
+    async fn open(&self, server: usize) -> io::Result<Stream> {
+        let Server { host, has_tls, addresses } = &self.servers[server];
+        let dial = async {
+            let look_up = async || lookup_host(host).await.map(Vec::from_iter);
+            self.dialer.dial(addresses.get_or_try_init(look_up).await?, *has_tls).await
         };
-        if let Some(stream) = std::iter::from_fn(|| self.idle.lock()[gateway].pop()).find(is_open) {
-            return Ok(stream);
-        }
-        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.addresses[gateway])).await??;
-        stream.set_nodelay(true)?;
-        stream.set_zero_linger()?;
-        Ok(stream)
+        // A handshake's state takes kilobytes, which every wallet's task would otherwise carry.
+        timeout(CONNECT_TIMEOUT, Box::pin(dial)).await?
     }
 
-    fn put_back(&self, gateway: usize, stream: TcpStream) {
+    fn take(&self, server: usize) -> Option<Stream> {
+        let next = if self.connect == Connect::Shared { VecDeque::pop_back } else { VecDeque::pop_front };
+        let if_open = |mut stream: Stream| stream.read_u8().now_or_never().is_none().then_some(stream);
+        std::iter::from_fn(|| next(&mut self.idle.lock()[server])).find_map(if_open)
+    }
+
+    fn put_back(&self, server: usize, stream: Stream) {
         let _closed_after_unlocking = {
             let mut idle = self.idle.lock();
-            idle[gateway].push(stream);
-            let is_full = idle.iter().map(Vec::len).sum::<usize>() > MAX_IDLE;
-            idle.iter_mut().max_by_key(|streams| streams.len()).filter(|_| is_full).and_then(Vec::pop)
+            idle[server].push_back(stream);
+            let is_full = idle.iter().map(VecDeque::len).sum::<usize>() > MAX_IDLE;
+            is_full.then(|| idle.iter_mut().max_by_key(|streams| streams.len())?.pop_back())
         };
     }
 }
 
-async fn exchange(stream: &mut TcpStream, request: &[u8]) -> io::Result<Reply> {
+async fn exchange(stream: &mut Stream, request: &[u8]) -> io::Result<Reply> {
     stream.write_all(request).await?;
+    stream.flush().await?;
     // Thousands of requests wait at once, and need no buffer meanwhile.
-    stream.readable().await?;
+    match &*stream {
+        Stream::Left(socket) => socket.readable().await?,
+        Stream::Right(tls) => tls.get_ref().0.readable().await?,
+    }
     let mut bytes = Vec::with_capacity(READ_BYTES);
     while stream.read_buf(&mut bytes).await? > 0 && bytes.len() <= MAX_FRAME_BYTES {
         if let Some(reply) = parse(&bytes)? {

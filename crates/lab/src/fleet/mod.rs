@@ -7,6 +7,7 @@
 //! The rest are [`standalone`] wallets. Both make [`inquiries`] of the archives when gateways bring no proof.
 
 mod connections;
+mod dialing;
 mod holes;
 mod inquiries;
 mod news;
@@ -36,6 +37,7 @@ use crate::nodes::Metered;
 use crate::payee::Goal;
 use crate::report::Paid;
 use crate::workload::Shard;
+pub use connections::Connect;
 use news::{Holes, News, Rivals, stamp_deliveries};
 pub use presign::Presigned;
 use splitter::Splitter;
@@ -60,6 +62,8 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 pub struct FleetOptions {
     /// The share of payments that go alone.
     pub standalone_share: f64,
+    /// When those get their connections.
+    pub connect: Connect,
     /// Whether some of the shard's gateways are tried first far more often than others.
     pub uneven_gateways: bool,
     /// How long after the first payment of a double spend its rival is sent.
@@ -120,12 +124,7 @@ impl Fleet {
             one.ok().context("no gateway of the network answers")?;
             eprintln!("some gateways do not answer; going on without them");
         }
-        let standalone = Standalone::start(
-            network.clone(),
-            fleet_options.standalone_share,
-            fleet_options.passes.clone(),
-            sender,
-        )?;
+        let standalone = Standalone::start(network.clone(), &fleet_options, sender)?;
         let splitter = (!fleet_options.split_percents.is_empty()).then(|| Splitter::start(network));
         let tracker = Tracker::new(gateways, prefer, fleet_options);
         Ok(Self { shard, courier, cheats, splitter, standalone, news, complaints, tracker, rivals })
@@ -137,6 +136,7 @@ impl Fleet {
         let (meter, shard, give_up_at) =
             (Metered::start(std::process::id()), self.shard, load.start() + patience);
         let rivals = self.rivals.clone();
+        self.standalone.warm_up(self.tracker.standalone_rates(load.rate));
         // A thread of its own keeps time more finely than the runtime's timers, and no task can delay it.
         let (done, paid) = tokio::sync::oneshot::channel();
         let pacer = std::thread::Builder::new().name("pacer".into());

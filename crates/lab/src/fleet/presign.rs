@@ -22,6 +22,8 @@ const CAUTION: f64 = 2.0;
 
 /// Signed payments, by due time.
 pub struct Presigned {
+    /// The mean number of orders a second.
+    pub rate: f64,
     start: Timestamp,
     chunks: Receiver<Vec<Signed>>,
     chunk: Vec<Signed>,
@@ -40,10 +42,11 @@ impl Presigned {
         let a_second = pool.install(|| orders_a_second(&mut signers, trial)) / CAUTION;
         let lead = Duration::from_secs_f64(early as f64 / a_second + 0.2);
         let start = start.unwrap_or_else(|| clock::next_second(clock::now() + lead));
-        let needed = (workload.rate() / a_second * threads as f64).ceil().max(1.0) as usize;
+        let rate = workload.rate();
+        let needed = (rate / a_second * threads as f64).ceil().max(1.0) as usize;
         let (sender, chunks) = sync_channel(ahead as usize / CHUNK_ORDERS + 1);
         pool.spawn(move || sign_all(workload.orders, signers, (start, needed), &sender));
-        Ok(Self { start, chunks, chunk: Vec::new(), taken: 0, finished: false })
+        Ok(Self { rate, start, chunks, chunk: Vec::new(), taken: 0, finished: false })
     }
 
     /// When the load begins.

@@ -1,5 +1,5 @@
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, Round};
+use tallyline_protocol::{Bundle, ProofFile, Receipt, Round};
 
 use super::*;
 use crate::report::{Part, Report};
@@ -24,6 +24,7 @@ fn payment(payer: u64, kind: Kind, confirmed_ms: u64) -> (Signed, News) {
 fn fleet_options(standalone_share: f64) -> FleetOptions {
     FleetOptions {
         standalone_share,
+        connect: super::Connect::Shared,
         uneven_gateways: false,
         with_tills: None,
         passes: Default::default(),
@@ -146,11 +147,14 @@ async fn shared_checks_accept_only_what_a_wallet_alone_would() {
     let (network, payments) = (&sample.network, [1, 2].map(|payer| sample.payment(payer, 0, 0, 1)));
     let bundle = Bundle::new(network, payments.to_vec());
     let receipts = [0, 1].map(|index| sample.receipt(&bundle, index));
+    let verify = async |payment, receipt: &Receipt| {
+        checked.verify_file(network, payment, &ProofFile::Receipt(receipt.clone()).encode(network)).await
+    };
     for (payment, receipt) in payments.iter().zip(&receipts) {
         let alone = news::Finality::of(receipt.verify(network).unwrap(), || receipt.clone());
-        assert_eq!(checked.verify(network, payment, receipt).await.unwrap(), alone);
+        assert_eq!(verify(payment, receipt).await.unwrap(), alone);
     }
-    assert!(checked.verify(network, &payments[0], &receipts[1]).await.is_err());
+    assert!(verify(&payments[0], &receipts[1]).await.is_err());
     let spoilers: [fn(&mut tallyline_protocol::Part); 5] = [
         |part| part.votes.truncate(4),
         |part| part.votes[0] = part.votes[1].clone(),
@@ -162,7 +166,7 @@ async fn shared_checks_accept_only_what_a_wallet_alone_would() {
         let mut receipt = receipts[0].clone();
         spoil(&mut receipt.0.parts[0]);
         assert!(receipt.verify(network).is_err());
-        assert!(checked.verify(network, &payments[0], &receipt).await.is_err());
+        assert!(verify(&payments[0], &receipt).await.is_err());
     }
 }
 

@@ -268,6 +268,15 @@ impl Tracker {
         self.pending.is_empty() || !owed && now > self.last_sent + GRACE
     }
 
+    /// About how many of so many payments a second go alone to each gateway.
+    pub fn standalone_rates(&self, rate: f64) -> Vec<f64> {
+        const SAMPLES: u32 = 10_000;
+        let (mut rates, each) =
+            (vec![0.0; self.gateways], rate * self.fleet_options.standalone_share / f64::from(SAMPLES));
+        (0..SAMPLES).for_each(|number| rates[self.gateway_of(number.into())] += each);
+        rates
+    }
+
     pub fn progress(&self) -> String {
         let tally = &self.paid.tally;
         format!("{} confirmed, {} dead, {} waiting", tally.honest_confirmed, tally.honest_dead, self.open)
@@ -282,7 +291,11 @@ impl Tracker {
 
     /// Both payments of a double spend have the same offset, so they start from the same gateway.
     fn own_gateway(&self, signed: &Signed) -> usize {
-        let choice = crate::workload::scatter(signed.payer ^ signed.payment.terms.offset.0);
+        self.gateway_of(signed.payer ^ signed.payment.terms.offset.0)
+    }
+
+    fn gateway_of(&self, number: u64) -> usize {
+        let choice = crate::workload::scatter(number);
         let skewed = || (choice as f64 / u64::MAX as f64).log(NEXT_GATEWAYS_SHARE) as u64;
         let choice = if self.fleet_options.uneven_gateways { skewed() } else { choice };
         self.preferred[choice as usize % self.preferred.len()]

@@ -89,7 +89,7 @@ impl Site {
 
     /// Waits until every running node has said that it is ready. Fails if a node has crashed.
     pub async fn wait_ready(&self, deadline: Timestamp) -> Result<()> {
-        let probe = Probe::new();
+        let probe = Probe::taking_any_certificate();
         for node in &self.nodes {
             while let Err(reason) = probe.ready(&node.http).await {
                 if let Some(crashed) = self.hosted().crashed.first() {
