@@ -152,6 +152,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Paying back](banks/paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember. *Partly superseded.*
 - [The treasury](banks/treasury.md): deposits and orders as payments, so that the books follow from the log.
 - [Following at the peak](banks/following-at-the-peak.md): one source of proofs, and why a bank's cost follows the bundles.
+- [Surveys without receipts](banks/surveys.md): raising 14 million floors an hour.
 - [A bank's mirror](banks/bank-mirror.md): why it holds credits too, and how each copy mends the other. *Partly superseded.*
 - [A bank's core system](banks/core-systems.md): the journal as a stream, and statements that never change.
 - [The audit](banks/audit.md): copy first, then compute, so that every source gives one digest.

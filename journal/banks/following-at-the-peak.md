@@ -50,8 +50,8 @@ Now pages are read ahead, all that wait are checked together, and a bank that is
 
 - **Checking only the newest seal of each log.** Logs are hash chains, so 120 signatures for each page and about 260,000 hashes a second would do: perhaps 0.05 cores. Nodes would have to relay the logs, in a new kind of stream.
   It is the way to go if many banks must share a machine. On a machine of its own, a third of a core does not justify it.
-- **Floors without receipts.** A survey has each archive build two receipts, and begins ten minutes after an account has paid, so no short run shows it. 150 banks could ask for 19,000 surveys a second, and an archive has built 2,800 receipts a second.
-  A bank now has only eight under way, so that they do not time out in the queue. At a sustained peak floors would still rise late, and validators keep holes for longer. The books could keep each account's last two runs, and ask the archives only how far they hold proofs.
+
+Floors would have risen late at a sustained peak. That was [mended afterwards](surveys.md).
 
 ## On an overloaded machine
 

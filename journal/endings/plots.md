@@ -7,7 +7,7 @@ More seeds would not have helped, so `--plots` arranges one of six coincidences 
 |---|---|
 | Crooked bank | Payments with any floor and generation on a few points, with proposals in between |
 | Clone | A device is copied while it has a run open |
-| Far ahead | A payment far above the rest of its line, which too few have seen |
+| Far ahead | A payment far above the rest of its line, which too few have seen. On another line, a run goes on with a payment that knows less than its last, and the bank's floor arrives before that has ended. |
 | Holes | A holder uses up its quota of holes, and its bank then revokes |
 | Brink | A request is paid in its last moments |
 | Seizure | A bank freezes a cheat and takes its money |
@@ -21,7 +21,8 @@ The cancel is dated by a fresh receipt, lives an hour and is replaced after 5 s,
 ## Results
 
 The list has 80 bugs, and 79 were caught. The slowest took until seed 549 (`holes-not-filled`) and 3,144 (`drop-votes-early`) of `--plots`.
-`floor-on-one-run` was not: an earlier simulator caught it at seed 948 of `--wallets`, but this one did not in 400 seeds with plots and a few minutes' more hunting. It needs a plot of its own.
+`floor-on-one-run` was not: an earlier simulator caught it at seed 948 of `--wallets`, but this one did not in 400 seeds with plots and a few minutes' more hunting. It needs a payment that only a yes in round 1 can end, and no later payment of that account, since one would kill it as a rival.
+The second half of *far ahead* now arranges that, and catches it at seed 8. It shares that plot's seeds so that the other five plots keep theirs. `no-sweep-after-a-late-receipt` is still caught there, at seed 110; the other 78 were not hunted again.
 
 Then 100,000 fresh seeds ran, from 20,000,000: 78% plain, 6% with disks, 8% with wallets, 4% with a bank and 4% with plots. Seven failed, all by the simulator's own fault, and each passes since its fix.
 
