@@ -119,12 +119,14 @@ class Run:
             # Faults strike the lowest indexes, and the even and the odd ones in different ways.
             options += [f"--reader={self.host}", f"--log={place - 1}", f"--log={scenario.validators - place}"]
             # One audit is of a cut before any fault, and one of a cut just after the early faults have struck.
-            options.append(f"--audit-at-s={2 if place % 2 else scenarios.EARLY_S + 1}")
+            # The whole scheme's funding has been pruned by then, and takes too long to audit beside the load.
+            at_s = scenario.seconds if scenario.banks else 2 if place % 2 else scenarios.EARLY_S + 1
+            options.append(f"--audit-at-s={at_s}")
             # A small load leaves the reader enough, and an audit that gave way to strangers would miss its handshakes' time.
             options += ["--nice=0"] * (scenario.rate < 1000)
         else:
             options += [f"--faults={self.folder}/faults.json", f"--seconds={scenario.seconds}"]
-            options.append(f"--patience-s={scenario.patience_s}")
+            options += [f"--patience-s={scenario.patience_s}", *["--bank=0"] * bool(scenario.banks)]
         options.append(f"--overtime-s={scenario.overtime_s}")
         path = os.pathsep.join([str(Path(__file__).resolve().parents[1]), os.environ.get("PYTHONPATH", "")])
         command = [sys.executable, "-P", "-m", "blackbox", "beside", *options]
@@ -225,12 +227,14 @@ class Run:
     def get_ready(self):
         """Starts this machine's nodes and reader, and agrees with the others on when the load begins."""
         self.start_nodes()
+        if self.host in self.recorders[1:]:
+            self.start_recorder()
         if self.scenario.banks:
             self.fund()
         if self.host in self.layout.readers:
             options = ["--until-told", f"--rivals={self.rivals}", f"--faults={self.folder}/faults.json"]
             self.lab("watch", *self.recording(), f"--name={self.host}", self.saving("watch"), *options)
-        if self.host in self.recorders:
+        if self.host in self.recorders[:1]:
             self.start_recorder()
         deadline = time.time() + READY_S
         for command in {"host", "watch", "record"} & set(self.processes):

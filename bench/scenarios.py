@@ -192,6 +192,18 @@ def catalogue(n, f, gateways):
             ],
         },
         "power": {**late_rivals, "faults": [fault("power_loss", everyone, for_s=3, witnesses=everyone)]},
+        # For the black box: f frozen beside wrong clocks, an outage, and a power cut of every validator and witness.
+        "promises": {
+            **{"seconds": 60, "banks": n, "record": 1, "load": MISCHIEF, "quorum_at_s": 41, "calm_at_s": 41},
+            **{"lead_s": 6, "patience_s": 60, "catch_up_s": 400, "overtime_s": 360},
+            "faults": [
+                fault("skew", range(n // 2, n // 2 + f), 2, 11, offset_ms=2000),
+                fault("skew", range(n - f, n), 2, 11, offset_ms=-2000),
+                fault("pause", nearest, EARLY_S, 8),
+                fault("kill", range(n // 2), 18, 4),
+                fault("power_loss", everyone, 38, 3, witnesses=everyone),
+            ],
+        },
         # For faults that come from outside, such as a real partition or power cut.
         "outside": {**late_rivals, "seconds": 45},
     }

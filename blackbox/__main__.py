@@ -25,7 +25,7 @@ def _record(options) -> bool:
 
 def _beside(options) -> bool:
     keys, tallyline = options.keys or options.network.parent / "keys", str(options.bin / "tallyline")
-    session = beside.LargeSession(options.network, keys, options.out, tallyline, options.seed)
+    session = beside.LargeSession(options.network, keys, options.out, tallyline, options.seed, options.bank)
     # So that a recording that is cut short still stops its reader.
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     if options.reader:
@@ -81,7 +81,9 @@ def main() -> int:
 
     command = commands.add_parser("promises", help="run everything here, and say of each promise whether it held")
     command.set_defaults(run=_promises)
-    command.add_argument("names", nargs="*", help="only these: `heavy/power`, `power`, `heavy`, `local`, `stories`")
+    command.add_argument(
+        "names", nargs="*", help="only these: `release`, `heavy/power`, `power`, `heavy`, `local`, `stories`"
+    )
     command.add_argument("--out", type=path, help="the folder for the results, which add to those that it has")
     command.add_argument("--scale", type=float, help="of the heavy rates [default: what a run with no fault carries]")
     command.add_argument("--jobs", type=int, default=1, help="runs side by side, each on its share of the cores")
@@ -107,6 +109,7 @@ def main() -> int:
     command.add_argument("--network", type=path, required=True)
     command.add_argument("--keys", type=path, help="the folder of bank-N.key [default: keys, beside the network file]")
     command.add_argument("--out", type=path, required=True)
+    command.add_argument("--bank", type=int, help="a running bank for the customers [default: they stand in for one]")
     command.add_argument("--reader", metavar="NAME", help="run a full reader, instead of the customers")
     command.add_argument("--log", type=int, action="append", default=[], help="a reader copies this validator's log")
     command.add_argument("--audit-at-s", type=float, help="a reader audits the log as it is then, from two sources")

@@ -28,6 +28,13 @@ SCENARIOS = {
         LAYOUT,
         [{"kind": "empty_disk", "validators": [0], "at_s": 2, "for_s": 3}],
     ),
+    # The run at full size, made small.
+    "promises": Scenario(
+        "promises,rate=1000,banks=4,tills=200",
+        LAYOUT
+        | {"archives": "127.0.0.3..5", "banks": "127.0.0.2..3", "deliveries": "127.0.0.2..3", "books": "127.0.0.6"},
+        [],
+    ),
 }
 
 
@@ -41,4 +48,4 @@ def run(scenario: Scenario, record: Path, programs: Path) -> None:
     machines = [subprocess.Popen([*command, f"--host={host}", f"--work={folder / host}"]) for host in HOSTS]
     for machine in machines:
         machine.wait()
-    next(folder.glob("*-record")).rename(record)
+    record.symlink_to(next(folder.glob("*-record")))

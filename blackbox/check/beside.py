@@ -17,9 +17,10 @@ from ..protocol.log import Export, Record, cut_lengths
 from ..protocol.payment import Payment
 from ..protocol.proof import Death, Endorsement, Vote, decode_endorsement
 from ..protocol.wire import decode
-from ..record.beside import PREFIX
+from ..record.beside import PREFIX, balances
 from ..watch import CLOCKS_DIFFER, TIMEOUT_S
 from . import finality, liveness, money, validators, wallets
+from .endings import ENDS_WITHIN
 from .history import History
 from .ledger import rival_pairs
 from .registry import SLOW, STUCK, check, share
@@ -50,6 +51,8 @@ class Sample(History):
         self.export = Export([[] for _ in range(self.quorum.n)], {})
         for page in self.events.pop("log", []):
             self.export.logs[page["validator"]] += [decode(base64.b64decode(r), Record.decode) for r in page["records"]]
+        # bench/machines.py leaves the lab's report in a folder beside this one.
+        self.background = journal.read(Path(str(folder.resolve()).removesuffix("-record"), "report.json"))
         self.lapses = self._lapses()
         for validator, polls in self.lapses:
             self.events["away"] += [{"nodes": [f"validator-{validator}"], **span} for span in _certainly_away(polls)]
@@ -63,8 +66,10 @@ class Sample(History):
 
     @cached_property
     def timings(self) -> dict:
-        """Without those of the wallet's payments that readers' outputs were sifted of."""
-        return {id: reports for id, reports in History.timings.func(self).items() if id.startswith(PREFIX.hex())}
+        """Without the wallet's payments that readers' outputs were sifted of, or the withdrawals after their end."""
+        end, every = min((it["at"] for it in self.events["emptying"]), default=math.inf), History.timings.func(self)
+        kept = ((id, reports) for id, reports in every.items() if id.startswith(PREFIX.hex()))
+        return {id: reports for id, reports in kept if min(it.timestamp for _, it in reports) < end - CLOCKS_DIFFER}
 
     def must_converge(self, id: str) -> bool:
         return True
@@ -126,6 +131,7 @@ share(
     finality.nothing_appears_below_past_perfect,
     finality.past_perfect_keeps_up,
     liveness.every_honest_payment_confirms,
+    liveness.received_money_can_be_spent_within_a_second,
     money.a_bank_takes_nothing_back,
     money.a_till_shows_only_real_payments_and_each_once,
     money.a_wallet_pays_each_bill_once,
@@ -330,10 +336,58 @@ def every_absence_is_shown_as_a_gap_and_has_no_vote_in_it(h: Sample):
             )
 
 
+@check("B6 B15 D40", SLOW)
+def the_loads_payments_take_a_second_and_its_backlog_drains(h: Sample):
+    """By the lab's report, which has only each second's slowest."""
+    outages = h.outages()
+    for report in h.background:
+        for second in (second for second in report["seconds"] if second["max_ms"]):
+            due, took = report["start"] + second["at_s"] * SECOND, second["max_ms"] * 1000
+            met = [(start, end) for start, end in outages if start - 2 * SECOND <= due]
+            is_backlog = met and due <= met[-1][1]
+            if took > liveness.LIMIT and not (is_backlog and due + took <= liveness.drained(met)):
+                yield f"one took {second['max_ms']:.0f} ms {liveness.circumstances(h, due)}"
+
+
+def _at_the_peak(h: Sample) -> list[dict]:
+    """The lab's report, if the run had the size of B12 and never more than f out."""
+    large = (it for it in h.background if it["scenario"]["rate"] >= 120_000 and it.get("tills", 0) >= 60_000)
+    return [report for report in large if h.quorum.n >= 150 and not h.outages()]
+
+
+@check("B12", SLOW)
+def at_the_peak_payers_and_tills_wait_300_ms(h: Sample):
+    for report in _at_the_peak(h):
+        yield from (f"{it} is {report[it]}" for it in ("p99_ms", "till_p99_ms") if (report[it] or math.inf) > 300)
+
+
+@check("E2 B20 D25 D27", STUCK)
+def the_banks_end_with_the_balances_that_the_payments_give(h: Sample):
+    paid = [it["payment"] for it in h.events["lookup"] if it["body"].get("state") == "confirmed"]
+    due = balances(h.events["deposit"], [*paid, *h.confirmed.values()])
+    for it in h.events["bank"]:
+        if it.get("last") and it["status"] == 200 and it["body"]["balance"] != str(due[it["account"]]):
+            yield f"{it['account']} ends with {it['body']['balance']}, and should have {due[it['account']]}"
+        if it.get("forbidden") and it["status"] == 200:
+            yield f"{it['account']} took a changed or unauthorised deposit"
+    yield from (f"the lab's books: {it['books']}" for it in h.background if it.get("banks") and not it["books_balance"])
+
+
+@check("E1", STUCK)
+def no_double_spend_is_left_pending(h: Sample):
+    calm = max((end for _, end in h.outages()), default=0) + liveness.RECOVERY
+    due = {sent["payment"]: max(calm, sent["at"]) + ENDS_WITHIN for sent in h.events["sent"] if sent["kind"] == "rival"}
+    for it in (it for it in h.events["lookup"] if it.get("last") and it["body"].get("state") == "pending"):
+        if it["asked"] > due.get(it["payment"], math.inf) and not it["payment"].is_cancel:
+            yield f"archive-{it['archive']} ends with {it['payment'].id} pending"
+
+
 def tried(h: Sample) -> list[str]:
     conditions = {
-        "B1 B2 B3 B4 B5 B6 B8 B11 B14 D1 D2 D3 D5 D6 D7 D12 D24 D32 D43": True,
-        "B7": h.outages(),
+        "B1 B2 B3 B4 B5 B6 B8 B11 B14 D1 D2 D3 D5 D6 D7 D12 D24 D32 D43 E1": True,
+        "B7 D40": h.outages(),
+        "B12": _at_the_peak(h),
+        "D25 D27 D29 E2": h.events["emptying"],
         "B9": h.validators_in("equivocate"),
         "B10 B18 D13": validators.absences(h),
         "B15": h.validators_in("pause") and h.validators_in("skew"),
@@ -365,6 +419,7 @@ def figures(h: Sample) -> dict:
         "evidence_files": len(h.evidence),
         "audited": [line["confirmed"] for command in h.commands("cut") for line in command["lines"]],
         "audits_s": [round((command["at"] - command["asked"]) / SECOND, 1) for command in h.commands("cut")],
+        "slowest_credit_ms": max((it["at"] - it["paid"] for it in h.events["spendable"]), default=0) // 1000,
         "bills": len(h.till),
         "wallets_slowest_ms": max((took for what, _, took in h.timed if what.startswith("pay")), default=0) // 1000,
         "readers_ended_s": [round(event.get("took", 0) / SECOND, 1) for event in h.events["read"]],

@@ -33,6 +33,12 @@ def deadline_for(due: int, excused: list[tuple[int, float]]) -> float:
     return deadline
 
 
+def drained(stalls: list[tuple[int, float]]) -> float:
+    """X29. A backlog gets 6 s, and twice the outage's length, since only the spare capacity drains it."""
+    lasted = sum(end - start for start, end in stalls)
+    return max(end for _, end in stalls) + 6 * SECOND + 2 * lasted if stalls else 0
+
+
 def latencies(h: History, kind: str = "honest") -> list[tuple[dict, float]]:
     """Each honest payment, and how long after it was due a receipt came that proved good."""
     first: dict[str, int] = {}

@@ -327,10 +327,10 @@ def hosted(seconds: int, *schedule: dict, validators: int = VALIDATORS, extras: 
         places = [f"--on={role}=127.0.0.1" for role in ("validator", "gateway", "archive", "bank")]
         plan = [f"--validators={validators}", "--archives=3", "--banks=2", f"--base-port={free_ports(100)}"]
         plan += ["--private", "--deliveries=2", "--on=delivery=127.0.0.1"] * rig.is_closed
-        planned.plan(rig, *plan, *places)
+        machines = planned.plan(rig, *plan, *places)
         replaced = [{"at_s": 0, "kind": "kill", "archives": [2]}] * ("turncoat" in extras)
         zero = int(time.time()) + HOST_HEAD_START_S
-        planned.host(rig, {"127.0.0.1"}, [*schedule, *replaced], "--start-at", zero)
+        planned.host(rig, machines, [*schedule, *replaced], "--start-at", zero)
         rig.journal.write("schedule", zero=zero * SECOND, faults=schedule)
         time.sleep(max(0, zero - time.time()))
 

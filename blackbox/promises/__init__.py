@@ -9,7 +9,7 @@ import signal
 import subprocess
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from .. import heavy, local
@@ -17,19 +17,19 @@ from ..check.result import Result
 from ..processes import end_group, has_ended, signal_group
 from ..rig import PROGRAMS, wait_until
 from ..rig.packets import APART
-from . import runs
+from . import release, runs
 from .runs import EVERY, RECORDED, UNTIMED
-from .table import table
+from .table import details, table
 
 UNTIMED_FOR_EACH_JOB = 3
 HUNG_AFTER_S = 1500
 
 
 def chosen(names: list[str]) -> list[str]:
-    """A name is a run (`heavy/power`), its last part (`power`), or its first (`heavy`)."""
+    """A name is a run (`heavy/power`), its last part (`power`), its first (`heavy`), or `release`."""
     found = []
     for name in names:
-        named = [run for run in EVERY if name in (run, *run.split("/"))]
+        named = release.RUNS if name == "release" else [run for run in EVERY if name in (run, *run.split("/"))]
         if not named:
             raise SystemExit(f"nothing is named {name}: see --list")
         found += named
@@ -41,19 +41,24 @@ def check(names: list[str], out: Path | None, scale: float | None, jobs: int) ->
     out = out or Path(tempfile.mkdtemp(prefix="blackbox-"))
     print(f"Results go in {out}", flush=True)
     timed = [name for name in names if name not in UNTIMED]
-    if any(word in name for name in names for word in ("sdk", "backups", "chance", "delivery", "splits")):
+    if any(word in name for name in names for word in ("sdk", "backups", "chance", "delivery", "splits", "migrate")):
         local.build_sdk()
     cores = sorted(os.sched_getaffinity(0))
-    jobs = min(jobs, len(cores))
+    is_release = names == release.RUNS
+    jobs = min(max(jobs, is_release * len(cores) // release.CORES_EACH), len(cores))
     shares = [cores[job * len(cores) // jobs : (job + 1) * len(cores) // jobs] for job in range(jobs)]
-    if scale is None and any(name.startswith("heavy/") for name in names):
+    if scale is None and not is_release and any(name.startswith("heavy/") for name in names):
         os.sched_setaffinity(0, shares[0])
         scale = heavy.scale_that_fits(PROGRAMS)
         os.sched_setaffinity(0, cores)
         print(f"The heavy rates are scaled by {scale}", flush=True)
     try:
-        _run_all(timed, shares, out, scale or 1)
-        _run_all([name for name in names if name not in timed], shares * UNTIMED_FOR_EACH_JOB, out, scale or 1)
+        with Runner(out, scale or 1) as runner:
+            if is_release:
+                runner.start([release.BACKGROUND], [cores[-release.BACKGROUND_CORES :]], is_apart=True)
+                runner.record(release.ALONE, [cores[: -release.BACKGROUND_CORES]])
+            runner.record(release.SIDE_BY_SIDE if is_release else timed, shares)
+            runner.record([name for name in names if name not in timed], shares * UNTIMED_FOR_EACH_JOB)
     except KeyboardInterrupt:
         print("Interrupted")
         report(out)
@@ -63,7 +68,8 @@ def check(names: list[str], out: Path | None, scale: float | None, jobs: int) ->
 
 def report(out: Path) -> bool:
     results = [Result.load(file) for file in sorted(out.glob("*/result.json"))]
-    print("\n" + table(results))
+    (out / "report.md").write_text(details(results))
+    print(f"\n{table(results)}\nWhat was tried for each promise is in {out / 'report.md'}")
     return bool(results) and all(result.is_good for result in results)
 
 
@@ -85,34 +91,53 @@ def _end(process: subprocess.Popen) -> None:
     end_group(process, 10)
 
 
-def _run_all(names: list[str], shares: list[list[int]], out: Path, scale: float) -> None:
-    free, running = queue.SimpleQueue(), set()
-    for share in shares:
-        free.put(share)
-    # With a loopback of its own, a run cannot meet another's ports.
-    is_apart = len(shares) > 1 and _can_run_apart()
+class Runner:
+    """On leaving it, every run has been judged, or else ended."""
 
-    def run(name: str, share: list[int]) -> None:
-        began, folder = time.monotonic(), _new_folder(out, name)
-        process = runs.start(name, folder, scale, share, is_apart)
-        running.add(process)
-        wait_until(lambda: has_ended(process) or (folder / RECORDED).exists(), HUNG_AFTER_S)
-        if (folder / RECORDED).exists():
-            free.put(share)
-            wait_until(lambda: has_ended(process), HUNG_AFTER_S)
-        _end(process)
-        running.discard(process)
-        if not (folder / RECORDED).exists():
-            free.put(share)
-        result = runs.result(name, folder)
-        if result.is_good:
-            shutil.rmtree(folder / "record", ignore_errors=True)
-        print(f"{result.line()} ({time.monotonic() - began:.0f} s)", flush=True)
+    def __init__(self, out: Path, scale: float) -> None:
+        self.out, self.scale, self.pool = out, scale, ThreadPoolExecutor(len(EVERY))
+        self.running: set[subprocess.Popen] = set()
+        self.results: list[Future] = []
 
-    with ThreadPoolExecutor(len(names) or 1) as pool:
+    def __enter__(self) -> "Runner":
+        return self
+
+    def __exit__(self, error, *_) -> None:
         try:
-            for future in [pool.submit(run, name, free.get()) for name in names]:
-                future.result()
+            for result in () if error else self.results:
+                result.result()
         finally:
-            for process in list(running):
+            for process in list(self.running):
                 _end(process)
+            self.pool.shutdown()
+
+    def start(self, names: list[str], shares: list[list[int]], is_apart: bool) -> queue.SimpleQueue:
+        """Each on the next share of the cores that is free. With a loopback apart, it cannot meet another's ports."""
+        free, is_apart = queue.SimpleQueue(), is_apart and _can_run_apart()
+        for share in shares:
+            free.put(share)
+        for name in names:
+            self.results.append(self.pool.submit(self._run, name, free.get(), free, is_apart))
+        return free
+
+    def record(self, names: list[str], shares: list[list[int]]) -> None:
+        """Returns once their networks have ended."""
+        free = self.start(names, shares, len(shares) > 1)
+        for _ in shares:
+            free.get()
+
+    def _run(self, name: str, share: list[int], free: queue.SimpleQueue, is_apart: bool) -> None:
+        try:
+            began, folder = time.monotonic(), _new_folder(self.out, name)
+            self.running.add(process := runs.start(name, folder, self.scale, share, is_apart))
+            if not wait_until(lambda: has_ended(process) or (folder / RECORDED).exists(), HUNG_AFTER_S):
+                _end(process)
+            recorded = time.monotonic()
+        finally:
+            free.put(share)
+        wait_until(lambda: has_ended(process), HUNG_AFTER_S)
+        _end(process)
+        self.running.discard(process)
+        if (result := runs.result(name, folder)).is_good:
+            shutil.rmtree((folder / "record").resolve(), ignore_errors=True)
+        print(f"{result.line()} ({recorded - began:.0f} s, and {time.monotonic() - recorded:.0f} to judge)", flush=True)

@@ -64,6 +64,7 @@ OTHERS["migrate/format-1"] = Program("E6 D58", ["-m", "unittest", "upgrade.test_
 EVERY = [*RECORDS, *OTHERS]
 # These judge no time, so several share the cores.
 UNTIMED = [f"stories/{name}" for name, story in stories.STORIES.items() if not story.is_timed]
+IN_CI = [name for name in UNTIMED if stories.STORIES[name.partition("/")[2]].is_in_ci]
 SHAPE_PACKETS = {f"stories/{name}" for name, story in stories.STORIES.items() if story.shapes_packets}
 SHAPE_PACKETS |= {f"heavy/{name}" for name, scenario in HEAVY.items() if scenario.is_apart}
 

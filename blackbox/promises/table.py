@@ -7,11 +7,10 @@ from pathlib import Path
 from ..check.result import LATE, OTHER, Result
 
 ROOT = Path(__file__).resolve().parents[2]
-PROMISES = re.findall(r"^\| ([BDE]\d+) \|", (ROOT / "docs" / "promise-list.md").read_text(), re.MULTILINE)
+WORDS = dict(re.findall(r"^\| ([BDE]\d+) \| (.*) \|$", (ROOT / "docs" / "promise-list.md").read_text(), re.MULTILINE))
+PROMISES = list(WORDS)
 BEYOND = {
-    "B12": "it needs many machines: see bench/",
-    "E5": "`cargo xtask test` tries every route and link of a closed network",
-    "E6": "`cargo xtask test` migrates what format 1 stored",
+    "B12": "it needs many machines: see blackbox/README.md",
     "D49": "`cargo xtask test` runs the README's commands",
 }
 NAMES_SHOWN = 4
@@ -50,3 +49,17 @@ def table(results: list[Result]) -> str:
         totals += f"; {len(scaled)} runs had less than their full rate, down to {min(scaled):.0%}"
     flawed = sum(bool(result.flaw) for result in results)
     return "\n".join([*lines, "", f"{totals}; of {len(results)} runs, {flawed} could not be carried out"])
+
+
+def details(results: list[Result]) -> str:
+    """For each promise, the checks that could have broken it and the runs that tried it. Then what each run did."""
+    lines = ["# What was tried", ""]
+    for promise, words in WORDS.items():
+        own, (state, why) = [it for it in results if promise in (*it.tried, *it.broken)], row(promise, results)
+        checks = sorted({check.replace("_", " ") for it in own for check in it.checks.get(promise, [])})
+        lines += [f"## {promise}: {state}", "", words, ""]
+        lines += [f"- **{it.name}:** {text}" for it in own for text in it.broken.get(promise, [])]
+        lines += [f"- Checks: {'; '.join(checks)}."] * bool(checks)
+        names = dict.fromkeys(it.name + " (not carried out)" * bool(it.flaw) for it in own)
+        lines += [f"- Runs: {', '.join(names) or 'none; ' + (why or 'see --list')}.", ""]
+    return "\n".join([*lines, "# The runs", "", *(f"- {it.line()}. {it.summary}" for it in results), ""])

@@ -13,6 +13,8 @@ import sys
 import tempfile
 import tomllib
 import traceback
+from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 
 from ..journal import SECOND, json_lines, liars, now, read
@@ -23,6 +25,7 @@ from ..protocol.signatures import SecretKey
 from ..protocol.wire import decode
 from ..watch import state_of
 from .books import save_evidence
+from .customer import insist, withdraw
 from .http import call
 from .impostors import server
 from .impostors.accounts import standing
@@ -50,14 +53,19 @@ HEDGES_S, LONGEST_WAIT_S, LONGEST_PAUSE_S = (0.5, 0.6, 0.7), 4, 30
 
 
 class LargeSession(Session):
-    """It signs its customers' allowances itself, and leaves a gateway no sooner than a wallet should."""
+    """It leaves a gateway no sooner than a wallet should. With no `bank`, it signs its customers' allowances itself.
 
-    def __init__(self, network: Path, keys: Path, folder: Path, tallyline: str, seed: int):
+    With one, they all have their accounts there and empty them in the end, so the load's books still balance.
+    """
+
+    def __init__(self, network: Path, keys: Path, folder: Path, tallyline: str, seed: int, bank: int | None):
         folder.mkdir(parents=True, exist_ok=True)
         shutil.copy(network, folder / "network.toml")
         super().__init__(folder, keys, tallyline, {}, seed)
         secrets = [SecretKey(bytes.fromhex(tomllib.loads(f.read_text())["signing"])) for f in keys.glob("bank-*.key")]
         self.bank_keys = {self.network.bank_keys.index(secret.public): secret for secret in secrets}
+        if bank is not None:
+            self.bank_keys, self.tokens = {}, {bank: (keys / f"bank-{bank}.token").read_text().strip()}
         self.id_prefix = PREFIX
         self.confirmed_at: dict[str, int] = {}
 
@@ -113,12 +121,14 @@ async def _softly(session: Session, what: str, until: float | None = None):
 
 
 class LargeWallets(Wallets):
-    """The product's wallet and till. No bank runs here, so the checker answers for one."""
+    """The product's wallet and till. Where no bank runs, the checker answers for one."""
 
     KILL_ONE_IN = 3
     payer = ""
 
     async def open(self) -> None:
+        if self.session.tokens:
+            return await super().open()
         session, bank = self.session, min(self.session.bank_keys)
         url = f"http://{await server.listen(self._give_allowance)}"
         session.network_file = session.network_with("wallets", banks=[{"http": url}] * len(session.network.banks))
@@ -161,8 +171,8 @@ class Customers:
             (0.5, stories.forge),
             (2.0, stories.walk_away),
             (1.5, stories.pay_by_a_wrong_clock),
+            *[(1.0, stories.spend_received_money), (2.0, stories.deposit_twice)] * bool(session.tokens),
         ]
-        await stories.open()
         try:
             async with asyncio.timeout((session.until - now()) / SECOND + patience_s):
                 await asyncio.sleep((session.began - now()) / SECOND)
@@ -275,6 +285,7 @@ async def customers(
     """Says `ready`, is told the start, says `paid` when it has, and ends when it has asked the archives."""
     actors, journal = Customers(session), session.journal
     session.suspects = liars(faults)
+    await actors.stories.open()
     print("ready", flush=True)
     session.began = await _told() * SECOND
     session.until = session.began + int(seconds * SECOND)
@@ -291,19 +302,50 @@ async def customers(
         async with _softly(session, "the archive's evidence, or the till", until):
             await save_evidence(session)
             await actors.wallets.close()
+        if session.tokens:
+            async with _softly(session, "emptying the accounts", now() + (LAST_STEPS_S + overtime_s) * SECOND):
+                await _empty_the_accounts(session)
     finally:
         await actors.observers.stop()
 
 
-async def _audit(session: Session, name: str, start: int, at_s: float) -> None:
+def balances(deposits: Iterable[dict], payments: Iterable[Payment]) -> Counter[str]:
+    """What each account has after these, of which any may be listed twice."""
+    found = Counter[str]()
+    for (account, _), amount in {(it["account"], it["name"]): it["amount"] for it in deposits}.items():
+        found[account] += amount
+    for payment in {payment.id: payment for payment in payments}.values():
+        found[str(payment.payer)] -= payment.amount
+        found[str(payment.payee)] += payment.amount
+    return found
+
+
+async def _empty_the_accounts(session: Session) -> None:
+    events = read(session.folder / "clients.jsonl")
+    paid = {it["payment"] for it in events if it["event"] == "lookup" and it["body"].get("state") == "confirmed"}
+    payments = (decode(base64.b64decode(it), lambda d: Payment.decode(session.network, d)) for it in paid)
+    due, until = balances((it for it in events if it["event"] == "deposit"), payments), now() + LAST_STEPS_S * SECOND
+
+    async def empty(account: str) -> None:
+        while (await insist(session, account))["balance"] != str(due[account]) and now() < until:
+            await asyncio.sleep(POLL_S)
+        if balance := int((await insist(session, account, last=True))["balance"]):
+            await withdraw(session, account, "closing", balance)
+
+    session.journal.write("emptying")
+    await asyncio.gather(*map(empty, due))
+
+
+async def _audit(session: Session, name: str, start: int, at_s: float, overtime_s: float) -> None:
     """One cut from two sources. Of its payments it keeps the same sample as of a reader's."""
     first, second = ("validators", "archive-0") if at_s < NO_FAULT_S else ("archive-0", "network")
     await asyncio.sleep((start - now()) / SECOND + at_s)
+    notes = {"step": "cut", "auditor": name, "timeout_s": 60 + overtime_s}
     async with _softly(session, "an audit"):
         with tempfile.TemporaryDirectory() as folder, (session.folder / "audit.jsonl").open("w") as kept:
-            await session.command("audit", "--from", first, "--save-cut", "cut.json", step="cut", auditor=name)
+            await session.command("audit", "--from", first, "--save-cut", "cut.json", **notes)
             options = ["--from", second, "--cut", "cut.json", "--jsonl", f"{folder}/all"]
-            await session.command("audit", *options, step="cut", auditor=name)
+            await session.command("audit", *options, **notes)
             await (await asyncio.create_subprocess_exec(*SIEVE, f"{folder}/all", stdout=kept, env=BYTEWISE)).wait()
 
 
@@ -336,7 +378,7 @@ async def reader(
     try:
         print("ready", flush=True)
         start = await _told() * SECOND
-        audits = [_audit(session, name, start, audit_at_s)] if audit_at_s else []
+        audits = [_audit(session, name, start, audit_at_s, overtime_s)] if audit_at_s else []
         async with _meanwhile(logs.follow(), *audits) as (_, *audits):
             until = await _told() * SECOND
             while follow.returncode is None and past_perfect(file) < until:

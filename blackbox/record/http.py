@@ -7,6 +7,7 @@ import json
 import re
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
+from typing import Any
 from urllib.parse import urlsplit
 
 STEPS = 20
@@ -17,7 +18,7 @@ _PASSES: dict[str, str] = {}
 @dataclass
 class Answer:
     status: int  # 0 if there was none
-    body: dict | list
+    body: Any
 
 
 @contextlib.asynccontextmanager

@@ -1,13 +1,13 @@
 // The TypeScript SDK behind the same commands and output as `tallyline`'s wallet, so that the same stories and checks
 // serve both. It uses only what the SDK's README lists.
 
-import { readFileSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { parseArgs } from "node:util";
 import { Died, Network, SecretKey, Till, Wallet, accountOf, watchIncoming } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
 
 const names = ["network", "wallet", "to", "amount", "reference", "request", "receipt"];
-names.push("timeout-s", "within-s", "expires-in-s", "expires-at");
+names.push("timeout-s", "within-s", "expires-in-s", "expires-at", "payment", "number");
 const flags = { json: { type: "boolean" }, wait: { type: "boolean" } };
 const options = { ...flags, ...Object.fromEntries(names.map((name) => [name, { type: "string" }])) };
 const { values, positionals } = parseArgs({ options, allowPositionals: true });
@@ -23,16 +23,19 @@ function describe({ id, payment: { terms }, state, verdict }) {
   return { id, payer, payee, offset, amount, issued_at: issuedAt, reference, state: state ?? verdict };
 }
 
-if (action === "request") {
-  const terminal = JSON.parse(readFileSync(`${values.wallet}/terminal.json`, "utf8"));
-  const till = await Till.open({ network, ...terminal, journal: await FileJournal.open(`${values.wallet}/journal`) });
+async function request(till) {
   const [expiresAt, expiresInMs] = [BigInt(values["expires-at"]), 1000 * Number(values["expires-in-s"])];
   const order = { amount: BigInt(values.amount), reference: values.reference, expiresAt, expiresInMs };
-  const reference = new URL((await till.request(order)).uri).searchParams.get("reference");
-  const outcome = await till.outcome(values.reference);
-  print({ reference, state: outcome.state, id: outcome.id ?? null });
+  const uri = new URL((await till.request(order)).uri);
+  const { state, id = null } = values.wait ? await till.outcome(values.reference) : { state: "open" };
+  print({ payee: uri.pathname, reference: uri.searchParams.get("reference"), expires_at: expiresAt, state, id });
   await till.close();
-  process.exit(outcome.state === "paid" ? 0 : 1);
+  process.exit(state === "expired" ? 1 : 0);
+}
+
+if (existsSync(`${values.wallet}/terminal.json`)) {
+  const terminal = JSON.parse(readFileSync(`${values.wallet}/terminal.json`, "utf8"));
+  await request(await Till.open({ network, ...terminal, journal: await FileJournal.open(`${values.wallet}/journal`) }));
 }
 
 const keyFile = readFileSync(`${values.wallet}/key.toml`, "utf8");
@@ -51,9 +54,18 @@ if (action === "watch") {
 }
 
 const wallet = await Wallet.open({ network, key, bank, journal: await FileJournal.open(`${values.wallet}/journal`) });
-setTimeout(() => process.exit(1), 1000 * Number(values["timeout-s"] ?? 30));
+setTimeout(() => process.exit(1), 1000 * Number(values["timeout-s"] ?? (values.wait || action === "serve" ? 3600 : 30)));
+
+const openTill = async () =>
+  Till.open({ network, account: wallet.account, wallet, journal: await FileJournal.open(`${values.wallet}/till`) });
 
 const actions = {
+  request: async () => request(await openTill()),
+  serve: () => openTill().then(() => new Promise(() => {})),
+  async refund() {
+    const part = { amount: BigInt(values.amount), number: Number(values.number) };
+    print(describe(await wallet.refund(values.payment, part)));
+  },
   async pay() {
     const began = Date.now();
     const withinMs = values["within-s"] && 1000 * Number(values["within-s"]);

@@ -12,6 +12,7 @@ from . import Node, Rig, faults, wait_until
 
 OUT, BACK = "out", "back"
 NARROW_BYTES_PER_S = 2000
+DELAY_S = 2.2
 GIVEN_UP_WITHIN_S = 30
 
 
@@ -44,6 +45,8 @@ class Line:
                     time.sleep(0.01)
                 if harm == "narrows":
                     time.sleep(len(content) / NARROW_BYTES_PER_S)
+                elif harm == "delays":
+                    time.sleep(DELAY_S)
                 elif harm == "garbles" and random.random() < 0.1:
                     content[random.randrange(len(content))] ^= 1
                 elif harm == "breaks" and random.random() < 0.1:

@@ -52,7 +52,7 @@ def connect(rig: Rig, machines: list[str]) -> None:
         line, ip = _line(machine), " ".join([*rig.entrances[machine], "ip"])
         shell(f"ip link add {line} type veth peer name eth0 netns {holder.pid}; ip link set {line} master switch up")
         shell(f"{ip} link set lo up; {ip} link set eth0 address {_card(machine)} up")
-        shell(f"{ip} address add {machine}/16 dev eth0")
+        shell(f"{ip} address add {machine}/16 dev eth0; tc qdisc add dev {line} clsact")
         # The kernel learns only about a thousand neighbours for all namespaces together. It does not count these.
         neighbours = "".join(f"neighbour add {it} lladdr {_card(it)} dev eth0\n" for it in machines if it != machine)
         shell(f"{ip} -batch - <<END\n{neighbours}END")

@@ -36,13 +36,16 @@ def plan(rig: Rig, *options: Any) -> dict[str, str]:
     return {node: machine for machine, nodes in json.loads(done.stdout)["hosts"].items() for node in nodes}
 
 
-def host(rig: Rig, machines: set[str], schedule: Sequence[dict[str, Any]], *options: Any) -> None:
-    """Has the lab run the nodes of these machines, and carry out their faults."""
+def host(rig: Rig, machines: dict[str, str], schedule: Sequence[dict[str, Any]], *options: Any) -> None:
+    """Has the lab run the machines of these nodes, and carry out their faults."""
     (file := rig.folder / "faults.json").write_text(json.dumps(schedule))
-    for machine in sorted(machines):
+    for machine, node in {machine: node for node, machine in machines.items()}.items():
         argv = [*rig.entrances.get(machine, []), rig.lab, "host", "--dir", rig.folder, "--host", machine]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         rig.hosts.append(rig.keep_running("host", [*argv, "--faults", file, *options], **pipes))
+        # Each host rewrites a file in the network's folder, which its nodes read as they start.
+        log = rig.folder / "logs" / f"{node}.log"
+        wait_until(lambda: log.exists() and log.stat().st_size)
     for said in (process.stdout for process in rig.hosts):
         if not (said and select.select([said], [], [], 10 * PATIENCE_S)[0] and said.readline()):
             raise NotSetUp(f"the lab's host did not start: {rig.last_words('host')}")
@@ -78,6 +81,6 @@ def start(rig: Rig, validators: int, shape: Shape, schedule: Sequence[dict[str, 
         if not (role in PAIR and schedule):
             rig.start([node])
     if schedule:
-        host(rig, {machine for name, machine in machines.items() if name.startswith(PAIR)}, schedule, "--kill-at-end")
+        host(rig, {name: at for name, at in machines.items() if name.startswith(PAIR)}, schedule, "--kill-at-end")
     if not wait_until(lambda: not rig.not_ready()):
         raise NotSetUp(f"not ready: {rig.not_ready()}")

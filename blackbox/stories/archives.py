@@ -9,10 +9,10 @@ from pathlib import Path
 from ..nowhere import nowhere
 from ..protocol.account import Account
 from ..protocol.payment import Payment
-from ..protocol.signatures import merkle_root
-from ..protocol.wire import listed, sized
+from ..protocol.wire import sized
 from ..record.customer import Customer
 from ..record.direct import greet
+from ..record.impostors.validator import bundle_of
 from ..rig import Node
 from .registry import story
 from .stage import Stage, expect, flip, need, verdict
@@ -44,8 +44,8 @@ async def replace_disk(stage: Stage, archive: Node) -> None:
 
 async def give(stage: Stage, validator: Node, bundle: list[Payment]) -> None:
     link = await greet(stage.session.network, validator.settings()["listen"])
-    root = merkle_root([payment.leaf(payment.signature_hash) for payment in bundle])
-    link.send(b"\1" + root + sized(listed([payment.encode() for payment in bundle])))
+    root, body = bundle_of(bundle)
+    link.send(b"\1" + root + sized(body))
     await link.receive()
     link.close()
 

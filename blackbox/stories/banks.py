@@ -1,12 +1,11 @@
 """Banks whose two copies disagree or are both damaged, and disks that hang."""
 
 import shutil
-import subprocess
 from pathlib import Path
 
 from ..rig import Node, mirrors
 from .registry import story
-from .stage import Stage, comes_true, expect, flip
+from .stage import Stage, comes_true, expect, flip, verdict
 
 
 async def refuses(stage: Stage, bank: Node, saying: str = "") -> None:
@@ -58,14 +57,13 @@ async def banks_are_mended_as_documented(stage: Stage) -> str:
     return f"{len(stage.sales)} sales were each credited once"
 
 
-@story("D46", variants=("validator", "witness", "bank"))
+@story("D46", variants=("validator", "witness", "bank", "archive"))
 async def hung_disk_of_a(stage: Stage, variant: str) -> str:
     """It must stop being ready, or stop answering `/metrics`, so that an alert fires."""
     rig, node, (payer, shop) = stage.rig, stage.named(variant)[1], await stage.customers()
-    library, switch = rig.folder / "hung_disk.so", rig.folder / "hung"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("hung_disk.c")], check=True)
+    switch = rig.folder / "hung"
     await stage.stop(node)
-    rig.start([node], env=rig.environment | {"LD_PRELOAD": str(library), "HUNG_WHILE": str(switch)})
+    rig.start([node], env=stage.preloading("hung_disk", HUNG_WHILE=switch))
     await stage.ready()
     switch.touch()
     await stage.pay(payer, shop)
@@ -78,3 +76,19 @@ async def hung_disk_of_a(stage: Stage, variant: str) -> str:
     switch.unlink()
     await stage.ready()
     return "it shows it, and recovers"
+
+
+@story("B21 D10 D28", variants=("validator", "witness", "bank"), is_in_ci=False)
+async def folder_is_replaced_under_a(stage: Stage, variant: str) -> str:
+    """An empty one takes its place, as when a disk is unmounted. It must stop, and not go on with one copy."""
+    node = stage.named(variant)[1]
+    folder = mirrors.folder(node, "mirror") if variant == "bank" else Path(node.data)
+    away = folder.rename(stage.rig.folder / "data" / "away")
+    folder.mkdir()
+    await expect(lambda: not node.is_alive(), f"{node} stops", 90)
+    verdict(not list(folder.glob("*.log")), "it has written its log to the bare folder")
+    shutil.rmtree(folder)
+    away.rename(folder)
+    stage.rig.start([node])
+    await stage.ready()
+    return "it stops, and starts again on its own disk"

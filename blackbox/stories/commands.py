@@ -23,13 +23,14 @@ async def ms_to_pay(stage: Stage, payee: str, *options: Any) -> int:
     return (now() - asked) // 1000
 
 
-async def bob(stage: Stage) -> str:
-    return (await stage.command("wallet", "balance", *stage.wallet("bob")))["account"]
-
-
 @story("B6", is_timed=True)
 async def pay_needs_no_archive_or_gateway(stage: Stage) -> str:
-    rig, payee, gateways, archive = stage.rig, await bob(stage), stage.named("gateway"), stage.named("archive", 0)
+    rig, payee, gateways, archive = (
+        stage.rig,
+        await stage.account("bob"),
+        stage.named("gateway"),
+        stage.named("archive", 0),
+    )
     await ms_to_pay(stage, payee)
     usual, took = await ms_to_pay(stage, payee), {"a gateway freezes meanwhile": 0}
     await need(lambda: usual < 500, "it is prompt with no fault", 0)
@@ -61,7 +62,7 @@ async def first_answers(stage: Stage) -> str:
         done = await stage.session.command("status", network=changed)
         return done["code"], done["lines"][0]["nodes"]
 
-    await stage.command("pay", *stage.wallet("alice"), "--to", await bob(stage), "--amount", 1)
+    await stage.command("pay", *stage.wallet("alice"), "--to", await stage.account("bob"), "--amount", 1)
     code, rows = await status({f'http = "{validator["http"]}"\n': "" for validator in file["validators"]})
     witnesses = [row["witness"] or {} for row in rows if row["role"] == "validator"]
     shows_all = all(it.get("version") for it in rows + witnesses) and all(it["connected"] for it in witnesses)
@@ -104,7 +105,9 @@ async def cut_off_gateways(stage: Stage) -> str:
 @story("B19 D21")
 async def commands_say_what_they_may_lack(stage: Stage) -> str:
     rig, run, alice, archives = stage.rig, stage.session.command, stage.wallet("alice"), stage.named("archive")
-    paid = await stage.command("pay", *alice, "--to", await bob(stage), "--amount", 200, "--reference", "rent")
+    paid = await stage.command(
+        "pay", *alice, "--to", await stage.account("bob"), "--amount", 200, "--reference", "rent"
+    )
     shutil.rmtree(alice[1] / "log")
     listed = await run("wallet", "list", *alice)
     is_listed = any(line["id"] == paid["id"] for line in listed["lines"])

@@ -1,14 +1,17 @@
 """A bank's core system reads its events, webhooks and statements, while the bank and its sources fail."""
 
 import asyncio
+import base64
 import collections
 import csv
+import hmac
 import io
 import itertools
 import json
 import shutil
 import signal
 from collections.abc import Coroutine, Iterable
+from pathlib import Path
 from typing import Any
 from xml.etree import ElementTree
 
@@ -89,6 +92,9 @@ class Core:
                 head = (await reader.readuntil(b"\r\n\r\n")).decode().splitlines()
                 headers = dict(line.split(": ", 1) for line in head if ": " in line)
                 body, name = await reader.readexactly(int(headers["content-length"])), headers["webhook-id"]
+                secret = base64.b64decode(Path(f"{state}-secret").read_text().removeprefix("whsec_"))
+                digest = hmac.digest(secret, f"{name}.{headers['webhook-timestamp']}.".encode() + body, "sha256")
+                forged.extend([name] * (headers["webhook-signature"] != f"v1,{base64.b64encode(digest).decode()}"))
                 is_taken = self.stage.chance.random() < 0.8
                 if is_taken and bodies.get(name) != body:
                     bodies[name], events = body, {event["id"]: event for event in json.loads(body)["events"]}
@@ -100,7 +106,7 @@ class Core:
                 pass
             writer.close()
 
-        state, restarts = folder / f"{self.bank}.webhook", 0
+        state, restarts, forged = folder / f"{self.bank}.webhook", 0, []
         async with await asyncio.start_server(receive, "127.0.0.1") as server:
             argv = [self.stage.rig.tallyline, "webhook", "--bank", self.bank.http, "--state", state]
             argv += ["--token", self.stage.session.keys / f"{self.bank}.token", "--secret", f"{state}-secret"]
@@ -109,6 +115,7 @@ class Core:
                 sender = self.stage.rig.spawn(f"webhook-{self.bank}", argv)
                 await asyncio.sleep(self.stage.chance.uniform(0.5, 3))
                 sender.kill()
+                verdict(not forged, f"{self.bank}'s webhooks {forged} are not signed")
                 verdict(not twice, f"{self.bank}'s webhooks bring {twice} under two ids")
                 if await asyncio.to_thread(sender.wait) != -signal.SIGKILL:
                     verdict((restarts := restarts + 1) <= self.losses, f"{self.bank}'s webhook ends")
@@ -244,7 +251,7 @@ async def upset_sources(stage: Stage, trade: Trade) -> None:
         await stage.ready(*nodes)
 
 
-@story("B18 B20 D27 D30", options=("--private",))
+@story("B18 B20 D27 D30 D50 D51 D52", options=("--private",))
 async def cores_book_each_payment_once(stage: Stage) -> str:
     session, banks = stage.session, stage.named("bank")
     await stage.stop(*banks)
@@ -299,7 +306,7 @@ async def final_rows(stage: Stage, trade: Trade) -> list[Row]:
     return rows
 
 
-@story("B19 D21 D27")
+@story("B19 D21 D27 D50")
 async def cores_book_nothing_again_after_a_skip(stage: Stage) -> str:
     """The bank and every archive lose their disks, and the operator repeats a deposit and makes good a sale."""
     rig, archives, bank = stage.rig, stage.named("archive"), stage.named("bank")[1]

@@ -3,13 +3,14 @@
 import asyncio
 import base64
 import contextlib
+import itertools
 import json
 import os
 import signal
 import socket
 import struct
 import time
-from collections import Counter
+from collections import Counter, deque
 from concurrent.futures import ProcessPoolExecutor
 from urllib.parse import urlsplit
 
@@ -18,7 +19,7 @@ from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
 from ..protocol.wire import listed
 from ..record.customer import Customer
-from ..record.direct import Direct, place
+from ..record.direct import Direct, greet, place
 from ..record.http import call, gauge
 from ..record.impostors.link import Link
 from ..record.session import encoded
@@ -207,7 +208,7 @@ async def feeds_are_flooded(stage: Stage) -> str:
                 await asyncio.sleep(0 if (await loop.sock_recv(plain, 12)).endswith(b"200") else 0.5)
 
     await fill_a_feed(stage)
-    before = resident_mib(archives[0])
+    before = resident_mib(archives[0].pid)
     flood = asyncio.gather(*(ask(archive, number / 1000) for number in range(3000) for archive in archives))
     await asyncio.sleep(6)
     for _ in range(24):
@@ -216,7 +217,7 @@ async def feeds_are_flooded(stage: Stage) -> str:
         await comes_true(lambda: stage.has_balance(other, payer.offset), 15)
         delays.append(time.monotonic() - paid)
         await asyncio.sleep(1 - delays[-1])
-    grown = resident_mib(archives[0]) - before
+    grown = resident_mib(archives[0].pid) - before
     flood.cancel()
     seen = f"another bank's slowest credit took {max(delays):.1f} s, and an archive grew by {grown} MiB"
     return verdict(max(delays) < 3 and grown <= 500, seen)
@@ -226,14 +227,14 @@ async def feeds_are_flooded(stage: Stage) -> str:
 async def feeds_are_left_unread(stage: Stage) -> str:
     loop, archive, held = asyncio.get_running_loop(), stage.named("archive")[0], []
     await fill_a_feed(stage)
-    before = resident_mib(archive)
+    before = resident_mib(archive.pid)
     for _ in range(400):
         held.append(await stranger_at(archive))
         await loop.sock_sendall(held[-1], FEED)
         with contextlib.suppress(OSError):
             await asyncio.wait_for(loop.sock_recv(held[-1], 1), 0.1)
     await asyncio.sleep(5)
-    grown = resident_mib(archive) - before
+    grown = resident_mib(archive.pid) - before
     return verdict(grown < 300, f"400 unread pages made the archive grow by {grown} MiB")
 
 
@@ -307,3 +308,34 @@ async def releases_are_flooded(stage: Stage) -> str:
     statuses = [(await call("POST", url, cancel, timeout_s=3)).status for cancel in cancels]
     flood.cancel()
     return verdict(statuses == [200] * 3, f"the wallet's three sets of votes got {statuses}")
+
+
+def _churn(port: int, block: int) -> None:
+    held, end = deque[socket.socket](), time.monotonic() + 40
+    for at in itertools.takewhile(lambda _: time.monotonic() < end, itertools.count()):
+        held.append(plain := socket.socket())
+        plain.setblocking(False)
+        plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        plain.bind((f"127.{block}.{at % 250}.{at // 250 % 200 + 1}", 0))
+        plain.connect_ex(("127.0.0.1", port))
+        if len(held) > 4000:
+            held.popleft().close()
+
+
+@story("D41", is_in_ci=False)
+async def connections_outrun_a_validator(stage: Stage) -> str:
+    """It may have 256 open files, its log has many, and for 40 s strangers connect faster than it evicts them."""
+    [validator] = stage.named("validator", 0)
+    validator.argv[:0] = ["prlimit", "--nofile=256:256"]
+    stage.rig.reconfigure([validator], "tuning", {"segment_kib": 4})
+    ports = [int(address.rpartition(":")[2]) for address in (validator.settings()["listen"], validator.http)]
+    with ProcessPoolExecutor(4) as pool:
+        pool.submit(int).result()  # Its processes start now, and so inherit none of the traders' connections.
+        async with stage.trading():
+            links = [await greet(stage.session.network, validator.settings()["listen"]) for _ in range(16)]
+            await asyncio.gather(
+                *(asyncio.wrap_future(pool.submit(_churn, it, n)) for n, it in enumerate(ports * 2, 3))
+            )
+            verdict(validator.is_alive(), f"it has stopped: {stage.rig.last_words(str(validator))}")
+    await stage.ready()
+    return f"it still runs, with {len(links)} strangers' links held meanwhile"

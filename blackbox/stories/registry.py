@@ -13,16 +13,19 @@ class Story:
     promises: str
     # It judges times, so it runs alone, and not in CI.
     is_timed: bool = False
+    # Others are left out of CI because they mostly wait, or need the SDK.
+    is_in_ci: bool = True
     shapes_packets: bool = False
     validators: int = 6
     # For `tallyline devnet`.
     options: tuple[str, ...] = ()
 
 
+Telling = Callable[..., Awaitable[str]]
 STORIES: dict[str, Story] = {}
 
 
-def story(promises: str, variants: tuple[str, ...] = (), **how):
+def story(promises: str, variants: tuple[str, ...] = (), **how) -> Callable[[Telling], Telling]:
     """Each variant is a story of its own, and is the coroutine's second argument."""
 
     def register(run):

@@ -1,19 +1,23 @@
 """What stories do with a running devnet."""
 
 import asyncio
+import base64
 import contextlib
 import inspect
 import json
+import random
 import re
 import signal
 import subprocess
 import time
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-from ..journal import OVERTIME_S
+from ..journal import OVERTIME_S, now
 from ..protocol.payment import Payment
+from ..protocol.wire import decode
 from ..record import new_session
 from ..record.customer import Customer, ask_bank
 from ..record.http import Answer, call, gauge
@@ -59,8 +63,8 @@ def flip(file: Path, at: int) -> None:
         opened.write(bytes([byte ^ 1]))
 
 
-def resident_mib(node: Node) -> int:
-    return int(Path(f"/proc/{node.pid}/status").read_text().split("VmRSS:")[1].split()[0]) // 1024
+def resident_mib(pid: int, figure: str = "VmRSS") -> int:
+    return int(Path(f"/proc/{pid}/status").read_text().split(f"{figure}:")[1].split()[0]) // 1024
 
 
 class Stage:
@@ -131,6 +135,56 @@ class Stage:
 
     def wallet(self, name: str) -> tuple[str, Path]:
         return "--wallet", self.rig.folder / "wallets" / name
+
+    async def account(self, name: str) -> str:
+        return str((await self.command("wallet", "balance", *self.wallet(name)))["account"])
+
+    async def paid_by(self, account: str, ids: set[str]) -> list[Payment]:
+        """Its confirmed transfers, once the first archive's list has these."""
+        paid: list[Payment] = []
+
+        async def has_them() -> bool:
+            paid[:], cursor = [], ""
+            while cursor is not None:
+                path = f"accounts/{account}/payments?direction=outgoing&limit=500{cursor}"
+                page = (await self.get(self.named("archive")[0], path)).body
+                rows = (
+                    base64.b64decode(it["payment"]) for it in page.get("payments", []) if it["state"] == "confirmed"
+                )
+                paid.extend(decode(row, partial(Payment.decode, self.session.network)) for row in rows)
+                cursor = page.get("next") and f"&cursor={page['next']}"
+            return ids <= {it.id for it in paid}
+
+        await expect(has_them, "an archive lists every payment that was called confirmed")
+        return [it for it in paid if not it.is_cancel]
+
+    def preloading(self, name: str, **files: Path) -> dict[str, str]:
+        """The environment for a node that is to load this folder's C file of that name."""
+        library, source = self.rig.folder / f"{name}.so", Path(__file__).with_name(f"{name}.c")
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+        return self.rig.environment | {key: str(file) for key, file in (files | {"LD_PRELOAD": library}).items()}
+
+    @contextlib.asynccontextmanager
+    async def upset(self, *roles: str) -> AsyncIterator[None]:
+        """One node of each role at a time is killed or paused, again and again. `quorum` is two validators."""
+        rig, is_over = self.rig, asyncio.Event()
+
+        async def strike(role: str) -> None:
+            chance, validators = random.Random(role), self.named("validator")
+            choices = validators[2:] if role == "validator" else self.named(role)
+            while not await comes_true(is_over.is_set, chance.uniform(2, 5) if role == "quorum" else chance.random()):
+                nodes, kind = [chance.choice(choices)] if choices else validators[:2], chance.choice(["kill", "pause"])
+                start = now()
+                rig.signal(nodes, signal.SIGSTOP) if kind == "pause" else rig.kill(nodes)
+                await asyncio.sleep(chance.uniform(0.2, 2.5))
+                rig.signal(nodes, signal.SIGCONT) if kind == "pause" else rig.start(nodes)
+                rig.note_fault(kind, nodes, start, now())
+                await self.ready(*nodes)
+
+        lanes = asyncio.gather(*map(strike, roles))
+        yield
+        is_over.set()
+        await lanes
 
     async def load(self, rate: int, seconds: int, *options: Any) -> dict[str, Any]:
         """The report of the lab's load."""

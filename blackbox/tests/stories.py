@@ -10,6 +10,8 @@ from pathlib import Path
 
 from ..promises import runs
 
+LONGEST_FIRST = sorted(runs.IN_CI, key=lambda name: not any(it in name for it in ("cores-book-each", "unread", "hung")))
+
 
 def holds(name: str) -> bool:
     began, folder = time.monotonic(), Path(tempfile.mkdtemp(prefix="blackbox-"))
@@ -23,4 +25,4 @@ def holds(name: str) -> bool:
 
 
 with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 6)) as pool:
-    sys.exit(not all(list(pool.map(holds, runs.UNTIMED))))
+    sys.exit(not all(list(pool.map(holds, LONGEST_FIRST))))

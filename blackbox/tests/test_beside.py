@@ -11,6 +11,7 @@ from ..check import History
 from ..check.beside import Sample
 from ..check.registry import SLOW, checks_of
 from ..journal import SECOND
+from ..protocol.bounds import Quorum
 from ..rig import PROGRAMS
 
 BESIDE = checks_of(Sample)
@@ -127,7 +128,37 @@ def audit_one_vote_fewer(h: Sample) -> None:
         row["state"] = "pending"
 
 
+def hold_up_the_load(h: Sample) -> None:
+    h.background[0]["seconds"][0]["max_ms"] = 10**6
+
+
+def miss_the_peak(h: Sample) -> None:
+    h.quorum = Quorum(150, 29, 1)
+    h.background[0] |= {"scenario": {"rate": 120_000}, "tills": 60_000, "p99_ms": 200, "till_p99_ms": 301}
+
+
+def mint_a_cent(h: Sample) -> None:
+    h.events["bank"].append({"account": "nobody", "last": True, "status": 200, "body": {"balance": "1"}})
+
+
+def unbalance_the_books(h: Sample) -> None:
+    h.background[0] |= {"banks": 2, "books_balance": False, "books": {}}
+
+
+def leave_a_rival_pending(h: Sample) -> None:
+    rival = next(
+        sent["payment"] for sent in h.events["sent"] if sent["kind"] == "rival" and not sent["payment"].is_cancel
+    )
+    h.events["lookup"].append(
+        {"payment": rival, "archive": 0, "asked": 2**62, "last": True, "body": {"state": "pending"}}
+    )
+
+
 SPOILERS = {
+    "the_loads_payments_take_a_second_and_its_backlog_drains": [hold_up_the_load],
+    "at_the_peak_payers_and_tills_wait_300_ms": [miss_the_peak],
+    "the_banks_end_with_the_balances_that_the_payments_give": [mint_a_cent, unbalance_the_books],
+    "no_double_spend_is_left_pending": [leave_a_rival_pending],
     "the_wallet_pays_and_the_till_shows_every_bill": [lose_a_taking],
     "every_reader_audited_a_cut_from_two_sources": [fail_an_audit],
     "a_cut_has_one_digest_and_every_vote_under_it": [change_a_digest, audit_one_vote_fewer],

@@ -9,7 +9,6 @@ from . import books, endings, limits, logs, payments, readers, shops  # noqa: F4
 from .view import Bulk
 
 DISKS = ("empty_disk", "old_disk")
-BUNDLERS = 16
 
 share(
     Bulk,
@@ -67,7 +66,6 @@ def tried(h: Bulk) -> list[str]:
         "D36": bills and has_restored,
         "D37": bills and (has_restored or "wallets" in scenario["snapshots"]),
         "D48": limits.weights(h),
-        "D56": is_timed and scenario["gateways"] > BUNDLERS and struck("gateway", "kill", "pause"),
         "E1": endings.owed(h),
         "E3": h.fleet.expired,
     }

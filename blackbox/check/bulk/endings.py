@@ -4,8 +4,9 @@ from collections.abc import Iterator
 
 from ...journal import SECOND
 from ..endings import ENDS_WITHIN
+from ..liveness import drained
 from ..registry import SLOW, STUCK, check
-from .limits import drained, late
+from .limits import late
 from .payments import overlaps
 from .view import Bulk
 

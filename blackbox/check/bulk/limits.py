@@ -5,9 +5,9 @@ from collections.abc import Iterable, Iterator
 from statistics import median
 
 from ...journal import SECOND, indexes
-from ..liveness import VOTES_AGAIN, circumstances
+from ..liveness import VOTES_AGAIN, circumstances, drained
 from ..registry import SLOW, STUCK, check
-from .view import Bulk, Event, Spans
+from .view import Bulk, Event
 
 # The default of `follow --memory-mib`, and what a process may need besides: its code, threads and buffers.
 READER_MIB, SPARE_MIB = 1200, 64
@@ -21,18 +21,12 @@ def late(h: Bulk, waits: Iterable[Wait]) -> Iterator[str]:
         yield f"{took // 1000} ms, due " + (circumstances(h, due) if number < 3 else f"at {h.when(due)}")
 
 
-def drained(stalls: Spans) -> float:
-    """X29. A backlog gets 6 s, and twice the outage's length, since only the spare capacity drains it."""
-    lasted = sum(end - start for start, end in stalls)
-    return max(end for _, end in stalls) + 6 * SECOND + 2 * lasted if stalls else 0
-
-
 def waits(h: Bulk, timed: bool) -> list[Wait]:
     got = h.fleet.got
     return [(got[id] - due, due) for id, due in h.fleet.due.items() if id in got and h.is_timed(due) == timed]
 
 
-@check("B6 B15 D40 D56", SLOW)
+@check("B6 B15 D40", SLOW)
 def each_payer_waits_a_second_at_most(h: Bulk) -> Iterator[str]:
     return late(h, (wait for wait in waits(h, timed=True) if wait[0] > SECOND))
 
@@ -43,7 +37,7 @@ def the_backlog_of_an_outage_drains(h: Bulk) -> Iterator[str]:
     return late(h, (wait for wait in waits(h, timed=False) if sum(wait) > limit))
 
 
-@check("B6 B15 D56", SLOW)
+@check("B6 B15", SLOW)
 def each_pay_exits_within_a_second(h: Bulk) -> Iterator[str]:
     runs = (
         (it["at"] - it["asked"], it["asked"]) for it in h.events["command"] if it.get("timed", 0) > it.get("killed", 0)

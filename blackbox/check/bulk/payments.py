@@ -26,7 +26,7 @@ def _unanswered(h: Bulk, kind: str) -> Iterator[str]:
     return (f"{event['id'][:12]} at {h.when(event['asked'])}: {event['said']}" for event in events)
 
 
-@check("B7 D40 D56", STUCK)
+@check("B7 D40", STUCK)
 def each_honest_payer_gets_a_receipt(h: Bulk) -> Iterator[str]:
     yield from (f"{id[:12]} due at {h.when(h.fleet.due[id])}" for id in h.fleet.due.keys() - h.fleet.got.keys())
     yield from _unanswered(h, "honest")

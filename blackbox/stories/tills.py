@@ -1,0 +1,243 @@
+"""The product's wallet and till, and the SDK's, beside archives that are slow, behind or away, and from backups."""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+from collections.abc import AsyncIterator
+from typing import Any
+
+from ..journal import SECOND, now
+from ..protocol.account import Account
+from ..protocol.payment import Payment
+from ..record.customer import Customer
+from ..record.direct import Direct
+from ..rig.lines import BACK, OUT, Line
+from .registry import story
+from .stage import Stage, expect, need, verdict
+
+BOTH: dict[str, Any] = {"variants": ("cli", "sdk"), "is_in_ci": False}
+PRICE = 100
+
+
+class Shop:
+    """Bob's, at bank 1. Its customers are at bank 0."""
+
+    def __init__(self, stage: Stage, variant: str) -> None:
+        self.stage, self.folder = stage, stage.wallet("bob")[1]
+        self.how: dict[str, Any] = {"sdk": variant == "sdk"}
+        self.orders: dict[str, tuple[Any, ...]] = {}
+
+    async def run(self, *arguments: Any) -> dict[str, Any]:
+        return await self.stage.command(*arguments, "--wallet", self.folder, **self.how)
+
+    async def attempt(self, *arguments: Any, **how: Any) -> dict[str, Any]:
+        return await self.stage.session.command(*arguments, "--wallet", self.folder, **self.how | how)
+
+    async def open(self, label: str, life_s: int) -> dict[str, Any]:
+        life = "--expires-in-s", life_s, "--expires-at", now() + life_s * SECOND
+        self.orders[label] = "request", "--amount", PRICE, "--reference", label, *life
+        return await self.run(*self.orders[label])
+
+    async def ends_as(self, label: str, state: str) -> str:
+        done = await self.attempt(*self.orders[label], "--wait", timeout_s=120)
+        verdict([line["state"] for line in done["lines"][-1:]] == [state], f"{label} is not {state}: {done}")
+        return str(done["lines"][-1]["id"])
+
+    async def sign(
+        self, request: dict[str, Any], amount: int = PRICE, is_late: bool = False
+    ) -> tuple[Customer, Payment]:
+        customer, deadline = await Customer(self.stage.session, bank=0).open(amount), request["expires_at"]
+        terms = {"reference": request["reference"].encode()} | ({} if is_late else {"deadline": deadline})
+        await need(lambda: is_late or now() < deadline - SECOND, "the request is still open", 0)
+        return customer, customer.sign(Account.parse(request["payee"]), 0, amount, **terms)
+
+    async def pay(self, request: dict[str, Any], amount: int = PRICE, is_late: bool = False) -> tuple[Customer, str]:
+        customer, payment = await self.sign(request, amount, is_late)
+        await self.stage.session.deliver(payment)
+        await need(lambda: self.stage.has_balance(customer, 0), "its bank has counted it")
+        return customer, payment.id
+
+    @contextlib.asynccontextmanager
+    async def till(self) -> AsyncIterator[None]:
+        argv = "wallet", "serve" if self.how["sdk"] else "watch", "--wallet", self.folder
+        with (self.stage.rig.folder / "logs" / "till.log").open("a") as log:
+            process = await self.stage.session.start(*argv, **self.how, stdout=log, stderr=log)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
+
+    async def pays_back(self, customers: list[Customer], amount: int = PRICE) -> None:
+        async with self.till():
+            for customer in customers:
+                await expect(lambda: self.stage.has_balance(customer, amount), "the till pays a customer back")
+
+    def back_up(self) -> None:
+        shutil.copytree(self.folder, f"{self.folder}.old", ignore=shutil.ignore_patterns("*.lock"))
+
+    def put_back(self) -> None:
+        shutil.rmtree(self.folder)
+        self.folder.with_suffix(".old").rename(self.folder)
+
+
+@story("D33 B19", **BOTH)
+async def a_lost_request_is_opened_again(stage: Stage, variant: str) -> str:
+    """Two customers have paid one, and one was late for another. The till of a backup has taken all three by then."""
+    (shop := Shop(stage, variant)).back_up()
+    tea, cake = await shop.open("tea", 60), await shop.open("cake", 1)
+    payers = {id: customer for customer, id in [await shop.pay(tea), await shop.pay(tea)]}
+    latecomer, _ = await shop.pay(cake, is_late=True)
+    shop.put_back()
+    async with shop.till():
+        await asyncio.sleep(3)
+    buyer = payers.pop(await shop.ends_as("tea", "paid"))
+    await shop.ends_as("cake", "expired")
+    await shop.pays_back([*payers.values(), latecomer])
+    return verdict(await stage.has_balance(buyer, 0), "the sale stays, and the other two go back")
+
+
+@story("D33", **BOTH)
+async def every_archive_is_slow(stage: Stage, variant: str) -> str:
+    """Each answer takes 2.2 s, and twenty payments came late while the till was off."""
+    shop, lines = Shop(stage, variant), [Line(it.http.removeprefix("http://")) for it in stage.named("archive")]
+    request = await shop.open("tea", 1)
+    late = await asyncio.gather(*(shop.pay(request, is_late=True) for _ in range(20)))
+    for line in lines:
+        line.harm = {OUT: "delays"}
+    shop.how["network"] = stage.session.network_with(
+        "slow", archives=[{"http": f"http://{it.address}"} for it in lines]
+    )
+    await shop.ends_as("tea", "expired")
+    await shop.pays_back([customer for customer, _ in late])
+    return "the request expires, and all twenty go back"
+
+
+@story("D33 D34 D36", **BOTH)
+async def an_archive_is_away(stage: Stage, variant: str) -> str:
+    """The others have been restarted since. Pay-backs, refunds and restores must go on."""
+    shop, archives = Shop(stage, variant), stage.named("archive")
+    stage.rig.kill(archives)
+    stage.rig.start(archives[1:])
+    await stage.ready(*archives[1:])
+    request = await shop.open("tea", 60)
+    (muddler, _), (buyer, id) = await shop.pay(request, 99), await shop.pay(request)
+    await shop.pays_back([muddler], 99)
+    await shop.run("refund", "--payment", id, "--amount", 30, "--number", 1)
+    await expect(lambda: stage.has_balance(buyer, 30), "the refund arrives")
+    await shop.run("wallet", "restore")
+    return "all three go on"
+
+
+@story("D33", **BOTH)
+async def the_archives_lack_a_vote_at_the_expiry(stage: Stage, variant: str) -> str:
+    """They hold a quorum of logs past it, with only four of the five votes in a timely receipt."""
+    rig, shop, validators = stage.rig, Shop(stage, variant), stage.named("validator")
+    request = await shop.open("tea", 10)
+    customer, payment = await shop.sign(request)
+    rig.signal(stage.named("archive"), signal.SIGSTOP)
+    rig.kill(validators[5:])
+    casts = await Direct(stage.session).offer((index, payment) for index in range(5))
+    await need(lambda: sum(cast.is_yes for cast in casts) == 5, "it has five votes", 0)
+    rig.start(validators[5:])
+    await asyncio.sleep((request["expires_at"] - now()) / SECOND + 2)
+    # Killed, they lose what the first validator has already sent them.
+    rig.kill(validators[:1] + stage.named("archive"))
+    rig.start(stage.named("archive"))
+    await shop.ends_as("tea", "paid")
+    async with shop.till():
+        await asyncio.sleep(8)
+    return verdict(await stage.has_balance(customer, 0), "the request is paid, and the money stays")
+
+
+async def _pays_once(shop: Shop, payee: Customer, bills: list[tuple[Any, ...]], total: int) -> str:
+    for bill in bills:
+        await shop.attempt(*bill, "--timeout-s", 5)
+    await shop.attempt("wallet", "resume", "--timeout-s", 5)
+    await asyncio.sleep(3)
+    await expect(lambda: shop.stage.has_balance(payee, total), f"the payee has just {total}")
+    return "nothing is paid twice"
+
+
+@story("D3 D34 D37 B19", **BOTH)
+async def a_backup_meets_archives_that_lag(stage: Stage, variant: str) -> str:
+    """They are up, and cut off from the validators since before a bill and a refund."""
+    rig, shop, archives = stage.rig, Shop(stage, variant), stage.named("archive")
+    lines = {address: Line(address) for address in (node.settings()["listen"] for node in stage.named("validator"))}
+    rig.kill(archives)
+    for archive in archives:
+        rig.start([archive], rig.edited_config(archive, {}, {f'"{a}"': f'"{it.address}"' for a, it in lines.items()}))
+    await stage.ready()
+    buyer, id = await shop.pay(await shop.open("tea", 60))
+    await shop.run("pay", "--to", buyer.account, "--amount", 1, "--reference", "first")
+    await asyncio.sleep(1)
+    shop.back_up()
+    for line in lines.values():
+        line.harm = dict.fromkeys([OUT, BACK], "stalls")
+    bills: list[tuple[Any, ...]] = [("pay", "--to", buyer.account, "--amount", 500, "--reference", "rent")]
+    bills.append(("refund", "--payment", id, "--amount", 30, "--number", 1))
+    for bill in bills:
+        await shop.run(*bill)
+    shop.put_back()
+    for command in (("wallet", "restore"), *bills):
+        await shop.attempt(*command, "--timeout-s", 3)
+    for line in lines.values():
+        line.harm = {}
+    return await _pays_once(shop, buyer, bills, 531)
+
+
+@story("D3 D37 B19", **BOTH)
+async def a_backup_meets_skipped_history(stage: Stage, variant: str) -> str:
+    """Every archive lacks the rent, says so with a `horizon`, and has a later bill."""
+    shop, landlord, archives = (
+        Shop(stage, variant),
+        await Customer(stage.session, bank=0).open(),
+        stage.named("archive"),
+    )
+    rent = "pay", "--to", landlord.account, "--amount", 500, "--reference", "rent"
+    stage.prune_soon(1)
+    shop.back_up()
+    await shop.run(*rent)
+    async with stage.trading():
+        await stage.outlast_retention()
+    await stage.stop(*archives)
+    stage.rig.wipe(archives)
+    for archive in archives:
+        stage.configure(archive, "skip_lost_history", "true")
+    stage.rig.start(archives)
+    await stage.ready(*archives)
+    await shop.run("pay", "--to", landlord.account, "--amount", 7, "--reference", "later")
+    shop.put_back()
+    await shop.attempt("wallet", "restore", "--timeout-s", 5)
+    return await _pays_once(shop, landlord, [rent, rent], 507)
+
+
+@story("D3 D37 D43", **BOTH)
+async def a_backup_has_a_bill_that_was_cancelled(stage: Stage, variant: str) -> str:
+    """It was signed with the wrong amount, cancelled, and paid with the right one."""
+    shop, payee = Shop(stage, variant), await Customer(stage.session, bank=0).open()
+    bill = "pay", "--to", payee.account, "--reference", "invoice", "--amount"
+    await shop.run("pay", "--to", payee.account, "--reference", "first", "--amount", 1)
+    await shop.attempt(*bill, 90, "--timeout-s", 2, network=stage.session.offline)
+    wrong = [line["id"] for line in (await shop.attempt("wallet", "list"))["lines"] if line["amount"] == 90]
+    await need(lambda: wrong, "the wrong amount is signed", 0)
+    shop.back_up()
+    await shop.run("wallet", "cancel", *wrong)
+    paid = await shop.run(*bill, 9)
+    shop.put_back()
+    return verdict((await shop.run(*bill, 9))["id"] == paid["id"], "the backup finds the right payment")
+
+
+@story("D33", is_in_ci=False)
+async def a_timely_receipt_is_handed_over_late(stage: Stage) -> str:
+    """After the expiry, and while the shop's bank is down."""
+    shop = Shop(stage, "cli")
+    request = await shop.open("tea", 8)
+    await stage.command("pay", *stage.wallet("alice"), "--request", request["uri"], "--receipt", "tea.receipt")
+    stage.rig.kill(stage.named("bank", 1))
+    await asyncio.sleep((request["expires_at"] - now()) / SECOND + 1)
+    accepted = await shop.run("wallet", "accept", "tea.receipt")
+    await shop.ends_as("tea", "paid")
+    return verdict(accepted["pays_request"], "`accept` says that it pays the request")
