@@ -63,7 +63,7 @@ def circumstances(h: History, time: int) -> str:
     near = [load for load in h.events["load"] if abs(load["due"] - time) < 2 * SECOND]
     faults = [fault.kind for fault in h.faults if fault.start - LIMIT <= time <= fault.end + LIMIT]
     return (
-        f"at {(time - h.events['started'][0]['at']) / SECOND:.1f} s, during {faults + floods}; "
+        f"at {(time - h.events['started'][0]['at']) / SECOND:.1f} s, during {sorted({*faults, *floods})}; "
         f"load average {max((load['average'] for load in near), default=0):.0f}, and the recorder itself up to "
         f"{max((load['at'] - load['due'] for load in near), default=0) // 1000} ms late"
     )

@@ -6,7 +6,7 @@ from .runs import EVERY, UNTIMED
 BACKGROUND, BACKGROUND_CORES = "heavy/ten-minutes", 2
 # These stories allow several seconds for what takes a fraction of one.
 _ROOMY = ("narrow-line", "same-payments", "a-liar", "liars-pad", "a-customer", "a-bank-crowds")
-_TIMED = [name for name in EVERY if name.startswith(("stories/", "overload/")) and name not in UNTIMED]
+_TIMED = [name for name in EVERY if name.startswith(("stories/", "overload/", "typescript/")) and name not in UNTIMED]
 
 ALONE = ["heavy/whole-scheme", "heavy/whole-scheme-lied-to", "heavy/whole-scheme-lossy", "local/delivery", "local/sdk"]
 ALONE += [name for name in _TIMED if not name.partition("/")[2].startswith(_ROOMY)]

@@ -34,18 +34,18 @@ OVERLOADS = {
 @dataclass
 class Program:
     promises: str
-    # For Python.
-    arguments: list[str]
+    command: str
     # How its last line begins if the promises held, and if they were broken.
-    verdicts: tuple[str, str]
+    verdicts: tuple[str, str] = ("", "")
 
     def run(self, name: str) -> Result:
         streams = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
-        environment = os.environ | {"TALLYLINE_BIN": str(PROGRAMS)}
-        done = subprocess.run([sys.executable, "-B", *self.arguments], text=True, env=environment, **streams)
+        environment = os.environ | {"TALLYLINE_BIN": str(PROGRAMS), "TALLYLINE_PROGRAM": str(PROGRAMS / "tallyline")}
+        argv = [sys.executable if word == "python3" else word for word in self.command.split()]
+        done = subprocess.run(argv, text=True, env=environment, **streams)
         print(done.stdout)
         said = done.stdout.strip().rpartition("\n")[2]
-        result = Result(name, self.promises.split(), summary=f"`{' '.join(self.arguments)}` said: {said}")
+        result = Result(name, self.promises.split(), summary=f"`{self.command}` said: {said}")
         if not said.startswith(self.verdicts[bool(done.returncode)]):
             result.flaw = said
         elif done.returncode:
@@ -59,8 +59,11 @@ RECORDS: dict[str, Callable[..., object]] = {
     **{f"beside/{name}": partial(machines.run, it) for name, it in machines.SCENARIOS.items()},
     **{f"stories/{name}": partial(stories.run, it) for name, it in stories.STORIES.items()},
 }
-OTHERS = {f"overload/{it}": Program(OVERLOADS[it], [f"bench/overload/{it}.py"], ("ok", "BUG")) for it in OVERLOADS}
-OTHERS["migrate/format-1"] = Program("E6 D58", ["-m", "unittest", "upgrade.test_upgrade"], ("OK", "FAILED"))
+OTHERS = {
+    f"overload/{it}": Program(OVERLOADS[it], f"python3 -B bench/overload/{it}.py", ("ok", "BUG")) for it in OVERLOADS
+}
+OTHERS["migrate/format-1"] = Program("E6 D58", "python3 -B -m unittest upgrade.test_upgrade", ("OK", "FAILED"))
+OTHERS["typescript/sdk-timed"] = Program("B6 D39", "npm run test:timed --workspace sdk/typescript")
 EVERY = [*RECORDS, *OTHERS]
 # These judge no time, so several share the cores.
 UNTIMED = [f"stories/{name}" for name, story in stories.STORIES.items() if not story.is_timed]

@@ -199,7 +199,7 @@ class Customers:
         await asyncio.sleep((at - now()) / SECOND)
         if self.first_absence:
             before = [p for p in session.confirmed if session.confirmed_at[p.id] < self.first_absence]
-            at_risk = before[-AT_RISK:]
+            at_risk = [payment for payment in before if payment.payer in self.stories.signers][-AT_RISK:]
             gateway = session.random.randrange(len(session.network.gateways))
             rivals = [self.stories.spend_once_more(payment) for payment in at_risk]
             await asyncio.gather(*rivals, *(session.submit(payment, gateway, "retry") for payment in at_risk[-5:]))

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import subprocess
 from collections.abc import Iterator
 from urllib.parse import urlsplit
@@ -62,13 +63,8 @@ def _card(machine: str) -> str:
     return "02:00:" + ":".join(f"{int(part):02x}" for part in machine.split("."))
 
 
-def discarded() -> int:
-    """How many packets have been lost so far."""
-    return int(shell("ip -s link show void").splitlines()[-1].split()[3])
-
-
 @contextlib.contextmanager
-def losing(nodes: list[Node], percent: float, spares_clients: bool) -> Iterator[None]:
+def losing(rig: Rig, nodes: list[Node], percent: float, spares_clients: bool) -> Iterator[None]:
     """These machines' lines lose that share each way. Packets are picked by their IP id, which a resent one changes."""
     lines, rules = [_line(urlsplit(node.http).hostname or "") for node in nodes], []
     ends = [f"dev {line} {way}" for line in lines for way in ("ingress", "egress")]
@@ -79,4 +75,6 @@ def losing(nodes: list[Node], percent: float, spares_clients: bool) -> Iterator[
         rules += [f"{add} prio 2 u32 match u8 {pick} {DISCARD}" for pick in (picks if percent < 100 else ["0 0"])]
     shell("tc -batch - <<END\n" + "\n".join(rules) + "\nEND")
     yield
+    counts = re.findall(r"bytes (\d+) pkt", shell("; ".join(f"tc -s filter show {end}" for end in ends)))
+    rig.journal.write("packets lost", count=sum(map(int, counts)))
     shell("tc -batch - <<END\n" + "".join(f"filter del {end}\n" for end in ends) + "END")

@@ -82,7 +82,7 @@ class Schedule:
         start = now()
         with contextlib.ExitStack() as lines:
             if kind == "loss":
-                lines.enter_context(packets.losing(nodes, fault.more["percent"], fault.is_lag()))
+                lines.enter_context(packets.losing(rig, nodes, fault.more["percent"], fault.is_lag()))
             rig.signal(own, signal.SIGSTOP) if kind == "pause" else rig.kill(own)
             for folder in folders if kind in ("empty_disk", "old_disk") else ():
                 _replace(folder, kind)
@@ -91,8 +91,6 @@ class Schedule:
             sleep_until(start + fault.for_s * SECOND)
         returned = now()
         rig.signal(own, signal.SIGCONT) if kind == "pause" else rig.start(own)
-        if kind == "loss":
-            rig.journal.write("packets lost", so_far=packets.discarded())
         # A bank that has lost both its folders must come back by itself.
         for bank in own if which == "both" else ():
             rig.journal.write("restore", bank=bank.index, start=start, done=wait_until(bank.is_ready))
@@ -101,7 +99,9 @@ class Schedule:
             for node in list(nodes):
                 if kind not in ABSENT or node.is_ready() or now() > deadline:
                     nodes.remove(node)
-                    rig.note_fault("lag" if fault.is_lag() else kind, [node], start, returned, offset_ms=offset_ms)
+                    # The host keeps to the schedule, however long the rig has taken over its own nodes' disks.
+                    back = returned if node in own or kind == "loss" else int(start + fault.for_s * SECOND)
+                    rig.note_fault("lag" if fault.is_lag() else kind, [node], start, back, offset_ms=offset_ms)
             time.sleep(0.05)
 
     def _see_gone(self, alive: list[Node], start: int, until: float) -> None:

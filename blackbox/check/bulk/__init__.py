@@ -90,7 +90,7 @@ def figures(h: Bulk) -> dict[str, Any]:
         "timed": len(timed),
         "p50_p99_and_slowest_ms": timed and [timed[int(share * (len(timed) - 1))] for share in (0.5, 0.99, 1)],
         "more_than_f_out": h.no_quorum and [h.when(h.no_quorum[0][0]), h.when(h.no_quorum[-1][1])],
-        "packets_lost": max((event["so_far"] for event in h.events["packets lost"]), default=0),
+        "packets_lost": sum(event["count"] for event in h.events["packets lost"]),
         "mib_earlier_and_later": limits.weights(h),
         "generator_late_ms": report["fleet_lateness"]["max_ms"],
         "load_average": round(max(event["average"] for event in h.events["load"])),

@@ -123,7 +123,7 @@ class Bulk(History):
             return "no request was opened, or no snapshot was put back"
         if scenario["forger"] is not None and not events["hidden"]:
             return "no vote was split"
-        if any(not event["so_far"] for event in events["packets lost"]):
+        if any(not event["count"] for event in events["packets lost"]):
             return "no packet was lost"
         return next((event["error"] for event in events["recorder broke"]), None)
 
